@@ -1,0 +1,90 @@
+// Package identity holds the Ed25519 keys of owners, peers and the supervisor.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"pollen.example/pollen/internal/wire"
+)
+
+// ID is an Ed25519 public key. Its text form is 52 base32 characters, in either case.
+type ID [ed25519.PublicKeySize]byte
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// Seed is the secret from which a Key is derived.
+type Seed [ed25519.SeedSize]byte
+
+// Key is a private signing key.
+type Key struct {
+	private ed25519.PrivateKey
+}
+
+var textEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// NewKey derives the key of seed.
+func NewKey(seed Seed) *Key { return &Key{ed25519.NewKeyFromSeed(seed[:])} }
+
+// ID returns the public key.
+func (k *Key) ID() ID { return ID(k.private[ed25519.SeedSize:]) }
+
+// Seed returns the secret seed.
+func (k *Key) Seed() Seed { return Seed(k.private.Seed()) }
+
+// Sign signs message. The message must start with a domain string that names its format.
+func (k *Key) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.private, message)) }
+
+// verified holds the digests of recent valid (key, signature, message) triples.
+var verified, _ = lru.New[[sha256.Size]byte, struct{}](512)
+
+// SetVerifyCacheSize sets how many valid signatures the process remembers. A process that hosts
+// many peers raises it, so that each signature is verified once.
+func SetVerifyCacheSize(entryCount int) { verified.Resize(entryCount) }
+
+// Verify reports whether signature is the signature of id over message.
+func (id ID) Verify(message []byte, signature Signature) bool {
+	input := make([]byte, 0, 512)
+	digest := sha256.Sum256(append(append(append(input, id[:]...), signature[:]...), message...))
+	if verified.Contains(digest) {
+		return true
+	}
+	if !ed25519.Verify(id[:], message, signature[:]) {
+		return false
+	}
+	verified.Add(digest, struct{}{})
+	return true
+}
+
+// ParseID parses the text form of an ID.
+func ParseID(text string) (ID, error) {
+	lowercase := strings.ToLower(text)
+	data, err := textEncoding.DecodeString(lowercase)
+	if err != nil || len(data) != len(ID{}) || ID(data).String() != lowercase {
+		return ID{}, fmt.Errorf("id %.80q is not 52 base32 characters (a-z, 2-7)", text)
+	}
+	return ID(data), nil
+}
+
+func (id ID) String() string { return textEncoding.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseID(string(text))
+	return err
+}
+
+// Code implements wire.Value.
+func (id *ID) Code(c *wire.Codec) { c.Fixed(id[:]) }
+
+// Code implements wire.Value.
+func (s *Signature) Code(c *wire.Codec) { c.Fixed(s[:]) }

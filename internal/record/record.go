@@ -1,0 +1,206 @@
+// Package record defines owner-signed records and their total order.
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/wire"
+)
+
+// Limits of the record format.
+const (
+	MaxValueSize = 4096
+	MaxNameSize  = 255
+	// EraShift is the position of the era in a sequence number. The era of a range is zero
+	// until an operator reopens it, and a range accepts only sequence numbers of its own era.
+	EraShift = 52
+)
+
+const (
+	formatVersion   = 1
+	signatureDomain = "pollen record v1\x00"
+	// blobMarker never occurs in UTF-8, so no name maps to the key of a blob.
+	blobMarker = 0xff
+)
+
+// Errors of Verify and Sign.
+var (
+	ErrInvalid       = errors.New("invalid record")
+	ErrValueTooLarge = errors.New("value too large")
+)
+
+// Kind distinguishes values, tombstones and blobs.
+type Kind uint8
+
+// The record kinds.
+const (
+	KindValue Kind = iota
+	KindTombstone
+	// KindBlob is addressed by the hash of its value. It has no name, no expiry and sequence 1.
+	KindBlob
+)
+
+// Record is one signed version of a key. It is immutable once signed or decoded.
+type Record struct {
+	Kind     Kind
+	Owner    identity.ID
+	Name     string
+	Sequence uint64
+	// ExpiresAt is in Unix seconds. Zero means never.
+	ExpiresAt uint64
+	// ValueHash is set by Sign and by decoding.
+	ValueHash [sha256.Size]byte
+	// Pruned marks an expired record whose Value was dropped. The signature does not cover it.
+	Pruned    bool
+	Value     []byte
+	Signature identity.Signature
+}
+
+// Version orders the records of one key. The zero Version stands for an absent key.
+type Version struct {
+	Sequence uint64
+	// Hash is the first half of the record hash.
+	Hash [16]byte
+}
+
+// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), bytes.Compare(v.Hash[:], other.Hash[:]))
+}
+
+// Code implements wire.Value.
+func (v *Version) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Sequence)
+	if v.Sequence != 0 {
+		c.Fixed(v.Hash[:])
+	}
+}
+
+// DeriveKey returns the key of a named record.
+func DeriveKey(owner identity.ID, name string) keyspace.Key {
+	return sha256.Sum256(append(owner[:], name...))
+}
+
+// DeriveBlobKey returns the key of a blob.
+func DeriveBlobKey(owner identity.ID, valueHash [sha256.Size]byte) keyspace.Key {
+	return sha256.Sum256(append(append(owner[:], blobMarker), valueHash[:]...))
+}
+
+// ValidateName checks that name is 1 to MaxNameSize bytes of UTF-8.
+func ValidateName(name string) error {
+	if len(name) == 0 || len(name) > MaxNameSize {
+		return fmt.Errorf("%w: name is %d bytes, expected 1 to %d", ErrInvalid, len(name), MaxNameSize)
+	}
+	if !utf8.ValidString(name) {
+		return fmt.Errorf("%w: name %q is not UTF-8", ErrInvalid, name)
+	}
+	return nil
+}
+
+// Sign returns draft with Owner, ValueHash and Signature set.
+func Sign(draft Record, networkID [32]byte, key *identity.Key) (*Record, error) {
+	draft.Owner, draft.ValueHash = key.ID(), sha256.Sum256(draft.Value)
+	if err := draft.validateFields(); err != nil {
+		return nil, err
+	}
+	draft.Signature = key.Sign(draft.buildSignedMessage(networkID))
+	return &draft, nil
+}
+
+// Verify checks the fields and the owner's signature.
+func (r *Record) Verify(networkID [32]byte) error {
+	if err := r.validateFields(); err != nil {
+		return err
+	}
+	if !r.Owner.Verify(r.buildSignedMessage(networkID), r.Signature) {
+		return fmt.Errorf("%w: signature does not match owner %s in this network", ErrInvalid, r.Owner)
+	}
+	return nil
+}
+
+func (r *Record) validateFields() error {
+	switch {
+	case len(r.Value) > MaxValueSize:
+		return fmt.Errorf("%w: value is %d bytes, limit is %d", ErrValueTooLarge, len(r.Value), MaxValueSize)
+	case r.Kind > KindBlob:
+		return fmt.Errorf("%w: unknown kind %d", ErrInvalid, r.Kind)
+	case r.Sequence == 0:
+		return fmt.Errorf("%w: sequence is 0, minimum is 1", ErrInvalid)
+	case r.Pruned && (r.ExpiresAt == 0 || len(r.Value) > 0):
+		return fmt.Errorf("%w: a pruned record needs an expiry and no value", ErrInvalid)
+	case !r.Pruned && r.ValueHash != sha256.Sum256(r.Value):
+		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
+	case r.Kind == KindTombstone && (len(r.Value) > 0 || r.ExpiresAt != 0):
+		return fmt.Errorf("%w: a tombstone has no value and no expiry", ErrInvalid)
+	case r.Kind != KindBlob:
+		return ValidateName(r.Name)
+	case r.Name != "" || r.Sequence != 1 || r.ExpiresAt != 0:
+		return fmt.Errorf("%w: a blob has no name, no expiry and sequence 1", ErrInvalid)
+	}
+	return nil
+}
+
+func (r *Record) appendHeader(buffer []byte) []byte {
+	buffer = append(append(buffer, formatVersion, byte(r.Kind)), r.Owner[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, r.Sequence)
+	buffer = binary.BigEndian.AppendUint64(buffer, r.ExpiresAt)
+	return append(append(buffer, r.ValueHash[:]...), r.Name...)
+}
+
+func (r *Record) buildSignedMessage(networkID [32]byte) []byte {
+	return r.appendHeader(append(append(make([]byte, 0, 256), signatureDomain...), networkID[:]...))
+}
+
+// Key returns the position of r on the ring.
+func (r *Record) Key() keyspace.Key {
+	if r.Kind == KindBlob {
+		return DeriveBlobKey(r.Owner, r.ValueHash)
+	}
+	return DeriveKey(r.Owner, r.Name)
+}
+
+// Hash returns the SHA-256 of the signed header. Pruning does not change it.
+func (r *Record) Hash() [sha256.Size]byte { return sha256.Sum256(r.appendHeader(make([]byte, 0, 256))) }
+
+// Version returns the version of r.
+func (r *Record) Version() Version {
+	hash := r.Hash()
+	return Version{r.Sequence, [16]byte(hash[:16])}
+}
+
+// Prune returns a copy of r without its value.
+func (r *Record) Prune() *Record {
+	pruned := *r
+	pruned.Pruned, pruned.Value = true, nil
+	return &pruned
+}
+
+// Code implements wire.Value.
+func (r *Record) Code(c *wire.Codec) {
+	version := uint8(formatVersion)
+	wire.Uint(c, &version)
+	c.Require(version == formatVersion, "unsupported record format version")
+	wire.Uint(c, &r.Kind)
+	r.Owner.Code(c)
+	c.String(&r.Name, MaxNameSize)
+	wire.Uint(c, &r.Sequence)
+	wire.Uint(c, &r.ExpiresAt)
+	r.Signature.Code(c)
+	c.Flags(&r.Pruned)
+	if r.Pruned {
+		c.Fixed(r.ValueHash[:])
+		return
+	}
+	c.Bytes(&r.Value, MaxValueSize)
+	if c.IsDecoding() {
+		r.ValueHash = sha256.Sum256(r.Value)
+	}
+}

@@ -1,0 +1,81 @@
+package ring
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	// MaxCandidates limits the entries of a CandidateList.
+	MaxCandidates = 512
+	// CandidatesPerSlot is the number of candidates that belong to each slot.
+	CandidatesPerSlot = 2
+
+	listDomain = "pollen candidate list v1\x00"
+)
+
+// Resize is the supervisor's order to change the prefix of a group.
+type Resize uint8
+
+// The resize orders. A merge needs ResizeMerge in the lists of both halves.
+const (
+	ResizeNone Resize = iota
+	ResizeSplit
+	ResizeMerge
+)
+
+// CandidateList is a signed uniform sample of the registry from which one group fills its slots.
+// It is immutable once signed.
+type CandidateList struct {
+	Prefix keyspace.Prefix
+	// Number is the supervisor's time in Unix milliseconds. It orders lists, and members prune
+	// expired values by it.
+	Number uint64
+	// Size is the number of slots that the group should have. It is below the network's group
+	// size only in a ring of one group with too few peers.
+	Size uint8
+	// Resize applies only to the group whose prefix equals Prefix.
+	Resize Resize
+	// Candidates holds CandidatesPerSlot entries for each of the Size slots, then the reserve.
+	Candidates []Contact
+	Signature  identity.Signature
+}
+
+// ReserveStart returns the index of the first reserve candidate.
+func (l *CandidateList) ReserveStart() int { return int(l.Size) * CandidatesPerSlot }
+
+// Sign sets the signature.
+func (l *CandidateList) Sign(networkID [32]byte, supervisorKey *identity.Key) {
+	l.Signature = signHash(supervisorKey, listDomain, l.hash(networkID))
+}
+
+// Verify checks the supervisor's signature.
+func (l *CandidateList) Verify(network *Network) error {
+	if !network.verifySupervisor(listDomain, l.hash(network.ID), l.Signature) {
+		return fmt.Errorf("%w: invalid signature on candidate list %d of %s", ErrUnproven, l.Number, l.Prefix)
+	}
+	return nil
+}
+
+func (l *CandidateList) hash(networkID [32]byte) Hash {
+	return sha256.Sum256(wire.Append(networkID[:], wire.Func(l.codeContent)))
+}
+
+func (l *CandidateList) codeContent(c *wire.Codec) {
+	l.Prefix.Code(c)
+	wire.Uint(c, &l.Number)
+	wire.Uint(c, &l.Size)
+	wire.Uint(c, &l.Resize)
+	wire.Slice(c, &l.Candidates, MaxCandidates)
+	c.Require(l.Size > 0 && l.Size <= MaxGroupSize && len(l.Candidates) >= l.ReserveStart(), "invalid list size")
+}
+
+// Code implements wire.Value.
+func (l *CandidateList) Code(c *wire.Codec) {
+	l.codeContent(c)
+	l.Signature.Code(c)
+}

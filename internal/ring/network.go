@@ -1,0 +1,101 @@
+// Package ring defines the certified membership of the ring: configurations, the statements
+// that members sign, the proofs built from them, and the supervisor's candidate lists.
+package ring
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/wire"
+)
+
+// Limits of the ring formats.
+const (
+	MaxGroupSize = 64
+	// MaxDepth is the length, in bits, of the longest prefix that a group can hold.
+	MaxDepth = 24
+	// MaxRelays is the number of relays in a Contact.
+	MaxRelays = 4
+)
+
+// Network holds the public genesis parameters that every process of a network shares.
+type Network struct {
+	ID [32]byte
+	// Supervisor is the current supervisor. Its ID is the key that signs lists and configurations.
+	Supervisor Contact
+	// PreviousSupervisorKeys stay valid for signatures while a key replacement is in progress.
+	PreviousSupervisorKeys []identity.ID
+	// Bootstrap lists the peers that a client without state asks first. An ID may be zero.
+	Bootstrap []Contact
+	// GroupSize is the number of slots in a full group, at most MaxGroupSize.
+	GroupSize int
+	// GenesisPeers is the number of registered peers at which the supervisor creates the ring.
+	GenesisPeers int
+	// GenesisDepth is the prefix length of the first groups.
+	GenesisDepth uint8
+	Timing       Timing
+}
+
+// Timing holds the intervals of a network. Safety depends on none of them.
+type Timing struct {
+	// ListInterval separates two candidate lists of one group.
+	ListInterval time.Duration
+	// Lease is the lifetime of a registration.
+	Lease time.Duration
+	// Probation is the time from a first registration until the peer can be sampled.
+	Probation time.Duration
+	// ResizeDelay is how long the load must stay out of range before a split or merge.
+	ResizeDelay time.Duration
+	// Heartbeat is the longest silence of a member towards an anchor. It is below the shortest
+	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
+	Heartbeat time.Duration
+}
+
+// DefaultTiming returns the production intervals.
+func DefaultTiming() Timing {
+	return Timing{
+		ListInterval: 15 * time.Minute,
+		Lease:        10 * time.Minute,
+		Probation:    time.Minute,
+		ResizeDelay:  2 * time.Hour,
+		Heartbeat:    20 * time.Second,
+	}
+}
+
+// verifySupervisor reports whether a supervisor key signed hash in domain.
+func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.Signature) bool {
+	message := append([]byte(domain), hash[:]...)
+	isSigner := func(key identity.ID) bool { return key.Verify(message, signature) }
+	return isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
+}
+
+func signHash(key *identity.Key, domain string, hash Hash) identity.Signature {
+	return key.Sign(append([]byte(domain), hash[:]...))
+}
+
+// Contact is a peer and the way to reach it.
+type Contact struct {
+	ID identity.ID
+	// Address accepts unsolicited datagrams. It is zero for a peer behind NAT.
+	Address netip.AddrPort
+	// Relays are reachable peers that hold a NAT mapping of this peer. They have no relays.
+	Relays []Contact
+}
+
+// IsReachable reports whether the peer accepts unsolicited datagrams.
+func (p Contact) IsReachable() bool { return p.Address.IsValid() }
+
+// Code implements wire.Value.
+func (p *Contact) Code(c *wire.Codec) {
+	p.codeDirect(c)
+	if !p.IsReachable() {
+		wire.SliceFunc(c, &p.Relays, MaxRelays, func(c *wire.Codec, relay *Contact) { relay.codeDirect(c) })
+	}
+}
+
+func (p *Contact) codeDirect(c *wire.Codec) {
+	p.ID.Code(c)
+	c.Address(&p.Address)
+}

@@ -1,0 +1,190 @@
+package ring
+
+import (
+	"fmt"
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	maxProofSteps       = 64
+	countersignDomain   = "pollen countersignature v1\x00"
+	operatorOrderDomain = "pollen operator order v1\x00"
+)
+
+// Proof shows that a configuration was decided: a configuration that the supervisor
+// countersigned, then steps that are each certified by the configuration before them.
+// It is immutable once shared.
+type Proof struct {
+	Base      *Config
+	Signature identity.Signature
+	Steps     []Step
+}
+
+// Step certifies Config. Exactly one of Certificate and Recovery is set.
+type Step struct {
+	Config *Config
+	// Certificate holds a quorum of the previous configuration in the proof: precommits for
+	// Config, or ClaimReady statements, which can skip epochs.
+	Certificate *Certificate
+	Recovery    *RecoveryProof
+}
+
+// RecoveryProof shows that a recovery was ordered and that the survivors promised to it.
+type RecoveryProof struct {
+	Order OrderProof
+	// Promises has one entry for each predecessor, in order.
+	Promises []Promises
+}
+
+// Promises holds the ClaimPromise certificate of one predecessor.
+type Promises struct {
+	Config      *Config
+	Certificate *Certificate
+}
+
+// OrderProof shows that the arbiter, or else the operator, ordered a recovery.
+type OrderProof struct {
+	// Arbiter proves a configuration whose Order names the successor. It is nil for an
+	// operator's order.
+	Arbiter *Proof
+	// Ready holds a quorum of ClaimReady statements of that configuration. It guarantees that
+	// a recovery of the arbiter itself inherits the order.
+	Ready             *Certificate
+	OperatorSignature identity.Signature
+}
+
+// Countersign returns the shortest proof of config.
+func Countersign(supervisorKey *identity.Key, config *Config) *Proof {
+	return &Proof{Base: config, Signature: signHash(supervisorKey, countersignDomain, config.Hash())}
+}
+
+// SignOperatorOrder orders the recovery successor in place of an arbiter.
+func SignOperatorOrder(supervisorKey *identity.Key, successor *Config) *OrderProof {
+	return &OrderProof{OperatorSignature: signHash(supervisorKey, operatorOrderDomain, successor.Hash())}
+}
+
+// Config returns the configuration that p proves.
+func (p *Proof) Config() *Config {
+	if len(p.Steps) == 0 {
+		return p.Base
+	}
+	return p.Steps[len(p.Steps)-1].Config
+}
+
+// Truncate returns the proof made of the first stepCount steps of p.
+func (p *Proof) Truncate(stepCount int) *Proof {
+	return &Proof{p.Base, p.Signature, p.Steps[:stepCount]}
+}
+
+// Extend returns p followed by step.
+func (p *Proof) Extend(step Step) *Proof {
+	return &Proof{p.Base, p.Signature, append(slices.Clip(p.Steps), step)}
+}
+
+// Verify checks the whole proof against the supervisor keys of network.
+func (p *Proof) Verify(network *Network) error {
+	if p.Base.NetworkID != network.ID || !network.verifySupervisor(countersignDomain, p.Base.Hash(), p.Signature) {
+		return fmt.Errorf("%w: %s is not countersigned in this network", ErrUnproven, p.Base.Ref)
+	}
+	previous := p.Base
+	for _, step := range p.Steps {
+		if err := step.verify(network, previous); err != nil {
+			return err
+		}
+		previous = step.Config
+	}
+	return nil
+}
+
+func (s *Step) verify(network *Network, previous *Config) error {
+	switch {
+	case s.Config.NetworkID != network.ID || !s.Config.Supersedes(previous.Ref):
+		return fmt.Errorf("%w: %s does not supersede %s", ErrUnproven, s.Config.Ref, previous.Ref)
+	case s.Recovery != nil:
+		return s.Recovery.verify(network, previous, s.Config)
+	case s.Certificate != nil && s.Certificate.Kind == ClaimReady:
+		return s.Certificate.Verify(previous, ClaimReady, s.Config.Hash(), previous.Quorum())
+	default:
+		return s.Certificate.Verify(previous, ClaimPrecommit, s.Config.DecisionHash(), previous.Quorum())
+	}
+}
+
+func (r *RecoveryProof) verify(network *Network, previous, successor *Config) error {
+	if len(r.Promises) != len(successor.Predecessors) || !slices.Contains(successor.Predecessors, previous.Hash()) {
+		return fmt.Errorf("%w: recovery %s does not match its predecessors", ErrUnproven, successor.Ref)
+	}
+	for index, promises := range r.Promises {
+		if promises.Config.Hash() != successor.Predecessors[index] {
+			return fmt.Errorf("%w: %s is not a predecessor of %s", ErrUnproven, promises.Config.Ref, successor.Ref)
+		}
+		threshold := successor.RecoveryQuorum(promises.Config)
+		if err := promises.Certificate.Verify(promises.Config, ClaimPromise, successor.Hash(), threshold); err != nil {
+			return err
+		}
+	}
+	return r.Order.Verify(network, successor)
+}
+
+// Verify checks that o orders the recovery successor.
+func (o *OrderProof) Verify(network *Network, successor *Config) error {
+	if successor.Origin != OriginRecovery {
+		return fmt.Errorf("%w: %s is not a recovery", ErrUnproven, successor.Ref)
+	}
+	if o.Arbiter == nil {
+		if !network.verifySupervisor(operatorOrderDomain, successor.Hash(), o.OperatorSignature) {
+			return fmt.Errorf("%w: invalid operator signature for %s", ErrUnproven, successor.Ref)
+		}
+		return nil
+	}
+	arbiter := o.Arbiter.Config()
+	if arbiter.Order == nil || arbiter.Order.SuccessorHash != successor.Hash() || !arbiter.Prefix.Contains(successor.Prefix.NextKey()) {
+		return fmt.Errorf("%w: %s did not order %s", ErrUnproven, arbiter.Ref, successor.Ref)
+	}
+	if err := o.Arbiter.Verify(network); err != nil {
+		return err
+	}
+	return o.Ready.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())
+}
+
+// Code implements wire.Value.
+func (p *Proof) Code(c *wire.Codec) { p.CodeDelta(c, nil) }
+
+// CodeDelta codes p without the members of its base that hold the same slot in known.
+func (p *Proof) CodeDelta(c *wire.Codec, known []Member) {
+	codeConfig := func(config **Config) {
+		if *config == nil {
+			*config = new(Config)
+		}
+		(*config).CodeDelta(c, known)
+		known = (*config).Members
+	}
+	codeConfig(&p.Base)
+	p.Signature.Code(c)
+	wire.SliceFunc(c, &p.Steps, maxProofSteps, func(c *wire.Codec, step *Step) {
+		codeConfig(&step.Config)
+		wire.Optional(c, &step.Certificate)
+		wire.Optional(c, &step.Recovery)
+	})
+}
+
+// Code implements wire.Value.
+func (r *RecoveryProof) Code(c *wire.Codec) {
+	r.Order.Code(c)
+	wire.SliceFunc(c, &r.Promises, MaxPredecessors, func(c *wire.Codec, promises *Promises) {
+		wire.Ref(c, &promises.Config)
+		wire.Ref(c, &promises.Certificate)
+	})
+}
+
+// Code implements wire.Value.
+func (o *OrderProof) Code(c *wire.Codec) {
+	wire.Optional(c, &o.Arbiter)
+	if o.Arbiter == nil {
+		o.OperatorSignature.Code(c)
+	} else {
+		wire.Ref(c, &o.Ready)
+	}
+}

@@ -1,0 +1,158 @@
+package ring
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/wire"
+)
+
+// ErrUnproven is wrapped by every verification error of this package.
+var ErrUnproven = errors.New("verification failed")
+
+const statementDomain = "pollen statement v1\x00"
+
+// ClaimKind is the meaning of a Claim.
+type ClaimKind uint8
+
+// The claims that a member of a configuration signs.
+const (
+	// ClaimReport publishes a Report. Round is a counter and Subject the hash of the report.
+	ClaimReport ClaimKind = iota
+	// ClaimRound announces that the member entered agreement round Round.
+	ClaimRound
+	// ClaimPrevote and ClaimPrecommit are the agreement votes for the DecisionHash in Subject.
+	ClaimPrevote
+	ClaimPrecommit
+	// ClaimReady announces that the member holds the state of the configuration Subject.
+	ClaimReady
+	// ClaimRetire announces that the member no longer answers reads in this configuration.
+	ClaimRetire
+	// ClaimStall asks the arbiter for the recovery Subject. Round is a counter.
+	ClaimStall
+	// ClaimPromise gives up this configuration for the recovery Subject of generation Round.
+	ClaimPromise
+	// ClaimKindCount is the number of kinds.
+	ClaimKindCount
+)
+
+// Claim is the signed content of a Statement or Certificate.
+type Claim struct {
+	Kind    ClaimKind
+	Round   uint64
+	Subject Hash
+}
+
+// Code implements wire.Value.
+func (m *Claim) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Kind)
+	c.Require(m.Kind < ClaimKindCount, "unknown claim kind")
+	wire.Uint(c, &m.Round)
+	if m.Kind != ClaimRound && m.Kind != ClaimRetire {
+		m.Subject.Code(c)
+	}
+}
+
+// buildSignedMessage binds the claim to the signer's configuration. ClaimReady is bound to its
+// subject only, so that it also counts in the earlier configurations of the signer.
+func (m Claim) buildSignedMessage(configHash Hash) []byte {
+	if m.Kind == ClaimReady {
+		configHash = Hash{}
+	}
+	message := append(append(make([]byte, 0, 128), statementDomain...), byte(m.Kind))
+	message = binary.BigEndian.AppendUint64(message, m.Round)
+	return append(append(message, m.Subject[:]...), configHash[:]...)
+}
+
+// Statement is a claim signed by one member.
+type Statement struct {
+	Claim
+	Slot uint8
+	// Report is set exactly if Kind is ClaimReport.
+	Report    *Report
+	Signature identity.Signature
+}
+
+// SignStatement signs claim as the holder of slot in the configuration configHash.
+func SignStatement(key *identity.Key, configHash Hash, slot int, claim Claim) *Statement {
+	return &Statement{Claim: claim, Slot: uint8(slot), Signature: key.Sign(claim.buildSignedMessage(configHash))}
+}
+
+// IsValid reports whether the holder of s.Slot in config, whose hash is configHash, signed s.
+func (s *Statement) IsValid(config *Config, configHash Hash) bool {
+	return int(s.Slot) < config.Size() &&
+		(s.Kind != ClaimReport || s.Report != nil && s.Report.Hash() == s.Subject) &&
+		config.Members[s.Slot].ID.Verify(s.buildSignedMessage(configHash), s.Signature)
+}
+
+// Code implements wire.Value.
+func (s *Statement) Code(c *wire.Codec) {
+	s.Claim.Code(c)
+	wire.Uint(c, &s.Slot)
+	if s.Kind == ClaimReport {
+		wire.Ref(c, &s.Report)
+	}
+	s.Signature.Code(c)
+}
+
+// Report is one member's current view of failures.
+type Report struct {
+	// Suspects are the members that did not answer this member's probes.
+	Suspects Slots
+	// ListNumber is the Number of the newest candidate list that the member holds.
+	ListNumber uint64
+	// FailedCandidates are the indexes, in that list, of candidates that did not answer.
+	FailedCandidates []uint16
+	// Address is the current address of the member, or zero behind NAT.
+	Address netip.AddrPort
+}
+
+// Hash returns the digest that a ClaimReport signs.
+func (r *Report) Hash() Hash { return sha256.Sum256(wire.Encode(r)) }
+
+// Code implements wire.Value.
+func (r *Report) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Suspects)
+	wire.Uint(c, &r.ListNumber)
+	wire.SliceFunc(c, &r.FailedCandidates, MaxCandidates, wire.Uint[uint16])
+	c.Address(&r.Address)
+}
+
+// Certificate is one claim signed by several members of a configuration.
+type Certificate struct {
+	Claim
+	Signers Slots
+	// Signatures are in slot order.
+	Signatures []identity.Signature
+}
+
+// Verify checks that at least threshold members of config signed a claim of the given kind
+// and subject. It is safe to call on a nil certificate.
+func (t *Certificate) Verify(config *Config, kind ClaimKind, subject Hash, threshold int) error {
+	if t == nil || t.Kind != kind || t.Subject != subject {
+		return fmt.Errorf("%w: certificate of %s is missing or has another claim", ErrUnproven, config.Ref)
+	}
+	if t.Signers&^config.AllSlots() != 0 || t.Signers.Count() != len(t.Signatures) || len(t.Signatures) < threshold {
+		return fmt.Errorf("%w: certificate of %s has %d signatures, expected %d distinct members",
+			ErrUnproven, config.Ref, len(t.Signatures), threshold)
+	}
+	message, index := t.buildSignedMessage(config.Hash()), 0
+	for slot := range t.Signers.All() {
+		if !config.Members[slot].ID.Verify(message, t.Signatures[index]) {
+			return fmt.Errorf("%w: invalid signature of slot %d in %s", ErrUnproven, slot, config.Ref)
+		}
+		index++
+	}
+	return nil
+}
+
+// Code implements wire.Value.
+func (t *Certificate) Code(c *wire.Codec) {
+	t.Claim.Code(c)
+	wire.Uint(c, &t.Signers)
+	wire.Slice(c, &t.Signatures, MaxGroupSize)
+}

@@ -1,0 +1,121 @@
+// Package rpc defines the authenticated messaging that protocol state machines use, and routes
+// incoming messages to their handlers. Package transport implements it over datagrams.
+package rpc
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// MaxMessageSize limits the encoding of one message, in bytes.
+const MaxMessageSize = 128 << 10
+
+// Errors of Call.
+var (
+	ErrTimeout         = errors.New("no reply before the timeout")
+	ErrOverloaded      = errors.New("too many pending requests")
+	ErrUnexpectedReply = errors.New("reply has an unexpected type")
+)
+
+// Transport exchanges encrypted messages with peers that are named by their keys. Messages can
+// be lost, duplicated, reordered and replayed, so handlers must be idempotent; a reply is bound
+// to its request and so is fresh. A message to the local peer is delivered without a socket.
+// Callbacks never run from inside the call that registered them.
+type Transport interface {
+	// Self returns the local peer's ID.
+	Self() identity.ID
+	// SetHandler sets the receiver of all requests and one-way messages.
+	SetHandler(handler func(*Request))
+	// Send transmits a one-way message once.
+	Send(to ring.Contact, m message.Message)
+	// Call transmits a request and retransmits it until a reply arrives or options.Timeout
+	// passes. Unless it is cancelled, onReply runs once with a reply or an error.
+	Call(to ring.Contact, m message.Message, options CallOptions, onReply func(message.Message, error)) env.Cancel
+	// Discover asks address for its ID. The answer is not authenticated.
+	Discover(address netip.AddrPort, timeout time.Duration, onResult func(identity.ID, error)) env.Cancel
+	// GetLink returns what is known about a peer; the zero Link if nothing.
+	GetLink(id identity.ID) Link
+	// DeriveVoteKey returns a MAC key that only the local peer and id know. Both derive the
+	// same key. It returns false if id is not a valid public key.
+	DeriveVoteKey(id identity.ID) ([32]byte, bool)
+}
+
+// CallOptions control one request.
+type CallOptions struct {
+	// Timeout is the deadline of the call. For a bulk call it starts at the first transmission.
+	Timeout time.Duration
+	// ReplySize is the expected total size of the replies, in bytes. The transport pads the
+	// request so that a peer that has not verified the local address can send that much
+	// without an extra round trip.
+	ReplySize int
+	// Once disables retransmission of a request that got no answer at all, for callers that
+	// hedge by themselves. Missing fragments of a partial reply are still requested.
+	Once bool
+	// Stream keeps the call open after a reply: onReply runs for each reply, and finally with
+	// ErrTimeout unless the call is cancelled.
+	Stream bool
+	// Bulk queues the call under the congestion window for state transfer.
+	Bulk bool
+}
+
+// Request is an incoming request or one-way message.
+type Request struct {
+	// From is the authenticated sender.
+	From identity.ID
+	// Address is the source address, or zero if the message was relayed.
+	Address netip.AddrPort
+	// Verified reports whether the sender has shown that it receives at Address.
+	Verified bool
+	Message  message.Message
+	// Reply sends a reply, at once or later, and several times for a stream. It does nothing
+	// for a one-way message.
+	Reply func(message.Message)
+}
+
+// Link is the local view of the path to one peer. Times are on the env.Env.Now clock, and
+// zero means never or unknown.
+type Link struct {
+	// RTT is the smoothed round-trip time.
+	RTT time.Duration
+	// LastReceived and LastSent are the times of the latest authenticated datagrams.
+	LastReceived, LastSent time.Duration
+	// Address is the latest verified address of the peer.
+	Address netip.AddrPort
+	// FailureCount is the number of calls that timed out since LastReceived.
+	FailureCount int
+}
+
+// Mux routes incoming messages by type. It drops messages without a handler.
+type Mux struct {
+	handlers [256]func(*Request)
+}
+
+// Dispatch runs the handler of request.
+func (x *Mux) Dispatch(request *Request) {
+	if handler := x.handlers[message.GetType(request.Message).Kind]; handler != nil {
+		handler(request)
+	}
+}
+
+// Handle sets the handler of the message type M.
+func Handle[M message.Message](x *Mux, handler func(*Request, M)) {
+	var zero M
+	x.handlers[message.GetType(zero).Kind] = func(request *Request) { handler(request, request.Message.(M)) }
+}
+
+// Call is Transport.Call for a request whose reply has the type R.
+func Call[R message.Message](t Transport, to ring.Contact, m message.Message, options CallOptions, onReply func(R, error)) env.Cancel {
+	return t.Call(to, m, options, func(m message.Message, err error) {
+		reply, matches := m.(R)
+		if err == nil && !matches {
+			err = ErrUnexpectedReply
+		}
+		onReply(reply, err)
+	})
+}
