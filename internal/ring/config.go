@@ -93,6 +93,9 @@ type Order struct {
 	SuccessorHash Hash
 	// Newest is the newest configuration that Successor replaces.
 	Newest Ref
+	// Strict makes the recovery need a StrictMajority of each predecessor. The arbiter sets it
+	// when the network looks partitioned.
+	Strict bool
 }
 
 // Code implements wire.Value.
@@ -100,6 +103,7 @@ func (o *Order) Code(c *wire.Codec) {
 	o.Successor.Code(c)
 	o.SuccessorHash.Code(c)
 	o.Newest.Code(c)
+	c.Flags(&o.Strict)
 }
 
 // Config is the membership of one group in one epoch. It is immutable once shared.
@@ -121,8 +125,6 @@ type Config struct {
 	RotationCursor uint8
 	// Absorbing commits a lower half to absorb its sibling before it splits or yields.
 	Absorbing bool
-	// Strict makes a recovery need 5/8 of each predecessor instead of a majority.
-	Strict bool
 	// Order is nil until the group has acted as an arbiter.
 	Order *Order
 	// Members has 1 to MaxGroupSize distinct peers, indexed by slot.
@@ -141,14 +143,8 @@ func (c *Config) FaultLimit() int { return c.Size() - c.Quorum() }
 // Majority returns the smallest number of members above one half: 33 of 64.
 func (c *Config) Majority() int { return c.Size()/2 + 1 }
 
-// RecoveryQuorum returns the number of members of predecessor that must promise to the
-// recovery c: 33 of 64, or 40 if c is strict.
-func (c *Config) RecoveryQuorum(predecessor *Config) int {
-	if c.Strict {
-		return max(predecessor.Majority(), predecessor.Size()*5/8)
-	}
-	return predecessor.Majority()
-}
+// StrictMajority returns the number of survivors that a strict recovery needs: 40 of 64.
+func (c *Config) StrictMajority() int { return max(c.Majority(), c.Size()*5/8) }
 
 // IsListExhausted reports whether half a full group was replaced from one candidate list. Such
 // a group has drifted towards colluders, so it refuses writes and does not arbitrate.
@@ -222,7 +218,7 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	wire.Uint(codec, &c.ReserveCursor)
 	wire.Uint(codec, &c.ReplacementCount)
 	wire.Uint(codec, &c.RotationCursor)
-	codec.Flags(&c.Absorbing, &c.Strict)
+	codec.Flags(&c.Absorbing)
 	wire.Optional(codec, &c.Order)
 	c.codeMembers(codec, base)
 }

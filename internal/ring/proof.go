@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	maxProofSteps       = 64
+	// MaxProofSteps limits the steps of a Proof.
+	MaxProofSteps = 64
+
 	countersignDomain   = "pollen countersignature v1\x00"
 	operatorOrderDomain = "pollen operator order v1\x00"
 )
@@ -120,12 +122,20 @@ func (r *RecoveryProof) verify(network *Network, previous, successor *Config) er
 		if promises.Config.Hash() != successor.Predecessors[index] {
 			return fmt.Errorf("%w: %s is not a predecessor of %s", ErrUnproven, promises.Config.Ref, successor.Ref)
 		}
-		threshold := successor.RecoveryQuorum(promises.Config)
+		threshold := r.Order.Threshold(promises.Config)
 		if err := promises.Certificate.Verify(promises.Config, ClaimPromise, successor.Hash(), threshold); err != nil {
 			return err
 		}
 	}
 	return r.Order.Verify(network, successor)
+}
+
+// Threshold returns the number of members of predecessor that must promise to the recovery.
+func (o *OrderProof) Threshold(predecessor *Config) int {
+	if o.Arbiter != nil && o.Arbiter.Config().Order != nil && o.Arbiter.Config().Order.Strict {
+		return predecessor.StrictMajority()
+	}
+	return predecessor.Majority()
 }
 
 // Verify checks that o orders the recovery successor.
@@ -155,15 +165,12 @@ func (p *Proof) Code(c *wire.Codec) { p.CodeDelta(c, nil) }
 // CodeDelta codes p without the members of its base that hold the same slot in known.
 func (p *Proof) CodeDelta(c *wire.Codec, known []Member) {
 	codeConfig := func(config **Config) {
-		if *config == nil {
-			*config = new(Config)
-		}
-		(*config).CodeDelta(c, known)
+		codeConfigDelta(c, config, known)
 		known = (*config).Members
 	}
 	codeConfig(&p.Base)
 	p.Signature.Code(c)
-	wire.SliceFunc(c, &p.Steps, maxProofSteps, func(c *wire.Codec, step *Step) {
+	wire.SliceFunc(c, &p.Steps, MaxProofSteps, func(c *wire.Codec, step *Step) {
 		codeConfig(&step.Config)
 		wire.Optional(c, &step.Certificate)
 		wire.Optional(c, &step.Recovery)

@@ -1,0 +1,227 @@
+package message
+
+import (
+	"net/netip"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[Update](64, "update", PriorityControl)
+	register[Pull](65, "pull", PriorityControl)
+	register[Describe](66, "describe", PriorityControl)
+	register[Description](67, "description", PriorityNormal)
+	register[ListRequest](68, "list_request", PriorityControl)
+	register[ListReply](69, "list_reply", PriorityNormal)
+	register[Invitation](70, "invitation", PriorityControl)
+	register[LearnerStatus](71, "learner_status", PriorityControl)
+	register[Departure](72, "departure", PriorityControl)
+}
+
+// Limits of an Update.
+const (
+	MaxUpdateStatements = ring.MaxGroupSize
+	MaxRelatedTags      = 8
+)
+
+// Tag is the start of a configuration hash. It selects a configuration; it certifies nothing.
+type Tag [8]byte
+
+// NewTag returns the tag of a configuration hash.
+func NewTag(hash ring.Hash) Tag { return Tag(hash[:8]) }
+
+// Code implements wire.Value.
+func (t *Tag) Code(c *wire.Codec) { c.Fixed(t[:]) }
+
+// Update carries self-certifying facts about the configuration Tag. It is pushed one-way, and
+// it is the reply to Pull.
+type Update struct {
+	Tag        Tag
+	Statements []*ring.Statement
+	// Proposal is the content of the current proposer's prevote.
+	Proposal *Proposal
+	// Lock is the value with the highest prevote certificate.
+	Lock *Lock
+	// Activation holds one ClaimRetire certificate for each predecessor, or the ClaimReady
+	// certificate of a recovery.
+	Activation       []*ring.Certificate
+	Countersignature *identity.Signature
+	// Related names configurations that the receiver should Describe unless it knows them.
+	Related []Tag
+}
+
+// Code implements wire.Value.
+func (m *Update) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	wire.SliceFunc(c, &m.Statements, MaxUpdateStatements, wire.Ref[ring.Statement])
+	wire.Optional(c, &m.Proposal)
+	wire.Optional(c, &m.Lock)
+	wire.SliceFunc(c, &m.Activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])
+	wire.Optional(c, &m.Countersignature)
+	wire.Slice(c, &m.Related, MaxRelatedTags)
+}
+
+// Transition is the kind of change that a Proposal makes.
+type Transition uint8
+
+// The transitions. Only TransitionMembers changes the members.
+const (
+	TransitionMembers Transition = iota
+	TransitionSplit
+	TransitionAbsorb
+	TransitionYield
+	TransitionMerge
+	TransitionOrder
+	TransitionStrictOrder
+)
+
+// Proposal holds the inputs from which every member derives the same next configuration.
+type Proposal struct {
+	Transition Transition
+	ListNumber uint64
+	// Vacant are the slots whose members a majority suspects.
+	Vacant ring.Slots
+	// Skipped are the indexes of candidates that a majority reports as failed.
+	Skipped []uint16
+	Moves   []Move
+}
+
+// Move is a new address that a member reported for itself.
+type Move struct {
+	Slot    uint8
+	Address netip.AddrPort
+}
+
+// Code implements wire.Value.
+func (m *Proposal) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Transition)
+	wire.Uint(c, &m.ListNumber)
+	wire.Uint(c, &m.Vacant)
+	wire.SliceFunc(c, &m.Skipped, ring.MaxCandidates, wire.Uint[uint16])
+	wire.SliceFunc(c, &m.Moves, ring.MaxGroupSize, func(c *wire.Codec, move *Move) {
+		wire.Uint(c, &move.Slot)
+		c.Address(&move.Address)
+	})
+}
+
+// Lock is a next configuration with a quorum of prevotes from one round.
+type Lock struct {
+	Config   *ring.Config
+	Prevotes *ring.Certificate
+}
+
+// Code implements wire.Value.
+func (m *Lock) Code(c *wire.Codec) {
+	wire.Ref(c, &m.Config)
+	wire.Ref(c, &m.Prevotes)
+}
+
+// Pull asks for the facts about the configuration Tag that the sender lacks.
+type Pull struct {
+	Tag Tag
+	// Ref lets a peer that has moved on name the newer configurations.
+	Ref ring.Ref
+	// Salt selects the signature byte that Inventories use as a fingerprint.
+	Salt uint8
+	// Inventories has one entry for each kind of statement that the sender asks for.
+	Inventories                                           []Inventory
+	LockRound                                             uint64
+	NeedsProposal, NeedsActivation, NeedsCountersignature bool
+}
+
+// Inventory lists the statements of one kind that the sender of a Pull holds.
+type Inventory struct {
+	Kind  ring.ClaimKind
+	Slots ring.Slots
+	// Fingerprints has one byte for each of Slots.
+	Fingerprints []byte
+}
+
+// Code implements wire.Value.
+func (m *Pull) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	m.Ref.Code(c)
+	wire.Uint(c, &m.Salt)
+	wire.SliceFunc(c, &m.Inventories, int(ring.ClaimKindCount), func(c *wire.Codec, inventory *Inventory) {
+		wire.Uint(c, &inventory.Kind)
+		wire.Uint(c, &inventory.Slots)
+		c.Bytes(&inventory.Fingerprints, ring.MaxGroupSize)
+		c.Require(inventory.Kind < ring.ClaimKindCount && len(inventory.Fingerprints) == inventory.Slots.Count(), "invalid inventory")
+	})
+	wire.Uint(c, &m.LockRound)
+	c.Flags(&m.NeedsProposal, &m.NeedsActivation, &m.NeedsCountersignature)
+}
+
+// Describe asks for the Description of a configuration. The reply is Ack if it is unknown.
+type Describe struct {
+	Tag Tag
+}
+
+// Code implements wire.Value.
+func (m *Describe) Code(c *wire.Codec) { m.Tag.Code(c) }
+
+// Description is a configuration with its evidence: a Proof, or the Order of a recovery that
+// has no proof yet. As a request it delivers an operator's order, and the reply is Ack.
+type Description struct {
+	ring.Succession
+	Proof *ring.Proof
+	Order *ring.OrderProof
+}
+
+// Code implements wire.Value.
+func (m *Description) Code(c *wire.Codec) {
+	m.Succession.Code(c)
+	hasProof := m.Proof != nil
+	c.Flags(&hasProof)
+	if hasProof {
+		if m.Proof == nil {
+			m.Proof = new(ring.Proof)
+		}
+		m.Proof.CodeDelta(c, m.Config.Members)
+	}
+	wire.Optional(c, &m.Order)
+}
+
+// ListRequest asks a member of the configuration Tag for its candidate list.
+type ListRequest struct {
+	Tag Tag
+}
+
+// Code implements wire.Value.
+func (m *ListRequest) Code(c *wire.Codec) { m.Tag.Code(c) }
+
+// ListReply answers ListRequest. List is nil if the member has none.
+type ListReply struct {
+	List *ring.CandidateList
+}
+
+// Code implements wire.Value.
+func (m *ListReply) Code(c *wire.Codec) { wire.Optional(c, &m.List) }
+
+// Invitation asks a candidate to copy the range of the configuration Tag.
+type Invitation struct {
+	Tag Tag
+}
+
+// Code implements wire.Value.
+func (m *Invitation) Code(c *wire.Codec) { m.Tag.Code(c) }
+
+// LearnerStatus answers Invitation. A learner also sends it one-way when its copy completes.
+type LearnerStatus struct {
+	Tag    Tag
+	Copied bool
+}
+
+// Code implements wire.Value.
+func (m *LearnerStatus) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	c.Flags(&m.Copied)
+}
+
+// Departure announces a graceful exit, one-way.
+type Departure struct{}
+
+// Code implements wire.Value.
+func (*Departure) Code(*wire.Codec) {}

@@ -1,0 +1,44 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[OrderRequest](80, "order_request", PriorityNormal)
+	register[OrderReply](81, "order_reply", PriorityNormal)
+	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityControl)
+	register[RecoveryStatus](83, "recovery_status", PriorityNormal)
+}
+
+// OrderRequest delivers a recovery request to a member of the arbiter.
+type OrderRequest struct {
+	ring.RecoveryRequest
+}
+
+// OrderReply answers OrderRequest with the arbiter's latest order for that range, or nil.
+type OrderReply struct {
+	Order *ring.OrderProof
+}
+
+// Code implements wire.Value.
+func (m *OrderReply) Code(c *wire.Codec) { wire.Optional(c, &m.Order) }
+
+// RecoveryStatusRequest asks a member, for the operator, whether its group is stalled. The
+// operator orders the recovery by sending the members a Description with an Order.
+type RecoveryStatusRequest struct {
+	Prefix keyspace.Prefix
+}
+
+// Code implements wire.Value.
+func (m *RecoveryStatusRequest) Code(c *wire.Codec) { m.Prefix.Code(c) }
+
+// RecoveryStatus answers RecoveryStatusRequest. Request is nil unless a majority reports a stall.
+type RecoveryStatus struct {
+	Request *ring.RecoveryRequest
+}
+
+// Code implements wire.Value.
+func (m *RecoveryStatus) Code(c *wire.Codec) { wire.Optional(c, &m.Request) }
