@@ -126,8 +126,11 @@ type Pull struct {
 	// Salt selects the signature byte that Inventories use as a fingerprint.
 	Salt uint8
 	// Inventories has one entry for each kind of statement that the sender asks for.
-	Inventories                                           []Inventory
-	LockRound                                             uint64
+	Inventories []Inventory
+	// NeedsLock asks for a lock from a round above LockRound.
+	NeedsLock bool
+	LockRound uint64
+
 	NeedsProposal, NeedsActivation, NeedsCountersignature bool
 }
 
@@ -151,7 +154,7 @@ func (m *Pull) Code(c *wire.Codec) {
 		c.Require(inventory.Kind < ring.ClaimKindCount && len(inventory.Fingerprints) == inventory.Slots.Count(), "invalid inventory")
 	})
 	wire.Uint(c, &m.LockRound)
-	c.Flags(&m.NeedsProposal, &m.NeedsActivation, &m.NeedsCountersignature)
+	c.Flags(&m.NeedsLock, &m.NeedsProposal, &m.NeedsActivation, &m.NeedsCountersignature)
 }
 
 // Describe asks for the Description of a configuration. The reply is Ack if it is unknown.

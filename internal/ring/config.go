@@ -125,6 +125,9 @@ type Config struct {
 	RotationCursor uint8
 	// Absorbing commits a lower half to absorb its sibling before it splits or yields.
 	Absorbing bool
+	// SplitEpochs are the epochs of the splits that lead to Prefix, without those before
+	// genesis. Two halves merge only if they come from the same split.
+	SplitEpochs []uint64
 	// Order is nil until the group has acted as an arbiter.
 	Order *Order
 	// Members has 1 to MaxGroupSize distinct peers, indexed by slot.
@@ -158,11 +161,21 @@ func (c *Config) FindSlot(id identity.ID) int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
 }
 
+// Reachable returns the members that have an address.
+func (c *Config) Reachable() (reachable Slots) {
+	for slot, member := range c.Members {
+		if member.Address.IsValid() {
+			reachable = reachable.With(slot)
+		}
+	}
+	return reachable
+}
+
 // Anchors returns the first MaxAnchors reachable members. Every member sends them heartbeats,
 // so they detect failures first and can forward to members behind NAT.
 func (c *Config) Anchors() (anchors Slots) {
-	for slot, member := range c.Members {
-		if member.Address.IsValid() && anchors.Count() < MaxAnchors {
+	for slot := range c.Reachable().All() {
+		if anchors.Count() < MaxAnchors {
 			anchors = anchors.With(slot)
 		}
 	}
@@ -219,6 +232,7 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	wire.Uint(codec, &c.ReplacementCount)
 	wire.Uint(codec, &c.RotationCursor)
 	codec.Flags(&c.Absorbing)
+	wire.SliceFunc(codec, &c.SplitEpochs, MaxDepth, wire.Uint[uint64])
 	wire.Optional(codec, &c.Order)
 	c.codeMembers(codec, base)
 }

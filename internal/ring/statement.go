@@ -32,7 +32,7 @@ const (
 	ClaimReady
 	// ClaimRetire announces that the member no longer answers reads in this configuration.
 	ClaimRetire
-	// ClaimStall asks the arbiter for the recovery Subject. Round is a counter.
+	// ClaimStall asks the arbiter for the recovery Subject. It travels inside a Report.
 	ClaimStall
 	// ClaimPromise gives up this configuration for the recovery Subject of generation Round.
 	ClaimPromise
@@ -85,8 +85,16 @@ func SignStatement(key *identity.Key, configHash Hash, slot int, claim Claim) *S
 // IsValid reports whether the holder of s.Slot in config, whose hash is configHash, signed s.
 func (s *Statement) IsValid(config *Config, configHash Hash) bool {
 	return int(s.Slot) < config.Size() &&
-		(s.Kind != ClaimReport || s.Report != nil && s.Report.Hash() == s.Subject) &&
+		(s.Kind != ClaimReport || s.hasValidReport(config, configHash)) &&
 		config.Members[s.Slot].ID.Verify(s.buildSignedMessage(configHash), s.Signature)
+}
+
+func (s *Statement) hasValidReport(config *Config, configHash Hash) bool {
+	if s.Report == nil || s.Report.Hash() != s.Subject {
+		return false
+	}
+	stall := s.Report.Stall
+	return stall == nil || stall.Kind == ClaimStall && stall.Slot == s.Slot && stall.IsValid(config, configHash)
 }
 
 // Code implements wire.Value.
@@ -109,6 +117,8 @@ type Report struct {
 	FailedCandidates []uint16
 	// Address is the current address of the member, or zero behind NAT.
 	Address netip.AddrPort
+	// Stall is the member's ClaimStall statement while its group cannot form a quorum.
+	Stall *Statement
 }
 
 // Hash returns the digest that a ClaimReport signs.
@@ -120,6 +130,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Uint(c, &r.ListNumber)
 	wire.SliceFunc(c, &r.FailedCandidates, MaxCandidates, wire.Uint[uint16])
 	c.Address(&r.Address)
+	wire.Optional(c, &r.Stall)
 }
 
 // Certificate is one claim signed by several members of a configuration.

@@ -1,0 +1,82 @@
+package group
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// candidateSet tracks the invitations to the candidates of one list, by list index.
+type candidateSet struct {
+	list    *ring.CandidateList
+	states  map[uint16]*candidateState
+	resetAt time.Duration
+}
+
+type candidateState struct {
+	invitedAt               time.Duration
+	pending, failed, copied bool
+}
+
+// inviteCandidates invites the chosen candidates, and also those that come next if the locally
+// failed ones are skipped, so that learners start before a majority has reported. It reports
+// whether every chosen candidate has copied the range.
+func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) bool {
+	// With no candidate left, the failed ones get another chance after each batch interval.
+	if m.candidates.list != list || m.lacksCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
+		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
+	}
+	local := *proposal
+	local.Skipped = slices.Concat(proposal.Skipped, m.listUnresponsiveCandidates())
+	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
+		m.invite(index)
+	}
+	return !slices.ContainsFunc(chosen, func(index uint16) bool { return !m.candidates.states[index].copied })
+}
+
+func (m *membership) invite(index uint16) {
+	state := m.candidates.states[index]
+	if state == nil {
+		state = &candidateState{}
+		m.candidates.states[index] = state
+	}
+	if state.pending || !m.isDue(&state.invitedAt, m.timing.heartbeat*3/4) {
+		return
+	}
+	state.pending = true
+	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.timing.probe}
+	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
+		state.pending, state.failed, state.copied = false, err != nil, err == nil && (status.Copied || state.copied)
+		m.scheduleTick(m.timing.debounce)
+	})
+}
+
+// listUnresponsiveCandidates returns the candidates of the current list that did not answer.
+func (m *membership) listUnresponsiveCandidates() (indexes []uint16) {
+	if m.candidates.list != m.findList() {
+		return nil
+	}
+	for _, index := range slices.Sorted(maps.Keys(m.candidates.states)) {
+		if m.candidates.states[index].failed {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (g *Manager) handleLearnerStatus(request *rpc.Request, status *message.LearnerStatus) {
+	m := g.findMembership(status.Tag)
+	if m == nil || !status.Copied {
+		return
+	}
+	for index, state := range m.candidates.states {
+		if m.candidates.list.Candidates[index].ID == request.From && !state.copied {
+			state.copied = true
+			m.scheduleTick(g.timing.debounce)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// listsPerTerm is the number of candidate lists after which every slot has rotated.
+const listsPerTerm = 16
+
+// draftSuccessor returns the next epoch of current with the same members.
+func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
+	next := *current
+	next.Epoch++
+	next.Origin = origin
+	next.Predecessors = []ring.Hash{current.Hash()}
+	next.Members = slices.Clone(current.Members)
+	return &next
+}
+
+// assignment fills slots from a candidate list. It is a pure function of its inputs, so every
+// member derives the same configuration from a proposal.
+type assignment struct {
+	next *ring.Config
+	// chosen holds the list indexes of the candidates that got a slot.
+	chosen []uint16
+	// unfilled holds the vacant slots for which the list has no candidate.
+	unfilled ring.Slots
+
+	list     *ring.CandidateList
+	excluded map[identity.ID]bool
+}
+
+// assignSlots applies proposal to current, replacing at most replacementLimit members. list is
+// the list that the proposal names, or nil.
+func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
+	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: map[identity.ID]bool{}}
+	for _, move := range proposal.Moves {
+		a.next.Members[move.Slot].Address = move.Address
+	}
+	if list == nil {
+		a.unfilled = proposal.Vacant
+		return a
+	}
+	for _, member := range current.Members {
+		a.excluded[member.ID] = true
+	}
+	for _, index := range proposal.Skipped {
+		if int(index) < len(list.Candidates) {
+			a.excluded[list.Candidates[index].ID] = true
+		}
+	}
+	isNewList := list.Number > current.ListNumber
+	if isNewList {
+		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
+	}
+	a.replaceVacant(proposal.Vacant, replacementLimit)
+	if isNewList {
+		a.rotate(proposal.Vacant, replacementLimit)
+	}
+	a.resize(current, replacementLimit)
+	return a
+}
+
+func (a *assignment) replaceVacant(vacant ring.Slots, replacementLimit int) {
+	for slot := range vacant.All() {
+		if len(a.chosen) >= replacementLimit {
+			return
+		}
+		if member, found := a.takeCandidate(slot); found {
+			a.next.Members[slot] = member
+			a.next.ReplacementCount++
+		} else {
+			a.unfilled = a.unfilled.With(slot)
+		}
+	}
+}
+
+// rotate ends the term of the slots at the rotation cursor. A term belongs to its slot, so a
+// replacement inherits what is left of it.
+func (a *assignment) rotate(vacant ring.Slots, replacementLimit int) {
+	size := a.next.Size()
+	for range max(1, size/listsPerTerm) {
+		slot := int(a.next.RotationCursor) % size
+		if !vacant.Has(slot) {
+			if len(a.chosen) >= replacementLimit {
+				return
+			}
+			if member, found := a.takeCandidate(slot); found {
+				a.next.Members[slot] = member
+			}
+		}
+		a.next.RotationCursor = uint8((slot + 1) % size)
+	}
+}
+
+// resize moves the group towards the size in the list. A group at most doubles per epoch, and
+// only the single group of a small ring shrinks, by removing slots that nobody can fill.
+func (a *assignment) resize(current *ring.Config, replacementLimit int) {
+	for a.next.Size() < min(int(a.list.Size), 2*current.Size()) {
+		member, found := a.takeCandidate(a.next.Size())
+		if !found {
+			break
+		}
+		a.next.Members = append(a.next.Members, member)
+	}
+	if current.Prefix.Length > 0 {
+		return
+	}
+	for _, slot := range slices.Backward(slices.Collect(a.unfilled.All())) {
+		if a.next.Size() > int(a.list.Size) && current.Size()-a.next.Size() < replacementLimit {
+			a.next.Members = slices.Delete(a.next.Members, slot, slot+1)
+			a.unfilled = a.unfilled.Without(slot)
+		}
+	}
+}
+
+// takeCandidate returns the first available candidate of slot, or else of the reserve.
+func (a *assignment) takeCandidate(slot int) (ring.Member, bool) {
+	reserveStart := a.list.ReserveStart()
+	for index := slot * ring.CandidatesPerSlot; index < min((slot+1)*ring.CandidatesPerSlot, reserveStart); index++ {
+		if member, taken := a.take(index); taken {
+			return member, true
+		}
+	}
+	reserveSize := len(a.list.Candidates) - reserveStart
+	for offset := range reserveSize {
+		cursor := (int(a.next.ReserveCursor) + offset) % reserveSize
+		if member, taken := a.take(reserveStart + cursor); taken {
+			a.next.ReserveCursor = uint16(cursor + 1)
+			return member, true
+		}
+	}
+	return ring.Member{}, false
+}
+
+func (a *assignment) take(index int) (ring.Member, bool) {
+	candidate := a.list.Candidates[index]
+	if a.excluded[candidate.ID] {
+		return ring.Member{}, false
+	}
+	a.excluded[candidate.ID] = true
+	a.chosen = append(a.chosen, uint16(index))
+	return ring.Member{ID: candidate.ID, Address: candidate.Address}, true
+}

@@ -1,0 +1,234 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/reconcile"
+	"pollen.example/pollen/internal/ring"
+)
+
+// handoff is a member's state in taking a range over and in passing it on.
+type handoff struct {
+	// ready, retired and successors are durable. A member with a successor is frozen.
+	ready, retired bool
+	successors     []*view
+
+	// caughtUp is set once this process knows that its store is not from an old disk.
+	caughtUp bool
+	// served holds the successors for which the freeze or promise is durable.
+	served         []*view
+	reportedActive bool
+
+	createdAt, frozenAt, replacedAt time.Duration
+	cancelTakeover, cancelCatchUp   env.Cancel
+}
+
+// freeze stops writes in this configuration, because successor is decided.
+func (m *membership) freeze(successor *view) {
+	if slices.Contains(m.successors, successor) || len(m.successors) >= maxSuccessors {
+		return
+	}
+	m.successors = append(m.successors, successor)
+	m.frozenAt = m.env.Now()
+	m.cancelRound.Stop()
+	m.log("frozen", "successor", successor.config.Ref)
+	m.startServing()
+	var newcomers ring.Slots
+	for slot, member := range successor.config.Members {
+		if m.config.FindSlot(member.ID) < 0 {
+			newcomers = newcomers.With(slot)
+		}
+	}
+	m.notify(successor.config, newcomers, successor)
+}
+
+// listServedViews returns the configurations for which the member is a source.
+func (m *membership) listServedViews() []*view {
+	if m.promised != nil {
+		return []*view{m.promised}
+	}
+	return slices.Clone(m.successors)
+}
+
+// startServing makes the member a source for its successors, once its freeze or promise is durable.
+func (m *membership) startServing() {
+	m.save()
+	served := m.listServedViews()
+	m.store.Sync(func() { m.served = served })
+}
+
+// listReplacements returns the proven configurations that take the range over from this member.
+func (m *membership) listReplacements() []*view {
+	if m.promised != nil && m.promised.proof != nil {
+		return []*view{m.promised}
+	}
+	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool { return v.config.Origin == ring.OriginYield })
+}
+
+// areAllReplacements reports whether the member has replacements and each satisfies condition.
+func (m *membership) areAllReplacements(condition func(*view) bool) bool {
+	if len(m.successors) == 0 && m.promised == nil {
+		return false
+	}
+	replacements := m.listReplacements()
+	return len(replacements) > 0 && !slices.ContainsFunc(replacements, func(v *view) bool { return !condition(v) })
+}
+
+// isReplaced reports whether the successors are active.
+func (m *membership) isReplaced() bool { return m.areAllReplacements((*view).isActive) }
+
+func (m *membership) isLingerOver() bool {
+	return m.replacedAt != 0 && m.env.Now()-m.replacedAt > m.timing.linger
+}
+
+func (m *membership) advanceHandoff() {
+	for _, v := range append(m.listReplacements(), m.view) {
+		v.updateActivation()
+	}
+	if m.proof != nil && m.promised == nil {
+		m.acquireState()
+		m.retireIfSuccessorsAreReady()
+	}
+	if m.isActive() && !m.reportedActive {
+		m.reportedActive = true
+		m.save()
+		m.counters.count(m.config.Origin)
+		m.log("active")
+		if m.proof != nil && len(m.proof.Steps) > 0 && m.isFirstAnnouncer() {
+			m.announce()
+		}
+		m.scheduleTick(m.timing.debounce)
+	}
+	if m.replacedAt == 0 && m.isReplaced() {
+		m.replacedAt = m.env.Now()
+		m.stopTransfers()
+	}
+}
+
+func (m *membership) retireIfSuccessorsAreReady() {
+	if !m.retired && m.areAllReplacements(func(v *view) bool { return v.isActive() || v.certifyReady() != nil }) {
+		m.retired = true
+	}
+	if m.retired {
+		m.publish(ring.Claim{Kind: ring.ClaimRetire})
+	}
+}
+
+// acquireState starts the transfers that the member needs before it may vote.
+func (m *membership) acquireState() {
+	if !m.ready && len(m.config.Predecessors) == 0 {
+		m.finishTakeover()
+	}
+	if m.ready {
+		m.publish(m.buildReadyClaim())
+	}
+	if m.caughtUp || m.retired || m.replacedAt != 0 {
+		return
+	}
+	if !m.ready && m.cancelTakeover == nil && m.isComplete() {
+		m.startTakeover()
+	}
+	// A late member cannot count on the predecessors, which are dropped after a while.
+	isLate := m.isActive() || m.env.Now()-m.createdAt > m.timing.grace
+	if m.cancelCatchUp == nil && (m.ready || isLate) {
+		m.cancelCatchUp = m.mergeFromQuorum(mergeRequest{
+			sources: m.config, buildScope: m.buildCatchUpScope, prefix: m.config.Prefix, threshold: m.config.Quorum(),
+		}, m.finishCatchUp)
+	}
+}
+
+// buildCatchUpScope accepts frozen sources only once the member is frozen too. So a member that
+// lost its freeze with an old disk cannot catch up without learning the decision again.
+func (m *membership) buildCatchUpScope() reconcile.Scope {
+	if len(m.successors) > 0 {
+		return buildCopyScope(m.view)
+	}
+	return reconcile.Scope{Source: m.tag}
+}
+
+// startTakeover merges the state of every predecessor.
+func (m *membership) startTakeover() {
+	var cancels []env.Cancel
+	remainingCount := len(m.predecessors)
+	for _, predecessor := range m.predecessors {
+		scope := reconcile.Scope{Source: predecessor.tag, Successor: m.tag}
+		request := mergeRequest{
+			sources: predecessor.config, buildScope: func() reconcile.Scope { return scope },
+			prefix: m.config.Prefix, threshold: predecessor.config.Quorum(),
+		}
+		if request.prefix.Covers(predecessor.config.Prefix) {
+			request.prefix = predecessor.config.Prefix
+		}
+		if m.config.Origin == ring.OriginRecovery {
+			request.threshold, request.waitsForAll = predecessor.config.Majority(), true
+			if m.order != nil {
+				request.threshold = m.order.Threshold(predecessor.config)
+			}
+		}
+		cancels = append(cancels, m.mergeFromQuorum(request, func() {
+			if remainingCount--; remainingCount == 0 {
+				m.finishTakeover()
+				m.Manager.advance()
+			}
+		}))
+	}
+	m.cancelTakeover = func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}
+}
+
+// finishTakeover makes the member ready. A restarted process may have acknowledged writes in
+// this configuration that its disk has lost, so it also catches up, unless a predecessor that
+// was current in this process shows that the configuration is new to it.
+func (m *membership) finishTakeover() {
+	m.ready = true
+	m.log("ready")
+	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.caughtUp })
+	if m.store.IsNew() || isContinuing {
+		m.caughtUp = true
+		m.stopTransfers()
+	}
+}
+
+func (m *membership) finishCatchUp() {
+	m.ready, m.caughtUp = true, true
+	m.log("caught up")
+	m.stopTransfers()
+	m.Manager.advance()
+}
+
+func (m *membership) stopTransfers() {
+	m.cancelTakeover.Stop()
+	m.cancelCatchUp.Stop()
+}
+
+// pullHandoffFacts repairs the lost statements and notifications of a handoff.
+func (m *membership) pullHandoffFacts() {
+	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
+		for _, predecessor := range m.predecessors {
+			if predecessor.member == nil || predecessor.member.retired {
+				m.pull(predecessor, ring.ClaimRetire)
+			}
+		}
+	}
+	for _, replacement := range m.listReplacements() {
+		if !m.isFullyKnown(replacement.tag) {
+			m.completeView(replacement)
+		}
+		if replacement.member == nil {
+			m.pull(replacement, ring.ClaimReady)
+		}
+		m.notifyOne(replacement.config, replacement.config.AllSlots()&^replacement.pool.present[ring.ClaimReady], replacement)
+	}
+}
+
+// repair runs anti-entropy with a random member.
+func (m *membership) repair() {
+	if m.caughtUp && m.promised == nil && m.isDue(&m.repairedAt, m.timing.repair) {
+		m.pullFromRandomMember(m.view, &m.repairing)
+	}
+}

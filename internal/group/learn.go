@@ -1,0 +1,199 @@
+package group
+
+import (
+	"errors"
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// Limits on fetching descriptions of unknown configurations.
+const (
+	maxPendingDescribes  = 16
+	maxDescribesPerPeer  = 2
+	maxIgnoredTags       = 64
+	descriptionReplySize = 3500
+)
+
+// Learn takes note of a verified proof from outside the group protocol.
+func (g *Manager) Learn(proof *ring.Proof) {
+	config := proof.Config()
+	isAffected := func(m *membership) bool { return config.Supersedes(m.config.Ref) || config.Ref == m.config.Ref }
+	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
+		return
+	}
+	if v := g.learn(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
+		g.completeView(v)
+	}
+}
+
+// completeView asks a member of v for the proof or the predecessors that v lacks.
+func (g *Manager) completeView(v *view) {
+	if member, found := g.pickMember(v.config); found && !g.isBelowFloor(v.config.Ref) {
+		g.requestDescription(v.tag, member)
+	}
+}
+
+// learn applies a verified description to every membership that it concerns.
+func (g *Manager) learn(description *message.Description) *view {
+	v := g.internDescription(description)
+	if v.proof == nil {
+		g.applyOrder(v)
+	} else {
+		g.applyProven(v)
+		if v.config.Origin == ring.OriginSplit {
+			g.applyOtherHalf(v)
+		}
+	}
+	g.advance()
+	return v
+}
+
+// applyOtherHalf derives the sibling of a split. Its proof follows if the split's precommits do.
+func (g *Manager) applyOtherHalf(half *view) {
+	description := half.describe()
+	description.Config, description.Proof = half.config.OtherHalf(), nil
+	if stepCount := len(half.proof.Steps); stepCount > 0 {
+		if certificate := half.proof.Steps[stepCount-1].Certificate; certificate != nil && certificate.Kind == ring.ClaimPrecommit {
+			description.Proof = half.proof.Truncate(stepCount - 1).Extend(ring.Step{Config: description.Config, Certificate: certificate})
+		}
+	}
+	g.applyProven(g.internDescription(description))
+}
+
+// applyProven handles a configuration that is known to be decided.
+func (g *Manager) applyProven(v *view) {
+	for _, m := range slices.Clone(g.memberships) {
+		switch {
+		case v.succeeds(m.view) && v.config.Origin == ring.OriginRecovery:
+			m.promise(v)
+		case v.succeeds(m.view):
+			m.freeze(v)
+		case v.config.Supersedes(m.config.Ref):
+			// Some configuration after this membership was active, so nobody needs it.
+			m.drop()
+		default:
+			m.acceptYield(v)
+		}
+	}
+	if v.proof == nil || v.config.Origin == ring.OriginYield {
+		return
+	}
+	g.router.Add(v.proof)
+	if v.isComplete() {
+		g.join(v)
+	}
+}
+
+// join returns the local membership in v, and creates it if the peer holds a slot and has
+// never held it before. Otherwise it returns nil.
+func (g *Manager) join(v *view) *membership {
+	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isBelowFloor(v.config.Ref) || g.FindConfig(v.config.Ref) != nil {
+		return v.member
+	}
+	// A configuration that a known one has replaced is joined only to be a source for it.
+	for _, other := range g.memberships {
+		if other.proof != nil && other.config.Supersedes(v.config.Ref) && !other.succeeds(v) {
+			return nil
+		}
+	}
+	m := g.addMembership(v)
+	m.log("membership started")
+	for _, other := range g.memberships {
+		if other.proof != nil && other.succeeds(v) {
+			g.applyProven(other.view)
+			break
+		}
+	}
+	m.save()
+	return m
+}
+
+// requestDescription fetches the configuration tag from a peer, unless it arrives by itself.
+func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
+	if !g.mayDescribe(tag, from.ID) {
+		return
+	}
+	g.describing[tag] = from.ID
+	g.env.After(describeDelay, func() {
+		if g.isFullyKnown(tag) {
+			delete(g.describing, tag)
+			return
+		}
+		options := rpc.CallOptions{Timeout: roundTimeout, ReplySize: descriptionReplySize}
+		rpc.Call(g.transport, from, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
+			delete(g.describing, tag)
+			if err == nil && message.NewTag(description.Config.Hash()) == tag && g.verifyDescription(description) == nil {
+				if v := g.learn(description); v.proof != nil && v.isComplete() {
+					g.ignoredTags.Add(tag, g.env.Now())
+					g.countEarlyInvitations(v)
+				}
+			}
+		})
+	})
+}
+
+func (g *Manager) isFullyKnown(tag message.Tag) bool {
+	v := g.views[tag]
+	return v != nil && v.proof != nil && v.isComplete()
+}
+
+func (g *Manager) mayDescribe(tag message.Tag, from identity.ID) bool {
+	if _, pending := g.describing[tag]; pending || len(g.describing) >= maxPendingDescribes || g.isFullyKnown(tag) {
+		return false
+	}
+	if ignoredAt, found := g.ignoredTags.Get(tag); found && g.env.Now()-ignoredAt < g.timing.tick {
+		return false
+	}
+	pendingCount := 0
+	for _, source := range g.describing {
+		if source == from {
+			pendingCount++
+		}
+	}
+	return pendingCount < maxDescribesPerPeer
+}
+
+func (g *Manager) verifyDescription(description *message.Description) error {
+	if description.Order != nil {
+		if err := description.Order.Verify(g.network, description.Config); err != nil {
+			return err
+		}
+	}
+	if description.Proof == nil {
+		if description.Order == nil || !description.IsComplete() {
+			return errors.New("description has neither a proof nor a complete order")
+		}
+		return nil
+	}
+	if description.Proof.Config().Hash() != description.Config.Hash() {
+		return errors.New("description has the proof of another configuration")
+	}
+	return description.Proof.Verify(g.network)
+}
+
+// buildSenderContact returns the contact of the sender of request, for a call back.
+func buildSenderContact(request *rpc.Request) ring.Contact {
+	if request.Verified {
+		return ring.Contact{ID: request.From, Address: request.Address}
+	}
+	return ring.Contact{ID: request.From}
+}
+
+func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
+	if v := g.views[m.Tag]; v != nil && (v.proof != nil || v.order != nil) {
+		request.Reply(v.describe())
+	} else {
+		request.Reply(&message.Ack{})
+	}
+}
+
+func (g *Manager) handleDescription(request *rpc.Request, description *message.Description) {
+	if g.verifyDescription(description) == nil {
+		g.learn(description)
+		request.Reply(&message.Ack{})
+	}
+}

@@ -1,0 +1,141 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/reconcile"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// maxLearners limits the ranges for which one peer tracks invitations.
+const maxLearners = 64
+
+// learner copies a range that the peer expects to hold soon, and keeps the copy current.
+type learner struct {
+	*Manager
+	source   *view
+	inviters ring.Slots
+	// renewedAt is the time of the latest invitation.
+	renewedAt         time.Duration
+	copied, repairing bool
+	cancelCopy        env.Cancel
+	cancelTick        env.Cancel
+}
+
+// handleInvitation answers at once, because the answer shows that the candidate is alive. The
+// copy starts only when more than FaultLimit members ask, so colluders cannot cause transfers.
+func (g *Manager) handleInvitation(request *rpc.Request, invitation *message.Invitation) {
+	status := &message.LearnerStatus{Tag: invitation.Tag}
+	if !g.isFullyKnown(invitation.Tag) {
+		g.requestDescription(invitation.Tag, buildSenderContact(request))
+		g.rememberInvitation(invitation.Tag, request.From)
+	} else if l := g.countInvitation(g.views[invitation.Tag], request.From); l != nil {
+		status.Copied = l.copied
+	}
+	request.Reply(status)
+}
+
+// rememberInvitation keeps an invitation until the description of its configuration arrives.
+func (g *Manager) rememberInvitation(tag message.Tag, from identity.ID) {
+	if _, pending := g.describing[tag]; !pending {
+		return
+	}
+	inviters, _ := g.earlyInviters.Get(tag)
+	if len(inviters) < 2*ring.MaxGroupSize && !slices.Contains(inviters, from) {
+		g.earlyInviters.Add(tag, append(inviters, from))
+	}
+}
+
+func (g *Manager) countEarlyInvitations(v *view) {
+	inviters, _ := g.earlyInviters.Get(v.tag)
+	g.earlyInviters.Remove(v.tag)
+	for _, inviter := range inviters {
+		g.countInvitation(v, inviter)
+	}
+}
+
+func (g *Manager) countInvitation(v *view, from identity.ID) *learner {
+	slot := v.config.FindSlot(from)
+	if slot < 0 {
+		return nil
+	}
+	l := g.findLearner(v)
+	if l == nil || l.source != v {
+		return nil
+	}
+	if l.inviters = l.inviters.With(slot); l.inviters.Count() > v.config.FaultLimit() {
+		l.renew()
+	}
+	return l
+}
+
+// findLearner returns the learner of the range of v, which it creates or moves on to v. It
+// returns nil at the limit.
+func (g *Manager) findLearner(v *view) *learner {
+	for _, l := range g.learners {
+		if l.source.config.Prefix == v.config.Prefix {
+			if v.config.Supersedes(l.source.config.Ref) {
+				l.source, l.inviters = v, 0
+			}
+			return l
+		}
+	}
+	if len(g.learners) >= maxLearners {
+		return nil
+	}
+	l := &learner{Manager: g, source: v, renewedAt: g.env.Now()}
+	l.cancelTick = env.Repeat(g.env, g.timing.tick, l.tick)
+	g.learners = append(g.learners, l)
+	return l
+}
+
+// renew extends the learner's lifetime, and starts the copy if it has not started.
+func (l *learner) renew() {
+	l.renewedAt = l.env.Now()
+	if l.cancelCopy != nil {
+		return
+	}
+	l.cancelCopy = l.copyRange(l.source.config.Prefix, l.buildSource, func() {
+		l.copied = true
+		for slot := range l.inviters.All() {
+			l.transport.Send(l.source.config.Contact(slot), &message.LearnerStatus{Tag: l.source.tag, Copied: true})
+		}
+		l.scheduleReviews()
+	})
+}
+
+func (l *learner) buildSource() (*ring.Config, reconcile.Scope) {
+	return l.source.config, buildCopyScope(l.source)
+}
+
+func (l *learner) tick() {
+	prefix := l.source.config.Prefix
+	hasJoined := slices.ContainsFunc(l.memberships, func(m *membership) bool {
+		return m.caughtUp && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
+	})
+	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
+		l.cancelTick()
+		l.cancelCopy.Stop()
+		l.learners = slices.DeleteFunc(l.learners, func(other *learner) bool { return other == l })
+		l.markReleased(prefix)
+		return
+	}
+	if l.cancelCopy != nil {
+		l.detector.sendHeartbeats(l.source.config)
+	}
+	if l.copied {
+		l.pullFromRandomMember(l.source, &l.repairing)
+	}
+}
+
+// holdsCopy reports whether the store is nearly current for prefix.
+func (g *Manager) holdsCopy(prefix keyspace.Prefix) bool {
+	return slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.caughtUp && m.config.Prefix.Covers(prefix) }) ||
+		slices.ContainsFunc(g.learners, func(l *learner) bool { return l.copied && l.source.config.Prefix.Covers(prefix) })
+}

@@ -1,0 +1,173 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// firstAnnouncerCount is the number of members that announce a configuration as it activates.
+const firstAnnouncerCount = 2
+
+func getListNumber(list *ring.CandidateList) uint64 {
+	if list == nil {
+		return 0
+	}
+	return list.Number
+}
+
+// findList returns the newest candidate list that the member may use, or nil. After a split or
+// merge, the list of a predecessor serves until the supervisor sends one for the new prefix.
+func (m *membership) findList() (newest *ring.CandidateList) {
+	for _, list := range m.lists {
+		if list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > getListNumber(newest) {
+			newest = list
+		}
+	}
+	return newest
+}
+
+// acceptList keeps list if it is valid and newer than the list of some membership.
+func (g *Manager) acceptList(list *ring.CandidateList) {
+	isNewer := func(m *membership) bool {
+		return list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > getListNumber(m.findList())
+	}
+	if list == nil || !slices.ContainsFunc(g.memberships, isNewer) || list.Verify(g.network) != nil {
+		return
+	}
+	g.lists = append(slices.DeleteFunc(g.lists, func(held *ring.CandidateList) bool { return held.Prefix == list.Prefix }), list)
+	g.writeState(listStatePrefix+list.Prefix.String(), list)
+	g.scheduleReviews()
+}
+
+func (g *Manager) collectLists() {
+	var kept []*ring.CandidateList
+	for _, list := range g.lists {
+		if slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.findList() == list }) {
+			kept = append(kept, list)
+		} else {
+			g.store.SetState(listStatePrefix+list.Prefix.String(), nil)
+		}
+	}
+	g.lists = kept
+}
+
+// fetchList copies the list from a member that reports a newer one, or from any member if the
+// local one has none.
+func (m *membership) fetchList() {
+	list := m.findList()
+	var holders ring.Slots
+	for statement := range m.pool.all(ring.ClaimReport) {
+		if statement.Report.ListNumber > max(getListNumber(list), m.config.ListNumber) {
+			holders = holders.With(int(statement.Slot))
+		}
+	}
+	if holders == 0 && list == nil {
+		holders = m.config.AllSlots()
+	}
+	holders = holders.Without(m.slot) &^ m.detector.listSuspects(m.config) &^ m.listFailures
+	if holders == 0 && m.isDue(&m.listFailuresResetAt, m.timing.heartbeat) {
+		m.listFailures = 0
+	}
+	// While few members hold the list, only a share asks, so that their uplinks are not flooded.
+	if holders == 0 || m.fetchingList || m.env.Random().IntN(m.config.Size()) > 4*holders.Count() {
+		return
+	}
+	m.fetchingList = true
+	slot := m.pickSlot(holders)
+	options := rpc.CallOptions{Timeout: callTimeout}
+	rpc.Call(m.transport, m.config.Contact(slot), &message.ListRequest{Tag: m.tag}, options, func(reply *message.ListReply, err error) {
+		m.fetchingList = false
+		if err == nil {
+			m.acceptList(reply.List)
+		}
+		if m.findList() == list {
+			m.listFailures = m.listFailures.With(slot)
+			m.scheduleTick(fastTick)
+		}
+	})
+}
+
+func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.ListRequest) {
+	reply := &message.ListReply{}
+	if m := g.findMembership(listRequest.Tag); m != nil && m.config.FindSlot(request.From) >= 0 {
+		reply.List = m.findList()
+	}
+	request.Reply(reply)
+}
+
+// contactSupervisor announces the configuration while it lacks a countersignature or a current
+// list. Members take turns at random, so that a group announces a few times per heartbeat.
+func (m *membership) contactSupervisor() {
+	list := m.findList()
+	if number := getListNumber(list); number != m.seenListNumber || m.listSeenAt == 0 {
+		m.seenListNumber, m.listSeenAt = number, m.env.Now()
+	}
+	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2
+	isNeeded := len(m.proof.Steps) > 0 || list == nil || isOverdue || m.config.IsListExhausted() || m.lacksCandidates
+	if isNeeded && len(m.successors) == 0 && m.isDue(&m.announcedAt, m.timing.tick*3/4) && m.env.Random().IntN(m.config.Size()) == 0 {
+		m.announce()
+	}
+}
+
+// isFirstAnnouncer reports whether the member announces the configuration as it activates.
+func (m *membership) isFirstAnnouncer() bool {
+	return (m.slot+int(m.hash[0]))%m.config.Size() < firstAnnouncerCount
+}
+
+func (m *membership) announce() {
+	announcement := &message.Announcement{Proof: m.proof, ListNumber: getListNumber(m.findList())}
+	announcement.RecordCount, announcement.ByteCount = m.store.Usage(m.config.Prefix)
+	options := rpc.CallOptions{Timeout: 2 * time.Second}
+	rpc.Call(m.transport, m.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
+		if err != nil || m.dropped {
+			return
+		}
+		hadSteps := len(m.proof.Steps) > 0
+		m.acceptAssignment(assignment)
+		if hadSteps && len(m.proof.Steps) == 0 {
+			m.sendToMembers([]*ring.Config{m.config}, &message.Update{Tag: m.tag, Countersignature: &m.proof.Signature})
+		}
+	})
+}
+
+func (g *Manager) handleAssignment(request *rpc.Request, assignment *message.Assignment) {
+	g.acceptAssignment(assignment)
+	request.Reply(&message.Ack{})
+}
+
+func (g *Manager) acceptAssignment(assignment *message.Assignment) {
+	g.acceptCountersigned(assignment.Proof)
+	g.acceptList(assignment.List)
+}
+
+func (g *Manager) acceptCountersigned(proof *ring.Proof) {
+	if proof.Verify(g.network) != nil {
+		return
+	}
+	g.Learn(proof)
+	if m := g.findMembership(message.NewTag(proof.Config().Hash())); m != nil {
+		m.save()
+	}
+}
+
+// findAgreedTime returns the latest list time, in Unix seconds, and the highest era among the
+// configurations that the peer holds or copies for key.
+func (g *Manager) findAgreedTime(key keyspace.Key) (unixSeconds uint64, era uint16) {
+	include := func(config *ring.Config) {
+		if config.Prefix.Contains(key) {
+			unixSeconds, era = max(unixSeconds, config.ListNumber/1000), max(era, config.Era)
+		}
+	}
+	for _, m := range g.memberships {
+		include(m.config)
+	}
+	for _, l := range g.learners {
+		include(l.source.config)
+	}
+	return unixSeconds, era
+}

@@ -1,0 +1,228 @@
+// Package group runs a peer's memberships: failure detection, agreement on the next
+// configuration, handoff, splits, merges and recovery. docs/protocol.md gives the rules.
+//
+// The code is level-triggered. Messages and timers only add facts to a view; advance and review
+// then take every step that the facts allow. Facts are self-certifying, are pushed once, and
+// are pulled from random members while a transition is incomplete.
+package group
+
+import (
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/reconcile"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/voter"
+)
+
+// Router finds the configurations of other ranges. lookup.Router implements it.
+type Router interface {
+	Add(proof *ring.Proof)
+	Find(key keyspace.Key) *ring.Proof
+	Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel
+	SampleContacts(count int) []ring.Contact
+}
+
+// Options are the dependencies of a Manager.
+type Options struct {
+	Env       env.Env
+	Transport rpc.Transport
+	Mux       *rpc.Mux
+	Network   *ring.Network
+	Key       *identity.Key
+	Store     *store.Store
+	Router    Router
+	// Contact returns the local contact, and whether its reachability is determined.
+	Contact func() (ring.Contact, bool)
+}
+
+// Manager holds all memberships and learners of one peer.
+type Manager struct {
+	env        env.Env
+	transport  rpc.Transport
+	network    *ring.Network
+	key        *identity.Key
+	store      *store.Store
+	router     Router
+	getContact func() (ring.Contact, bool)
+	reconciler *reconcile.Service
+	timing     timing
+	detector   *detector
+
+	views       map[message.Tag]*view
+	memberships []*membership
+	learners    []*learner
+	lists       []*ring.CandidateList
+	// floors are the dropped memberships. The peer never again joins them or anything older,
+	// because it has forgotten what it signed there.
+	floors []ring.Ref
+
+	describing  map[message.Tag]identity.ID
+	ignoredTags *lru.Cache[message.Tag, time.Duration]
+	// earlyInviters holds the invitations that arrived before their configuration.
+	earlyInviters *lru.Cache[message.Tag, []identity.ID]
+	// releasedAt is when the peer last gave up a range whose records are still stored.
+	releasedAt time.Duration
+	counters   Counters
+}
+
+// New restores the memberships in options.Store and starts them.
+func New(options Options) (*Manager, error) {
+	g := &Manager{
+		env: options.Env, transport: options.Transport, network: options.Network, key: options.Key,
+		store: options.Store, router: options.Router, getContact: options.Contact,
+		timing:     newTiming(options.Network.Timing.Heartbeat),
+		views:      map[message.Tag]*view{},
+		describing: map[message.Tag]identity.ID{},
+		releasedAt: options.Env.Now(),
+	}
+	g.ignoredTags, _ = lru.New[message.Tag, time.Duration](maxIgnoredTags)
+	g.earlyInviters, _ = lru.New[message.Tag, []identity.ID](maxPendingDescribes)
+	g.detector = newDetector(g.env, g.transport, g.timing, g.scheduleReviews)
+	g.reconciler = reconcile.New(g.env, g.transport, options.Mux, g.store, g.network.ID, g)
+	if err := g.restore(); err != nil {
+		return nil, err
+	}
+	g.registerHandlers(options.Mux)
+	env.Repeat(g.env, g.timing.maintenance, g.collectGarbage)
+	return g, nil
+}
+
+func (g *Manager) registerHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, g.handleUpdate)
+	rpc.Handle(mux, g.handlePull)
+	rpc.Handle(mux, g.handleDescribe)
+	rpc.Handle(mux, g.handleDescription)
+	rpc.Handle(mux, g.handleAssignment)
+	rpc.Handle(mux, g.handleListRequest)
+	rpc.Handle(mux, g.handleInvitation)
+	rpc.Handle(mux, g.handleLearnerStatus)
+	rpc.Handle(mux, g.handleOrderRequest)
+	rpc.Handle(mux, g.handleRecoveryStatusRequest)
+	rpc.Handle(mux, g.detector.handleDeparture)
+}
+
+// FindSeat implements voter.Authority.
+func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bool) {
+	var best *membership
+	for _, m := range g.memberships {
+		if !m.config.Prefix.Contains(key) || !m.answersReads() {
+			continue
+		}
+		if best == nil || m.config.Ref == preferred || best.config.Ref != preferred && m.config.Compare(best.config.Ref) > 0 {
+			best = m
+		}
+	}
+	if best == nil {
+		return voter.Seat{}, false
+	}
+	return voter.Seat{Config: best.config, Slot: best.slot, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
+}
+
+// FindConfig implements voter.Authority.
+func (g *Manager) FindConfig(ref ring.Ref) *ring.Config {
+	for _, m := range g.memberships {
+		if m.config.Ref == ref {
+			return m.config
+		}
+	}
+	return nil
+}
+
+// Proofs returns the proofs of the memberships that no successor has replaced.
+func (g *Manager) Proofs() (proofs []*ring.Proof) {
+	for _, m := range g.memberships {
+		if m.proof != nil && !m.isReplaced() {
+			proofs = append(proofs, m.proof)
+		}
+	}
+	return proofs
+}
+
+// Leave tells the other members of each group that this peer exits.
+func (g *Manager) Leave() {
+	var configs []*ring.Config
+	for _, m := range g.memberships {
+		configs = append(configs, m.config)
+	}
+	g.sendToMembers(configs, &message.Departure{})
+}
+
+// sendToMembers sends m once to every other peer that is a member of one of configs.
+func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
+	sent := map[identity.ID]bool{g.key.ID(): true}
+	for _, config := range configs {
+		for slot, member := range config.Members {
+			if !sent[member.ID] {
+				sent[member.ID] = true
+				g.transport.Send(config.Contact(slot), m)
+			}
+		}
+	}
+}
+
+func (g *Manager) findMembership(tag message.Tag) *membership {
+	if v := g.views[tag]; v != nil {
+		return v.member
+	}
+	return nil
+}
+
+// advance takes every step that the known facts allow, in all memberships.
+func (g *Manager) advance() {
+	for _, m := range slices.Clone(g.memberships) {
+		if !m.dropped {
+			m.advance()
+		}
+	}
+}
+
+func (g *Manager) scheduleReviews() {
+	for _, m := range g.memberships {
+		m.scheduleTick(g.timing.debounce)
+	}
+}
+
+// listPrefixes returns the ranges whose records the peer must keep.
+func (g *Manager) listPrefixes() (prefixes []keyspace.Prefix) {
+	for _, m := range g.memberships {
+		prefixes = append(prefixes, m.config.Prefix)
+	}
+	for _, l := range g.learners {
+		prefixes = append(prefixes, l.source.config.Prefix)
+	}
+	return prefixes
+}
+
+func (g *Manager) collectGarbage() {
+	g.collectViews()
+	g.collectLists()
+	g.detector.forgetUnwatched()
+	if g.releasedAt != 0 && g.env.Now()-g.releasedAt > g.timing.retention {
+		g.releasedAt = 0
+		g.store.DeleteOutside(g.listPrefixes())
+	}
+	// The oldest list bounds the time that every group of this peer has agreed on.
+	if len(g.memberships) > 0 {
+		agreedTime := g.memberships[0].config.ListNumber
+		for _, m := range g.memberships {
+			agreedTime = min(agreedTime, m.config.ListNumber)
+		}
+		g.store.PruneExpired(agreedTime / 1000)
+	}
+}
+
+// markReleased starts the retention period of prefix unless the peer still needs it.
+func (g *Manager) markReleased(prefix keyspace.Prefix) {
+	if !slices.ContainsFunc(g.listPrefixes(), func(kept keyspace.Prefix) bool { return kept.Covers(prefix) }) {
+		g.releasedAt = g.env.Now()
+	}
+}

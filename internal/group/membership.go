@@ -1,0 +1,193 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
+)
+
+// membership is the local peer's slot in one configuration.
+type membership struct {
+	*Manager
+	*view
+	slot int
+
+	handoff
+	agreement
+	planning
+	recovery
+	arbitration
+
+	// published holds the latest claim of each kind that this process has signed.
+	published [ring.ClaimKindCount]*ring.Claim
+	dropped   bool
+
+	cancelTick env.Cancel
+	nextTickAt time.Duration
+	// busySince is when the current transition started, or zero.
+	busySince                       time.Duration
+	pulledAt, repairedAt, checkedAt time.Duration
+	repairing                       bool
+}
+
+// addMembership starts the local peer's membership in v.
+func (g *Manager) addMembership(v *view) *membership {
+	now := g.env.Now()
+	m := &membership{Manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
+	m.createdAt = now
+	v.member = m
+	g.memberships = append(g.memberships, m)
+	m.scheduleTick(fastTick)
+	return m
+}
+
+// drop forgets the membership for good.
+func (m *membership) drop() {
+	m.dropped, m.member = true, nil
+	m.cancelTick.Stop()
+	m.cancelRound.Stop()
+	m.stopTransfers()
+	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
+	m.raiseFloor(m.config.Ref)
+	m.store.SetState(m.buildStateName(), nil)
+	m.markReleased(m.config.Prefix)
+	m.log("membership dropped")
+}
+
+func (m *membership) log(event string, attributes ...any) {
+	m.env.Logger().Debug(event, append([]any{"configuration", m.config.Ref}, attributes...)...)
+}
+
+// answersReads reports whether the member may vote on reads.
+func (m *membership) answersReads() bool { return m.caughtUp && !m.retired && m.promised == nil }
+
+// isOpen reports whether the member may acknowledge writes and vote on a successor.
+func (m *membership) isOpen() bool {
+	return m.answersReads() && m.isActive() && len(m.successors) == 0
+}
+
+// listRelatedViews returns the other configurations that the member waits for or acts on.
+func (m *membership) listRelatedViews() []*view {
+	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.yielded)
+	return slices.Compact(slices.DeleteFunc(related, func(v *view) bool { return v == nil }))
+}
+
+// advance takes the steps that a new statement or certificate can enable.
+func (m *membership) advance() {
+	m.advanceHandoff()
+	m.advanceRecovery()
+	m.advanceAgreement()
+	if m.busySince == 0 && !m.dropped && m.isBusy() {
+		m.busySince = m.env.Now()
+		m.scheduleTick(fastTick)
+	}
+}
+
+// isBusy reports whether a transition waits for other members.
+func (m *membership) isBusy() bool {
+	if m.isReplaced() || m.proof == nil {
+		return false
+	}
+	return !m.isOpen() || m.isAgreeing() || m.stalled || m.ordered != nil
+}
+
+// scheduleTick runs tick within delay.
+func (m *membership) scheduleTick(delay time.Duration) {
+	at := m.env.Now() + delay
+	if m.dropped || m.nextTickAt != 0 && m.nextTickAt <= at {
+		return
+	}
+	m.cancelTick.Stop()
+	m.nextTickAt, m.cancelTick = at, m.env.After(delay, m.tick)
+}
+
+// tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
+func (m *membership) tick() {
+	m.nextTickAt = 0
+	if m.isReplaced() && m.isLingerOver() {
+		m.drop()
+		return
+	}
+	if m.proof != nil && !m.isReplaced() {
+		m.review()
+	}
+	m.Manager.advance()
+	delay := m.timing.tick
+	if m.isBusy() {
+		delay = min(delay, max(fastTick, (m.env.Now()-m.busySince)/8))
+	} else {
+		m.busySince = 0
+	}
+	m.scheduleTick(env.AddJitter(m.env, delay))
+}
+
+func (m *membership) review() {
+	m.detector.sendHeartbeats(m.config)
+	m.pullFacts()
+	m.repair()
+	m.checkForNewerConfiguration()
+	if !m.isActive() {
+		return
+	}
+	if m.shortenProof() {
+		m.router.Add(m.proof)
+		m.save()
+	}
+	m.watchMembers()
+	m.fetchList()
+	m.contactSupervisor()
+	m.prepareMerge()
+	m.reviewPlan()
+	m.reviewStall()
+	m.publishReport()
+}
+
+// isDue reports whether interval has passed since *last, and if so sets *last to now.
+func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
+	if *last != 0 && g.env.Now()-*last < interval {
+		return false
+	}
+	*last = g.env.Now()
+	return true
+}
+
+// pickMember returns a random other member of config that is not a suspect, if there is one.
+// It prefers anchors, which need no relay.
+func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
+	others := config.AllSlots()
+	if own := config.FindSlot(g.key.ID()); own >= 0 {
+		others = others.Without(own)
+	}
+	responsive := others &^ g.detector.listSuspects(config)
+	preferred := responsive
+	if g.env.Random().IntN(4) != 0 {
+		preferred &= config.Anchors()
+	}
+	for _, slots := range []ring.Slots{preferred, responsive, others} {
+		if slots != 0 {
+			return config.Contact(g.pickSlot(slots)), true
+		}
+	}
+	return ring.Contact{}, false
+}
+
+// pickSlot returns a random element of slots, which is not empty.
+func (g *Manager) pickSlot(slots ring.Slots) int {
+	return slices.Collect(slots.All())[g.env.Random().IntN(slots.Count())]
+}
+
+// checkForNewerConfiguration asks other groups whether the range has moved on, while the
+// member has not caught up or a transition takes long.
+func (m *membership) checkForNewerConfiguration() {
+	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
+	isIsolated := m.detector.listSuspects(m.config).Count() > m.config.FaultLimit()
+	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.isDue(&m.checkedAt, m.timing.heartbeat) {
+		m.router.Resolve(m.config.Prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
+			if err == nil {
+				m.Learn(proof)
+			}
+		})
+	}
+}

@@ -1,0 +1,137 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+// maxProofSize is the encoded size at which a proof takes no further step. Such a group waits
+// for a countersignature, because a longer proof would not fit a message.
+const maxProofSize = 56 << 10
+
+// planning is the state from which a member decides that a new configuration is due.
+type planning struct {
+	// pendingSince is when a change became possible, and dueSince when the member started to
+	// ask for agreement on it. Both are zero without a change.
+	pendingSince, dueSince time.Duration
+	reportedAt             time.Duration
+
+	candidates      candidateSet
+	lacksCandidates bool
+
+	fetchingList                                 bool
+	listFailures                                 ring.Slots
+	seenListNumber                               uint64
+	listFailuresResetAt, listSeenAt, announcedAt time.Duration
+
+	resizing
+}
+
+// reviewPlan invites the candidates of the next configuration, and starts the agreement once
+// they have copied the range and the change is worth an epoch.
+func (m *membership) reviewPlan() {
+	list, proposal := m.findList(), m.buildMemberProposal()
+	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
+	m.lacksCandidates = uncapped.unfilled != 0
+	if len(m.successors) > 0 && !m.stalled {
+		return
+	}
+	areCopied := m.inviteCandidates(list, proposal, uncapped.chosen)
+	next, now := uncapped.next, m.env.Now()
+	hasTransition := m.chooseTransition() != message.TransitionMembers
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() ||
+		len(uncapped.chosen) >= max(1, m.config.Size()/listsPerTerm)
+	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
+		m.pendingSince, m.dueSince = 0, 0
+		return
+	}
+	if m.pendingSince == 0 {
+		m.pendingSince = now
+	}
+	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > m.timing.batch) {
+		m.dueSince = now
+	}
+}
+
+func (m *membership) isProofFull() bool {
+	stepCount := len(m.proof.Steps)
+	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > maxProofSize
+}
+
+// buildMemberProposal returns the member changes that the reports justify.
+func (m *membership) buildMemberProposal() *message.Proposal {
+	list := m.findList()
+	proposal := &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list)}
+	for statement := range m.pool.all(ring.ClaimReport) {
+		if address := statement.Report.Address; address != m.config.Members[statement.Slot].Address {
+			proposal.Moves = append(proposal.Moves, message.Move{Slot: statement.Slot, Address: address})
+		}
+	}
+	return proposal
+}
+
+// buildProposal returns what the member proposes when no value is locked.
+func (m *membership) buildProposal() *message.Proposal {
+	if transition := m.chooseTransition(); transition != message.TransitionMembers {
+		return &message.Proposal{Transition: transition}
+	}
+	return m.buildMemberProposal()
+}
+
+// chooseTransition returns the transition that precedes member changes, if there is one.
+func (m *membership) chooseTransition() message.Transition {
+	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge}
+	if m.lacksCandidates || m.listVacantSlots().Count() <= m.config.Size()/8 {
+		transitions = append(transitions, message.TransitionYield, message.TransitionAbsorb, message.TransitionSplit)
+	}
+	for _, transition := range transitions {
+		if m.allowsTransition(transition) {
+			return transition
+		}
+	}
+	return message.TransitionMembers
+}
+
+func (m *membership) allowsTransition(transition message.Transition) bool {
+	if transition == message.TransitionOrder || transition == message.TransitionStrictOrder {
+		return m.allowsOrder(transition == message.TransitionStrictOrder)
+	}
+	return m.allowsResize(transition)
+}
+
+// deriveSuccessor returns the configuration that proposal stands for, or nil if the member
+// lacks the inputs. For a split it returns the lower half.
+func (m *membership) deriveSuccessor(proposal *message.Proposal) *ring.Config {
+	switch proposal.Transition {
+	case message.TransitionMembers:
+		list := m.findList()
+		isOutside := func(move message.Move) bool { return int(move.Slot) >= m.config.Size() }
+		if proposal.ListNumber != getListNumber(list) || proposal.Vacant&^m.config.AllSlots() != 0 || slices.ContainsFunc(proposal.Moves, isOutside) {
+			return nil
+		}
+		// The cap lets the continuing members form the next quorum.
+		return assignSlots(m.config, list, proposal, max(1, m.config.FaultLimit())).next
+	case message.TransitionOrder, message.TransitionStrictOrder:
+		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
+	default:
+		return m.deriveResize(proposal.Transition)
+	}
+}
+
+// isJustified reports whether the signed reports, the list and the other local evidence
+// support every part of proposal.
+func (m *membership) isJustified(proposal *message.Proposal) bool {
+	if proposal.Transition != message.TransitionMembers {
+		return m.allowsTransition(proposal.Transition)
+	}
+	supported := m.buildMemberProposal()
+	return proposal.Vacant&^supported.Vacant == 0 && isSubset(proposal.Skipped, supported.Skipped) && isSubset(proposal.Moves, supported.Moves)
+}
+
+func isSubset[T comparable](subset, superset []T) bool {
+	return !slices.ContainsFunc(subset, func(element T) bool { return !slices.Contains(superset, element) })
+}

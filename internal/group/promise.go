@@ -1,0 +1,84 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// applyOrder handles a recovery that is ordered and not yet proven. The peer promises in each
+// predecessor where it holds a slot, also one that it has not heard of before.
+func (g *Manager) applyOrder(successor *view) {
+	for _, predecessor := range successor.predecessors {
+		m := g.join(predecessor)
+		if m == nil || m.ordered != nil && successor.config.Compare(m.ordered.config.Ref) <= 0 {
+			continue
+		}
+		m.ordered, m.orderedAt = successor, g.env.Now()
+		if m.mayPromise(successor) {
+			m.promise(successor)
+		} else {
+			m.save()
+		}
+	}
+}
+
+// mayPromise reports whether successor also replaces every configuration that the member may
+// have helped to take over: decided successors, and the recovery that it promised to before.
+func (m *membership) mayPromise(successor *view) bool {
+	isLeftOut := func(v *view) bool { return v != nil && v.config.Origin != ring.OriginYield && !successor.succeeds(v) }
+	return !slices.ContainsFunc(m.successors, isLeftOut) && !isLeftOut(m.promised)
+}
+
+// promise gives this configuration up: the member no longer answers, votes or retires in it,
+// and is a source only for successor.
+func (m *membership) promise(successor *view) {
+	if m.promised != nil && successor.config.Compare(m.promised.config.Ref) <= 0 {
+		return
+	}
+	m.promised, m.orderedAt, m.stalled, m.request = successor, m.env.Now(), false, nil
+	m.cancelRound.Stop()
+	m.stopTransfers()
+	m.log("promised", "successor", successor.config.Ref)
+	m.startServing()
+}
+
+func buildPromiseClaim(successor *view) ring.Claim {
+	return ring.Claim{Kind: ring.ClaimPromise, Round: uint64(successor.config.Generation), Subject: successor.hash}
+}
+
+// advanceRecovery publishes the promise, and proves the successor once enough have promised.
+func (m *membership) advanceRecovery() {
+	if m.promised != nil {
+		m.publish(buildPromiseClaim(m.promised))
+	}
+	successor := m.ordered
+	if successor == nil || successor.proof != nil || m.proof == nil {
+		return
+	}
+	recoveryProof := &ring.RecoveryProof{Order: *successor.order}
+	for _, predecessor := range successor.predecessors {
+		certificate := predecessor.pool.certify(buildPromiseClaim(successor), successor.order.Threshold(predecessor.config))
+		if certificate == nil {
+			return
+		}
+		recoveryProof.Promises = append(recoveryProof.Promises, ring.Promises{Config: predecessor.config, Certificate: certificate})
+	}
+	m.learn(&message.Description{
+		Succession: ring.Succession{Config: successor.config},
+		Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
+	})
+	m.notify(successor.config, successor.config.AllSlots(), successor)
+}
+
+// pullRecoveryFacts spreads an order and collects the promises to it.
+func (m *membership) pullRecoveryFacts() {
+	if m.ordered == nil || m.ordered.proof != nil {
+		return
+	}
+	for _, predecessor := range m.ordered.predecessors {
+		m.pull(predecessor, ring.ClaimPromise)
+		m.notifyOne(predecessor.config, predecessor.config.AllSlots()&^predecessor.pool.listSigners(buildPromiseClaim(m.ordered)), m.ordered)
+	}
+}

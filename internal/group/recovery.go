@@ -1,0 +1,210 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// maxRecoveryPlans is the number of signed recovery plans that a member can still match
+	// with an order.
+	maxRecoveryPlans = 4
+	// requestsPerTick is the number of order requests that a whole group sends per tick.
+	requestsPerTick = 8
+)
+
+// recovery is a member's state in replacing a group that has a majority but no quorum.
+//
+// A majority signs one plan, the arbiter orders it, and a majority of every configuration that
+// might still serve the range promises to it. The order and the promises prove the successor.
+type recovery struct {
+	// ordered is the newest known recovery of this configuration, and promised the one that the
+	// member has promised to. They and recoveryPlans are durable.
+	ordered, promised *view
+	recoveryPlans     []ring.Succession
+
+	stalled bool
+	// stall is the member's signature on its current plan.
+	stall *ring.Statement
+	// request is the latest plan that a majority has signed.
+	request                                                   *ring.RecoveryRequest
+	quorumLostAt, orderedAt, requestBuiltAt, requestedOrderAt time.Duration
+}
+
+// detectStall reports whether the group cannot complete its work. Colluders answer probes, so
+// an agreement or handoff that takes too long counts as well as missing members.
+func (m *membership) detectStall() bool {
+	now := m.env.Now()
+	if m.listVacantSlots().Count() <= m.config.FaultLimit() {
+		m.quorumLostAt = 0
+	} else if m.quorumLostAt == 0 {
+		m.quorumLostAt = now
+	}
+	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > timeout }
+	switch {
+	case m.promised != nil:
+		// The successor's new members may still be copying.
+		return hasLasted(max(m.orderedAt, m.createdAt), time.Duration(1+len(m.promised.predecessors))*m.timing.batch)
+	case m.awaitsMerge():
+		// A group that has yielded is recovered together with its sibling.
+		return false
+	case hasLasted(m.quorumLostAt, m.timing.tick):
+		return true
+	case len(m.successors) > 0:
+		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall)
+	default:
+		return hasLasted(m.dueSince, m.timing.stall)
+	}
+}
+
+// reviewStall signs a recovery plan while the group is stalled, and takes a plan that a
+// majority has signed to the arbiter.
+func (m *membership) reviewStall() {
+	if m.stalled = m.detectStall(); !m.stalled {
+		m.stall, m.request = nil, nil
+		return
+	}
+	m.collectStallReports()
+	// A plan with a majority is left unchanged for a while, so that the arbiter sees only one.
+	if m.request == nil || m.env.Now()-m.requestBuiltAt > m.timing.heartbeat || !m.coversKnownSuccessors(&m.request.Succession) {
+		m.signRecoveryPlan()
+	}
+	if m.request != nil && m.isDue(&m.requestedOrderAt, m.timing.tick/2) && m.env.Random().IntN(m.config.Size()) < requestsPerTick {
+		m.requestOrder(m.request)
+	}
+}
+
+// listRecoveryPredecessors returns this configuration and every known one that might serve
+// after it: decided successors, the other half of a merge, and earlier recoveries.
+func (m *membership) listRecoveryPredecessors() []*view {
+	chain := []*view{m.view}
+	for _, v := range append(slices.Clone(m.successors), m.promised, m.ordered) {
+		if v != nil && v.config.Origin != ring.OriginYield {
+			chain = append(append(chain, v.predecessors...), v)
+		}
+	}
+	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) })
+	slices.SortFunc(chain, func(a, b *view) int {
+		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
+	})
+	return slices.Compact(chain)
+}
+
+func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
+	return !slices.ContainsFunc(m.listRecoveryPredecessors(), func(v *view) bool {
+		return !slices.Contains(plan.Config.Predecessors, v.hash)
+	})
+}
+
+// buildRecoveryPlan derives the successor from the reports, so that the survivors converge on
+// one. It returns nil if the successor would have no quorum either.
+func (m *membership) buildRecoveryPlan() *ring.Succession {
+	filled := assignSlots(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
+	next, chain := filled.next, m.listRecoveryPredecessors()
+	isIncomplete := func(v *view) bool { return v.config.Origin == ring.OriginMerge && v != m.view && !v.isComplete() }
+	if filled.unfilled.Count() > next.FaultLimit() || len(chain) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
+		return nil
+	}
+	next.Origin, next.Predecessors = ring.OriginRecovery, nil
+	for _, v := range chain {
+		next.Predecessors = append(next.Predecessors, v.hash)
+		next.Generation, next.Epoch = max(next.Generation, v.config.Generation+1), max(next.Epoch, v.config.Epoch+1)
+		if v.config.Prefix.Covers(next.Prefix) {
+			next.Prefix, next.Absorbing, next.Order = v.config.Prefix, v.config.Absorbing, v.config.Order
+			next.SplitEpochs = v.config.SplitEpochs
+		}
+	}
+	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
+}
+
+func (m *membership) findRecoveryPlan(hash ring.Hash) *ring.Succession {
+	for _, plan := range m.recoveryPlans {
+		if plan.Config.Hash() == hash {
+			return &plan
+		}
+	}
+	return nil
+}
+
+func (m *membership) signRecoveryPlan() {
+	plan := m.buildRecoveryPlan()
+	if plan == nil {
+		return
+	}
+	hash := plan.Config.Hash()
+	if m.findRecoveryPlan(hash) == nil {
+		m.recoveryPlans = append(m.recoveryPlans[max(0, len(m.recoveryPlans)+1-maxRecoveryPlans):], *plan)
+	}
+	if m.stall == nil || m.stall.Subject != hash {
+		m.log("stall reported", "successor", plan.Config.Ref)
+		m.stall = ring.SignStatement(m.key, m.hash, m.slot, ring.Claim{Kind: ring.ClaimStall, Subject: hash})
+		m.save()
+	}
+}
+
+// collectStallReports builds the request for a plan that a majority has signed.
+func (m *membership) collectStallReports() {
+	var stalls pool
+	for statement := range m.pool.all(ring.ClaimReport) {
+		if statement.Report.Stall != nil {
+			stalls.add(statement.Report.Stall)
+		}
+	}
+	for _, plan := range slices.Backward(m.recoveryPlans) {
+		claim := ring.Claim{Kind: ring.ClaimStall, Subject: plan.Config.Hash()}
+		reports := cmp.Or(stalls.certify(claim, m.config.StrictMajority()), stalls.certify(claim, m.config.Majority()))
+		if reports == nil {
+			continue
+		}
+		if m.request == nil || m.request.Reports.Subject != claim.Subject {
+			m.requestBuiltAt = m.env.Now()
+		}
+		m.request = &ring.RecoveryRequest{Succession: plan, Stalled: m.proof, Reports: reports}
+		return
+	}
+}
+
+func (m *membership) requestOrder(request *ring.RecoveryRequest) {
+	prefix := request.Config.Prefix
+	if prefix.Length == 0 {
+		return
+	}
+	m.router.Resolve(prefix.NextKey(), m.env.Random().IntN(4) == 0, func(arbiter *ring.Proof, err error) {
+		if err != nil {
+			return
+		}
+		member := arbiter.Config().Contact(m.pickSlot(arbiter.Config().AllSlots()))
+		options := rpc.CallOptions{Timeout: callTimeout}
+		rpc.Call(m.transport, member, &message.OrderRequest{RecoveryRequest: *request}, options, func(reply *message.OrderReply, err error) {
+			if err == nil && !m.dropped {
+				m.acceptOrder(reply.Order)
+			}
+		})
+	})
+}
+
+// acceptOrder matches the arbiter's order with a plan that the member has signed.
+func (m *membership) acceptOrder(order *ring.OrderProof) {
+	if order == nil || order.Arbiter == nil || order.Arbiter.Config().Order == nil {
+		return
+	}
+	if plan := m.findRecoveryPlan(order.Arbiter.Config().Order.SuccessorHash); plan != nil && order.Verify(m.network, plan.Config) == nil {
+		m.learn(&message.Description{Succession: *plan, Order: order})
+	}
+}
+
+func (g *Manager) handleRecoveryStatusRequest(request *rpc.Request, status *message.RecoveryStatusRequest) {
+	reply := &message.RecoveryStatus{}
+	for _, m := range g.memberships {
+		if m.request != nil && m.request.Config.Prefix.Overlaps(status.Prefix) && !m.isReplaced() {
+			reply.Request = m.request
+		}
+	}
+	request.Reply(reply)
+}

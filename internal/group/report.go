@@ -1,0 +1,98 @@
+package group
+
+import (
+	"maps"
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// watchMembers runs failure detection for the other members.
+func (m *membership) watchMembers() {
+	anchors := m.config.Anchors()
+	// A third of the anchors is more than the colluders hold, so they cannot trigger probes.
+	accused := m.tallySuspects(max(1, anchors.Count()/3))
+	if m.detector.listSuspects(m.config).Count() > anchors.Count()/3 {
+		// Too few anchors may be left to reach that count.
+		accused = m.tallySuspects(1)
+		if anchors&^m.detector.listSuspects(m.config) == 0 {
+			accused = m.config.AllSlots()
+		}
+	}
+	for slot := range m.config.AllSlots().Without(m.slot).All() {
+		m.detector.watch(m.config, slot, anchors.Has(m.slot), accused.Has(slot))
+	}
+}
+
+// tallySuspects returns the members that at least threshold reports accuse.
+func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
+	var counts [ring.MaxGroupSize]int
+	for statement := range m.pool.all(ring.ClaimReport) {
+		for slot := range (statement.Report.Suspects & m.config.AllSlots()).All() {
+			if counts[slot]++; counts[slot] >= threshold {
+				accused = accused.With(slot)
+			}
+		}
+	}
+	return accused
+}
+
+// listVacantSlots returns the members that a majority suspects.
+func (m *membership) listVacantSlots() ring.Slots { return m.tallySuspects(m.config.Majority()) }
+
+// listFailedCandidates returns the candidates of list that a majority reports as failed.
+func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
+	reporters := map[uint16]ring.Slots{}
+	for statement := range m.pool.all(ring.ClaimReport) {
+		if statement.Report.ListNumber == getListNumber(list) {
+			for _, index := range statement.Report.FailedCandidates {
+				reporters[index] = reporters[index].With(int(statement.Slot))
+			}
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(reporters)) {
+		if reporters[index].Count() >= m.config.Majority() {
+			failed = append(failed, index)
+		}
+	}
+	return failed
+}
+
+// publishReport pushes the member's view if it differs from the last report, or from what the
+// configuration already implies.
+func (m *membership) publishReport() {
+	address := m.config.Members[m.slot].Address
+	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Address: address}}
+	if held := m.pool.get(ring.ClaimReport, m.slot); held != nil {
+		previous = held
+	}
+	if contact, determined := m.getContact(); determined {
+		address = contact.Address
+	}
+	report := &ring.Report{
+		Suspects:         m.detector.listSuspects(m.config),
+		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
+		FailedCandidates: m.listUnresponsiveCandidates(),
+		Address:          address,
+		Stall:            m.stall,
+	}
+	hash := report.Hash()
+	if hash == previous.Report.Hash() {
+		return
+	}
+	if !m.isDue(&m.reportedAt, 2*m.timing.debounce) {
+		m.scheduleTick(m.timing.debounce)
+		return
+	}
+	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
+	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
+	statement.Report = report
+	m.push(statement)
+	m.scheduleTick(m.timing.debounce)
+}
+
+// buildCounter returns a counter above previous. It follows the wall clock, so that it is
+// usually above the counters from before a restart; otherwise a pull returns those.
+func (g *Manager) buildCounter(previous uint64) uint64 {
+	return max(previous+1, uint64(max(0, g.env.WallTime().Unix())))
+}

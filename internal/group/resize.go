@@ -1,0 +1,116 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// resizing is a member's knowledge of its sibling during a merge.
+//
+// A merge takes three decisions. The lower half copies the upper one and commits to absorb it.
+// The upper half sees that commitment and yields. The lower half then decides the merged
+// configuration, a handoff with two predecessors.
+type resizing struct {
+	// sibling is the newest known configuration of the other half.
+	sibling *ring.Config
+	// yielded is the last decision of the upper half, held by the lower half.
+	yielded          *view
+	siblingCheckedAt time.Duration
+}
+
+// isOrdered reports whether the current list orders resize for exactly this group.
+func (m *membership) isOrdered(resize ring.Resize) bool {
+	list := m.findList()
+	return list != nil && list.Prefix == m.config.Prefix && list.Resize == resize
+}
+
+// isSibling reports whether config is the other half of the split that created this group.
+func (m *membership) isSibling(config *ring.Config) bool {
+	return config.Prefix == m.config.Prefix.Sibling() && config.Era == m.config.Era && slices.Equal(config.SplitEpochs, m.config.SplitEpochs)
+}
+
+// awaitsMerge reports whether the group has yielded and knows no merged successor yet.
+func (m *membership) awaitsMerge() bool {
+	return len(m.successors) == 1 && m.successors[0].config.Origin == ring.OriginYield
+}
+
+// prepareMerge follows the sibling while a merge is ordered or in progress.
+func (m *membership) prepareMerge() {
+	prefix := m.config.Prefix
+	isPreparing := len(m.successors) == 0 && (m.config.Absorbing || m.isOrdered(ring.ResizeMerge))
+	if prefix.Length == 0 || !isPreparing && !m.awaitsMerge() {
+		return
+	}
+	siblingKey := prefix.Sibling().FirstKey()
+	if m.isDue(&m.siblingCheckedAt, m.timing.repair) {
+		m.router.Resolve(siblingKey, true, func(*ring.Proof, error) { m.scheduleTick(m.timing.debounce) })
+	}
+	proof := m.router.Find(siblingKey)
+	if m.sibling = nil; proof == nil || !m.isSibling(proof.Config()) {
+		return
+	}
+	m.sibling = proof.Config()
+	if m.awaitsMerge() {
+		m.notifyOne(m.sibling, m.sibling.AllSlots(), m.successors[0])
+	} else if !prefix.IsUpperHalf() {
+		if l := m.findLearner(m.internView(m.sibling)); l != nil {
+			l.renew()
+		}
+	}
+}
+
+// acceptYield keeps v if it is the decision that this group waits for.
+func (m *membership) acceptYield(v *view) {
+	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
+	if isYield && m.config.Absorbing && m.isSibling(v.config) {
+		m.yielded = v
+		m.scheduleTick(m.timing.debounce)
+	}
+}
+
+func (m *membership) allowsResize(transition message.Transition) bool {
+	prefix := m.config.Prefix
+	isMergeable := !m.config.Absorbing && m.sibling != nil && m.isOrdered(ring.ResizeMerge)
+	switch transition {
+	case message.TransitionSplit:
+		return !m.config.Absorbing && prefix.Length < ring.MaxDepth && m.isOrdered(ring.ResizeSplit)
+	case message.TransitionAbsorb:
+		return isMergeable && !prefix.IsUpperHalf() && m.holdsCopy(prefix.Sibling())
+	case message.TransitionYield:
+		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
+		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&
+			m.sibling.Compare(m.config.Order.Newest) <= 0
+		return isMergeable && m.sibling.Absorbing && !isOrderOpen
+	case message.TransitionMerge:
+		return m.yielded != nil
+	default:
+		return false
+	}
+}
+
+func (m *membership) deriveResize(transition message.Transition) *ring.Config {
+	if !m.allowsResize(transition) {
+		return nil
+	}
+	next := draftSuccessor(m.config, ring.OriginChange)
+	switch transition {
+	case message.TransitionSplit:
+		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
+		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.Epoch)
+	case message.TransitionAbsorb:
+		next.Absorbing = true
+	case message.TransitionYield:
+		next.Origin = ring.OriginYield
+	default:
+		upper := m.yielded.config
+		next.Origin, next.Prefix, next.Absorbing = ring.OriginMerge, next.Prefix.Parent(), false
+		next.Generation, next.Epoch = max(next.Generation, upper.Generation), max(next.Epoch, upper.Epoch+1)
+		next.SplitEpochs = next.SplitEpochs[:max(0, len(next.SplitEpochs)-1)]
+		next.Predecessors = append(next.Predecessors, upper.Predecessors[0])
+		next.ListNumber = max(next.ListNumber, upper.ListNumber)
+	}
+	return next
+}

@@ -1,0 +1,154 @@
+package group
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+// Names of the state entries in the store.
+const (
+	membershipStatePrefix = "group/membership/"
+	listStatePrefix       = "group/list/"
+	floorsStateName       = "group/floors"
+
+	stateFormatVersion = 1
+	maxSuccessors      = 4
+	maxFloors          = 1 << 16
+)
+
+// savedMembership is the durable part of a membership.
+type savedMembership struct {
+	own                *message.Description
+	activation         []*ring.Certificate
+	ready, retired     bool
+	successors         []*message.Description
+	ordered, promised  *message.Description
+	round              uint64
+	prevote, precommit ring.Claim
+	lock               *message.Lock
+	recoveryPlans      []ring.Succession
+}
+
+// Code implements wire.Value.
+func (s *savedMembership) Code(c *wire.Codec) {
+	wire.Ref(c, &s.own)
+	wire.SliceFunc(c, &s.activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])
+	c.Flags(&s.ready, &s.retired)
+	wire.SliceFunc(c, &s.successors, maxSuccessors, wire.Ref[message.Description])
+	wire.Optional(c, &s.ordered)
+	wire.Optional(c, &s.promised)
+	wire.Uint(c, &s.round)
+	s.prevote.Code(c)
+	s.precommit.Code(c)
+	wire.Optional(c, &s.lock)
+	wire.Slice(c, &s.recoveryPlans, maxRecoveryPlans)
+}
+
+func addFormatVersion(value wire.Value) wire.Value {
+	return wire.Func(func(c *wire.Codec) {
+		version := uint8(stateFormatVersion)
+		wire.Uint(c, &version)
+		c.Require(version == stateFormatVersion, "state was written by a newer release")
+		value.Code(c)
+	})
+}
+
+func (g *Manager) writeState(name string, value wire.Value) {
+	g.store.SetState(name, wire.Encode(addFormatVersion(value)))
+}
+
+func (g *Manager) readState(name string, value wire.Value) error {
+	data := g.store.State(name)
+	if data == nil {
+		return nil
+	}
+	if err := wire.Decode(data, addFormatVersion(value)); err != nil {
+		return fmt.Errorf("read state %q: %w", name, err)
+	}
+	return nil
+}
+
+func (m *membership) buildStateName() string {
+	return membershipStatePrefix + hex.EncodeToString(m.hash[:])
+}
+
+// save writes the membership. It is durable after the next Store.Sync.
+func (m *membership) save() {
+	saved := savedMembership{
+		own: m.describe(), activation: m.activation, ready: m.ready, retired: m.retired,
+		round: m.round, prevote: m.prevote, precommit: m.precommit, lock: m.lock, recoveryPlans: m.recoveryPlans,
+	}
+	for _, successor := range m.successors {
+		saved.successors = append(saved.successors, successor.describe())
+	}
+	if m.ordered != nil {
+		saved.ordered = m.ordered.describe()
+	}
+	if m.promised != nil {
+		saved.promised = m.promised.describe()
+	}
+	m.writeState(m.buildStateName(), &saved)
+}
+
+// restore loads the floors, lists and memberships.
+func (g *Manager) restore() error {
+	if err := g.readState(floorsStateName, wire.Func(g.codeFloors)); err != nil {
+		return err
+	}
+	for _, name := range g.store.StateNames(listStatePrefix) {
+		list := new(ring.CandidateList)
+		if err := g.readState(name, list); err != nil {
+			return err
+		}
+		g.lists = append(g.lists, list)
+	}
+	for _, name := range g.store.StateNames(membershipStatePrefix) {
+		var saved savedMembership
+		if err := g.readState(name, &saved); err != nil {
+			return err
+		}
+		if saved.own.Config.NetworkID != g.network.ID || saved.own.Config.FindSlot(g.key.ID()) < 0 {
+			return fmt.Errorf("state %q belongs to another network or member key: use a new data directory", name)
+		}
+		g.restoreMembership(&saved)
+	}
+	return nil
+}
+
+func (g *Manager) restoreMembership(saved *savedMembership) {
+	m := g.addMembership(g.internDescription(saved.own))
+	m.activation, m.ready, m.retired = saved.activation, saved.ready, saved.retired
+	m.round, m.prevote, m.precommit, m.lock = saved.round, saved.prevote, saved.precommit, saved.lock
+	m.recoveryPlans, m.reportedActive = saved.recoveryPlans, m.isActive()
+	for _, successor := range saved.successors {
+		m.successors = append(m.successors, g.internDescription(successor))
+	}
+	if saved.ordered != nil {
+		m.ordered = g.internDescription(saved.ordered)
+	}
+	if saved.promised != nil {
+		m.promised = g.internDescription(saved.promised)
+	}
+	m.served = m.listServedViews()
+	if m.proof != nil {
+		g.router.Add(m.proof)
+	}
+}
+
+func (g *Manager) codeFloors(c *wire.Codec) { wire.Slice(c, &g.floors, maxFloors) }
+
+func (g *Manager) raiseFloor(ref ring.Ref) {
+	g.floors = append(slices.DeleteFunc(g.floors, func(floor ring.Ref) bool {
+		return ref.Prefix.Covers(floor.Prefix) && ref.Compare(floor) >= 0
+	}), ref)
+	g.writeState(floorsStateName, wire.Func(g.codeFloors))
+}
+
+func (g *Manager) isBelowFloor(ref ring.Ref) bool {
+	return slices.ContainsFunc(g.floors, func(floor ring.Ref) bool { return floor == ref || floor.Supersedes(ref) })
+}

@@ -1,0 +1,68 @@
+package group
+
+import "pollen.example/pollen/internal/ring"
+
+// Status describes one membership.
+type Status struct {
+	Config *ring.Config
+	Slot   int
+	// State is "catching_up", "ready", "active", "frozen", "retired" or "promised".
+	State                                   string
+	Ready, Active, Frozen, Retired, Stalled bool
+	Suspects                                ring.Slots
+}
+
+// Counters count the configurations that became active with the local peer as a member.
+type Counters struct {
+	// Handoffs includes splits, merges and recoveries.
+	Handoffs, Splits, Merges, Recoveries uint64
+}
+
+func (c *Counters) count(origin ring.Origin) {
+	switch origin {
+	case ring.OriginGenesis, ring.OriginReopening:
+		return
+	case ring.OriginSplit:
+		c.Splits++
+	case ring.OriginMerge:
+		c.Merges++
+	case ring.OriginRecovery:
+		c.Recoveries++
+	default:
+	}
+	c.Handoffs++
+}
+
+// Counters returns the counters of this process.
+func (g *Manager) Counters() Counters { return g.counters }
+
+// Statuses describes the memberships in proven configurations.
+func (g *Manager) Statuses() (statuses []Status) {
+	for _, m := range g.memberships {
+		if m.proof != nil {
+			statuses = append(statuses, Status{
+				Config: m.config, Slot: m.slot, State: m.describeState(),
+				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
+				Retired: m.retired || m.isReplaced(), Stalled: m.stalled, Suspects: g.detector.listSuspects(m.config),
+			})
+		}
+	}
+	return statuses
+}
+
+func (m *membership) describeState() string {
+	switch {
+	case m.retired || m.isReplaced():
+		return "retired"
+	case m.promised != nil:
+		return "promised"
+	case len(m.successors) > 0:
+		return "frozen"
+	case !m.caughtUp:
+		return "catching_up"
+	case m.isActive():
+		return "active"
+	default:
+		return "ready"
+	}
+}

@@ -1,0 +1,62 @@
+package group
+
+import "time"
+
+// Intervals that depend on round-trip times and not on the heartbeat.
+const (
+	// fastTick is the pull interval during a transition.
+	fastTick = 400 * time.Millisecond
+	// describeDelay gives a pushed fact time to arrive before the peer asks for it.
+	describeDelay = 100 * time.Millisecond
+	// firstRetryDelay is the first backoff after a source refuses or fails.
+	firstRetryDelay = 80 * time.Millisecond
+	// roundTimeout is the duration of the first agreement round. Each round adds half of it.
+	roundTimeout = 2 * time.Second
+	// callTimeout is the deadline of a small request.
+	callTimeout = 4 * time.Second
+)
+
+// timing holds the intervals that scale with the heartbeat. The comments give their values at
+// the default heartbeat of 20 s.
+type timing struct {
+	heartbeat time.Duration
+	// tick is the review interval of an idle membership: 5 s.
+	tick time.Duration
+	// debounce batches the changes to a report: 0.5 s.
+	debounce time.Duration
+	// probe is the time that a member or candidate has to answer: 5 s.
+	probe time.Duration
+	// silence is the time without a datagram after which an anchor probes a member: 30 s.
+	silence time.Duration
+	// repair separates two anti-entropy sessions: 10 s.
+	repair time.Duration
+	// grace is the extra wait for running sources, and for the survivors of a recovery: 5 s.
+	grace time.Duration
+	// batch is the longest wait for more changes and for learners: 60 s.
+	batch time.Duration
+	// stall is the time after which an incomplete agreement or handoff is reported: 40 s.
+	stall time.Duration
+	// linger is how long a replaced membership stays a source: 30 s.
+	linger time.Duration
+	// maintenance separates two garbage collections: 60 s.
+	maintenance time.Duration
+	// retention is how long records outlive the membership that needed them: 5 min.
+	retention time.Duration
+}
+
+func newTiming(heartbeat time.Duration) timing {
+	return timing{
+		heartbeat:   heartbeat,
+		tick:        heartbeat / 4,
+		debounce:    heartbeat / 40,
+		probe:       max(heartbeat/4, 2*time.Second),
+		silence:     heartbeat * 3 / 2,
+		repair:      heartbeat / 2,
+		grace:       max(heartbeat/4, time.Second),
+		batch:       3 * heartbeat,
+		stall:       max(2*heartbeat, 8*roundTimeout),
+		linger:      heartbeat * 3 / 2,
+		maintenance: 3 * heartbeat,
+		retention:   15 * heartbeat,
+	}
+}

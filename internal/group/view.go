@@ -1,0 +1,172 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// view holds the facts about one configuration: a membership of the local peer, or a
+// predecessor or successor of one.
+type view struct {
+	config *ring.Config
+	hash   ring.Hash
+	tag    message.Tag
+	// proof is nil if the configuration is known only by a hash link or a recovery order.
+	proof *ring.Proof
+	order *ring.OrderProof
+	// predecessors is empty until all of them are known.
+	predecessors []*view
+	pool         pool
+	activation   []*ring.Certificate
+	// member is nil unless the local peer holds a slot.
+	member *membership
+}
+
+// internView returns the one view of config.
+func (g *Manager) internView(config *ring.Config) *view {
+	hash := config.Hash()
+	tag := message.NewTag(hash)
+	if v := g.views[tag]; v != nil && v.hash == hash {
+		return v
+	}
+	g.views[tag] = &view{config: config, hash: hash, tag: tag}
+	return g.views[tag]
+}
+
+// internDescription merges a verified description into its view.
+func (g *Manager) internDescription(description *message.Description) *view {
+	v := g.internView(description.Config)
+	if proof := description.Proof; proof != nil {
+		if v.proof == nil || len(proof.Steps) < len(v.proof.Steps) {
+			v.proof = proof
+		}
+		if stepCount := len(proof.Steps); stepCount > 0 && proof.Steps[stepCount-1].Recovery != nil {
+			v.order = &proof.Steps[stepCount-1].Recovery.Order
+		}
+	}
+	if v.order == nil {
+		v.order = description.Order
+	}
+	if !v.isComplete() && description.IsComplete() {
+		for _, predecessor := range description.Predecessors {
+			v.predecessors = append(v.predecessors, g.internView(predecessor))
+		}
+	}
+	return v
+}
+
+// collectViews forgets the views that no membership or learner refers to.
+func (g *Manager) collectViews() {
+	var roots []*view
+	for _, m := range g.memberships {
+		roots = append(append(roots, m.view), m.listRelatedViews()...)
+	}
+	for _, l := range g.learners {
+		roots = append(roots, l.source)
+	}
+	clear(g.views)
+	for _, root := range roots {
+		g.views[root.tag] = root
+		for _, predecessor := range root.predecessors {
+			g.views[predecessor.tag] = predecessor
+			if !slices.Contains(roots, predecessor) {
+				predecessor.predecessors = nil
+			}
+		}
+	}
+}
+
+func (v *view) isComplete() bool { return len(v.predecessors) == len(v.config.Predecessors) }
+
+func (v *view) succeeds(other *view) bool { return slices.Contains(v.config.Predecessors, other.hash) }
+
+func listConfigs(views []*view) (configs []*ring.Config) {
+	for _, v := range views {
+		configs = append(configs, v.config)
+	}
+	return configs
+}
+
+func (v *view) describe() *message.Description {
+	description := &message.Description{
+		Succession: ring.Succession{Config: v.config, Predecessors: listConfigs(v.predecessors)},
+		Proof:      v.proof,
+	}
+	if v.proof == nil || len(v.proof.Steps) == 0 {
+		description.Order = v.order
+	}
+	return description
+}
+
+func (v *view) buildReadyClaim() ring.Claim {
+	return ring.Claim{Kind: ring.ClaimReady, Subject: v.hash}
+}
+
+// certifyReady returns a quorum of ClaimReady statements, or nil.
+func (v *view) certifyReady() *ring.Certificate {
+	return v.pool.certify(v.buildReadyClaim(), v.config.Quorum())
+}
+
+// isActive reports whether the configuration may accept writes and decide a successor: a
+// quorum is ready, and no predecessor can answer a read any more.
+func (v *view) isActive() bool { return len(v.config.Predecessors) == 0 || v.activation != nil }
+
+// updateActivation activates v if the pools hold the evidence.
+func (v *view) updateActivation() {
+	if v.isActive() || !v.isComplete() || v.proof == nil {
+		return
+	}
+	var certificates []*ring.Certificate
+	if v.config.Origin == ring.OriginRecovery {
+		certificates = append(certificates, v.certifyReady())
+	} else {
+		for _, predecessor := range v.predecessors {
+			retired := predecessor.pool.certify(ring.Claim{Kind: ring.ClaimRetire}, predecessor.config.Quorum())
+			certificates = append(certificates, retired)
+		}
+	}
+	if !slices.Contains(certificates, nil) {
+		v.activation = certificates
+	}
+}
+
+// acceptActivation activates v if certificates are valid.
+func (v *view) acceptActivation(certificates []*ring.Certificate) {
+	if v.isActive() || !v.isComplete() || v.proof == nil || len(certificates) == 0 {
+		return
+	}
+	if v.config.Origin == ring.OriginRecovery {
+		if certificates[0].Verify(v.config, ring.ClaimReady, v.hash, v.config.Quorum()) == nil {
+			v.activation = certificates[:1]
+		}
+		return
+	}
+	isRetired := func(certificate *ring.Certificate, predecessor *view) bool {
+		return certificate.Verify(predecessor.config, ring.ClaimRetire, ring.Hash{}, predecessor.config.Quorum()) == nil
+	}
+	if slices.EqualFunc(certificates, v.predecessors, isRetired) {
+		v.activation = certificates
+	}
+}
+
+// shortenProof replaces the last steps of the proof by one, if the ready members include a
+// quorum of an earlier configuration in it. It reports whether the proof changed.
+func (v *view) shortenProof() bool {
+	for stepCount := 0; stepCount < len(v.proof.Steps)-1; stepCount++ {
+		earlier := v.proof.Truncate(stepCount)
+		var signers pool
+		for statement := range v.pool.all(ring.ClaimReady) {
+			if slot := earlier.Config().FindSlot(v.config.Members[statement.Slot].ID); slot >= 0 {
+				signers.add(&ring.Statement{Claim: statement.Claim, Slot: uint8(slot), Signature: statement.Signature})
+			}
+		}
+		certificate := signers.certify(v.buildReadyClaim(), earlier.Config().Quorum())
+		if certificate != nil && v.config.Supersedes(earlier.Config().Ref) {
+			v.proof = earlier.Extend(ring.Step{Config: v.config, Certificate: certificate})
+			return true
+		}
+	}
+	return false
+}

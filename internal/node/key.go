@@ -1,0 +1,25 @@
+package node
+
+import (
+	"math/rand/v2"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/store"
+)
+
+const keyStateName = "node/key/v1"
+
+// LoadKey returns the member key in s, or creates one from random, which must be
+// cryptographically strong. The key lives with the data, so a peer whose disk is empty or
+// damaged has a new identity and cannot vote in the configurations of the old one.
+func LoadKey(s *store.Store, random *rand.Rand) *identity.Key {
+	var seed identity.Seed
+	if saved := s.State(keyStateName); len(saved) == len(seed) {
+		return identity.NewKey(identity.Seed(saved))
+	}
+	for index := range seed {
+		seed[index] = byte(random.Uint32())
+	}
+	s.SetState(keyStateName, seed[:])
+	return identity.NewKey(seed)
+}

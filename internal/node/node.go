@@ -1,0 +1,160 @@
+// Package node assembles the protocol state machines of one peer or client. The daemon and the
+// simulator both run a Node. All methods and callbacks run on the thread of its env.Env.
+package node
+
+import (
+	"fmt"
+	"net/netip"
+
+	"pollen.example/pollen/internal/enroll"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/reach"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/voter"
+)
+
+// Options configure a Node.
+type Options struct {
+	Env     env.Env
+	Network *ring.Network
+	Key     *identity.Key
+	// Store is nil for a client, which holds no slots and does not register.
+	Store *store.Store
+	// Routes are cached routes from an earlier run. They are verified again.
+	Routes []*ring.Proof
+	// UploadLimit is in bytes per second. Zero selects the transport's default.
+	UploadLimit int
+	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
+	PublicAddress netip.AddrPort
+	// WrapTransport, if set, decorates the transport that the state machines use.
+	WrapTransport func(rpc.Transport) rpc.Transport
+}
+
+// Node is one peer or client.
+type Node struct {
+	Transport *transport.Endpoint
+	Router    *lookup.Router
+	Client    *lookup.Client
+	// Groups is nil for a client.
+	Groups *group.Manager
+
+	store      *store.Store
+	monitor    *reach.Monitor
+	enrollment *enroll.Client
+}
+
+// Status is a snapshot of a Node.
+type Status struct {
+	ID                     identity.ID
+	Contact                ring.Contact
+	Registered             bool
+	Memberships            []group.Status
+	RouteCount             int
+	RecordCount, ByteCount uint64
+	Counters               group.Counters
+}
+
+// New starts a Node.
+func New(options Options) (*Node, error) {
+	n := &Node{store: options.Store}
+	n.Transport = transport.New(options.Env, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit})
+	var messenger rpc.Transport = n.Transport
+	if options.WrapTransport != nil {
+		messenger = options.WrapTransport(messenger)
+	}
+	mux := new(rpc.Mux)
+	messenger.SetHandler(mux.Dispatch)
+	n.Router = lookup.NewRouter(options.Env, messenger, mux, options.Network, lookup.RouterOptions{
+		Routes: options.Routes, MaintainFingers: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
+		OnLearn: func(proof *ring.Proof) {
+			if n.Groups != nil {
+				// Deferred, because the group manager itself adds routes.
+				options.Env.After(0, func() { n.Groups.Learn(proof) })
+			}
+		},
+	})
+	n.Client = lookup.NewClient(options.Env, messenger, mux, options.Network, n.Router)
+	if options.Store != nil {
+		if err := n.startPeer(options, messenger, mux); err != nil {
+			return nil, fmt.Errorf("start peer: %w", err)
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
+	e, network := options.Env, options.Network
+	n.Groups, err = group.New(group.Options{
+		Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: n.store,
+		Router: n.Router, Contact: n.getContact,
+	})
+	if err != nil {
+		return err
+	}
+	voter.New(e, messenger, mux, network.ID, n.store, n.Groups)
+	n.enrollment = enroll.New(e, messenger, mux, network, enroll.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
+	n.monitor = reach.New(e, messenger, mux, reach.Options{
+		PublicAddress: options.PublicAddress,
+		FindHelpers: func(count int) []ring.Contact {
+			helpers := append(n.Router.SampleContacts(count), n.enrollment.Helpers()...)
+			helpers = append(helpers, network.Supervisor)
+			return helpers[:min(count, len(helpers))]
+		},
+		OnChange: func(ring.Contact) { n.enrollment.Refresh() },
+	})
+	return nil
+}
+
+func (n *Node) getContact() (ring.Contact, bool) {
+	if n.monitor == nil {
+		return ring.Contact{ID: n.Transport.Self()}, false
+	}
+	return n.monitor.Contact()
+}
+
+// listKnownProofs returns the proofs from which a restored supervisor relearns the ring.
+func (n *Node) listKnownProofs() []*ring.Proof {
+	if proofs := n.Groups.Proofs(); len(proofs) > 0 {
+		return proofs
+	}
+	routes := n.Router.Routes()
+	return routes[:min(1, len(routes))]
+}
+
+func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
+	if n.Groups != nil {
+		for _, proof := range n.Groups.Proofs() {
+			prefixes = append(prefixes, proof.Config().Prefix)
+		}
+	}
+	return prefixes
+}
+
+// Receive handles one datagram.
+func (n *Node) Receive(from netip.AddrPort, datagram []byte) { n.Transport.Receive(from, datagram) }
+
+// Leave announces a graceful exit. The host stops the node afterwards.
+func (n *Node) Leave() {
+	if n.Groups != nil {
+		n.Groups.Leave()
+		n.enrollment.Leave()
+	}
+}
+
+// Status returns a snapshot of the node.
+func (n *Node) Status() Status {
+	status := Status{ID: n.Transport.Self(), RouteCount: len(n.Router.Routes())}
+	status.Contact, _ = n.getContact()
+	if n.Groups != nil {
+		status.Registered, status.Memberships, status.Counters = n.enrollment.IsRegistered(), n.Groups.Statuses(), n.Groups.Counters()
+		status.RecordCount, status.ByteCount = n.store.Usage(keyspace.Prefix{})
+	}
+	return status
+}
