@@ -1,0 +1,50 @@
+# Reconfiguration: how a group agrees and hands over
+
+## Problem
+
+A group of 64 changes about 14 members an hour, over lossy links, with two thirds of its members behind NAT, inside
+a budget of roughly 18 datagrams per peer-second of which votes take 14. The starting design named the phases but not
+how their messages travel. The figures in this entry are estimates made before coding unless they say otherwise.
+
+## Options
+
+**Carrying agreement messages.**
+
+| Option | Cost per member and epoch | Verdict |
+|---|---|---|
+| Collector per phase (HotStuff style) | About 20 datagrams; the collector uploads 64 x 2.8 kB per phase | One colluding or thin-uplink collector costs a timeout in every phase, and the handoff has no natural leader |
+| All-to-all with per-message retransmission | About 1,100 datagrams with acknowledgements | Restarted and late members need a second mechanism anyway |
+| Push once, pull what is missing | About 550 datagrams, 1.5 a second at 10 epochs an hour | Chosen. Loss, restarts and late members all use the pull |
+
+**Reports inside the proposal.** The starting design has the proposal carry a majority of signed reports: 33 x 130
+bytes to 64 members is 275 kB from the proposer, 6 s on a 384 kbit/s uplink. Members already hold the reports, so a
+proposal carries only its inputs (vacant slots, skipped candidates, list number), about 30 bytes, and each member checks
+them against its own pool. The safety argument is unchanged: an honest prevoter has seen a majority of signed reports.
+The cost is that a colluder who signs two reports can make a borderline proposal fail for one round.
+
+We also considered having members sign a whole plan and taking a majority on one plan. It needs 33 members to have
+exactly the same suspects, which a storm or a flapping colluder prevents. Recovery does use it, on a plan derived from the
+shared reports, because the arbiter should check one certificate and not rerun the planning.
+
+**Heartbeats.** All-to-all every 20 s is 3.2 datagrams a second, and pairs behind NAT need a relay, which doubles that.
+Heartbeats go to 20 anchors only (at most 1 a second) and double as NAT keepalives. Others probe on accusation.
+
+**Addresses.** The starting design keeps addresses beside the configuration as hints. A lying router could then pair a
+valid proof with dead addresses, and the client would need a second kind of retry. Addresses are inside the signed
+configuration instead, and a member's signed report updates its own in the next epoch.
+
+**One store for all epochs.** A frozen snapshot per epoch is unnecessary. Records are owner-signed and a key is a
+max-register, so a source that serves something newer than its frozen state is still correct.
+
+## Wrong guesses, caught while writing the code
+
+- Stall signatures first had their own counter so that a member could change its plan. Signatures with different
+  counters cannot form one certificate. They now travel inside the report, which has the counter.
+- A merge first matched halves by prefix. After a merge and a second split, the old yield could be replayed to the
+  new lower half, which would then wait for sources that no longer exist. Configurations now carry their split epochs.
+- An order was first valid as soon as the arbiter decided it. A decision that only colluders have seen can be lost when
+  the arbiter is itself recovered, and the arbiter could then order a second successor. An order now needs a ready quorum.
+- The starting design allows one order per generation. If some survivors promise and the others have already frozen for
+  a decided epoch, neither successor can complete. A second order is allowed if it replaces the first one's successor too.
+- A merge in which the upper half yields first leaves it frozen for ever if the lower half splits meanwhile. The lower
+  half commits first.
