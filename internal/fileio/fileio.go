@@ -1,0 +1,115 @@
+// Package fileio reads the text files that users edit and writes files so that a crash leaves
+// either the old or the new content.
+package fileio
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Permissions of the files and directories that Pollen creates.
+const (
+	PublicMode    os.FileMode = 0o644
+	PrivateMode   os.FileMode = 0o600
+	DirectoryMode os.FileMode = 0o700
+)
+
+// maxTextSize limits a configuration or key file.
+const maxTextSize = 1 << 20
+
+// Read returns the content of a configuration or key file.
+func Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxTextSize+1))
+	if len(data) > maxTextSize {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxTextSize)
+	}
+	return data, err
+}
+
+// DecodeText converts data to UTF-8 according to its byte order mark, and removes the mark.
+func DecodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// DecodeTOML fills target from data. Errors name the line and the key; an unknown key is one.
+func DecodeTOML(data []byte, target any) error {
+	text, err := DecodeText(data)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		lines := strings.Split(string(text), "\n")
+		return fmt.Errorf("line %d (%.100s): %w", line, strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]), err)
+	}
+	return err
+}
+
+// Replace atomically and durably sets the content of path, creating its directory if necessary.
+func Replace(path string, data []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data)); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	syncDirectory(filepath.Dir(path))
+	return nil
+}
+
+// Create durably writes a new file, creating its directory if necessary. If path exists, the
+// error matches fs.ErrExist and the file is unchanged.
+func Create(path string, data []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err := writeAndClose(file, data); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	syncDirectory(filepath.Dir(path))
+	return nil
+}
+
+func writeAndClose(file *os.File, data []byte) error {
+	_, err := file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// syncDirectory ignores errors, because Windows cannot sync a directory.
+func syncDirectory(path string) {
+	if directory, err := os.Open(path); err == nil {
+		_ = directory.Sync()
+		_ = directory.Close()
+	}
+}

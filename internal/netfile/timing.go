@@ -1,0 +1,43 @@
+package netfile
+
+import (
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// minHeartbeat keeps the timers that derive from the heartbeat above the clock resolution.
+const minHeartbeat = 10 * time.Millisecond
+
+// Timing is the [timing] table: ring.Timing as Go duration strings.
+type Timing struct {
+	ListInterval string `toml:"list_interval"`
+	Lease        string `toml:"lease"`
+	Probation    string `toml:"probation"`
+	ResizeDelay  string `toml:"resize_delay"`
+	Heartbeat    string `toml:"heartbeat"`
+}
+
+func describeTiming(t ring.Timing) Timing {
+	return Timing{t.ListInterval.String(), t.Lease.String(), t.Probation.String(), t.ResizeDelay.String(), t.Heartbeat.String()}
+}
+
+func (t Timing) convert(v *validator) ring.Timing {
+	parse := func(key, text string, minimum time.Duration) time.Duration {
+		return parseField(v, "timing."+key, text, func(text string) (time.Duration, error) {
+			duration, err := time.ParseDuration(text)
+			if err != nil || duration < minimum {
+				return 0, fmt.Errorf("%.80q is not a duration of at least %s, such as \"30s\" or \"15m\"", text, minimum)
+			}
+			return duration, nil
+		})
+	}
+	return ring.Timing{
+		ListInterval: parse("list_interval", t.ListInterval, minHeartbeat),
+		Lease:        parse("lease", t.Lease, minHeartbeat),
+		Probation:    parse("probation", t.Probation, 0),
+		ResizeDelay:  parse("resize_delay", t.ResizeDelay, 0),
+		Heartbeat:    parse("heartbeat", t.Heartbeat, minHeartbeat),
+	}
+}
