@@ -1,0 +1,46 @@
+GO ?= go
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
+LINT_VERSION := v2.16.0
+LINT := $(CURDIR)/bin/tools/$(LINT_VERSION)/golangci-lint
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
+BUILD := CGO_ENABLED=0 $(GO) build -trimpath
+MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
+
+.PHONY: build run test test-js test-browser test-readme lint release clean
+
+# Write pollen and pollen-testnet to bin/.
+build:
+	$(BUILD) -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
+
+# Start a local network, save and read records under faults, and stop it.
+run: build
+	bin/pollen-testnet demo
+
+# Needs only Go. Packages run two at a time, because many tests start whole networks.
+test:
+	$(GO) test -p 2 -timeout 20m ./...
+
+# Needs Node.js 20 or later.
+test-js: build
+	cd clients/js && npm ci && npm run check && npm test
+
+# Needs chromium on PATH, or its path in POLLEN_CHROMIUM.
+test-browser:
+	$(GO) test -tags browser -run Browser ./internal/httpapi/
+
+# Follow the README outside the checkout. Needs git and Node.js.
+test-readme:
+	scripts/check-readme
+
+lint: $(LINT)
+	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser ./...); done
+
+$(LINT):
+	GOBIN=$(dir $(LINT)) $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+# Write one archive for each of PLATFORMS, and SHA256SUMS, to dist/.
+release:
+	$(GO) run ./scripts/release -version "$(VERSION)" -output dist $(PLATFORMS)
+
+clean:
+	rm -rf bin dist
