@@ -1,0 +1,124 @@
+package scenario
+
+import "time"
+
+// The values of Event.Kind.
+const (
+	EventStorm            = "storm"
+	EventSupervisorOutage = "supervisor_outage"
+	EventBootstrapOutage  = "bootstrap_outage"
+	EventPartition        = "partition"
+	EventLinkStall        = "link_stall"
+	EventSuspend          = "suspend"
+	EventClockStep        = "clock_step"
+	EventAddressChange    = "address_change"
+	EventStateRestore     = "state_restore"
+	EventOwnerCrash       = "owner_crash"
+	EventPopulationRamp   = "population_ramp"
+	EventUplinkSaturation = "uplink_saturation"
+	EventFlashCrowd       = "flash_crowd"
+	EventRequestFlood     = "request_flood"
+	EventLoadSurge        = "load_surge"
+)
+
+// The values of Event.Select.
+const (
+	SelectRandom        = "random"
+	SelectRegion        = "region"
+	SelectColluders     = "colluders"
+	SelectLongestUptime = "longest_uptime"
+	// SelectGroup selects members of the group of the first target key.
+	SelectGroup = "group"
+	// SelectAll is SelectRandom with the bootstrap peers and the colluders included.
+	SelectAll = "all"
+)
+
+// The values of Event.Direction.
+const (
+	DirectionInbound  = "inbound"
+	DirectionOutbound = "outbound"
+	DirectionBoth     = "both"
+)
+
+// The values of Event.State.
+const (
+	StateIntact  = "intact"
+	StateBackup  = "backup"
+	StateKeyOnly = "key_only"
+)
+
+// Event is one [[event]] table. eventSchemas lists the keys of each kind.
+type Event struct {
+	Departure
+	Kind     string        `key:"kind"`
+	At       time.Duration `key:"at_s"`
+	Duration time.Duration `key:"duration_s"`
+
+	Share  float64 `key:"share" limit:"share"`
+	Select string  `key:"select" values:"random region colluders longest_uptime group all"`
+	Region string  `key:"region"`
+	// MemberCount replaces Share for SelectGroup. Colluders are selected first, unless
+	// SpareColluders is set.
+	MemberCount    int  `key:"member_count"`
+	SpareColluders bool `key:"spare_colluders"`
+
+	State    string        `key:"state" values:"intact backup key_only"`
+	StateAge time.Duration `key:"state_age_s"`
+
+	Direction       string        `key:"direction" values:"inbound outbound both"`
+	ColludersBridge bool          `key:"colluders_bridge"`
+	SupervisorSide  string        `key:"supervisor_side" values:"region rest"`
+	Stall           time.Duration `key:"stall_s" limit:"positive"`
+	Period          time.Duration `key:"period_s" limit:"positive"`
+	Utilization     float64       `key:"utilization" limit:"share"`
+	Queue           time.Duration `key:"queue_ms"`
+
+	ChangeAddress       bool         `key:"change_address"`
+	MonotonicClockStops bool         `key:"monotonic_clock_stops"`
+	OffsetSeconds       Distribution `key:"offset_s" limit:"signed"`
+
+	WriteShare       float64 `key:"write_share" limit:"share"`
+	TargetShare      float64 `key:"target_share"`
+	NewIdentityShare float64 `key:"new_identity_share" limit:"share"`
+
+	Keys        string        `key:"keys"`
+	KeyCount    int           `key:"key_count" limit:"positive"`
+	CreateAfter time.Duration `key:"create_after_s"`
+	LookupRate  float64       `key:"lookups_per_peer_s"`
+	WriteRate   float64       `key:"writes_per_key_s"`
+
+	ColluderLookupRate float64 `key:"lookups_per_colluder_s"`
+	ColluderWriteRate  float64 `key:"writes_per_colluder_s"`
+
+	// Factor multiplies the background load during a load_surge.
+	Factor float64 `key:"factor" limit:"positive"`
+}
+
+// End returns the time at which the event ends.
+func (e *Event) End() time.Duration { return e.At + e.Duration }
+
+// eventSchema lists the keys of one event kind, besides kind, at_s and duration_s.
+type eventSchema struct{ required, optional string }
+
+const (
+	selectionKeys = "share select region member_count spare_colluders "
+	departureKeys = "crash_share return_share downtime_s disk_loss_share disk_corrupt_share disk_full_share "
+)
+
+var eventSchemas = map[string]eventSchema{
+	EventStorm:            {"", selectionKeys + departureKeys},
+	EventSupervisorOutage: {"", "state state_age_s"},
+	EventBootstrapOutage:  {"share", ""},
+	EventPartition:        {"region", "direction colluders_bridge supervisor_side"},
+	EventLinkStall:        {"", selectionKeys + "direction stall_s period_s"},
+	EventSuspend:          {"", selectionKeys + "change_address monotonic_clock_stops"},
+	EventClockStep:        {"offset_s", selectionKeys},
+	EventAddressChange:    {"", selectionKeys},
+	EventStateRestore:     {"state_age_s", selectionKeys},
+	EventOwnerCrash:       {"write_share", ""},
+	EventPopulationRamp:   {"target_share", "select region new_identity_share"},
+	EventUplinkSaturation: {"utilization", selectionKeys + "queue_ms"},
+	EventFlashCrowd:       {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s"},
+	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s"},
+	EventLoadSurge:        {"factor", ""},
+}

@@ -1,0 +1,82 @@
+package scenario
+
+import "time"
+
+// Expect holds the limits of a run. A nil limit is not checked.
+type Expect struct {
+	MaxForged          *float64      `key:"max_forged"`
+	MaxRolledBack      *float64      `key:"max_rolled_back"`
+	MaxFalseNotFound   *float64      `key:"max_false_not_found"`
+	MaxLostWrites      *float64      `key:"max_lost_writes"`
+	MaxConflictingAcks *float64      `key:"max_conflicting_acks"`
+	MaxUnanswered      *float64      `key:"max_unanswered"`
+	MaxNonMonotonic    *float64      `key:"max_non_monotonic"`
+	AuditSampleShare   float64       `key:"audit_sample_share" limit:"share"`
+	AuditTimeout       time.Duration `key:"audit_timeout_s" limit:"positive"`
+
+	MinReconfigurations *float64 `key:"min_reconfigurations"`
+	MinSplits           *float64 `key:"min_splits"`
+	MaxSplits           *float64 `key:"max_splits"`
+	MinMerges           *float64 `key:"min_merges"`
+	MaxMerges           *float64 `key:"max_merges"`
+	MinRecoveries       *float64 `key:"min_recoveries"`
+	MaxRecoveries       *float64 `key:"max_recoveries"`
+	// GroupsFullBy is a time at which every group must be active, with all of its members online.
+	GroupsFullBy      *time.Duration `key:"groups_full_by_s"`
+	MaxGroupColluders *float64       `key:"max_group_colluders"`
+	MaxPeerMemoryMB   *float64       `key:"max_peer_memory_mb"`
+	MaxNATMappings    *float64       `key:"max_nat_mappings"`
+
+	Windows []Window `key:"window"`
+}
+
+// The values of Window.Basis.
+const (
+	BasisBrief   = "brief"
+	BasisProduct = "product"
+)
+
+// The values of Window.Clients.
+const (
+	ClientsCold       = "cold"
+	ClientsAffected   = "affected"
+	ClientsUnaffected = "unaffected"
+	ClientsHardNAT    = "symmetric_or_udp_blocked"
+	ClientsLogin      = "login"
+)
+
+// The values of Window.Keys. KeysAttackTargets is also a value of Event.Keys.
+const (
+	KeysAbsent        = "absent"
+	KeysBackground    = "background"
+	KeysFlashCrowd    = "flash_crowd"
+	KeysAttackTargets = "attack_targets"
+	KeysOwnerOffline  = "owner_offline"
+	// KeysTargetGroup are the keys that shared a group with the first target key at genesis.
+	KeysTargetGroup = "target_group"
+	KeysOtherGroups = "other_groups"
+)
+
+// Window holds limits on the operations that start in [From, To).
+type Window struct {
+	From    time.Duration `key:"from_s"`
+	To      time.Duration `key:"to_s"`
+	Basis   string        `key:"basis" values:"brief product"`
+	Clients string        `key:"clients" values:"cold affected unaffected symmetric_or_udp_blocked login"`
+	Keys    string        `key:"keys" values:"absent background flash_crowd attack_targets owner_offline target_group other_groups"`
+	// Every, if positive, applies the limits to each consecutive interval of this length.
+	Every time.Duration `key:"every_s" limit:"positive"`
+
+	MaxLookupP99Milliseconds *float64 `key:"max_lookup_p99_ms"`
+	MinLookupSuccessShare    *float64 `key:"min_lookup_success_share" limit:"share"`
+	MaxLookupSuccessShare    *float64 `key:"max_lookup_success_share" limit:"share"`
+	MaxWriteP99Milliseconds  *float64 `key:"max_write_p99_ms"`
+	MinWriteSuccessShare     *float64 `key:"min_write_success_share" limit:"share"`
+	MaxJoinP99Seconds        *float64 `key:"max_join_p99_s"`
+	MaxUploadMean            *float64 `key:"max_upload_mean_bytes_s"`
+	MaxUploadP99             *float64 `key:"max_upload_p99_bytes_s"`
+	MaxUploadPeak            *float64 `key:"max_upload_peak_bytes_s"`
+	// MaxUploadRatio limits the mean upload, relative to the mean before the first event.
+	MaxUploadRatio          *float64 `key:"max_upload_ratio"`
+	MaxUplinkUtilizationP99 *float64 `key:"max_uplink_utilization_p99"`
+}

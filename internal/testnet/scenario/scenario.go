@@ -1,0 +1,160 @@
+// Package scenario parses and validates scenario files, which describe the world outside Pollen.
+//
+// The struct tags are the schema: `key` names the TOML key, `values` lists the supported strings,
+// and `limit` restricts a number (see numberLimits). Numbers are non-negative by default.
+package scenario
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Scenario is one scenario file. An omitted key means no such load, fault or limit.
+type Scenario struct {
+	Name     string        `key:"name"`
+	Seed     uint64        `key:"seed"`
+	Warmup   time.Duration `key:"warmup_s"`
+	Duration time.Duration `key:"duration_s"`
+	Network  Network       `key:"network"`
+	Pollen   Pollen        `key:"pollen"`
+	Records  Records       `key:"records"`
+	Load     Load          `key:"load"`
+	Churn    Churn         `key:"churn"`
+	Attack   Attack        `key:"attack"`
+	Events   []Event       `key:"event"`
+	Expect   Expect        `key:"expect"`
+}
+
+// Weights maps names to shares that sum to 1.
+type Weights map[string]float64
+
+// Names returns the names in sorted order.
+func (w Weights) Names() []string { return slices.Sorted(maps.Keys(w)) }
+
+// Choose maps a uniform number in [0, 1) to a name. It returns "" if w is empty.
+func (w Weights) Choose(uniform float64) (chosen string) {
+	for _, name := range w.Names() {
+		if w[name] > 0 && uniform >= 0 {
+			chosen, uniform = name, uniform-w[name]
+		}
+	}
+	return chosen
+}
+
+// The keys of Network.NAT.
+const (
+	NATPublic         = "public"
+	NATFullCone       = "full_cone"
+	NATPortRestricted = "port_restricted"
+	NATSymmetric      = "symmetric"
+	NATUDPBlocked     = "udp_blocked"
+)
+
+// Network describes the peers and their links.
+type Network struct {
+	// Peers lists population sizes. The first is the one that runs.
+	Peers                 []int         `key:"peers"`
+	Regions               Weights       `key:"regions"`
+	RTTMilliseconds       Distribution  `key:"rtt_ms"`
+	JitterMilliseconds    Distribution  `key:"jitter_ms"`
+	LossPercent           Distribution  `key:"loss_percent" limit:"percent"`
+	UplinkKbit            Distribution  `key:"uplink_kbit" limit:"positive"`
+	UplinkQueue           time.Duration `key:"uplink_queue_ms"`
+	NAT                   Weights       `key:"nat" values:"public full_cone port_restricted symmetric udp_blocked"`
+	NATTimeoutSeconds     Distribution  `key:"nat_timeout_s" limit:"positive"`
+	NATMaxMappings        int           `key:"nat_max_mappings"`
+	AddressChangesPerHour float64       `key:"address_changes_per_peer_h"`
+	ClockOffsetSeconds    Distribution  `key:"clock_offset_s" limit:"signed"`
+}
+
+// Pollen overrides parameters of the product. Zero selects the production value.
+type Pollen struct {
+	GroupSize int `key:"group_size"`
+	// GenesisDepth is nil for the depth that gives about one slot per peer.
+	GenesisDepth *int          `key:"genesis_depth"`
+	UploadLimit  int           `key:"upload_limit_bytes_s"`
+	ListInterval time.Duration `key:"list_interval_s"`
+	Lease        time.Duration `key:"lease_s"`
+	Probation    time.Duration `key:"probation_s"`
+	ResizeDelay  time.Duration `key:"resize_delay_s"`
+	Heartbeat    time.Duration `key:"heartbeat_s"`
+}
+
+// Records describes the preloaded records.
+type Records struct {
+	CountPerPeer    float64      `key:"count_per_peer"`
+	InitialVersions int          `key:"initial_versions" limit:"positive"`
+	Kinds           []RecordKind `key:"kind"`
+}
+
+// RecordKind is one class of named, mutable records.
+type RecordKind struct {
+	Name        string       `key:"name"`
+	Share       float64      `key:"share" limit:"share"`
+	SizeBytes   Distribution `key:"size_bytes" limit:"value_size"`
+	LookupShare float64      `key:"lookup_share" limit:"share"`
+	WriteShare  float64      `key:"write_share" limit:"share"`
+}
+
+// The keys of Load.ColdState.
+const (
+	ColdEmpty          = "empty"
+	ColdWarmupSnapshot = "warmup_snapshot"
+)
+
+// Load describes the operations of honest peers.
+type Load struct {
+	LookupRate          float64       `key:"lookups_per_peer_s"`
+	WriteRate           float64       `key:"writes_per_peer_s"`
+	ZipfExponent        float64       `key:"zipf_exponent"`
+	AbsentKeyShare      float64       `key:"absent_key_share" limit:"share"`
+	CreateShare         float64       `key:"create_share" limit:"share"`
+	ReadAfterWriteShare float64       `key:"read_after_write_share" limit:"share"`
+	MultiDeviceShare    float64       `key:"multi_device_share" limit:"share"`
+	LoginLookups        Distribution  `key:"login_lookups"`
+	ColdClientShare     float64       `key:"cold_client_share" limit:"share"`
+	ColdState           Weights       `key:"cold_state" values:"empty warmup_snapshot"`
+	LookupTimeout       time.Duration `key:"lookup_timeout_s" limit:"positive"`
+	ApplicationRetries  int           `key:"application_retries"`
+}
+
+// Departure describes how peers leave and return.
+type Departure struct {
+	CrashShare      float64      `key:"crash_share" limit:"share"`
+	ReturnShare     float64      `key:"return_share" limit:"share"`
+	DowntimeSeconds Distribution `key:"downtime_s"`
+	DiskLossShare   float64      `key:"disk_loss_share" limit:"share"`
+	// DiskCorruptShare and DiskFullShare are shares of the returning peers.
+	DiskCorruptShare float64 `key:"disk_corrupt_share" limit:"share"`
+	DiskFullShare    float64 `key:"disk_full_share" limit:"share"`
+}
+
+// Churn describes background departures and the arrivals that replace them.
+type Churn struct {
+	Departure
+	HourlyLeavePercent  float64 `key:"hourly_leave_percent" limit:"percent"`
+	SessionDistribution string  `key:"session_distribution" values:"weibull lognormal"`
+	SessionShape        float64 `key:"session_shape" limit:"positive"`
+}
+
+// StrategyTargetedRejoin is the strategy that the driver performs itself, by restarting colluders.
+const StrategyTargetedRejoin = "targeted_rejoin"
+
+// Attack describes the colluders.
+type Attack struct {
+	Share                float64       `key:"share" limit:"share"`
+	ShareBasis           string        `key:"share_basis" values:"online initial"`
+	Start                time.Duration `key:"start_s"`
+	Strategies           []string      `key:"strategies" values:"drop delay selective_response misroute forge record_substitution rollback deny_existence ack_then_discard corrupt_transfer equivocate replay false_accusation false_time stall_coordination targeted_rejoin identity_grinding"`
+	DelayMilliseconds    Distribution  `key:"delay_ms"`
+	TargetKeyCount       int           `key:"target_key_count"`
+	RejoinsPerHour       float64       `key:"rejoins_per_identity_h"`
+	IdentitiesPerAddress int           `key:"identities_per_address" limit:"positive"`
+	// TargetGroupColluders, if positive, is the exact number of colluders that the group of the
+	// first target key has when the preload starts.
+	TargetGroupColluders int `key:"target_group_colluders"`
+}
+
+// PeerCount returns the initial population, colluders included.
+func (s *Scenario) PeerCount() int { return s.Network.Peers[0] }
