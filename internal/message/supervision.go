@@ -1,13 +1,31 @@
 package message
 
 import (
+	"net/netip"
+
+	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
+)
+
+// Limits of the registration messages.
+const (
+	// MaxKnownRefs limits PuzzleRequest.Known.
+	MaxKnownRefs = 8
+	// MaxHelpers limits PuzzleReply.Helpers.
+	MaxHelpers = 6
 )
 
 func init() {
 	register[Announcement](48, "announcement", PriorityNormal)
 	register[Assignment](49, "assignment", PriorityNormal)
+	register[PuzzleRequest](50, "puzzle_request", PriorityControl)
+	register[PuzzleReply](51, "puzzle_reply", PriorityControl)
+	register[Registration](52, "registration", PriorityControl)
+	register[RegistrationReply](53, "registration_reply", PriorityControl)
+	register[Deregistration](54, "deregistration", PriorityControl)
+	register[Challenge](55, "challenge", PriorityControl)
+	register[ChallengeReply](56, "challenge_reply", PriorityControl)
 }
 
 // Announcement tells the supervisor about a member's current configuration. The reply is an
@@ -41,3 +59,85 @@ func (m *Assignment) Code(c *wire.Codec) {
 	wire.Ref(c, &m.Proof)
 	wire.Optional(c, &m.List)
 }
+
+// PuzzleRequest starts a registration or renewal. The reply is a PuzzleReply.
+type PuzzleRequest struct {
+	// Known names configurations whose proofs the peer holds.
+	Known []ring.Ref
+	// NeedsHelpers asks for PuzzleReply.Helpers.
+	NeedsHelpers bool
+}
+
+// Code implements wire.Value.
+func (m *PuzzleRequest) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Known, MaxKnownRefs)
+	c.Flags(&m.NeedsHelpers)
+}
+
+// PuzzleReply answers PuzzleRequest.
+type PuzzleReply struct {
+	Puzzle admission.Puzzle
+	// Helpers are random reachable peers, for NAT detection and as relays.
+	Helpers []ring.Contact
+	// Missing is an entry of PuzzleRequest.Known that is new to the supervisor, or nil.
+	Missing *ring.Ref
+}
+
+// Code implements wire.Value.
+func (m *PuzzleReply) Code(c *wire.Codec) {
+	m.Puzzle.Code(c)
+	wire.Slice(c, &m.Helpers, MaxHelpers)
+	wire.Optional(c, &m.Missing)
+}
+
+// Registration starts or renews the sender's lease. The reply is a RegistrationReply.
+type Registration struct {
+	Contact ring.Contact
+	// Nonce solves Puzzle.
+	Puzzle admission.Puzzle
+	Nonce  uint64
+	// Proof proves PuzzleReply.Missing, or is nil.
+	Proof *ring.Proof
+}
+
+// Code implements wire.Value.
+func (m *Registration) Code(c *wire.Codec) {
+	m.Contact.Code(c)
+	m.Puzzle.Code(c)
+	wire.Uint(c, &m.Nonce)
+	wire.Optional(c, &m.Proof)
+}
+
+// RegistrationReply answers Registration.
+type RegistrationReply struct {
+	Accepted bool
+	// Source is the address at which the peer is registered.
+	Source netip.AddrPort
+}
+
+// Code implements wire.Value.
+func (m *RegistrationReply) Code(c *wire.Codec) {
+	c.Flags(&m.Accepted)
+	c.Address(&m.Source)
+}
+
+// Deregistration is a one-way message that announces the sender's exit.
+type Deregistration struct{}
+
+// Code implements wire.Value.
+func (*Deregistration) Code(*wire.Codec) {}
+
+// Challenge asks a sampled peer behind NAT to open a mapping towards the supervisor, which then
+// pings it there. It does not name the group for which the peer was sampled.
+type Challenge struct{}
+
+// Code implements wire.Value.
+func (*Challenge) Code(*wire.Codec) {}
+
+// ChallengeReply answers Challenge with the address of that mapping.
+type ChallengeReply struct {
+	Address netip.AddrPort
+}
+
+// Code implements wire.Value.
+func (m *ChallengeReply) Code(c *wire.Codec) { c.Address(&m.Address) }

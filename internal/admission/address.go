@@ -1,0 +1,117 @@
+package admission
+
+import "net/netip"
+
+// Limits on what one network operator can register. They do not apply to loopback and private
+// addresses, which only test networks and closed networks use.
+const (
+	// MaxSubnetWeight is the highest total sampling weight of one IPv4 /24 or IPv6 /48.
+	MaxSubnetWeight = 32
+	// MaxBlockWeight is the highest total sampling weight of one IPv4 /16 or IPv6 /32.
+	MaxBlockWeight = 1024
+	// MaxAddressEntries limits the entries of one IPv4 address or IPv6 /56.
+	MaxAddressEntries = 1024
+	// MaxBlockEntries limits the entries of one IPv4 /16 or IPv6 /32.
+	MaxBlockEntries = 16384
+)
+
+// address is the unit of sampling weight: one IPv4 address or one IPv6 /56.
+type address struct {
+	prefix  netip.Prefix
+	entries []*Entry
+	// index is the position in Registry.addresses.
+	index int
+	// subnet and block are nil for a local address.
+	subnet, block *usage
+}
+
+// usage counts what is registered inside one capped prefix.
+type usage struct {
+	prefix                   netip.Prefix
+	addressCount, entryCount int
+}
+
+// IsSameAddress reports whether a and b share one sampling weight.
+func IsSameAddress(a, b netip.Addr) bool {
+	return a.IsValid() && getAddressPrefix(a) == getAddressPrefix(b)
+}
+
+func getAddressPrefix(ip netip.Addr) netip.Prefix { return truncateAddress(ip, 32, 56) }
+func getSubnetPrefix(ip netip.Addr) netip.Prefix  { return truncateAddress(ip, 24, 48) }
+func getBlockPrefix(ip netip.Addr) netip.Prefix   { return truncateAddress(ip, 16, 32) }
+
+func truncateAddress(ip netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
+	if ip = ip.Unmap(); ip.Is4() {
+		return netip.PrefixFrom(ip, ipv4Bits).Masked()
+	}
+	return netip.PrefixFrom(ip, ipv6Bits).Masked()
+}
+
+func isLocal(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
+
+// computeWeight returns 1, or less if the subnet or block of a is over its cap.
+func (a *address) computeWeight() float64 {
+	if a.subnet == nil {
+		return 1
+	}
+	return min(1, MaxSubnetWeight/float64(a.subnet.addressCount), MaxBlockWeight/float64(a.block.addressCount))
+}
+
+// acquireAddress returns the address of ip, and creates it if it has no entries.
+func (r *Registry) acquireAddress(ip netip.Addr) *address {
+	prefix := getAddressPrefix(ip)
+	a := r.addressesByPrefix[prefix]
+	if a == nil {
+		a = &address{prefix: prefix, index: len(r.addresses)}
+		if !isLocal(ip) {
+			a.subnet, a.block = r.acquireUsage(getSubnetPrefix(ip)), r.acquireUsage(getBlockPrefix(ip))
+		}
+		r.addresses, r.addressesByPrefix[prefix] = append(r.addresses, a), a
+	}
+	return a
+}
+
+func (r *Registry) acquireUsage(prefix netip.Prefix) *usage {
+	u := r.usages[prefix]
+	if u == nil {
+		u = &usage{prefix: prefix}
+		r.usages[prefix] = u
+	}
+	u.addressCount++
+	return u
+}
+
+func (r *Registry) releaseAddress(a *address) {
+	r.addresses[len(r.addresses)-1].index = a.index
+	r.addresses = removeUnordered(r.addresses, a.index)
+	delete(r.addressesByPrefix, a.prefix)
+	if a.subnet == nil {
+		return
+	}
+	for _, u := range [...]*usage{a.subnet, a.block} {
+		if u.addressCount--; u.addressCount == 0 {
+			delete(r.usages, u.prefix)
+		}
+	}
+}
+
+// countAddressEntries returns the entries that count against the limits of ip.
+func (r *Registry) countAddressEntries(ip netip.Addr) int {
+	if a := r.addressesByPrefix[getAddressPrefix(ip)]; a != nil && a.block != nil {
+		return len(a.entries)
+	}
+	return 0
+}
+
+func (r *Registry) hasRoom(ip netip.Addr) bool {
+	block := r.usages[getBlockPrefix(ip)]
+	return r.entryCount < MaxEntries && r.countAddressEntries(ip) < MaxAddressEntries &&
+		(block == nil || block.entryCount < MaxBlockEntries)
+}
+
+// removeUnordered moves the last element to index and shortens the slice.
+func removeUnordered[T any](elements []*T, index int) []*T {
+	last := len(elements) - 1
+	elements[index], elements[last] = elements[last], nil
+	return elements[:last]
+}

@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+// populationCapFactor limits the peers of one address in Census.Population, as a multiple of
+// the median over all addresses.
+const populationCapFactor = 2
+
+// Census counts a Registry.
+type Census struct {
+	// EntryCount includes abandoned entries, and AddressCount their addresses.
+	EntryCount, AddressCount int
+	// PeerCount is the number of peers that hold a lease and have not failed their last challenge.
+	PeerCount int
+	// EligibleCount is the number of those that are past probation.
+	EligibleCount int
+	// Population is PeerCount with a cap per address, so that a minority of the addresses cannot
+	// inflate it with free identities. The ring is sized by it.
+	Population int
+}
+
+// EntryCount returns the number of entries, abandoned ones included.
+func (r *Registry) EntryCount() int { return r.entryCount }
+
+// TakeCensus counts the registry in linear time.
+func (r *Registry) TakeCensus(now time.Duration) Census {
+	census := Census{EntryCount: r.entryCount, AddressCount: len(r.addresses)}
+	peerCounts := make([]int, 0, len(r.addresses))
+	for _, a := range r.addresses {
+		peerCount := 0
+		for _, entry := range a.entries {
+			if entry.isLive(now) && !entry.isSilent {
+				peerCount++
+				if now >= entry.eligibleAt {
+					census.EligibleCount++
+				}
+			}
+		}
+		if peerCount > 0 {
+			peerCounts = append(peerCounts, peerCount)
+		}
+	}
+	slices.Sort(peerCounts)
+	for _, peerCount := range peerCounts {
+		census.PeerCount += peerCount
+		census.Population += min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])
+	}
+	return census
+}
+
+// HasEligiblePeerOutside reports whether a peer that counts in Census.EligibleCount is missing
+// from entries. It takes time linear in the size of the registry.
+func (r *Registry) HasEligiblePeerOutside(entries []*Entry, now time.Duration) bool {
+	for _, entry := range r.entriesByID {
+		if entry.isEligible(now) && !entry.isSilent && !slices.Contains(entries, entry) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	// MaxRegistrationRate limits new entries per second. Puzzles reach MaxWork when
+	// registrations and renewals together reach it.
+	MaxRegistrationRate = 8000
+	// PuzzleLifetime is the time within which a puzzle must be solved.
+	PuzzleLifetime = time.Minute
+	// demandWindow is the time constant of the demand estimate.
+	demandWindow = 5 * time.Second
+)
+
+// Errors of Admit, besides ErrFull.
+var (
+	ErrInvalidSolution = errors.New("puzzle is expired, foreign or unsolved")
+	ErrReplayed        = errors.New("puzzle was already used")
+	ErrRateLimited     = errors.New("registration rate limit reached")
+)
+
+// Gate guards a Registry with proof of work and a rate limit.
+type Gate struct {
+	registry *Registry
+	secret   []byte
+	limiter  *rate.Limiter
+	// demand is the exponential average of solved puzzles per second, at demandAt.
+	demand   float64
+	demandAt time.Duration
+}
+
+// NewGate returns a gate whose puzzles no other gate accepts.
+func NewGate(registry *Registry, random *rand.Rand) *Gate {
+	g := &Gate{registry: registry, limiter: rate.NewLimiter(MaxRegistrationRate, MaxRegistrationRate)}
+	for len(g.secret) < sha256.Size {
+		g.secret = binary.BigEndian.AppendUint64(g.secret, random.Uint64())
+	}
+	return g
+}
+
+// EstimateDemand returns the recent number of solved puzzles per second.
+func (g *Gate) EstimateDemand(now time.Duration) float64 {
+	return g.demand * math.Exp(-float64(now-g.demandAt)/float64(demandWindow))
+}
+
+// ComputeWork returns the work of a puzzle for an address without entries. It grows
+// exponentially with the demand, from MinWork to MaxWork.
+func (g *Gate) ComputeWork(now time.Duration) uint32 {
+	load := min(1, g.EstimateDemand(now)/MaxRegistrationRate)
+	return uint32(MinWork * math.Pow(MaxWork/MinWork, load))
+}
+
+// IssuePuzzle returns the puzzle that id must solve to register from source. Each entry that
+// the address already has adds the base work once more.
+func (g *Gate) IssuePuzzle(id identity.ID, source netip.AddrPort, now time.Duration) *Puzzle {
+	work := uint64(g.ComputeWork(now)) * uint64(1+g.registry.countAddressEntries(source.Addr()))
+	puzzle := &Puzzle{IssuedAt: uint64(now), Work: uint32(min(work, MaxWork))}
+	puzzle.Tag = g.computeTag(puzzle, id, source)
+	return puzzle
+}
+
+// computeTag leaves out the port, because a NAT may change it between two requests.
+func (g *Gate) computeTag(puzzle *Puzzle, id identity.ID, source netip.AddrPort) [16]byte {
+	mac := hmac.New(sha256.New, g.secret)
+	mac.Write(wire.Encode(&Puzzle{IssuedAt: puzzle.IssuedAt, Work: puzzle.Work}))
+	mac.Write(id[:])
+	mac.Write(source.Addr().Unmap().AsSlice())
+	return [16]byte(mac.Sum(nil))
+}
+
+// Admit registers contact if nonce solves a puzzle that was issued to it at source. Each puzzle
+// pays for one registration or renewal.
+func (g *Gate) Admit(contact ring.Contact, source netip.AddrPort, puzzle *Puzzle, nonce uint64, now time.Duration) error {
+	tag := g.computeTag(puzzle, contact.ID, source)
+	if !hmac.Equal(tag[:], puzzle.Tag[:]) || now-time.Duration(puzzle.IssuedAt) > PuzzleLifetime || !puzzle.IsSolvedBy(nonce) {
+		return ErrInvalidSolution
+	}
+	if latest := g.registry.Find(contact.ID); latest != nil && puzzle.IssuedAt <= latest.puzzleIssuedAt {
+		return ErrReplayed
+	}
+	if g.registry.findAt(contact.ID, source.Addr()) == nil && !g.limiter.AllowN(time.Unix(0, int64(now)), 1) {
+		return ErrRateLimited
+	}
+	entry, err := g.registry.Register(contact, source, now)
+	if err != nil {
+		return err
+	}
+	entry.puzzleIssuedAt = puzzle.IssuedAt
+	g.demand, g.demandAt = g.EstimateDemand(now)+1/demandWindow.Seconds(), now
+	return nil
+}

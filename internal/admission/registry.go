@@ -1,0 +1,155 @@
+// Package admission decides who can be sampled for a slot, and with which probability. It holds
+// the registry of online peers, the proof of work that guards it, and the sampling from which
+// candidate lists are built. It does no I/O: callers supply time and randomness.
+// docs/admission.md gives the rules.
+package admission
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+)
+
+// MaxEntries limits the entries of a Registry, abandoned ones included.
+const MaxEntries = 600_000
+
+// ErrFull reports that the registry, the address or its block has reached its entry limit.
+var ErrFull = errors.New("entry limit reached")
+
+// Entry is the registration of one peer at one address.
+type Entry struct {
+	// Contact is how the peer says that it can be reached.
+	Contact ring.Contact
+	// Source is the verified address from which it registered.
+	Source netip.AddrPort
+
+	address *address
+	// index is the position in address.entries.
+	index                 int
+	expiresAt, eligibleAt time.Duration
+	// puzzleIssuedAt identifies the latest puzzle that was paid for this entry.
+	puzzleIssuedAt uint64
+	// isAbandoned is set once the peer has left or moved. The entry stays until its lease ends.
+	isAbandoned bool
+	// isSilent is set from a failed challenge until the next answer or renewal.
+	isSilent bool
+}
+
+func (e *Entry) isLive(now time.Duration) bool { return !e.isAbandoned && now < e.expiresAt }
+
+// Registry holds the leases of the online peers.
+type Registry struct {
+	timing            ring.Timing
+	entriesByID       map[identity.ID]*Entry
+	addresses         []*address
+	addressesByPrefix map[netip.Prefix]*address
+	usages            map[netip.Prefix]*usage
+	entryCount        int
+}
+
+// NewRegistry returns an empty registry that uses timing.Lease and timing.Probation.
+func NewRegistry(timing ring.Timing) *Registry {
+	return &Registry{
+		timing:            timing,
+		entriesByID:       map[identity.ID]*Entry{},
+		addressesByPrefix: map[netip.Prefix]*address{},
+		usages:            map[netip.Prefix]*usage{},
+	}
+}
+
+// Find returns the latest entry of id, or nil.
+func (r *Registry) Find(id identity.ID) *Entry { return r.entriesByID[id] }
+
+// findAt returns the latest entry of id if it shares its sampling weight with ip, or else nil.
+func (r *Registry) findAt(id identity.ID, ip netip.Addr) *Entry {
+	if entry := r.entriesByID[id]; entry != nil && IsSameAddress(ip, entry.Source.Addr()) {
+		return entry
+	}
+	return nil
+}
+
+// Register starts or renews the lease of contact.ID. The caller has verified source. A peer that
+// is new, has moved or has let its lease end starts on probation.
+func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now time.Duration) (*Entry, error) {
+	entry := r.findAt(contact.ID, source.Addr())
+	if entry == nil {
+		if !r.hasRoom(source.Addr()) {
+			return nil, ErrFull
+		}
+		r.Abandon(contact.ID)
+		entry = r.addEntry(source.Addr())
+		r.entriesByID[contact.ID] = entry
+	}
+	if !entry.isLive(now) {
+		entry.eligibleAt = now + r.timing.Probation
+	}
+	entry.Contact, entry.Source, entry.expiresAt = contact, source, now+r.timing.Lease
+	entry.isAbandoned, entry.isSilent = false, false
+	return entry, nil
+}
+
+func (r *Registry) addEntry(ip netip.Addr) *Entry {
+	a := r.acquireAddress(ip)
+	entry := &Entry{address: a, index: len(a.entries)}
+	a.entries = append(a.entries, entry)
+	r.addEntryCount(a, 1)
+	return entry
+}
+
+func (r *Registry) addEntryCount(a *address, delta int) {
+	r.entryCount += delta
+	if a.block != nil {
+		a.block.entryCount += delta
+	}
+}
+
+// Abandon ends the sampling of id. Its entry counts against its address until its lease ends.
+func (r *Registry) Abandon(id identity.ID) {
+	if entry := r.entriesByID[id]; entry != nil {
+		entry.isAbandoned = true
+	}
+}
+
+// RecordChallenge notes whether entry answered a challenge. A failure restarts its probation.
+func (r *Registry) RecordChallenge(entry *Entry, isAnswered bool, now time.Duration) {
+	if entry.isSilent = !isAnswered; entry.isSilent {
+		entry.eligibleAt = now + r.timing.Probation
+	}
+}
+
+// EndProbation makes every current entry eligible.
+func (r *Registry) EndProbation() {
+	for _, entry := range r.entriesByID {
+		entry.eligibleAt = 0
+	}
+}
+
+// Remove deletes an entry whose lease has ended. It must be called once per entry.
+func (r *Registry) Remove(entry *Entry) {
+	a := entry.address
+	a.entries[len(a.entries)-1].index = entry.index
+	a.entries = removeUnordered(a.entries, entry.index)
+	r.addEntryCount(a, -1)
+	if len(a.entries) == 0 {
+		r.releaseAddress(a)
+	}
+	if r.entriesByID[entry.Contact.ID] == entry {
+		delete(r.entriesByID, entry.Contact.ID)
+	}
+}
+
+// RemoveExpired deletes every entry whose lease has ended.
+func (r *Registry) RemoveExpired(now time.Duration) {
+	// Removal moves the last element, which a backward iteration has already visited.
+	for _, a := range slices.Backward(r.addresses) {
+		for _, entry := range slices.Backward(a.entries) {
+			if now >= entry.expiresAt {
+				r.Remove(entry)
+			}
+		}
+	}
+}
