@@ -1,0 +1,78 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+func buildCandidateID(index int) identity.ID { return identity.ID{2, byte(index)} }
+
+func buildGroup(size int) *ring.Config {
+	config := &ring.Config{Ref: ring.Ref{Prefix: keyspace.Prefix{Length: 1}, Epoch: 1}, ListNumber: 10}
+	for slot := range size {
+		config.Members = append(config.Members, ring.Member{ID: identity.ID{1, byte(slot)}})
+	}
+	return config
+}
+
+func buildList(number uint64, size, reserveSize int) *ring.CandidateList {
+	list := &ring.CandidateList{Number: number, Size: uint8(size)}
+	for index := range list.ReserveStart() + reserveSize {
+		list.Candidates = append(list.Candidates, ring.Contact{ID: buildCandidateID(index)})
+	}
+	return list
+}
+
+func TestVacantSlotTakesItsOwnCandidatesBeforeTheReserve(t *testing.T) {
+	proposal := &message.Proposal{Vacant: ring.Slots(0).With(3).With(5).With(6), Skipped: []uint16{10, 12, 13, 128}}
+	filled := assignSlots(buildGroup(64), buildList(10, 64, 8), proposal, 21)
+	require.Equal(t, []uint16{6, 11, 129}, filled.chosen)
+	require.Equal(t, buildCandidateID(129), filled.next.Members[6].ID)
+	require.EqualValues(t, 2, filled.next.ReserveCursor)
+	require.EqualValues(t, 3, filled.next.ReplacementCount)
+}
+
+func TestEverySlotRotatesWithinSixteenLists(t *testing.T) {
+	config := buildGroup(64)
+	for number := range uint64(listsPerTerm) {
+		filled := assignSlots(config, buildList(11+number, 64, 0), &message.Proposal{}, 21)
+		require.Len(t, filled.chosen, 4)
+		config = filled.next
+	}
+	for slot, member := range config.Members {
+		require.Equal(t, buildCandidateID(slot*ring.CandidatesPerSlot), member.ID)
+	}
+}
+
+func TestResignationDoesNotExtendATerm(t *testing.T) {
+	replaced := assignSlots(buildGroup(64), buildList(10, 64, 0), &message.Proposal{Vacant: 1}, 21).next
+	rotated := assignSlots(replaced, buildList(11, 64, 0), &message.Proposal{}, 21).next
+	require.NotEqual(t, replaced.Members[0], rotated.Members[0])
+}
+
+func TestChangesAreCappedAndVacanciesComeFirst(t *testing.T) {
+	filled := assignSlots(buildGroup(64), buildList(11, 64, 0), &message.Proposal{Vacant: (1<<30 - 1) << 30}, 21)
+	require.Len(t, filled.chosen, 21)
+	require.Zero(t, filled.next.RotationCursor, "the skipped rotation stays due")
+}
+
+func TestOnlyTheSingleGroupOfASmallRingShrinks(t *testing.T) {
+	config, list := buildGroup(7), buildList(10, 6, 0)
+	for index := range list.Candidates {
+		list.Candidates[index].ID = config.Members[0].ID
+	}
+	proposal := &message.Proposal{Vacant: 0b110}
+	require.Equal(t, 7, assignSlots(config, list, proposal, 2).next.Size())
+	config.Prefix = keyspace.Prefix{}
+	require.Equal(t, 6, assignSlots(config, list, proposal, 2).next.Size())
+}
+
+func TestGroupAtMostDoubles(t *testing.T) {
+	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).next.Size())
+}
