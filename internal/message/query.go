@@ -1,0 +1,324 @@
+package message
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[Read](16, "read", PriorityControl)
+	register[Write](17, "write", PriorityNormal)
+	register[Ballot](18, "ballot", PriorityControl)
+	register[RecordBallot](19, "record_ballot", PriorityNormal)
+	register[BallotBatch](20, "ballot_batch", PriorityControl)
+	register[Subscribe](21, "subscribe", PriorityNormal)
+}
+
+// Limits of a Write.
+const (
+	// MaxBatchRecords and MaxBatchSize limit the records and their encoded size in bytes.
+	MaxBatchRecords = 64
+	MaxBatchSize    = 16 << 10
+	// MaxWorkBits is the highest proof of work that a member demands and a client attempts.
+	MaxWorkBits = 24
+)
+
+const (
+	readDomain  = "pollen read v1\x00"
+	writeDomain = "pollen write v1\x00"
+	voteDomain  = "pollen vote v1\x00"
+	workDomain  = "pollen write work v1\x00"
+)
+
+// Query is a request for votes: a Read or a Write. The receiver answers with its own Ballot or
+// RecordBallot, and then with BallotBatch replies if it was asked to forward.
+type Query interface {
+	Message
+	// Header returns the addressing of the query.
+	Header() QueryHeader
+	// CopyWithHeader returns the same query for other members. The copy requests no value.
+	CopyWithHeader(header QueryHeader) Query
+	// Digest identifies what the members vote on. It does not cover the header.
+	Digest() ring.Hash
+}
+
+// QueryHeader names the configuration and the path of a Query.
+type QueryHeader struct {
+	// Ref is the configuration in which the client asks for votes.
+	Ref ring.Ref
+	// Forward holds the slots of Ref to which the receiver passes the query.
+	Forward ring.Slots
+	// Client is set by a forwarder to the sender of the original query, and is otherwise zero.
+	Client identity.ID
+	// Nonce is random for each operation. A direct query omits it, because the transport binds
+	// the reply to the request.
+	Nonce [8]byte
+}
+
+// Header implements Query.
+func (h *QueryHeader) Header() QueryHeader { return *h }
+
+// IsForwarded reports whether the query comes from a forwarder.
+func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
+
+// code codes h and one flag of the enclosing query.
+func (h *QueryHeader) code(c *wire.Codec, flag *bool) {
+	forwards, forwarded := h.Forward != 0, h.IsForwarded()
+	c.Flags(flag, &forwards, &forwarded)
+	c.Require(!forwards || !forwarded, "query is forwarded twice")
+	h.Ref.Code(c)
+	if forwards {
+		wire.Uint(c, &h.Forward)
+	}
+	if forwarded {
+		h.Client.Code(c)
+	}
+	if forwards || forwarded {
+		c.Fixed(h.Nonce[:])
+	}
+}
+
+// Read asks members which version of Key they hold.
+type Read struct {
+	QueryHeader
+	Key keyspace.Key
+	// WantValue asks the receiver for its record if that is newer than Known.
+	WantValue bool
+	Known     record.Version
+}
+
+// CopyWithHeader implements Query.
+func (m *Read) CopyWithHeader(header QueryHeader) Query {
+	return &Read{QueryHeader: header, Key: m.Key}
+}
+
+// Digest implements Query.
+func (m *Read) Digest() ring.Hash { return sha256.Sum256(append([]byte(readDomain), m.Key[:]...)) }
+
+// Code implements wire.Value.
+func (m *Read) Code(c *wire.Codec) {
+	m.code(c, &m.WantValue)
+	m.Key.Code(c)
+	if m.WantValue {
+		m.Known.Code(c)
+	}
+}
+
+// Write asks members to store records of one range.
+type Write struct {
+	QueryHeader
+	Records []*record.Record
+	// Work is the solution that CountWorkBits rates. It is zero until members demand work.
+	Work uint64
+}
+
+// CopyWithHeader implements Query.
+func (m *Write) CopyWithHeader(header QueryHeader) Query {
+	return &Write{QueryHeader: header, Records: m.Records, Work: m.Work}
+}
+
+// Digest implements Query. It covers everything that decides whether a record is valid, so a
+// forwarder cannot obtain a vote on an altered copy.
+func (m *Write) Digest() ring.Hash {
+	buffer := []byte(writeDomain)
+	for _, r := range m.Records {
+		hash := r.Hash()
+		buffer = wire.Append(append(append(buffer, hash[:]...), r.Signature[:]...), wire.Func(func(c *wire.Codec) { c.Flags(&r.Pruned) }))
+	}
+	return sha256.Sum256(buffer)
+}
+
+// FindSuperseded returns the index of the record that members refuse if they hold stored, or -1.
+func (m *Write) FindSuperseded(stored *record.Record) int {
+	key, version := stored.Key(), stored.Version()
+	return slices.IndexFunc(m.Records, func(r *record.Record) bool {
+		return r.Sequence <= stored.Sequence && r.Key() == key && r.Version() != version
+	})
+}
+
+// Code implements wire.Value.
+func (m *Write) Code(c *wire.Codec) {
+	hasWork := m.Work != 0
+	m.code(c, &hasWork)
+	if hasWork {
+		wire.Uint(c, &m.Work)
+	}
+	wire.SliceFunc(c, &m.Records, MaxBatchRecords, wire.Ref[record.Record])
+	c.Require(len(m.Records) > 0, "write without records")
+}
+
+// DeriveWorkChallenge binds a proof of work to a configuration and the digest of a Write.
+func DeriveWorkChallenge(ref ring.Ref, digest ring.Hash) ring.Hash {
+	return sha256.Sum256(wire.Append(append([]byte(workDomain), digest[:]...), &ref))
+}
+
+// CountWorkBits returns the number of leading zero bits in the hash of challenge and work.
+func CountWorkBits(challenge ring.Hash, work uint64) uint8 {
+	var input [len(challenge) + 8]byte
+	binary.BigEndian.PutUint64(input[copy(input[:], challenge[:]):], work)
+	hash := sha256.Sum256(input[:])
+	return uint8(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[:])))
+}
+
+// VoteStatus is the meaning of a Vote.
+type VoteStatus uint8
+
+// The statuses.
+const (
+	// VoteAbstain says that the peer may not vote on the key now. The Ref is zero.
+	VoteAbstain VoteStatus = iota
+	// VoteVersion answers a Read with the stored version.
+	VoteVersion
+	// VoteSaved says that all records of a Write are on disk.
+	VoteSaved
+	// VotePaused says that the member accepts no writes now.
+	VotePaused
+	// VoteSuperseded says that the member holds a conflicting record, which it attaches.
+	VoteSuperseded
+	// VoteNeedsWork demands a proof of work of WorkBits.
+	VoteNeedsWork
+	// VoteFull says that the range is at its hard cap.
+	VoteFull
+	// VoteInvalid says that a record is malformed, pruned or of another era.
+	VoteInvalid
+)
+
+// Vote is one member's answer to a Query.
+type Vote struct {
+	Status VoteStatus
+	// Ref is the configuration in which the vote counts. It may differ from the requested one.
+	Ref ring.Ref
+	// Version and Expired are set with VoteVersion. Expired follows the member's clock.
+	Version record.Version
+	Expired bool
+	// WorkBits is set with VoteNeedsWork.
+	WorkBits uint8
+}
+
+// Code implements wire.Value.
+func (v *Vote) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Status)
+	c.Require(v.Status <= VoteInvalid, "unknown vote status")
+	if v.Status != VoteAbstain {
+		v.Ref.Code(c)
+	}
+	if v.Status == VoteVersion {
+		v.Version.Code(c)
+		c.Flags(&v.Expired)
+	}
+	if v.Status == VoteNeedsWork {
+		wire.Uint(c, &v.WorkBits)
+	}
+}
+
+// VoteMAC authenticates a forwarded vote from the member to the client.
+type VoteMAC [8]byte
+
+// Code implements wire.Value.
+func (m *VoteMAC) Code(c *wire.Codec) { c.Fixed(m[:]) }
+
+// ComputeMAC returns the truncated HMAC-SHA-256 of v under the vote key of voter and the client.
+// It covers voter, because both parties hold that key and can be members of the same group.
+func (v *Vote) ComputeMAC(voteKey [32]byte, voter identity.ID, nonce [8]byte, queryDigest ring.Hash) VoteMAC {
+	input := append(append(make([]byte, 0, 160), voteDomain...), voter[:]...)
+	mac := hmac.New(sha256.New, voteKey[:])
+	mac.Write(wire.Append(append(append(input, nonce[:]...), queryDigest[:]...), v))
+	return VoteMAC(mac.Sum(input[:0]))
+}
+
+// Ballot carries the vote of its sender.
+type Ballot struct {
+	Vote
+	// MAC is set if the query was forwarded.
+	MAC *VoteMAC
+}
+
+// Code implements wire.Value.
+func (m *Ballot) Code(c *wire.Codec) {
+	m.Vote.Code(c)
+	wire.Optional(c, &m.MAC)
+}
+
+// RecordBallot is a Ballot with the sender's stored record.
+type RecordBallot struct {
+	Ballot
+	Record *record.Record
+}
+
+// Code implements wire.Value.
+func (m *RecordBallot) Code(c *wire.Codec) {
+	m.Ballot.Code(c)
+	wire.Ref(c, &m.Record)
+}
+
+// PackBallot returns ballot as a message, with r unless that is nil.
+func PackBallot(ballot Ballot, r *record.Record) Message {
+	if r == nil {
+		return &ballot
+	}
+	return &RecordBallot{ballot, r}
+}
+
+// UnpackBallot is the inverse of PackBallot. It returns a nil ballot for any other message.
+func UnpackBallot(m Message) (*Ballot, *record.Record) {
+	if withRecord, matches := m.(*RecordBallot); matches {
+		return &withRecord.Ballot, withRecord.Record
+	}
+	ballot, _ := m.(*Ballot)
+	return ballot, nil
+}
+
+// VoteSet is one vote that several members cast.
+type VoteSet struct {
+	Vote
+	// Voters are slots of the requested configuration, and MACs are in slot order.
+	Voters ring.Slots
+	MACs   []VoteMAC
+}
+
+// Code implements wire.Value.
+func (s *VoteSet) Code(c *wire.Codec) {
+	s.Vote.Code(c)
+	wire.Uint(c, &s.Voters)
+	wire.Slice(c, &s.MACs, ring.MaxGroupSize)
+	c.Require(len(s.MACs) == s.Voters.Count(), "voter and MAC counts differ")
+}
+
+// BallotBatch carries votes that a forwarder collected. An empty batch is a refusal to forward.
+type BallotBatch struct {
+	Sets []VoteSet
+	// Record is a conflicting record that a voter attached, or nil.
+	Record *record.Record
+}
+
+// Code implements wire.Value.
+func (m *BallotBatch) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Sets, ring.MaxGroupSize)
+	wire.Optional(c, &m.Record)
+}
+
+// SubscriptionLease is the lifetime of a subscription. It is as short as common NAT timeouts.
+const SubscriptionLease = 30 * time.Second
+
+// Subscribe asks a member for the versions of Key above Known during one SubscriptionLease. The
+// member answers as it would a Read, and then sends a RecordBallot for each write.
+type Subscribe struct {
+	Key   keyspace.Key
+	Known record.Version
+}
+
+// Code implements wire.Value.
+func (m *Subscribe) Code(c *wire.Codec) {
+	m.Key.Code(c)
+	m.Known.Code(c)
+}

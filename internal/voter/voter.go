@@ -1,0 +1,105 @@
+// Package voter is the member's side of reads and writes: it votes, stores records, forwards
+// queries to other members and notifies subscribers. docs/lookup.md gives the rules.
+package voter
+
+import (
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// Authority decides where the local peer may vote. group.Manager implements it.
+type Authority interface {
+	// FindSeat returns the configuration in which the local peer may vote on key now: preferred
+	// if it can, else the newest.
+	FindSeat(key keyspace.Key, preferred ring.Ref) (seat Seat, found bool)
+	// FindConfig returns a configuration of which the local peer is or recently was a member,
+	// for forwarding; else nil.
+	FindConfig(ref ring.Ref) *ring.Config
+}
+
+// Seat is the right to vote in one configuration.
+type Seat struct {
+	Config *ring.Config
+	Slot   int
+	// Writable reports whether the member may acknowledge writes.
+	Writable bool
+}
+
+// Voter answers the queries that one peer receives.
+type Voter struct {
+	env       env.Env
+	transport rpc.Transport
+	networkID [32]byte
+	store     *store.Store
+	authority Authority
+
+	quota         quota
+	forwarding    forwardingLoad
+	subscriptions subscriptionTable
+}
+
+// New registers a Voter with DefaultLimits in mux.
+func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.Store, authority Authority) *Voter {
+	v := &Voter{
+		env: e, transport: t, networkID: networkID, store: s, authority: authority,
+		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e},
+	}
+	rpc.Handle(mux, v.handleRead)
+	rpc.Handle(mux, v.handleWrite)
+	rpc.Handle(mux, v.handleSubscribe)
+	return v
+}
+
+// SetLimits replaces the write quotas.
+func (v *Voter) SetLimits(limits Limits) { v.quota.limits = limits }
+
+func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
+	vote, stored := v.voteOnRead(read)
+	v.sendVote(request, read, vote, stored)
+	v.forward(request, read)
+}
+
+// voteOnRead returns the vote on read, and the stored record if read asks for it.
+func (v *Voter) voteOnRead(read *message.Read) (message.Vote, *record.Record) {
+	seat, found := v.authority.FindSeat(read.Key, read.Ref)
+	// A store that has failed may lack records, so it must not deny their existence.
+	if !found || v.store.IsDamaged() {
+		return message.Vote{}, nil
+	}
+	entry, _ := v.store.Lookup(read.Key)
+	vote := message.Vote{Status: message.VoteVersion, Ref: seat.Config.Ref, Version: entry.Version}
+	vote.Expired = entry.Pruned || entry.ExpiresAt != 0 && entry.ExpiresAt <= uint64(max(v.env.WallTime().Unix(), 0))
+	if !read.WantValue || entry.Version.Compare(read.Known) <= 0 {
+		return vote, nil
+	}
+	return vote, v.loadRecord(read.Key)
+}
+
+// loadRecord returns the stored record of key, or nil if it is absent or unreadable.
+func (v *Voter) loadRecord(key keyspace.Key) *record.Record {
+	stored, err := v.store.Get(key)
+	if err != nil {
+		v.env.Logger().Warn("read record failed", "key", key, "error", err)
+		return nil
+	}
+	return stored
+}
+
+// sendVote replies to query with vote, and with attachment unless that is nil.
+func (v *Voter) sendVote(request *rpc.Request, query message.Query, vote message.Vote, attachment *record.Record) {
+	ballot := message.Ballot{Vote: vote}
+	if header := query.Header(); header.IsForwarded() {
+		voteKey, valid := v.transport.DeriveVoteKey(header.Client)
+		if !valid {
+			return
+		}
+		mac := vote.ComputeMAC(voteKey, v.transport.Self(), header.Nonce, query.Digest())
+		ballot.MAC = &mac
+	}
+	request.Reply(message.PackBallot(ballot, attachment))
+}
