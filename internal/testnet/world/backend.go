@@ -60,8 +60,18 @@ type Backend interface {
 	// SetPreloading brackets the preload. While it is set, the backend may bypass link emulation
 	// and upload limits. It reports whether it does.
 	SetPreloading(isPreloading bool) (isBypassed bool)
-	// StartAttack activates the strategies of all current and future colluders.
-	StartAttack()
+	// SetAttackPlan replaces the plan of all current and future colluders.
+	SetAttackPlan(plan AttackPlan)
+}
+
+// AttackPlan converts to adversary.Plan. The zero value makes colluders behave honestly.
+type AttackPlan struct {
+	Strategies                      []string
+	Delays                          []time.Duration
+	TargetKeys                      []keyspace.Key
+	Colluders                       []identity.ID
+	Seed                            uint64
+	FloodLookupRate, FloodWriteRate float64
 }
 
 // Listener receives the events of a Backend.
@@ -80,8 +90,6 @@ type Setup struct {
 	Scenario       *scenario.Scenario
 	Network        *ring.Network
 	SupervisorSeed identity.Seed
-	// TargetKeys are the keys whose groups the colluders attack.
-	TargetKeys []keyspace.Key
 }
 
 // NewTopology returns the topology of the run. Regions are indexed in the order of their names.

@@ -81,6 +81,7 @@ type Version struct {
 
 // Status is a snapshot of a process. Counters are cumulative since the process started.
 type Status struct {
+	ID          identity.ID
 	Registered  bool
 	Memberships []Membership
 	// Messages counts what the process sent, by message type.
