@@ -1,6 +1,9 @@
 package scenario
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // The values of Event.Kind.
 const (
@@ -122,3 +125,6 @@ var eventSchemas = map[string]eventSchema{
 	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s"},
 	EventLoadSurge:        {"factor", ""},
 }
+
+// hasSelection reports whether the kind applies to a share of the selected peers.
+func (s eventSchema) hasSelection() bool { return strings.HasPrefix(s.optional, selectionKeys) }

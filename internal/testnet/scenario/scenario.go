@@ -19,7 +19,7 @@ type Scenario struct {
 	Network  Network       `key:"network"`
 	Pollen   Pollen        `key:"pollen"`
 	Records  Records       `key:"records"`
-	Load     Load          `key:"load"`
+	Load     Workload      `key:"load"`
 	Churn    Churn         `key:"churn"`
 	Attack   Attack        `key:"attack"`
 	Events   []Event       `key:"event"`
@@ -68,17 +68,17 @@ type Network struct {
 	ClockOffsetSeconds    Distribution  `key:"clock_offset_s" limit:"signed"`
 }
 
-// Pollen overrides parameters of the product. Zero selects the production value.
+// Pollen overrides parameters of the product. An omitted key has its production value.
 type Pollen struct {
-	GroupSize int `key:"group_size"`
+	GroupSize int `key:"group_size" limit:"positive"`
 	// GenesisDepth is nil for the depth that gives about one slot per peer.
 	GenesisDepth *int          `key:"genesis_depth"`
 	UploadLimit  int           `key:"upload_limit_bytes_s"`
-	ListInterval time.Duration `key:"list_interval_s"`
-	Lease        time.Duration `key:"lease_s"`
+	ListInterval time.Duration `key:"list_interval_s" limit:"positive"`
+	Lease        time.Duration `key:"lease_s" limit:"positive"`
 	Probation    time.Duration `key:"probation_s"`
-	ResizeDelay  time.Duration `key:"resize_delay_s"`
-	Heartbeat    time.Duration `key:"heartbeat_s"`
+	ResizeDelay  time.Duration `key:"resize_delay_s" limit:"positive"`
+	Heartbeat    time.Duration `key:"heartbeat_s" limit:"positive"`
 }
 
 // Records describes the preloaded records.
@@ -97,14 +97,14 @@ type RecordKind struct {
 	WriteShare  float64      `key:"write_share" limit:"share"`
 }
 
-// The keys of Load.ColdState.
+// The keys of Workload.ColdState.
 const (
 	ColdEmpty          = "empty"
 	ColdWarmupSnapshot = "warmup_snapshot"
 )
 
-// Load describes the operations of honest peers.
-type Load struct {
+// Workload describes the operations of honest peers.
+type Workload struct {
 	LookupRate          float64       `key:"lookups_per_peer_s"`
 	WriteRate           float64       `key:"writes_per_peer_s"`
 	ZipfExponent        float64       `key:"zipf_exponent"`
@@ -130,6 +130,12 @@ type Departure struct {
 	DiskFullShare    float64 `key:"disk_full_share" limit:"share"`
 }
 
+// The values of Churn.SessionDistribution.
+const (
+	SessionWeibull   = "weibull"
+	SessionLognormal = "lognormal"
+)
+
 // Churn describes background departures and the arrivals that replace them.
 type Churn struct {
 	Departure
@@ -140,6 +146,12 @@ type Churn struct {
 
 // StrategyTargetedRejoin is the strategy that the driver performs itself, by restarting colluders.
 const StrategyTargetedRejoin = "targeted_rejoin"
+
+// The values of Attack.ShareBasis.
+const (
+	BasisOnline  = "online"
+	BasisInitial = "initial"
+)
 
 // Attack describes the colluders.
 type Attack struct {

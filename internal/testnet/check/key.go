@@ -1,0 +1,163 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+	"unique"
+
+	"pollen.example/pollen/internal/testnet/history"
+)
+
+// version orders the records of a key. The zero version is an absent key.
+type version struct {
+	sequence uint64
+	hash     string
+}
+
+func (v version) isOlderThan(other version) bool {
+	return cmp.Or(cmp.Compare(v.sequence, other.sequence), cmp.Compare(v.hash, other.hash)) < 0
+}
+
+func (v version) String() string {
+	if v == (version{}) {
+		return "not found"
+	}
+	return fmt.Sprintf("sequence %d hash %.12s", v.sequence, v.hash)
+}
+
+// operation is the compact form of a history entry.
+type operation struct {
+	version
+	client, outcome              unique.Handle[string]
+	start, end                   int64
+	line                         int
+	isPut, isAudit, isUnanswered bool
+}
+
+func newOperation(line int, entry *history.Entry) operation {
+	return operation{
+		version: version{entry.Sequence, entry.Hash}, client: unique.Make(entry.Client), outcome: unique.Make(entry.Outcome),
+		start: entry.Start, end: entry.End, line: line,
+		isPut: entry.Op == history.OpPut, isAudit: entry.Phase == history.PhaseAudit, isUnanswered: entry.Unanswered,
+	}
+}
+
+// isAnswer reports whether a lookup made a claim about the key. A not-found answer with a
+// version is a tombstone.
+func (o *operation) isAnswer() bool {
+	return o.outcome.Value() == history.OK || o.outcome.Value() == history.NotFound
+}
+
+// watermark lists operations in order of their end, each with a newer version than the one before.
+type watermark []*operation
+
+func (w watermark) add(o *operation) watermark {
+	if len(w) == 0 || w[len(w)-1].isOlderThan(o.version) {
+		return append(w, o)
+	}
+	return w
+}
+
+// findNewer returns the newest operation that ended before lookup began, if it is newer than
+// the answer of lookup.
+func (w watermark) findNewer(lookup *operation) *operation {
+	count := sort.Search(len(w), func(index int) bool { return w[index].end >= lookup.start })
+	if count > 0 && lookup.isOlderThan(w[count-1].version) {
+		return w[count-1]
+	}
+	return nil
+}
+
+// keyChecker checks the operations on one key.
+type keyChecker struct {
+	result *Result
+	key    string
+	// sentAt holds the earliest start of a put of each version. Any put may take effect, a
+	// refused one too, because a member may have stored it before the others refused.
+	sentAt   map[version]int64
+	saved    watermark
+	returned map[unique.Handle[string]]watermark
+}
+
+// checkKey takes operations in order of their end.
+func checkKey(result *Result, key string, operations []operation) {
+	c := keyChecker{result: result, key: key, sentAt: map[version]int64{}, returned: map[unique.Handle[string]]watermark{}}
+	c.checkPuts(operations)
+	for index := range operations {
+		if o := &operations[index]; o.isUnanswered {
+			c.addViolation(&result.Unanswered, o, "unanswered", "no result within the timeout")
+		} else if o.isAnswer() {
+			c.checkAnswer(o)
+		}
+	}
+	c.checkAudit(operations)
+}
+
+func (c *keyChecker) addViolation(counter *int, o *operation, kind, detail string) {
+	if *counter++; *counter <= maxExamples {
+		c.result.Examples = append(c.result.Examples, fmt.Sprintf("%s: line %d, key %s: %s", kind, o.line, c.key, detail))
+	}
+}
+
+func (c *keyChecker) checkPuts(operations []operation) {
+	firstSaved, isSaved := map[uint64]*operation{}, map[version]bool{}
+	for index := range operations {
+		put := &operations[index]
+		if start, isSent := c.sentAt[put.version]; put.isPut && (!isSent || put.start < start) {
+			c.sentAt[put.version] = put.start
+		}
+		if put.outcome.Value() != history.Saved || isSaved[put.version] {
+			continue
+		}
+		isSaved[put.version], c.saved = true, c.saved.add(put)
+		if first := firstSaved[put.sequence]; first != nil {
+			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but line %d saved %v", put.version, first.line, first.version))
+		} else {
+			firstSaved[put.sequence] = put
+		}
+	}
+}
+
+func (c *keyChecker) isForged(lookup *operation) bool {
+	start, isSent := c.sentAt[lookup.version]
+	return lookup.version != version{} && (!isSent || start > lookup.end)
+}
+
+func (c *keyChecker) checkAnswer(lookup *operation) {
+	if c.isForged(lookup) {
+		c.addViolation(&c.result.Forged, lookup, "forged", fmt.Sprintf("returned %v, which no put had sent", lookup.version))
+		return
+	}
+	describe := func(earlier *operation, verb string) string {
+		return fmt.Sprintf("returned %v after line %d %s %v", lookup.version, earlier.line, verb, earlier.version)
+	}
+	saved, returned := c.saved.findNewer(lookup), c.returned[lookup.client].findNewer(lookup)
+	switch {
+	case saved != nil && lookup.outcome.Value() == history.NotFound:
+		c.addViolation(&c.result.FalseNotFound, lookup, "false not-found", describe(saved, "saved"))
+	case saved != nil:
+		c.addViolation(&c.result.RolledBack, lookup, "rolled back", describe(saved, "saved"))
+	case returned != nil:
+		c.addViolation(&c.result.NonMonotonic, lookup, "non-monotonic", describe(returned, "returned"))
+	}
+	c.returned[lookup.client] = c.returned[lookup.client].add(lookup)
+}
+
+// checkAudit requires one audit lookup with a fresh and authentic answer, if the key has a saved
+// write and was audited.
+func (c *keyChecker) checkAudit(operations []operation) {
+	var failed *operation
+	for index := range operations {
+		if lookup := &operations[index]; lookup.isAudit && !lookup.isPut && lookup.outcome.Value() != history.Aborted {
+			if lookup.isAnswer() && !c.isForged(lookup) && c.saved.findNewer(lookup) == nil {
+				return
+			}
+			failed = lookup
+		}
+	}
+	if failed != nil && len(c.saved) > 0 {
+		newest := c.saved[len(c.saved)-1]
+		c.addViolation(&c.result.LostWrites, failed, "lost", fmt.Sprintf("no audit lookup returned %v, which line %d saved", newest.version, newest.line))
+	}
+}
