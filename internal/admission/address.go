@@ -1,6 +1,10 @@
 package admission
 
-import "net/netip"
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+)
 
 // Limits on what one network operator can register. They do not apply to loopback and private
 // addresses, which only test networks and closed networks use.
@@ -17,7 +21,7 @@ const (
 
 // address is the unit of sampling weight: one IPv4 address or one IPv6 /56.
 type address struct {
-	prefix  netip.Prefix
+	prefix  prefixKey
 	entries []*Entry
 	// index is the position in Registry.addresses.
 	index int
@@ -27,24 +31,30 @@ type address struct {
 
 // usage counts what is registered inside one capped prefix.
 type usage struct {
-	prefix                   netip.Prefix
+	prefix                   prefixKey
 	addressCount, entryCount int
 }
 
 // IsSameAddress reports whether a and b share one sampling weight.
 func IsSameAddress(a, b netip.Addr) bool {
-	return a.IsValid() && getAddressPrefix(a) == getAddressPrefix(b)
+	return a.IsValid() && b.IsValid() && getAddressPrefix(a) == getAddressPrefix(b)
 }
 
-func getAddressPrefix(ip netip.Addr) netip.Prefix { return truncateAddress(ip, 32, 56) }
-func getSubnetPrefix(ip netip.Addr) netip.Prefix  { return truncateAddress(ip, 24, 48) }
-func getBlockPrefix(ip netip.Addr) netip.Prefix   { return truncateAddress(ip, 16, 32) }
+// prefixKey is an IP prefix of at most 56 bits, with its length in the lowest byte. It is a
+// quarter of the size of a netip.Prefix, and much faster as a map key.
+type prefixKey uint64
 
-func truncateAddress(ip netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
-	if ip = ip.Unmap(); ip.Is4() {
-		return netip.PrefixFrom(ip, ipv4Bits).Masked()
+func getAddressPrefix(ip netip.Addr) prefixKey { return truncateAddress(ip, 32, 56) }
+func getSubnetPrefix(ip netip.Addr) prefixKey  { return truncateAddress(ip, 24, 48) }
+func getBlockPrefix(ip netip.Addr) prefixKey   { return truncateAddress(ip, 16, 32) }
+
+func truncateAddress(ip netip.Addr, ipv4Length, ipv6Length uint64) prefixKey {
+	octets := ip.As16()
+	bits, length := binary.BigEndian.Uint64(octets[:]), ipv6Length
+	if ip.Unmap().Is4() {
+		bits, length = binary.BigEndian.Uint64(octets[8:])<<32, ipv4Length
 	}
-	return netip.PrefixFrom(ip, ipv6Bits).Masked()
+	return prefixKey(bits&^(math.MaxUint64>>length) | length)
 }
 
 func isLocal(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
@@ -71,7 +81,7 @@ func (r *Registry) acquireAddress(ip netip.Addr) *address {
 	return a
 }
 
-func (r *Registry) acquireUsage(prefix netip.Prefix) *usage {
+func (r *Registry) acquireUsage(prefix prefixKey) *usage {
 	u := r.usages[prefix]
 	if u == nil {
 		u = &usage{prefix: prefix}

@@ -13,10 +13,10 @@ const populationCapFactor = 2
 type Census struct {
 	// EntryCount includes abandoned entries, and AddressCount their addresses.
 	EntryCount, AddressCount int
-	// PeerCount is the number of peers that hold a lease and have not failed their last challenge.
+	// LeaseCount is the number of peers that hold a lease.
+	LeaseCount int
+	// PeerCount is the number of those that have not failed a challenge since their last renewal.
 	PeerCount int
-	// EligibleCount is the number of those that are past probation.
-	EligibleCount int
 	// Population is PeerCount with a cap per address, so that a minority of the addresses cannot
 	// inflate it with free identities. The ring is sized by it.
 	Population int
@@ -32,10 +32,10 @@ func (r *Registry) TakeCensus(now time.Duration) Census {
 	for _, a := range r.addresses {
 		peerCount := 0
 		for _, entry := range a.entries {
-			if entry.isLive(now) && !entry.isSilent {
-				peerCount++
-				if now >= entry.eligibleAt {
-					census.EligibleCount++
+			if entry.IsLive(now) {
+				census.LeaseCount++
+				if !entry.isSilent {
+					peerCount++
 				}
 			}
 		}
@@ -51,8 +51,8 @@ func (r *Registry) TakeCensus(now time.Duration) Census {
 	return census
 }
 
-// HasEligiblePeerOutside reports whether a peer that counts in Census.EligibleCount is missing
-// from entries. It takes time linear in the size of the registry.
+// HasEligiblePeerOutside reports whether a responsive peer past probation is missing from
+// entries. It takes time linear in the size of the registry.
 func (r *Registry) HasEligiblePeerOutside(entries []*Entry, now time.Duration) bool {
 	for _, entry := range r.entriesByID {
 		if entry.isEligible(now) && !entry.isSilent && !slices.Contains(entries, entry) {

@@ -14,8 +14,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// MaxEntries limits the entries of a Registry, abandoned ones included.
-const MaxEntries = 600_000
+const (
+	// MaxEntries limits the entries of a Registry, abandoned ones included.
+	MaxEntries = 600_000
+	// answerLifetime lets lists that are built at about the same time share one challenge.
+	answerLifetime = 10 * time.Second
+)
 
 // ErrFull reports that the registry, the address or its block has reached its entry limit.
 var ErrFull = errors.New("entry limit reached")
@@ -29,8 +33,8 @@ type Entry struct {
 
 	address *address
 	// index is the position in address.entries.
-	index                 int
-	expiresAt, eligibleAt time.Duration
+	index                             int
+	expiresAt, eligibleAt, answeredAt time.Duration
 	// puzzleIssuedAt identifies the latest puzzle that was paid for this entry.
 	puzzleIssuedAt uint64
 	// isAbandoned is set once the peer has left or moved. The entry stays until its lease ends.
@@ -39,15 +43,22 @@ type Entry struct {
 	isSilent bool
 }
 
-func (e *Entry) isLive(now time.Duration) bool { return !e.isAbandoned && now < e.expiresAt }
+// IsLive reports whether the peer holds this lease and has not left.
+func (e *Entry) IsLive(now time.Duration) bool { return !e.isAbandoned && now < e.expiresAt }
+
+// HasFreshAnswer reports whether the peer answered a challenge within answerLifetime. A renewal
+// is no answer: the peer chooses its time, and may have left the address since.
+func (e *Entry) HasFreshAnswer(now time.Duration) bool {
+	return e.answeredAt != 0 && now-e.answeredAt < answerLifetime && !e.isSilent && e.IsLive(now)
+}
 
 // Registry holds the leases of the online peers.
 type Registry struct {
 	timing            ring.Timing
 	entriesByID       map[identity.ID]*Entry
 	addresses         []*address
-	addressesByPrefix map[netip.Prefix]*address
-	usages            map[netip.Prefix]*usage
+	addressesByPrefix map[prefixKey]*address
+	usages            map[prefixKey]*usage
 	entryCount        int
 }
 
@@ -56,8 +67,8 @@ func NewRegistry(timing ring.Timing) *Registry {
 	return &Registry{
 		timing:            timing,
 		entriesByID:       map[identity.ID]*Entry{},
-		addressesByPrefix: map[netip.Prefix]*address{},
-		usages:            map[netip.Prefix]*usage{},
+		addressesByPrefix: map[prefixKey]*address{},
+		usages:            map[prefixKey]*usage{},
 	}
 }
 
@@ -84,7 +95,7 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 		entry = r.addEntry(source.Addr())
 		r.entriesByID[contact.ID] = entry
 	}
-	if !entry.isLive(now) {
+	if !entry.IsLive(now) {
 		entry.eligibleAt = now + r.timing.Probation
 	}
 	entry.Contact, entry.Source, entry.expiresAt = contact, source, now+r.timing.Lease
@@ -118,6 +129,8 @@ func (r *Registry) Abandon(id identity.ID) {
 func (r *Registry) RecordChallenge(entry *Entry, isAnswered bool, now time.Duration) {
 	if entry.isSilent = !isAnswered; entry.isSilent {
 		entry.eligibleAt = now + r.timing.Probation
+	} else {
+		entry.answeredAt = now
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	attemptsPerHelper = 16
 )
 
-func (e *Entry) isEligible(now time.Duration) bool { return e.isLive(now) && now >= e.eligibleAt }
+func (e *Entry) isEligible(now time.Duration) bool { return e.IsLive(now) && now >= e.eligibleAt }
 
 // pickEntry picks an address by its weight, then one of its entries uniformly, or returns nil.
 // A caller that rejects the entry starts again from the address. So the entries of one address
@@ -47,7 +47,7 @@ func (r *Registry) Sample(random *rand.Rand, now time.Duration) *Entry {
 func (r *Registry) SampleHelpers(count int, random *rand.Rand, now time.Duration) (helpers []ring.Contact) {
 	for attempt := 0; attempt < count*attemptsPerHelper && len(helpers) < count; attempt++ {
 		entry := r.pickEntry(random)
-		if entry == nil || !entry.isLive(now) || entry.isSilent || !entry.IsDirect() {
+		if entry == nil || !entry.IsLive(now) || entry.isSilent || !entry.IsDirect() {
 			continue
 		}
 		if !slices.ContainsFunc(helpers, func(helper ring.Contact) bool { return helper.ID == entry.Contact.ID }) {
@@ -75,8 +75,19 @@ func (r *Registry) NewDraw(random *rand.Rand) *Draw {
 	return &Draw{registry: r, random: random, drawn: map[*Entry]bool{}}
 }
 
-// Next returns an eligible entry that the draw has not returned before, or nil if none is left.
-func (d *Draw) Next(now time.Duration) *Entry {
+// Take returns count eligible entries that the draw has not returned before, or all that are left.
+func (d *Draw) Take(count int, now time.Duration) (entries []*Entry) {
+	for len(entries) < count {
+		entry := d.takeNext(now)
+		if entry == nil {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (d *Draw) takeNext(now time.Duration) *Entry {
 	for attempt := 0; attempt < maxSampleAttempts && !d.isEnumerated; attempt++ {
 		entry := d.registry.Sample(d.random, now)
 		if entry == nil {

@@ -1,0 +1,122 @@
+package supervise
+
+import (
+	"math"
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// The resize policy. Slots per peer are counted as if every group had the depth of the one that
+// is judged. A split leaves less than 1.2, so a merge needs the loss of a third of the peers.
+const (
+	splitSlotsPerPeer = 0.6
+	mergeSlotsPerPeer = 1.8
+	// splitBytes is the size above which a group splits whatever the population, unless that
+	// takes it beyond maxSlotsPerPeer. Halves above a quarter of it do not merge.
+	splitBytes      = 64 << 20
+	maxSlotsPerPeer = 4
+
+	// A ring has at most minOrderLimit open orders, or one for every groupsPerOrder groups.
+	minOrderLimit  = 8
+	groupsPerOrder = 32
+	// orderLifetimeLists is the number of list intervals after which an order that a group has
+	// not carried out is withdrawn, so that stalled groups do not block the others.
+	orderLifetimeLists = 4
+)
+
+func (s *Supervisor) reviewResizes() {
+	openCount := 0
+	for _, g := range s.groups {
+		s.updatePressure(g)
+	}
+	for _, g := range s.groups {
+		if s.updateOrder(g); g.order != ring.ResizeNone {
+			openCount++
+		}
+	}
+	for _, g := range s.groups {
+		if openCount < max(minOrderLimit, len(s.groups)/groupsPerOrder) && g.order == ring.ResizeNone {
+			openCount += s.issueOrder(g)
+		}
+	}
+}
+
+func (s *Supervisor) updatePressure(g *group) {
+	if pressure := s.computePressure(g); pressure != g.pressure {
+		g.pressure, g.pressureSince = pressure, s.env.Now()
+	}
+}
+
+func (s *Supervisor) computePressure(g *group) ring.Resize {
+	depth := g.prefix().Length
+	slotsPerPeer := math.Ldexp(float64(s.network.GroupSize), int(depth)) / float64(max(1, s.census.Population))
+	canSplit := depth < ring.MaxDepth && g.config().Size() == s.network.GroupSize
+	isOversized := g.exceedsBytes(splitBytes) && 2*slotsPerPeer <= maxSlotsPerPeer && s.census.Population >= 2*s.network.GroupSize
+	switch {
+	case canSplit && (slotsPerPeer < splitSlotsPerPeer || isOversized):
+		return ring.ResizeSplit
+	case depth > 0 && slotsPerPeer > mergeSlotsPerPeer && (slotsPerPeer > 2*maxSlotsPerPeer || !g.exceedsBytes(splitBytes/4)):
+		return ring.ResizeMerge
+	default:
+		return ring.ResizeNone
+	}
+}
+
+// updateOrder keeps ordering a merge that has begun, and withdraws an order without a reason.
+func (s *Supervisor) updateOrder(g *group) {
+	now := s.env.Now()
+	switch {
+	case s.isCommittedToMerge(g):
+		g.order, g.orderedAt = ring.ResizeMerge, now
+	case g.order == ring.ResizeNone:
+	case g.order != g.pressure, g.order == ring.ResizeMerge && s.findMergePartner(g) == nil:
+		g.order = ring.ResizeNone
+	case now-g.orderedAt > orderLifetimeLists*s.network.Timing.ListInterval:
+		g.order, g.pressureSince = ring.ResizeNone, now
+	}
+}
+
+// isCommittedToMerge reports whether g is an absorbing lower half or lies in the upper half that
+// one waits for. An absorbing group can neither split nor yield until that merge is done.
+func (s *Supervisor) isCommittedToMerge(g *group) bool {
+	for prefix := g.prefix(); prefix.Length > 0; prefix = prefix.Parent() {
+		if lower := s.groups.find(prefix.Parent().Extend(0, 1)); lower != nil && lower.config().Absorbing {
+			return lower.config().Era == g.config().Era
+		}
+	}
+	return false
+}
+
+// findMergePartner returns the sibling of g if the two can merge and it is under pressure to.
+func (s *Supervisor) findMergePartner(g *group) *group {
+	sibling := s.groups.find(g.prefix().Sibling())
+	if sibling == nil || sibling.pressure != ring.ResizeMerge || sibling.config().Era != g.config().Era ||
+		!slices.Equal(sibling.config().SplitEpochs, g.config().SplitEpochs) {
+		return nil
+	}
+	return sibling
+}
+
+// issueOrder orders the resize that g has needed for long enough, and returns the number of
+// groups that got an order.
+func (s *Supervisor) issueOrder(g *group) int {
+	if g.pressure == ring.ResizeNone {
+		return 0
+	}
+	ordered := table{g}
+	if g.pressure == ring.ResizeMerge {
+		ordered = append(ordered, s.findMergePartner(g))
+	}
+	isUnready := func(g *group) bool {
+		return g == nil || s.env.Now()-g.pressureSince < s.network.Timing.ResizeDelay || s.isSilent(g)
+	}
+	if slices.ContainsFunc(ordered, isUnready) {
+		return 0
+	}
+	for _, target := range ordered {
+		target.order, target.orderedAt = g.pressure, s.env.Now()
+	}
+	s.env.Logger().Info("resize ordered", "prefix", g.prefix(), "order", resizeNames[g.order], "population", s.census.Population)
+	return len(ordered)
+}
