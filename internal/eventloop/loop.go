@@ -1,0 +1,176 @@
+// Package eventloop implements env.Env on a real socket and clock.
+//
+// There is no dispatcher goroutine. A callback runs under one mutex on the goroutine that read
+// the datagram, whose timer fired, or that called Do, so an event costs one wake-up.
+package eventloop
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// maxDatagramSize is the largest UDP payload.
+	maxDatagramSize = 1<<16 - 1
+	// maxCallbacksPerTurn limits the timers and posted callbacks that run before the mutex is
+	// released, so that they cannot starve the socket.
+	maxCallbacksPerTurn = 256
+	// maxReadErrorCount is the number of consecutive read errors that stop the loop. Single
+	// errors are normal on Windows, which reports ICMP messages through the next read.
+	maxReadErrorCount = 10_000
+)
+
+// ErrStopped is returned by Do after Run has returned.
+var ErrStopped = errors.New("event loop has stopped")
+
+// Socket is the part of *net.UDPConn that a Loop uses. Close must interrupt a pending read.
+type Socket interface {
+	ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int, error)
+	Close() error
+}
+
+// Clock returns the calendar time.
+type Clock func() time.Time
+
+// Options configure a Loop.
+type Options struct {
+	// Logger defaults to a logger that discards everything.
+	Logger *slog.Logger
+	// Clock supplies WallTime and defaults to time.Now. It does not affect Now or timers.
+	Clock Clock
+}
+
+// Loop runs callbacks one at a time. Post and Do are safe on any goroutine. The methods of
+// env.Env are safe inside a callback, and on the constructing goroutine before Run starts.
+type Loop struct {
+	socket  Socket
+	options Options
+	origin  time.Time
+	random  *rand.Rand
+	posted  postQueue
+
+	// mutex is held while a callback runs. It guards the fields below.
+	mutex                sync.Mutex
+	isStarted, isStopped bool
+	timers               timerHeap
+	timerCount           uint64
+	// wakeTimer is the only runtime timer. wakeAt is its deadline, or zero if it is not armed.
+	wakeTimer *time.Timer
+	wakeAt    time.Duration
+}
+
+// New returns a Loop that owns socket. Timers and posted callbacks wait until Run starts.
+func New(socket Socket, options Options) *Loop {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
+	l := &Loop{socket: socket, options: options, origin: time.Now().Add(-time.Second), random: rand.New(rand.NewChaCha8(seed))}
+	l.wakeTimer = time.AfterFunc(time.Hour, l.wake)
+	l.wakeTimer.Stop()
+	return l
+}
+
+// Run passes datagrams to receive, which must not retain them, until ctx ends or the socket
+// fails. It closes the socket, and no callback runs after it returns. It returns nil if ctx
+// ended. Call it once.
+func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagram []byte)) error {
+	defer l.stop()
+	defer context.AfterFunc(ctx, func() { _ = l.socket.Close() })()
+	_ = l.Do(func() { l.isStarted = true })
+	err := l.readDatagrams(receive)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case l.posted.hasOverflowed():
+		return ErrOverloaded
+	}
+	return fmt.Errorf("read from socket: %w", err)
+}
+
+func (l *Loop) readDatagrams(receive func(netip.AddrPort, []byte)) error {
+	buffer := make([]byte, maxDatagramSize)
+	for errorCount := 0; ; {
+		size, from, err := l.socket.ReadFromUDPAddrPort(buffer)
+		if err == nil {
+			errorCount = 0
+			_ = l.Do(func() { receive(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:size]) })
+		} else if errorCount++; errorCount == maxReadErrorCount || errors.Is(err, net.ErrClosed) {
+			return err
+		}
+	}
+}
+
+func (l *Loop) stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isStopped = true
+	l.wakeTimer.Stop()
+	_ = l.socket.Close()
+}
+
+// Do runs callback as a callback of the loop and waits for it, also before Run starts. It
+// deadlocks if it is called from inside a callback.
+func (l *Loop) Do(callback func()) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
+		return ErrStopped
+	}
+	l.posted.beginTurn()
+	callback()
+	if l.isStarted {
+		l.finishTurn()
+	}
+	return nil
+}
+
+// finishTurn runs the posted callbacks and due timers, and schedules the next wake-up.
+func (l *Loop) finishTurn() {
+	for range maxCallbacksPerTurn {
+		hasRunPosted := l.runPosted()
+		if !l.runDueTimer() && !hasRunPosted {
+			break
+		}
+	}
+	l.armWakeTimer()
+	if l.posted.endTurn() {
+		go l.wake()
+	}
+}
+
+// wake runs an empty turn.
+func (l *Loop) wake() { _ = l.Do(func() { l.wakeAt = 0 }) }
+
+// Now implements env.Env.
+func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
+
+// WallTime implements env.Env. The result has no monotonic reading, so differences between
+// results include the time for which the machine was suspended.
+func (l *Loop) WallTime() time.Time { return l.options.Clock().Round(0) }
+
+// Random implements env.Env.
+func (l *Loop) Random() *rand.Rand { return l.random }
+
+// Logger implements env.Env.
+func (l *Loop) Logger() *slog.Logger { return l.options.Logger }
+
+// Send implements env.Env. A socket error counts as packet loss.
+func (l *Loop) Send(to netip.AddrPort, datagram []byte) {
+	if _, err := l.socket.WriteToUDPAddrPort(datagram, to); err != nil {
+		l.options.Logger.Debug("send failed", "to", to, "error", err)
+	}
+}

@@ -1,0 +1,134 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[SummaryRequest](32, "summary_request", PriorityControl)
+	register[Summary](33, "summary", PriorityControl)
+	register[BulkSummary](34, "bulk_summary", PriorityBulk)
+	register[RecordBatchRequest](35, "record_batch_request", PriorityNormal)
+	register[RecordBatch](36, "record_batch", PriorityNormal)
+	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
+}
+
+const (
+	// MaxSummaryEntries limits the entries of a Summary and the records of a RecordBatch.
+	MaxSummaryEntries  = 64
+	maxSummaryChildren = 16
+)
+
+// Scope names the state that a reconciliation session asks for. The group layer interprets it.
+type Scope struct {
+	Source, Successor [8]byte
+}
+
+// Fingerprint is a truncated hash of a digest or of an entry, salted per session so that no
+// record owner can search for a collision.
+type Fingerprint [8]byte
+
+// Code implements wire.Value.
+func (f *Fingerprint) Code(c *wire.Codec) { c.Fixed(f[:]) }
+
+// SummaryRequest asks how the records in Prefix differ from those of the sender.
+type SummaryRequest struct {
+	Scope  Scope
+	Prefix keyspace.Prefix
+	Salt   [8]byte
+	// Digest stands for all records that the sender has in Prefix.
+	Digest Fingerprint
+	// Known lists entries that the reply may omit.
+	Known []Fingerprint
+	// Bulk asks for a BulkSummary instead of a Summary.
+	Bulk bool
+}
+
+// Code implements wire.Value.
+func (m *SummaryRequest) Code(c *wire.Codec) {
+	c.Fixed(m.Scope.Source[:])
+	c.Fixed(m.Scope.Successor[:])
+	m.Prefix.Code(c)
+	c.Fixed(m.Salt[:])
+	m.Digest.Code(c)
+	wire.Slice(c, &m.Known, MaxSummaryEntries)
+	c.Flags(&m.Bulk)
+}
+
+// Summary answers SummaryRequest. It has Children for a large prefix, Entries for a small one,
+// and neither if the requester lacks nothing.
+type Summary struct {
+	// Grade is the source's rating of its own state. Zero refuses the request.
+	Grade    uint8
+	Children []ChildSummary
+	// Entries are sorted by key.
+	Entries []EntrySummary
+}
+
+// Code implements wire.Value.
+func (m *Summary) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Grade)
+	wire.Slice(c, &m.Children, maxSummaryChildren)
+	wire.Slice(c, &m.Entries, MaxSummaryEntries)
+}
+
+// BulkSummary is a Summary with bulk priority.
+type BulkSummary struct{ Summary }
+
+// ChildSummary describes one child of a prefix in the Merkle tree.
+type ChildSummary struct {
+	RecordCount uint32
+	Digest      Fingerprint
+}
+
+// Code implements wire.Value.
+func (s *ChildSummary) Code(c *wire.Codec) {
+	wire.Uint(c, &s.RecordCount)
+	if s.RecordCount != 0 {
+		s.Digest.Code(c)
+	}
+}
+
+// EntrySummary advertises one record.
+type EntrySummary struct {
+	Key     keyspace.Key
+	Version record.Version
+	// Size is the length of the record's encoding.
+	Size uint16
+}
+
+// Code implements wire.Value.
+func (s *EntrySummary) Code(c *wire.Codec) {
+	s.Key.Code(c)
+	s.Version.Code(c)
+	wire.Uint(c, &s.Size)
+}
+
+// RecordBatchRequest asks for the records of Keys.
+type RecordBatchRequest struct {
+	Keys []keyspace.Key
+	// Bulk asks for a BulkRecordBatch instead of a RecordBatch.
+	Bulk bool
+}
+
+// Code implements wire.Value.
+func (m *RecordBatchRequest) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Keys, MaxSummaryEntries)
+	c.Flags(&m.Bulk)
+}
+
+// RecordBatch answers RecordBatchRequest with the records of its first keys, in order. It ends
+// at the size limit or before the first key that the source lacks.
+type RecordBatch struct {
+	Records []*record.Record
+}
+
+// Code implements wire.Value.
+func (m *RecordBatch) Code(c *wire.Codec) {
+	wire.SliceFunc(c, &m.Records, MaxSummaryEntries, wire.Ref[record.Record])
+}
+
+// BulkRecordBatch is a RecordBatch with bulk priority.
+type BulkRecordBatch struct{ RecordBatch }

@@ -1,0 +1,182 @@
+package reconcile
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// maxMissingCount is the number of queued records at which the descent pauses.
+	maxMissingCount = 32
+	// maxFetchedCount limits the records that one session stores.
+	maxFetchedCount = 1 << 16
+	// A session waits once for records that other sessions have requested: for a round trip to
+	// its own source within these bounds, or for bulkHedgeDelay.
+	minHedgeDelay  = 20 * time.Millisecond
+	maxHedgeDelay  = 200 * time.Millisecond
+	bulkHedgeDelay = time.Second
+)
+
+// fetcher is the part of a session that obtains the advertised records.
+type fetcher struct {
+	// missing holds advertised records that are newer than the stored ones.
+	missing []message.EntrySummary
+	// deferred holds missing records that another session had requested.
+	deferred         []message.EntrySummary
+	cancelHedgeTimer env.Cancel
+	// isHedging is set once the session has stopped waiting for other sessions.
+	isHedging bool
+}
+
+func (s *Service) isStored(advertised message.EntrySummary) bool {
+	entry, _ := s.store.Lookup(advertised.Key)
+	return entry.Version.Compare(advertised.Version) >= 0
+}
+
+func (s *Service) countRequests(entries []message.EntrySummary, delta int) {
+	for _, entry := range entries {
+		if s.requestCounts[entry.Key] += delta; s.requestCounts[entry.Key] == 0 {
+			delete(s.requestCounts, entry.Key)
+		}
+	}
+}
+
+// requestNextBatch reports whether it found records to request.
+func (p *session) requestNextBatch() bool {
+	if len(p.missing) > 0 && p.store.IsBacklogged() {
+		p.awaitDisk()
+		return false
+	}
+	batch, batchSize := p.takeBatch(&p.missing, 0)
+	if len(batch) == 0 && len(p.subtrees) > 0 {
+		// The queue held only stored or deferred records, so the descent can resume.
+		return true
+	}
+	if len(batch) == 0 && len(p.calls) == 0 {
+		batch, batchSize = p.takeDeferredBatch()
+	}
+	if len(batch) > 0 {
+		p.requestBatch(batch, batchSize)
+	}
+	return len(batch) > 0
+}
+
+// takeBatch removes the records of one request from queue. It drops stored records, and defers
+// those with more than maxRequestCount running requests.
+func (p *session) takeBatch(queue *[]message.EntrySummary, maxRequestCount int) (batch []message.EntrySummary, batchSize int) {
+	for ; len(*queue) > 0 && len(batch) < message.MaxSummaryEntries; *queue = (*queue)[1:] {
+		switch entry := (*queue)[0]; {
+		case p.isStored(entry):
+		case p.requestCounts[entry.Key] > maxRequestCount:
+			p.deferred = append(p.deferred, entry)
+		case len(batch) > 0 && batchSize+int(entry.Size) > maxBatchSize:
+			return batch, batchSize
+		default:
+			batch, batchSize = append(batch, entry), min(batchSize+int(entry.Size), maxBatchSize)
+		}
+	}
+	return batch, batchSize
+}
+
+// takeDeferredBatch returns deferred records that nobody requests any more or, when hedging,
+// those with the fewest running requests.
+func (p *session) takeDeferredBatch() (batch []message.EntrySummary, batchSize int) {
+	queue := slices.DeleteFunc(p.deferred, p.isStored)
+	maxRequestCount := 0
+	if p.isHedging {
+		maxRequestCount = len(p.sessions)
+		for _, entry := range queue {
+			maxRequestCount = min(maxRequestCount, p.requestCounts[entry.Key])
+		}
+	}
+	// takeBatch appends to deferred no faster than it consumes queue, so they can share memory.
+	p.deferred = queue[:0]
+	batch, batchSize = p.takeBatch(&queue, maxRequestCount)
+	p.deferred = append(p.deferred, queue...)
+	return batch, batchSize
+}
+
+func (p *session) startHedgeTimer() {
+	if p.cancelHedgeTimer != nil {
+		return
+	}
+	delay := bulkHedgeDelay
+	if !p.isBulk {
+		delay = min(max(p.transport.GetLink(p.Source.ID).RTT, minHedgeDelay), maxHedgeDelay)
+	}
+	p.cancelHedgeTimer = p.env.After(env.AddJitter(p.env, delay), func() {
+		p.isHedging = true
+		p.advance()
+	})
+}
+
+func (s *Service) awaitDisk() {
+	if !s.isAwaitingDisk {
+		s.isAwaitingDisk = true
+		s.store.Sync(func() {
+			s.isAwaitingDisk = false
+			s.advanceIdleSessions()
+		})
+	}
+}
+
+func (p *session) requestBatch(batch []message.EntrySummary, batchSize int) {
+	request := &message.RecordBatchRequest{Bulk: p.chooseBulk(batchSize)}
+	for _, entry := range batch {
+		request.Keys = append(request.Keys, entry.Key)
+	}
+	p.send(&call{entries: batch}, request, batchSize, func(reply message.Message) error {
+		switch reply := reply.(type) {
+		case *message.RecordBatch:
+			return p.storeBatch(batch, reply.Records)
+		case *message.BulkRecordBatch:
+			return p.storeBatch(batch, reply.Records)
+		}
+		return rpc.ErrUnexpectedReply
+	})
+}
+
+// storeBatch requeues the records that the reply omits, since records can grow after they are
+// advertised. Each reply must have one record at least.
+func (p *session) storeBatch(requested []message.EntrySummary, records []*record.Record) error {
+	if len(records) == 0 || len(records) > len(requested) {
+		return fmt.Errorf("%w: %d records for %d advertised keys", ErrInvalidReply, len(records), len(requested))
+	}
+	for index, r := range records {
+		if err := p.storeRecord(requested[index], r); err != nil {
+			return err
+		}
+	}
+	if p.result.FetchedCount > maxFetchedCount {
+		return fmt.Errorf("%w: more than %d records", ErrWorkLimit, maxFetchedCount)
+	}
+	p.missing = append(p.missing, requested[len(records):]...)
+	return nil
+}
+
+func (p *session) storeRecord(advertised message.EntrySummary, r *record.Record) error {
+	supplied := message.EntrySummary{Key: r.Key(), Version: r.Version()}
+	if supplied.Key != advertised.Key || supplied.Version.Compare(advertised.Version) < 0 {
+		return fmt.Errorf("%w: record does not match advertised key %s, sequence %d", ErrInvalidReply, advertised.Key, advertised.Version.Sequence)
+	}
+	if p.isStored(supplied) {
+		return nil
+	}
+	if err := r.Verify(p.networkID); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidReply, err)
+	}
+	if !p.host.AcceptRecord(r) {
+		return fmt.Errorf("%w: key %s", ErrRejected, supplied.Key)
+	}
+	if _, err := p.store.Put(r); err != nil {
+		return err
+	}
+	p.result.FetchedCount++
+	return nil
+}

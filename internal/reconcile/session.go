@@ -1,0 +1,151 @@
+package reconcile
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	callTimeout     = 5 * time.Second
+	bulkCallTimeout = 15 * time.Second
+	// maxUrgentSize is the total of expected reply bytes after which a session uses bulk calls.
+	maxUrgentSize = 24 << 10
+	// maxUrgentCallCount limits the concurrent calls of a session that does not use bulk calls.
+	maxUrgentCallCount = 16
+	// The limit of concurrent bulk calls of a session grows by one per reply, so that a source
+	// must supply data before it can occupy much of the transport's congestion window.
+	initialBulkCallCount = 2
+	maxBulkCallCount     = 6
+)
+
+// session is a running pull.
+type session struct {
+	*Service
+	Session
+	descent
+	fetcher
+	result Result
+	onDone func(Result)
+	isDone bool
+	// isBulk is set once the difference is known to be large.
+	isBulk        bool
+	urgentSize    int
+	bulkCallLimit int
+	calls         []*call
+}
+
+// call is a running request, and the records that it asks for.
+type call struct {
+	cancel  env.Cancel
+	entries []message.EntrySummary
+}
+
+// Pull starts a session. Unless it is cancelled, onDone runs once, and never from inside the
+// call to Pull. Each call has a timeout, but the caller must limit the total duration, and must
+// not delete records in the prefix meanwhile.
+func (s *Service) Pull(options Session, onDone func(Result)) env.Cancel {
+	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}, bulkCallLimit: initialBulkCallCount}
+	binary.BigEndian.PutUint64(p.salt[:], s.env.Random().Uint64())
+	s.sessions = append(s.sessions, p)
+	p.requestSummary(subtree{prefix: options.Prefix})
+	return p.stop
+}
+
+// advance starts as many calls as the limits allow, and finishes the session if it is complete.
+func (p *session) advance() {
+	for !p.isDone && len(p.calls) < p.getCallLimit() {
+		if !p.startCall() {
+			break
+		}
+	}
+	switch {
+	case p.isDone || len(p.calls) > 0 || len(p.subtrees) > 0 || len(p.missing) > 0:
+	case len(p.deferred) > 0:
+		p.startHedgeTimer()
+	default:
+		p.finish(nil)
+	}
+}
+
+// startCall reports whether there was something to request. It descends only when few records
+// are queued, which bounds memory and lets later comparisons see what other sessions stored.
+func (p *session) startCall() bool {
+	return len(p.missing) < maxMissingCount && p.requestNextSummary() || p.requestNextBatch()
+}
+
+func (p *session) getCallLimit() int {
+	if p.isBulk {
+		return p.bulkCallLimit
+	}
+	return maxUrgentCallCount
+}
+
+// chooseBulk reports whether the next call, with a reply of replySize bytes, is a bulk call.
+func (p *session) chooseBulk(replySize int) bool {
+	p.urgentSize += replySize
+	p.isBulk = p.isBulk || p.urgentSize > maxUrgentSize
+	return p.isBulk
+}
+
+// send calls the source. An error of the call or of handleReply fails the session.
+func (p *session) send(c *call, m message.Message, replySize int, handleReply func(message.Message) error) {
+	options := rpc.CallOptions{Timeout: callTimeout, ReplySize: replySize, Bulk: p.isBulk}
+	if options.Bulk {
+		options.Timeout = bulkCallTimeout
+	}
+	p.calls = append(p.calls, c)
+	p.countRequests(c.entries, 1)
+	c.cancel = p.transport.Call(p.Source, m, options, func(reply message.Message, err error) {
+		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
+		p.countRequests(c.entries, -1)
+		if err == nil {
+			err = handleReply(reply)
+		}
+		if err != nil {
+			p.finish(err)
+		} else if options.Bulk {
+			p.bulkCallLimit = min(p.bulkCallLimit+1, maxBulkCallCount)
+		}
+		p.advance()
+		if len(c.entries) > 0 {
+			p.advanceIdleSessions()
+		}
+	})
+}
+
+// advanceIdleSessions resumes the sessions that wait for the disk or for other sessions.
+func (s *Service) advanceIdleSessions() {
+	for _, p := range slices.Clone(s.sessions) {
+		if len(p.calls) == 0 {
+			p.advance()
+		}
+	}
+}
+
+func (p *session) finish(err error) {
+	if p.isDone {
+		return
+	}
+	p.stop()
+	if p.result.Err = err; err != nil {
+		p.result.Grade = 0
+	}
+	p.onDone(p.result)
+}
+
+func (p *session) stop() {
+	p.isDone = true
+	p.cancelHedgeTimer.Stop()
+	for _, c := range p.calls {
+		c.cancel()
+		p.countRequests(c.entries, -1)
+	}
+	p.calls, p.subtrees, p.missing, p.deferred = nil, nil, nil, nil
+	p.sessions = slices.DeleteFunc(p.sessions, func(other *session) bool { return other == p })
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	// compactionStepSize is the number of bytes that a compaction adds to one commit. It bounds
+	// the time for which the compaction blocks the thread.
+	compactionStepSize = 128 << 10
+	// liveToGarbageRatio is the least number of live bytes per obsolete byte of the log.
+	liveToGarbageRatio = 2
+)
+
+// compaction copies the live frames before cutoff to the end of the log, a few with each
+// commit, and then moves the start of the log to cutoff. A copy changes nothing when it is
+// replayed, so a crash can interrupt a compaction at any point.
+type compaction struct {
+	cutoff int64
+	// remaining is a stack of the prefixes whose records have not been copied.
+	remaining []keyspace.Prefix
+}
+
+func (s *Store) startCompactionIfNeeded() {
+	liveSize := int64(s.index.byteCount + s.index.recordCount*frameHeaderSize)
+	for _, at := range s.loggedStates {
+		liveSize += at.frameSize()
+	}
+	garbageSize := s.pendingOffset + int64(len(s.pending)) - s.logStart - liveSize
+	if s.compaction == nil && garbageSize > max(liveSize/liveToGarbageRatio, s.disk.GarbageAllowance()) {
+		s.compaction = &compaction{cutoff: s.pendingOffset, remaining: []keyspace.Prefix{{}}}
+	}
+}
+
+// continueCompaction adds one step of the running compaction, if any, to the pending frames.
+func (s *Store) continueCompaction() error {
+	c := s.compaction
+	if c == nil {
+		return nil
+	}
+	sizeLimit := len(s.pending) + compactionStepSize
+	for len(c.remaining) > 0 && len(s.pending) < sizeLimit {
+		s.copyNextPrefix(c)
+	}
+	if len(c.remaining) == 0 && s.copyStates(c, sizeLimit) && s.permanentErr == nil {
+		s.logStart, s.compaction = c.cutoff, nil
+	}
+	return s.permanentErr
+}
+
+// copyNextPrefix copies the records of one remaining prefix, or splits it if it has many.
+func (s *Store) copyNextPrefix(c *compaction) {
+	prefix := c.remaining[len(c.remaining)-1]
+	c.remaining = c.remaining[:len(c.remaining)-1]
+	selected := s.index.selectRange(prefix)
+	if !IsLeaf(prefix, selected.recordCount) {
+		c.remaining = append(c.remaining, SplitPrefix(prefix)...)
+		return
+	}
+	selected.walk(func(entry *Entry) bool {
+		entry.offset = s.copyFrame(c, entry.location()).offset
+		return true
+	})
+}
+
+// copyStates reports whether all blobs were copied before the pending frames reached sizeLimit.
+func (s *Store) copyStates(c *compaction, sizeLimit int) bool {
+	for _, name := range slices.Sorted(maps.Keys(s.loggedStates)) {
+		if len(s.pending) >= sizeLimit {
+			return false
+		}
+		if _, isChanged := s.changedStates[name]; !isChanged {
+			s.loggedStates[name] = s.copyFrame(c, s.loggedStates[name])
+		}
+	}
+	return true
+}
+
+// copyFrame returns a location of the frame that survives c, unless the Store has failed.
+func (s *Store) copyFrame(c *compaction, at location) location {
+	if at.offset >= c.cutoff {
+		return at
+	}
+	f, err := s.readFrame(at)
+	if err != nil {
+		return at
+	}
+	return s.appendPending(f.kind(), wire.Func(func(codec *wire.Codec) { codec.Fixed(f.payload()) }))
+}

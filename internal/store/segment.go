@@ -1,0 +1,190 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+const (
+	segmentSize       = 2 << 20
+	segmentNameFormat = "store-%08d.log"
+)
+
+// segmentSet maps the log onto files of segmentSize bytes. Frames may span files. One goroutine
+// may read while another one modifies a different range.
+type segmentSet struct {
+	directory string
+	// mutex guards files, which are keyed by segment index.
+	mutex sync.Mutex
+	files map[int64]*os.File
+	// hasUnsyncedName is set from the creation of a file until the directory is synced.
+	hasUnsyncedName bool
+}
+
+func (s *segmentSet) buildPath(index int64) string {
+	return filepath.Join(s.directory, fmt.Sprintf(segmentNameFormat, index))
+}
+
+func (s *segmentSet) openExisting() error {
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		var index int64
+		_, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &index)
+		if err != nil || index < 0 || entry.Name() != fmt.Sprintf(segmentNameFormat, index) {
+			continue
+		}
+		if _, err := s.openFile(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segmentSet) getFile(index int64) *os.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.files[index]
+}
+
+// openFile returns the file of a segment, and creates it if necessary.
+func (s *segmentSet) openFile(index int64) (*os.File, error) {
+	if file := s.getFile(index); file != nil {
+		return file, nil
+	}
+	file, err := os.OpenFile(s.buildPath(index), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[index], s.hasUnsyncedName = file, true
+	return file, nil
+}
+
+// listIndexes returns the sorted indexes of the existing segments.
+func (s *segmentSet) listIndexes() []int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.files))
+}
+
+// listBefore returns the segments that end at or before offset.
+func (s *segmentSet) listBefore(offset int64) []int64 {
+	return slices.DeleteFunc(s.listIndexes(), func(index int64) bool { return index >= offset/segmentSize })
+}
+
+func (s *segmentSet) findBounds() (start, end int64, err error) {
+	indexes := s.listIndexes()
+	if len(indexes) == 0 {
+		return 0, 0, nil
+	}
+	lastIndex := indexes[len(indexes)-1]
+	info, err := s.getFile(lastIndex).Stat()
+	if err != nil {
+		return 0, 0, err
+	}
+	return indexes[0] * segmentSize, lastIndex*segmentSize + min(info.Size(), segmentSize), nil
+}
+
+// splitAtSegments yields the offset and the bytes of each part of data that is in one segment.
+func splitAtSegments(data []byte, offset int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		for len(data) > 0 {
+			size := min(int64(len(data)), segmentSize-offset%segmentSize)
+			if !yield(offset, data[:size]) {
+				return
+			}
+			data, offset = data[size:], offset+size
+		}
+	}
+}
+
+func (s *segmentSet) read(buffer []byte, offset int64) error {
+	clear(buffer)
+	for partOffset, part := range splitAtSegments(buffer, offset) {
+		if file := s.getFile(partOffset / segmentSize); file != nil {
+			if _, err := file.ReadAt(part, partOffset%segmentSize); err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// write durably writes data at offset.
+func (s *segmentSet) write(data []byte, offset int64) error {
+	for partOffset, part := range splitAtSegments(data, offset) {
+		file, err := s.openFile(partOffset / segmentSize)
+		if err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(part, partOffset%segmentSize); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	if s.hasUnsyncedName {
+		return s.syncNames()
+	}
+	return nil
+}
+
+// truncate durably ends the log at offset, so that no stale frame can follow a new commit.
+func (s *segmentSet) truncate(offset int64) error {
+	lastIndex := offset / segmentSize
+	if err := s.remove(slices.DeleteFunc(s.listIndexes(), func(index int64) bool { return index <= lastIndex })); err != nil {
+		return err
+	}
+	if file := s.getFile(lastIndex); file != nil {
+		if err := errors.Join(file.Truncate(offset%segmentSize), file.Sync()); err != nil {
+			return err
+		}
+	}
+	return s.syncNames()
+}
+
+func (s *segmentSet) remove(indexes []int64) error {
+	for _, index := range indexes {
+		// Windows cannot remove an open file. A close error is harmless for obsolete contents.
+		_ = s.getFile(index).Close()
+		if err := os.Remove(s.buildPath(index)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		s.mutex.Lock()
+		delete(s.files, index)
+		s.mutex.Unlock()
+	}
+	return nil
+}
+
+func (s *segmentSet) syncNames() error {
+	err := syncDirectory(s.directory)
+	s.hasUnsyncedName = err != nil
+	return err
+}
+
+func (s *segmentSet) syncAll() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Sync())
+	}
+	return errors.Join(err, s.syncNames())
+}
+
+func (s *segmentSet) closeAll() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+// Package store keeps a peer's records, the newest per key, and its named state blobs in a
+// checksummed append-only log with an in-memory Merkle index.
+//
+// A Store is single-threaded. Changes are visible at once and become durable in order: a crash
+// reverts the Store to an earlier moment, never to one before a completed Sync.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+)
+
+// Errors of a Store.
+var (
+	// ErrBacklogFull means that too much waits for the disk. It ends when the disk catches up.
+	ErrBacklogFull = errors.New("store write backlog is full")
+	// ErrCorrupt means that stored data could not be read back. It lasts until the next Open.
+	ErrCorrupt = errors.New("store is corrupt")
+)
+
+// Store is a durable max-register per key, and a set of named state blobs.
+type Store struct {
+	disk  Disk
+	index node
+	// earliestExpiry is a lower bound of the expiry times of the unpruned records.
+	earliestExpiry uint64
+	stateTable
+	writer
+	compaction       *compaction
+	isNew, isDamaged bool
+	permanentErr     error
+}
+
+// Entry is what the index knows about a record.
+type Entry struct {
+	Key     keyspace.Key
+	Version record.Version
+	// ExpiresAt is in Unix seconds. Zero means never.
+	ExpiresAt uint64
+	offset    int64
+	// Size is the length of the record's encoding.
+	Size   uint32
+	Pruned bool
+}
+
+func (e *Entry) location() location { return location{e.offset, e.Size} }
+
+// IsNew reports whether Open found an empty disk.
+func (s *Store) IsNew() bool { return s.isNew }
+
+// IsDamaged reports whether Open found that synced data was corrupt or missing. It then
+// discarded all state blobs and kept the records that were still valid.
+func (s *Store) IsDamaged() bool { return s.isDamaged }
+
+// Err returns nil if the Store is healthy. An error that wraps ErrCorrupt is permanent: nothing
+// more is written. Any other error is that of the latest commit, which is being retried.
+func (s *Store) Err() error {
+	if s.permanentErr != nil {
+		return s.permanentErr
+	}
+	return s.commitErr
+}
+
+// Put stores r, which the caller has verified, unless the Store holds that version or a newer
+// one. After a nil error, the next Sync makes that version or a newer one durable.
+func (s *Store) Put(r *record.Record) (stored bool, err error) {
+	if err := s.checkWritable(); err != nil {
+		return false, err
+	}
+	entry := describeRecord(r)
+	if current, found := s.Lookup(entry.Key); found && current.Version.Compare(entry.Version) >= 0 {
+		return false, nil
+	}
+	s.indexRecord(entry, s.appendChange(frameRecord, r))
+	return true, nil
+}
+
+func describeRecord(r *record.Record) Entry {
+	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned}
+}
+
+func (s *Store) indexRecord(entry Entry, at location) {
+	entry.offset, entry.Size = at.offset, at.payloadSize
+	s.index.insert(&entry, 0)
+	if entry.ExpiresAt != 0 && !entry.Pruned {
+		s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
+	}
+}
+
+// Lookup returns the entry of key without reading the disk.
+func (s *Store) Lookup(key keyspace.Key) (Entry, bool) {
+	if entry := s.index.find(key); entry != nil {
+		return *entry, true
+	}
+	return Entry{}, false
+}
+
+// Get returns the record of key, or nil if there is none.
+func (s *Store) Get(key keyspace.Key) (*record.Record, error) {
+	entry := s.index.find(key)
+	if entry == nil || s.permanentErr != nil {
+		return nil, s.permanentErr
+	}
+	r := new(record.Record)
+	if err := s.readValue(entry.location(), r); err != nil {
+		return nil, fmt.Errorf("read record %s: %w", key, err)
+	}
+	return r, nil
+}
+
+// Entries iterates over prefix in key order. The Store must not change meanwhile.
+func (s *Store) Entries(prefix keyspace.Prefix) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		s.index.selectRange(prefix).walk(func(entry *Entry) bool { return yield(*entry) })
+	}
+}
+
+// Usage returns the number of records in prefix and the total size of their encodings.
+func (s *Store) Usage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
+	selected := s.index.selectRange(prefix)
+	return selected.recordCount, selected.byteCount
+}
+
+// DeleteOutside deletes the records that are in none of the prefixes keep.
+func (s *Store) DeleteOutside(keep []keyspace.Prefix) {
+	previousCount := s.index.recordCount
+	s.index.deleteOutside(keep, keyspace.Prefix{})
+	if s.index.recordCount != previousCount {
+		s.appendChange(frameDeleteOutside, (*prefixList)(&keep))
+	}
+}
+
+// PruneExpired drops the values of the records that expire at or before unixSeconds, and keeps
+// their signed headers. If the backlog fills up, it leaves the rest to the next call.
+func (s *Store) PruneExpired(unixSeconds uint64) {
+	if unixSeconds < s.earliestExpiry {
+		return
+	}
+	s.earliestExpiry = math.MaxUint64
+	s.index.walk(func(entry *Entry) bool {
+		if entry.ExpiresAt == 0 || entry.Pruned {
+			return true
+		}
+		var r record.Record
+		if entry.ExpiresAt <= unixSeconds && !s.IsBacklogged() && s.readValue(entry.location(), &r) == nil {
+			// Replacing an entry does not change the shape of the index, so the walk stays valid.
+			pruned := r.Prune()
+			s.indexRecord(describeRecord(pruned), s.appendChange(frameRecord, pruned))
+		} else {
+			s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
+		}
+		return true
+	})
+}
