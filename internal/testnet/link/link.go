@@ -66,6 +66,7 @@ type Link struct {
 	random       *rand.Rand
 	nat          natTable
 	uplinkFreeAt time.Duration
+	isBypassed   bool
 	stats        Stats
 }
 
@@ -90,6 +91,9 @@ func (l *Link) SetConditions(conditions Conditions) {
 	l.conditions = conditions
 }
 
+// SetBypass turns latency, loss and the uplink limit off or on again. NAT applies in both cases.
+func (l *Link) SetBypass(isBypassed bool) { l.isBypassed = isBypassed }
+
 // Stats returns the counters.
 func (l *Link) Stats() Stats {
 	stats := l.stats
@@ -110,6 +114,10 @@ func (l *Link) Send(now time.Duration, to netip.AddrPort, payloadBytes int) (pac
 	if !isMapped {
 		return Packet{}, countDrop(&l.stats.NATDrops)
 	}
+	packet = Packet{From: from, To: to, SenderRole: l.profile.Role, ArrivesAt: now, CopyCount: 1}
+	if l.isBypassed {
+		return packet, true
+	}
 	departsAt, isQueued := l.enqueueUplink(now, payloadBytes+HeaderBytes)
 	switch {
 	case !isQueued:
@@ -120,7 +128,7 @@ func (l *Link) Send(now time.Duration, to netip.AddrPort, payloadBytes int) (pac
 		return Packet{}, countDrop(&l.stats.LossDrops)
 	}
 	delay := l.topology.RTT(l.profile.Site.Host, destination.Host)/2 + scaleDuration(l.profile.Jitter, l.random.Float64())
-	packet = Packet{From: from, To: to, SenderRole: l.profile.Role, ArrivesAt: departsAt + delay, CopyCount: 1}
+	packet.ArrivesAt = departsAt + delay
 	if l.random.Float64() < l.profile.DuplicateShare {
 		packet.CopyCount = 2
 	}
