@@ -21,6 +21,12 @@ func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
 	return &next
 }
 
+// DeriveMembers returns the successor of current that a TransitionMembers proposal stands for.
+// It replaces so few members that the continuing ones can form the next quorum.
+func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal) *ring.Config {
+	return assignSlots(current, list, proposal, max(1, current.FaultLimit())).next
+}
+
 // assignment fills slots from a candidate list. It is a pure function of its inputs, so every
 // member derives the same configuration from a proposal.
 type assignment struct {

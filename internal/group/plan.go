@@ -113,8 +113,7 @@ func (m *membership) deriveSuccessor(proposal *message.Proposal) *ring.Config {
 		if proposal.ListNumber != getListNumber(list) || proposal.Vacant&^m.config.AllSlots() != 0 || slices.ContainsFunc(proposal.Moves, isOutside) {
 			return nil
 		}
-		// The cap lets the continuing members form the next quorum.
-		return assignSlots(m.config, list, proposal, max(1, m.config.FaultLimit())).next
+		return DeriveMembers(m.config, list, proposal)
 	case message.TransitionOrder, message.TransitionStrictOrder:
 		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
 	default:

@@ -19,6 +19,8 @@ import (
 const (
 	MaxValueSize = 4096
 	MaxNameSize  = 255
+	// MaxExpiresAt is the last second of the year 9999.
+	MaxExpiresAt = 253402300799
 	// EraShift is the position of the era in a sequence number. The era of a range is zero
 	// until an operator reopens it, and a range accepts only sequence numbers of its own era.
 	EraShift = 52
@@ -134,6 +136,8 @@ func (r *Record) validateFields() error {
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalid, r.Kind)
 	case r.Sequence == 0:
 		return fmt.Errorf("%w: sequence is 0, minimum is 1", ErrInvalid)
+	case r.ExpiresAt > MaxExpiresAt:
+		return fmt.Errorf("%w: expiry is %d, limit is %d", ErrInvalid, r.ExpiresAt, uint64(MaxExpiresAt))
 	case r.Pruned && (r.ExpiresAt == 0 || len(r.Value) > 0):
 		return fmt.Errorf("%w: a pruned record needs an expiry and no value", ErrInvalid)
 	case !r.Pruned && r.ValueHash != sha256.Sum256(r.Value):
