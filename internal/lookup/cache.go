@@ -1,0 +1,51 @@
+package lookup
+
+import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+)
+
+const (
+	// maxFloors is the number of most recently used keys for which reads are monotonic.
+	maxFloors        = 32 << 10
+	maxCachedRecords = 512
+)
+
+// versionCache remembers the newest version of each key that the client has returned or saved.
+type versionCache struct {
+	floors  *simplelru.LRU[keyspace.Key, record.Version]
+	records *simplelru.LRU[keyspace.Key, *record.Record]
+}
+
+func newVersionCache() *versionCache {
+	// The constructors fail only for a size below 1.
+	floors, _ := simplelru.NewLRU[keyspace.Key, record.Version](maxFloors, nil)
+	records, _ := simplelru.NewLRU[keyspace.Key, *record.Record](maxCachedRecords, nil)
+	return &versionCache{floors, records}
+}
+
+// getFloor returns the oldest version of key that a read may return.
+func (c *versionCache) getFloor(key keyspace.Key) record.Version {
+	floor, _ := c.floors.Get(key)
+	return floor
+}
+
+// getRecord returns an unpruned record of key, or nil. It may be below the floor.
+func (c *versionCache) getRecord(key keyspace.Key) *record.Record {
+	cached, _ := c.records.Get(key)
+	return cached
+}
+
+// remember raises the floor of the key of r, which is verified.
+func (c *versionCache) remember(r *record.Record) {
+	key, version := r.Key(), r.Version()
+	if version.Compare(c.getFloor(key)) < 0 {
+		return
+	}
+	c.floors.Add(key, version)
+	if !r.Pruned {
+		c.records.Add(key, r)
+	}
+}

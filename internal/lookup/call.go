@@ -1,0 +1,228 @@
+package lookup
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+// operation is a read or a write batch: the part of a call that gives votes a meaning.
+type operation interface {
+	// acceptRoute runs before the call sends queries to a configuration. It may end the call.
+	acceptRoute(target *route)
+	// buildQuery returns the query for one member, whose reply is overdue at dueAt.
+	buildQuery(header message.QueryHeader, dueAt time.Duration) message.Query
+	// addRecord receives the unverified record, or nil, that came with a reply to query.
+	addRecord(from identity.ID, query message.Query, attachment *record.Record)
+	// evaluate ends the call if the votes allow that. Otherwise it returns the time until which
+	// the operation waits for a step of its own, which is in the past if there is none.
+	evaluate() (dueAt time.Duration)
+	// listUseful returns the members of t that need not be asked again.
+	listUseful(t *tally) ring.Slots
+	// fail reports that the call ended without a decision.
+	fail(err error)
+}
+
+// call collects votes for one operation until that has a quorum. It is level-triggered: replies
+// and timers add facts, and advance takes the next steps.
+//
+// A call works in rounds. Within a round it replaces overdue members by others. When nobody is
+// left to ask, it backs off and then asks every member whose vote is missing or of no use.
+type call struct {
+	*Client
+	operation operation
+	key       keyspace.Key
+	trace     tracer
+	policy    policy
+	nonce     [8]byte
+	// digest is that of the queries. It is set when the first one is built.
+	digest ring.Hash
+
+	tallies []*tally
+	// target is the tally whose members the call asks, and members their state, by slot.
+	target  *tally
+	members []memberState
+	locator locator
+
+	startedAt, nextRoundAt time.Duration
+	round, sentBytes       int
+	// isExhaustive makes the next dispatch ask all members that are missing.
+	isExhaustive bool
+
+	wakeAt     time.Duration
+	cancelWake env.Cancel
+	cleanups   []env.Cancel
+	isDone     bool
+}
+
+// memberState is what one call has asked of one member of its target.
+type memberState struct {
+	// dueAt is when the outstanding query becomes overdue. It is in the past if there is none.
+	dueAt time.Duration
+	// attemptCount counts all queries, and roundAttemptCount those of the current round.
+	attemptCount, roundAttemptCount uint8
+	// forwardCount counts the queries that the member was asked to forward.
+	forwardCount uint8
+	hasAnswered  bool
+}
+
+// start runs the call once gate admits weight and a route is known, until deadline.
+func (c *call) start(gate *semaphore, weight int, deadline time.Duration) {
+	binary.LittleEndian.PutUint64(c.nonce[:], c.env.Random().Uint64())
+	release := gate.acquire(weight, c.findRoute)
+	if release == nil {
+		c.addCleanup(c.env.After(0, func() { c.abort(fmt.Sprintf("%d operations are already waiting", maxWaitingCalls)) }))
+		return
+	}
+	c.addCleanup(release)
+	c.addCleanup(c.env.After(deadline-c.env.Now(), func() { c.abort("timeout") }))
+}
+
+func (c *call) addCleanup(cancel env.Cancel) { c.cleanups = append(c.cleanups, cancel) }
+
+func (c *call) findRoute() {
+	begin := func(found *route) {
+		c.startedAt = c.env.Now()
+		c.setTarget(c.addTally(found))
+		c.advance()
+	}
+	if cached := c.router.findRoute(c.key); cached != nil {
+		begin(cached)
+	} else {
+		c.addCleanup(c.awaitRoute(c.key, c.trace, begin))
+	}
+}
+
+// stop ends the call. Queries in flight go on, because their replies update the statistics.
+func (c *call) stop() {
+	c.isDone = true
+	c.cancelWake.Stop()
+	for _, cancel := range c.cleanups {
+		cancel()
+	}
+	c.cleanups = nil
+}
+
+// abort ends the call with ErrUnavailable.
+func (c *call) abort(reason string) {
+	progress := "no route"
+	if t := c.target; t != nil {
+		progress = fmt.Sprintf("%d usable votes in %s, quorum is %d", c.operation.listUseful(t).Count(), t.config.Ref, t.config.Quorum())
+	}
+	c.stop()
+	c.operation.fail(fmt.Errorf("%w: key %.8s: %s with %s", ErrUnavailable, c.key, reason, progress))
+}
+
+// addVote handles an authenticated vote of a slot of the configuration that was requested.
+func (c *call) addVote(requested *route, slot int, vote message.Vote) {
+	voter := requested.config.Members[slot].ID
+	if index := c.target.config.FindSlot(voter); index >= 0 {
+		// A member that was asked about another configuration may yet vote in the target.
+		c.members[index].dueAt = 0
+		c.members[index].hasAnswered = c.members[index].hasAnswered || requested == c.target.route || vote.Ref == c.target.config.Ref
+	}
+	if vote.Status != message.VoteAbstain {
+		if t := c.findTally(vote.Ref); t != nil {
+			t.add(voter, vote)
+			return
+		}
+	}
+	c.locator.park(parkedVote{Vote: vote, voter: voter, requested: requested, slot: slot})
+}
+
+func (c *call) advance() {
+	if c.isDone {
+		return
+	}
+	c.replayParkedVotes()
+	operationDueAt := c.operation.evaluate()
+	if !c.isDone && c.nextRoundAt != 0 && c.env.Now() >= c.nextRoundAt {
+		c.startRound()
+	}
+	if !c.isDone {
+		c.reviewTarget()
+	}
+	if c.isDone {
+		return
+	}
+	locatorDueAt := c.locateConfigurations()
+	c.scheduleWake(operationDueAt)
+	c.scheduleWake(locatorDueAt)
+	c.askMissingMembers(max(operationDueAt, locatorDueAt) > c.env.Now())
+	c.scheduleWake(c.nextRoundAt)
+}
+
+// scheduleWake makes advance run no later than at, unless that is in the past.
+func (c *call) scheduleWake(at time.Duration) {
+	if c.isDone || at <= c.env.Now() || c.wakeAt != 0 && c.wakeAt <= at {
+		return
+	}
+	c.cancelWake.Stop()
+	c.wakeAt, c.cancelWake = at, c.env.After(at-c.env.Now(), func() {
+		c.wakeAt = 0
+		c.advance()
+	})
+}
+
+// startRound forgets the answers that are of no use. Rounds alternate between the newest
+// configuration and the one with the most votes, either of which can be unable to answer.
+func (c *call) startRound() {
+	c.round, c.nextRoundAt, c.isExhaustive = c.round+1, 0, true
+	c.locator.reset()
+	for _, t := range c.tallies {
+		t.voted, t.isAbandoned = c.operation.listUseful(t), false
+	}
+	for slot := range c.members {
+		c.members[slot].roundAttemptCount, c.members[slot].hasAnswered = 0, c.target.voted.Has(slot)
+	}
+	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *tally) int {
+		if difference := a.voted.Count() - b.voted.Count(); c.round%2 == 0 && difference != 0 {
+			return difference
+		}
+		return a.config.Compare(b.config.Ref)
+	}))
+}
+
+// reviewTarget moves to a newer configuration that has as many votes, and to an older one only
+// if the target cannot answer. So faulty members cannot steer the call backwards.
+func (c *call) reviewTarget() {
+	var declined ring.Slots
+	for slot, member := range c.members {
+		if member.hasAnswered && !c.target.voted.Has(slot) {
+			declined = declined.With(slot)
+		}
+	}
+	c.target.isAbandoned = c.target.includesHonestMember(declined)
+	for _, t := range c.tallies {
+		isNewer := t.config.Compare(c.target.config.Ref) > 0
+		isBetter := isNewer && t.voted.Count() >= c.target.voted.Count() || c.target.isAbandoned && (isNewer || t.voted != 0)
+		if isBetter && !t.isAbandoned && !c.isDone {
+			c.setTarget(t)
+		}
+	}
+}
+
+func (c *call) setTarget(next *tally) {
+	if next == c.target {
+		return
+	}
+	members := make([]memberState, next.config.Size())
+	for slot := range members {
+		// A member almost always keeps its slot, and answers the outstanding query in next.
+		if slot < len(c.members) && c.target.config.Members[slot].ID == next.config.Members[slot].ID {
+			members[slot].dueAt, members[slot].forwardCount = c.members[slot].dueAt, c.members[slot].forwardCount
+		}
+		members[slot].hasAnswered = next.voted.Has(slot)
+	}
+	c.target, c.members = next, members
+	c.trace.emit(TraceRoute, identity.ID{}, "use configuration %s of %d members", next.config.Ref, next.config.Size())
+	c.operation.acceptRoute(next.route)
+}

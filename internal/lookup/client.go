@@ -1,0 +1,91 @@
+// Package lookup is the client's side of Pollen: routing, quorum reads and writes, and watches.
+// docs/lookup.md gives the rules.
+//
+// A Router finds the proven configuration of a key. A call collects votes from its members, and
+// an operation (a read or a write batch) decides from those votes. All methods and callbacks run
+// on the thread of the env.Env, and no callback runs from inside the method that received it.
+package lookup
+
+import (
+	"errors"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// Errors of reads and writes. After any of them a write is not saved, but some members may hold
+// it, and so a read may return it.
+var (
+	// ErrUnavailable says that no quorum answered in time.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrSuperseded says that the key has a different record with the same or a higher sequence.
+	ErrSuperseded = errors.New("superseded")
+	// ErrQuota says that the range is full.
+	ErrQuota = errors.New("quota exceeded")
+)
+
+// DefaultTimeout applies to an operation whose options name none.
+const DefaultTimeout = 10 * time.Second
+
+const (
+	// maxRunningReads and maxRunningWriteBytes limit the operations in flight. Others wait.
+	maxRunningReads      = 256
+	maxRunningWriteBytes = 32 << 10
+	// maxWaitingCalls limits the operations of each kind that wait.
+	maxWaitingCalls = 1 << 16
+)
+
+// Client reads and writes records.
+type Client struct {
+	env       env.Env
+	transport rpc.Transport
+	network   *ring.Network
+	router    *Router
+
+	cache         *versionCache
+	reads, writes semaphore
+	retryBudget   retryBudget
+	// writeLatency is the smoothed duration of a write call.
+	writeLatency time.Duration
+	// puts holds the unfinished Put operations of each key, oldest first.
+	puts       map[keyspace.Key][]*put
+	watchCount int
+}
+
+// NewClient returns a Client. It handles no requests, so it leaves the mux unchanged.
+func NewClient(e env.Env, t rpc.Transport, _ *rpc.Mux, network *ring.Network, router *Router) *Client {
+	return &Client{
+		env: e, transport: t, network: network, router: router, cache: newVersionCache(),
+		reads:  semaphore{env: e, capacity: maxRunningReads},
+		writes: semaphore{env: e, capacity: maxRunningWriteBytes},
+		puts:   map[keyspace.Key][]*put{},
+	}
+}
+
+// computeDeadline returns the time at which an operation with the given option ends.
+func (c *Client) computeDeadline(timeout time.Duration) time.Duration {
+	if timeout <= 0 {
+		timeout = DefaultTimeout
+	}
+	return c.env.Now() + timeout
+}
+
+// awaitRoute passes the route of key to onFound, and repeats failed searches until cancelled.
+func (c *Client) awaitRoute(key keyspace.Key, trace tracer, onFound func(*route)) env.Cancel {
+	var cancel env.Cancel
+	var runSearch func(attempt int)
+	runSearch = func(attempt int) {
+		cancel = c.router.startSearch(key, searchOptions{trace: trace}, func(found *route, err error) {
+			if err == nil {
+				onFound(found)
+				return
+			}
+			cancel = c.env.After(computeBackoff(c.env, attempt+1), func() { runSearch(attempt + 1) })
+		})
+	}
+	runSearch(0)
+	return func() { cancel() }
+}

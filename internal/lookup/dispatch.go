@@ -1,0 +1,168 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// The probabilities with which a member is assumed to vote in time. A call asks members
+	// until they add up to more than a quorum.
+	measuredConfidence   = 0.9
+	unmeasuredConfidence = 0.8
+	forwardedConfidence  = 0.72
+	// firstRoundAttempts is the number of queries to one member in the first round. Later
+	// rounds send one.
+	firstRoundAttempts = 2
+	// maxDirectCopies is the largest set of reachable members that is never left to forwarders.
+	maxDirectCopies = 4
+	// reusePenalty makes a hedge prefer other members and other forwarders.
+	reusePenalty = 150 * time.Millisecond
+)
+
+// policy holds what differs between the dispatch of reads and of writes.
+type policy struct {
+	// querySize is the approximate size of one query on the wire, and byteBudget limits their sum.
+	querySize, byteBudget int
+	// isBroadcast asks all members instead of a quorum and some spares.
+	isBroadcast bool
+	// savesUpload sends queries through forwarders even to members that have an address.
+	savesUpload bool
+	// fanout is the number of members for each forwarder.
+	fanout int
+	// latency is the time that a member needs besides the round trip.
+	latency time.Duration
+}
+
+// askMissingMembers keeps enough queries outstanding for a quorum, and schedules the next round
+// when the current one cannot succeed. isWaiting tells that another step may yet decide the call.
+func (c *call) askMissingMembers(isWaiting bool) {
+	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
+	pending, askable := c.classifyMembers(useful)
+	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
+	if askable != 0 && (isShort || c.isExhaustive) && c.sentBytes < c.policy.byteBudget {
+		if availableAt := c.retryBudget.getAvailableAt(); c.sentBytes > 0 && availableAt > c.env.Now() {
+			c.scheduleWake(availableAt + computeBackoff(c.env, 0))
+			return
+		}
+		c.dispatch(c.chooseMembers(askable, float64(quorum+1-useful.Count())-unmeasuredConfidence*float64(pending.Count())))
+		pending, askable = c.classifyMembers(useful)
+	}
+	spareCount := (useful | pending).Count() - quorum
+	switch {
+	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
+		c.abort("byte budget exhausted")
+	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && askable == 0):
+		c.nextRoundAt = c.env.Now() + computeBackoff(c.env, c.round)
+	case pending != 0:
+		c.scheduleWake(c.findDueTime(pending, spareCount))
+	}
+}
+
+// classifyMembers returns the members whose reply is not yet overdue, and those that may be asked.
+func (c *call) classifyMembers(useful ring.Slots) (pending, askable ring.Slots) {
+	now, attemptLimit := c.env.Now(), uint8(1)
+	if c.round == 0 {
+		attemptLimit = firstRoundAttempts
+	}
+	for slot := range (c.target.config.AllSlots() &^ useful).All() {
+		switch member := &c.members[slot]; {
+		case member.hasAnswered:
+		case member.dueAt > now:
+			pending = pending.With(slot)
+		case member.roundAttemptCount < attemptLimit:
+			askable = askable.With(slot)
+		}
+	}
+	return pending, askable
+}
+
+// findDueTime returns the time at which spareCount of the pending members, or one, are overdue.
+func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
+	dueTimes := make([]time.Duration, 0, ring.MaxGroupSize)
+	for slot := range pending.All() {
+		dueTimes = append(dueTimes, c.members[slot].dueAt)
+	}
+	slices.Sort(dueTimes)
+	return dueTimes[min(max(spareCount, 1), len(dueTimes))-1]
+}
+
+// chooseMembers returns the best of askable that are expected to cast voteCount votes.
+func (c *call) chooseMembers(askable ring.Slots, voteCount float64) (chosen []int) {
+	t := c.target
+	ranked := c.router.rankMembers(t.route, askable, func(slot int) time.Duration {
+		return time.Duration(c.members[slot].attemptCount) * reusePenalty
+	})
+	if c.isExhaustive || c.policy.isBroadcast {
+		return ranked
+	}
+	for _, slot := range ranked {
+		confidence := unmeasuredConfidence
+		if !t.reachable.Has(slot) || c.policy.savesUpload {
+			confidence = forwardedConfidence
+		} else if t.stats[slot].rttMillis != 0 {
+			confidence = measuredConfidence
+		}
+		chosen = append(chosen, slot)
+		if voteCount -= confidence / float64(1+t.stats[slot].failureCount+c.members[slot].attemptCount); voteCount <= 0 {
+			break
+		}
+	}
+	return chosen
+}
+
+// dispatch sends the query to the chosen members, each directly or through one forwarder.
+func (c *call) dispatch(chosen []int) {
+	var indirect ring.Slots
+	for _, slot := range chosen {
+		if !c.target.reachable.Has(slot) || c.policy.savesUpload && len(chosen) > maxDirectCopies {
+			indirect = indirect.With(slot)
+		}
+	}
+	assignments, covered := c.assignForwarders(indirect)
+	forwarderCount := len(assignments)
+	for _, slot := range chosen {
+		if !covered.Has(slot) {
+			assignments = append(assignments, assignment{slot: slot})
+		}
+	}
+	if c.sentBytes > 0 {
+		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.voted.Count(), c.round)
+	}
+	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members directly and %d through %d forwarders",
+		len(assignments)-forwarderCount, covered.Count(), forwarderCount)
+	byteCount := len(assignments) * c.policy.querySize
+	c.retryBudget.charge(c.env.Now(), byteCount, c.sentBytes > 0)
+	c.sentBytes, c.isExhaustive = c.sentBytes+byteCount, false
+	for _, a := range assignments {
+		c.send(a)
+	}
+}
+
+// assignment is one query: its receiver, and the members to which that one forwards it.
+type assignment struct {
+	slot    int
+	forward ring.Slots
+}
+
+// assignForwarders splits indirect over the best anchors. It also returns all slots involved.
+func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment, covered ring.Slots) {
+	t := c.target
+	if indirect == 0 || t.anchors == 0 {
+		return nil, 0
+	}
+	anchors := c.router.rankMembers(t.route, t.anchors, func(slot int) time.Duration {
+		return time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
+	})
+	for _, slot := range anchors[:min(len(anchors), (indirect.Count()+c.policy.fanout-1)/c.policy.fanout)] {
+		assignments, covered = append(assignments, assignment{slot: slot}), covered.With(slot)
+	}
+	for index, slot := range slices.Collect((indirect &^ covered).All()) {
+		a := &assignments[index%len(assignments)]
+		a.forward = a.forward.With(slot)
+	}
+	return assignments, covered | indirect
+}

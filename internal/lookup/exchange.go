@@ -1,0 +1,169 @@
+package lookup
+
+import (
+	"crypto/subtle"
+	"errors"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// forwardDelay is the time that a forwarder needs to collect and return most votes.
+	forwardDelay = 240 * time.Millisecond
+	// minExchangeTimeout is how long replies are accepted, even overdue ones.
+	minExchangeTimeout = 2 * time.Second
+	// maxTimeoutDoublings limits the growth of a member's timeout within one call.
+	maxTimeoutDoublings = 3
+	// Expected reply sizes in bytes: a record, and the votes of a forwarder and of one member.
+	recordReplySize  = 1400
+	forwardReplySize = 250
+	voteReplySize    = 10
+)
+
+// exchange is one query and its replies.
+type exchange struct {
+	*call
+	assignment
+	requested *route
+	query     message.Query
+	// missing holds the members, the receiver among them, whose vote has not arrived.
+	missing       ring.Slots
+	sentAt, dueAt time.Duration
+	cancel        env.Cancel
+}
+
+// send starts an exchange, and returns when its first reply becomes overdue.
+func (c *call) send(a assignment) time.Duration {
+	receiver := &c.members[a.slot]
+	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(c.round+int(receiver.roundAttemptCount), maxTimeoutDoublings)
+	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
+	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
+	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: !c.policy.isBroadcast}
+	if a.forward != 0 {
+		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
+		receiver.forwardCount++
+	}
+	x.query = c.operation.buildQuery(header, x.dueAt)
+	if c.digest == (ring.Hash{}) {
+		c.digest = x.query.Digest()
+	}
+	if read, isRead := x.query.(*message.Read); isRead && read.WantValue {
+		options.ReplySize += recordReplySize
+	}
+	for slot := range x.missing.All() {
+		member := &c.members[slot]
+		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxFailureCount), member.roundAttemptCount+1
+	}
+	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, options, x.handleReply)
+	return x.dueAt
+}
+
+func (x *exchange) handleReply(reply message.Message, err error) {
+	if batch, isBatch := reply.(*message.BallotBatch); isBatch && len(batch.Sets) > 0 {
+		x.addBatch(batch)
+	} else if !x.addBallot(reply) {
+		x.close(err)
+		x.advance()
+		return
+	}
+	if x.missing == 0 {
+		x.close(nil)
+	}
+	x.advance()
+}
+
+// addBallot handles the receiver's own vote, and reports whether reply is one.
+func (x *exchange) addBallot(reply message.Message) bool {
+	ballot, attachment := message.UnpackBallot(reply)
+	if ballot == nil || !x.missing.Has(x.slot) {
+		return ballot != nil
+	}
+	x.missing = x.missing.Without(x.slot)
+	stats := &x.requested.stats[x.slot]
+	countOutcome(&stats.failureCount, ballot.Status != message.VoteAbstain)
+	if x.policy.latency == 0 {
+		stats.addRTT(x.env.Now() - x.sentAt)
+	}
+	if !x.isDone {
+		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency)
+		x.addVote(x.requested, x.slot, ballot.Vote)
+		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
+	}
+	return true
+}
+
+// addBatch handles forwarded votes. Each member is heard once, so a forwarder cannot cause
+// unbounded work.
+func (x *exchange) addBatch(batch *message.BallotBatch) {
+	missingBefore := x.missing
+	for _, set := range batch.Sets {
+		for index, slot := range slices.Collect(set.Voters.All()) {
+			if x.forward.Has(slot) && x.missing.Has(slot) {
+				x.missing = x.missing.Without(slot)
+				x.addForwardedVote(slot, set.Vote, set.MACs[index])
+			}
+		}
+	}
+	if batch.Record != nil && x.missing != missingBefore && !x.isDone {
+		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, batch.Record)
+	}
+}
+
+func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.VoteMAC) {
+	countOutcome(&x.requested.stats[slot].failureCount, vote.Status != message.VoteAbstain)
+	if x.isDone {
+		return
+	}
+	voter := x.requested.config.Members[slot].ID
+	voteKey, hasKey := x.transport.DeriveVoteKey(voter)
+	if expected := vote.ComputeMAC(voteKey, voter, x.nonce, x.digest); hasKey && subtle.ConstantTimeCompare(expected[:], mac[:]) == 1 {
+		x.addVote(x.requested, slot, vote)
+		return
+	}
+	// Either the member or the forwarder is faulty.
+	x.trace.emit(TraceRejected, voter, "forwarded vote has an invalid MAC")
+	countOutcome(&x.requested.stats[slot].failureCount, false)
+	countOutcome(&x.requested.stats[x.slot].forwardFailureCount, false)
+	x.moveDueTime(slot, 0)
+}
+
+// setDueTime changes when the missing votes become overdue.
+func (x *exchange) setDueTime(dueAt time.Duration) {
+	for slot := range x.missing.All() {
+		x.moveDueTime(slot, dueAt)
+	}
+	x.dueAt = dueAt
+}
+
+// moveDueTime changes the due time of slot unless a later exchange has taken it over.
+func (x *exchange) moveDueTime(slot int, dueAt time.Duration) {
+	if slot < len(x.members) && x.members[slot].dueAt == x.dueAt {
+		x.members[slot].dueAt = dueAt
+	}
+}
+
+// close ends the exchange and blames the missing votes on the members, or on the forwarder if it
+// delivered fewer than half.
+func (x *exchange) close(err error) {
+	x.cancel.Stop()
+	x.setDueTime(0)
+	if errors.Is(err, rpc.ErrOverloaded) {
+		return
+	}
+	blamed := x.missing
+	if x.forward != 0 {
+		hasForwarded := 2*(x.missing&x.forward).Count() <= x.forward.Count()
+		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
+		if !hasForwarded {
+			blamed &^= x.forward
+		}
+	}
+	for slot := range blamed.All() {
+		countOutcome(&x.requested.stats[slot].failureCount, false)
+	}
+}

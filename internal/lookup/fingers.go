@@ -1,0 +1,99 @@
+package lookup
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// fingerBits is the number of key bits that one hop resolves: radix 64.
+	fingerBits            = 6
+	fingerRefreshInterval = 30 * time.Minute
+	// fingerPassInterval separates two passes over the fingers. A pass sends nothing for
+	// fingers that lookups have confirmed recently.
+	fingerPassInterval = time.Minute
+	// fingerWorkerCount is the number of searches that fill an empty table at once.
+	fingerWorkerCount = 2
+	// After a failed search, the next pass starts after a delay that doubles up to a limit.
+	minFingerRetryDelay = time.Second
+	maxFingerRetryDelay = 16 * time.Second
+)
+
+// fingers keeps, for each digit of each local range, a route for every value of that digit.
+type fingers struct {
+	*Router
+	// targets holds the keys that the current pass has yet to check.
+	targets     []keyspace.Key
+	workerCount int
+	hasFailed   bool
+	retryDelay  time.Duration
+}
+
+func startFingers(r *Router) {
+	f := &fingers{Router: r}
+	r.env.After(0, f.startPass)
+}
+
+func (f *fingers) startPass() {
+	// A peer without a slot keeps the first digit only, at a position of its own.
+	positions := []keyspace.Prefix{keyspace.Key(f.transport.Self()).Prefix(fingerBits)}
+	if f.options.OwnPrefixes != nil {
+		if own := f.options.OwnPrefixes(); len(own) > 0 {
+			positions = own
+		}
+	}
+	for _, position := range positions {
+		f.targets = append(f.targets, listFingerKeys(position, keyspace.Key(f.transport.Self()))...)
+	}
+	f.env.Random().Shuffle(len(f.targets), func(i, j int) { f.targets[i], f.targets[j] = f.targets[j], f.targets[i] })
+	f.hasFailed, f.workerCount = false, fingerWorkerCount
+	for range fingerWorkerCount {
+		f.checkNext()
+	}
+}
+
+// listFingerKeys returns the keys that differ from position in one digit. Bits beyond position
+// come from filler.
+func listFingerKeys(position keyspace.Prefix, filler keyspace.Key) (keys []keyspace.Key) {
+	own := position.Bits | filler.Prefix(ring.MaxDepth).Bits&^filler.Prefix(position.Length).Bits
+	for offset := uint8(0); offset < position.Length; offset += fingerBits {
+		shift := keyspace.MaxPrefixLength - fingerBits - offset
+		for digit := range uint64(1 << fingerBits) {
+			keys = append(keys, keyspace.Prefix{Bits: own ^ digit<<shift}.FirstKey())
+		}
+	}
+	return keys
+}
+
+// checkNext searches for the next finger that is missing or due.
+func (f *fingers) checkNext() {
+	for len(f.targets) > 0 && !f.hasFailed {
+		key := f.targets[0]
+		f.targets = f.targets[1:]
+		if found := f.findRoute(key); found == nil || !found.isConfirmedSince(f.env.Now()-fingerRefreshInterval) {
+			f.startSearch(key, searchOptions{confirmationCount: 2, isBackground: true}, func(_ *route, err error) {
+				f.hasFailed = f.hasFailed || err != nil
+				f.checkNext()
+			})
+			return
+		}
+	}
+	if f.workerCount--; f.workerCount == 0 {
+		f.schedulePass()
+	}
+}
+
+func (f *fingers) schedulePass() {
+	delay := fingerPassInterval
+	if f.hasFailed {
+		delay = min(max(2*f.retryDelay, minFingerRetryDelay), maxFingerRetryDelay)
+		f.retryDelay = delay
+	} else {
+		f.retryDelay = 0
+	}
+	f.targets = nil
+	f.env.After(env.AddJitter(f.env, delay), f.startPass)
+}

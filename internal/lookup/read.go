@@ -1,0 +1,208 @@
+package lookup
+
+import (
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// valueSourceCount is the number of members that are asked for the value at once.
+	valueSourceCount = 2
+	readQuerySize    = 140
+	readByteBudget   = 128 << 10
+	// readFanout is the number of members for each forwarder.
+	readFanout = 8
+	// With more than burstThreshold reads in progress, a client sends each to a few forwarders
+	// only, with burstFanout members each. That spares its uplink and its NAT table.
+	burstThreshold = 4
+	burstFanout    = 16
+)
+
+// GetOptions control one read.
+type GetOptions struct {
+	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
+	Timeout time.Duration
+	// Trace, if set, receives each step.
+	Trace func(TraceEvent)
+}
+
+// GetResult is the outcome of a read.
+type GetResult struct {
+	// Record is nil if the key was never written. It may be a tombstone, and it is pruned only
+	// if Expired is set. It must not be modified.
+	Record *record.Record
+	// Expired reports that more members than can be faulty consider Record expired.
+	Expired bool
+	// Err wraps ErrUnavailable. The other fields are then zero.
+	Err error
+}
+
+// candidate is a verified record that a read may return. The zero candidate is an absent key.
+type candidate struct {
+	record  *record.Record
+	version record.Version
+}
+
+// read is the operation of Get.
+type read struct {
+	call
+	onDone func(GetResult)
+	// complete is the newest record with a value, and pruned the newest without one.
+	complete, pruned candidate
+
+	// valueQuota is the number of queries that have yet to ask for the value.
+	valueQuota int
+	// valueDueTimes holds when the outstanding requests for the value become overdue.
+	valueDueTimes map[message.Query]time.Duration
+	// valueSources holds the members that were asked for the value alone, with that round plus 1.
+	valueSources map[identity.ID]int
+}
+
+// Get passes a version of key to onDone that is no older than the last saved write, nor than
+// any version that this client has returned or saved.
+func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
+	r := &read{onDone: onDone, valueQuota: valueSourceCount, valueDueTimes: map[message.Query]time.Duration{}}
+	r.call = call{Client: c, operation: r, key: key, trace: newTracer(c.env, options.Trace)}
+	r.offer(c.cache.getRecord(key))
+	if r.hasBlob() {
+		return c.env.After(0, func() { onDone(GetResult{Record: r.complete.record}) })
+	}
+	r.start(&c.reads, 1, c.computeDeadline(options.Timeout))
+	return r.stop
+}
+
+func (r *read) acceptRoute(*route) {
+	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout}
+	if r.reads.getDemand() > burstThreshold {
+		r.policy.savesUpload, r.policy.fanout = true, burstFanout
+	}
+}
+
+func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) message.Query {
+	query := &message.Read{QueryHeader: header, Key: r.key}
+	if r.valueQuota > 0 {
+		r.valueQuota--
+		query.WantValue, query.Known, r.valueDueTimes[query] = true, r.complete.version, dueAt
+	}
+	return query
+}
+
+func (r *read) addRecord(from identity.ID, query message.Query, attachment *record.Record) {
+	delete(r.valueDueTimes, query)
+	if attachment == nil || attachment.Version().Compare(r.complete.version) <= 0 {
+		return
+	}
+	if err := r.verifyRecord(r.key, attachment); err != nil {
+		r.trace.emit(TraceRejected, from, "%v", err)
+		return
+	}
+	r.trace.emit(TraceRecord, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
+	if getEra(attachment) <= r.target.config.Era {
+		r.offer(attachment)
+	}
+}
+
+// verifyRecord checks that r is an authentic record of key.
+func (c *Client) verifyRecord(key keyspace.Key, r *record.Record) error {
+	if r.Key() != key {
+		return fmt.Errorf("%w: record belongs to key %.8s, expected %.8s", record.ErrInvalid, r.Key(), key)
+	}
+	return r.Verify(c.network.ID)
+}
+
+func getEra(r *record.Record) uint16 { return uint16(r.Sequence >> record.EraShift) }
+
+// offer keeps verified, which may be nil, if it is the newest record of its form.
+func (r *read) offer(verified *record.Record) {
+	if verified == nil {
+		return
+	}
+	held := &r.complete
+	if verified.Pruned {
+		held = &r.pruned
+	}
+	if version := verified.Version(); version.Compare(held.version) > 0 {
+		*held = candidate{verified, version}
+	}
+}
+
+func (r *read) hasBlob() bool {
+	return r.complete.record != nil && r.complete.record.Kind == record.KindBlob
+}
+
+func (r *read) evaluate() time.Duration {
+	if r.hasBlob() {
+		r.finish(GetResult{Record: r.complete.record})
+		return 0
+	}
+	for _, t := range r.tallies {
+		if t.isQuorum(t.voted) && r.decide(t) {
+			return 0
+		}
+	}
+	return r.fetchValue()
+}
+
+// listAtMost returns the members of t that voted for version or an older one.
+func listAtMost(t *tally, version record.Version) ring.Slots {
+	return t.filter(func(vote *message.Vote) bool {
+		return vote.Status == message.VoteVersion && vote.Version.Compare(version) <= 0
+	})
+}
+
+// decide applies the read rule to t, and reports whether that ended the call.
+func (r *read) decide(t *tally) bool {
+	// A concurrent operation of this client may have raised the floor.
+	r.offer(r.cache.getRecord(r.key))
+	floor := r.cache.getFloor(r.key)
+	for index, held := range []candidate{r.complete, r.pruned} {
+		agreeing := listAtMost(t, held.version)
+		isExpired := held.record != nil && held.record.ExpiresAt != 0 &&
+			t.includesHonestMember(t.filter(func(vote *message.Vote) bool { return vote.Version == held.version && vote.Expired }))
+		if !t.isQuorum(agreeing) || held.version.Compare(floor) < 0 || index > 0 && !isExpired {
+			continue
+		}
+		r.trace.emit(TraceQuorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
+			agreeing.Count(), t.config.Size(), t.config.Ref, held.version.Sequence)
+		r.reviewVoters(t, held.version)
+		if held.version.Sequence>>record.EraShift != uint64(t.config.Era) {
+			r.finish(GetResult{Err: fmt.Errorf("%w: range %s was reopened, and key %.8s has not been written since", ErrUnavailable, t.config.Prefix, r.key)})
+		} else {
+			r.finish(GetResult{Record: held.record, Expired: isExpired})
+		}
+		return true
+	}
+	return false
+}
+
+// reviewVoters confirms the route and lowers the rank of members that voted for another version.
+func (r *read) reviewVoters(t *tally, decided record.Version) {
+	t.confirmedAt = r.env.Now()
+	for slot := range t.filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
+		countOutcome(&t.stats[slot].failureCount, false)
+		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.votes[slot].Version.Sequence)
+	}
+}
+
+// listUseful assumes that the record of the most common version will arrive. If it does not,
+// the next round asks all other members.
+func (r *read) listUseful(t *tally) ring.Slots {
+	return listAtMost(t, r.complete.version) | listAtMost(t, findCommonVersion(t))
+}
+
+func (r *read) fail(err error) { r.onDone(GetResult{Err: err}) }
+
+func (r *read) finish(result GetResult) {
+	r.stop()
+	if result.Record != nil {
+		r.cache.remember(result.Record)
+	}
+	r.onDone(result)
+}

@@ -1,0 +1,82 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// assumedRTT ranks a member that was never measured, and unknownTimeout is its timeout.
+	assumedRTT     = 100 * time.Millisecond
+	unknownTimeout = 250 * time.Millisecond
+	// timeoutMargin covers jitter and processing.
+	timeoutMargin = 25 * time.Millisecond
+	// failurePenalty is added to the rank of a member for each recent failure.
+	failurePenalty  = 120 * time.Millisecond
+	maxFailureCount = 4
+	// rankJitter spreads load over members of similar rank.
+	rankJitter = 20 * time.Millisecond
+)
+
+// memberStats describes how one member has served this process. It affects only speed.
+type memberStats struct {
+	rttMillis uint16
+	// failureCount counts recent missing or wrong answers, and forwardFailureCount recent
+	// queries that the member did not forward.
+	failureCount, forwardFailureCount uint8
+}
+
+func (s *memberStats) addRTT(sample time.Duration) {
+	millis := uint16(min(sample, 10*time.Second).Milliseconds()) + 1
+	if s.rttMillis != 0 {
+		millis = (s.rttMillis + millis) / 2
+	}
+	s.rttMillis = millis
+}
+
+// countOutcome raises count after a failure and halves it after a success.
+func countOutcome(count *uint8, succeeded bool) {
+	if succeeded {
+		*count /= 2
+	} else {
+		*count = min(*count+1, maxFailureCount)
+	}
+}
+
+// getRTT returns the round-trip time to a member, or zero if it is unknown.
+func (r *Router) getRTT(to *route, slot int) time.Duration {
+	if millis := to.stats[slot].rttMillis; millis != 0 {
+		return time.Duration(millis) * time.Millisecond
+	}
+	return r.transport.GetLink(to.config.Members[slot].ID).RTT
+}
+
+// estimateTimeout returns the time after which a direct reply from a member is overdue.
+func (r *Router) estimateTimeout(to *route, slot int) time.Duration {
+	if rtt := r.getRTT(to, slot); rtt != 0 {
+		return rtt + rtt/4 + timeoutMargin
+	}
+	return unknownTimeout
+}
+
+// rankMembers returns slots, the fastest and most reliable members first. A member behind NAT
+// takes two round trips. computePenalty may be nil.
+func (r *Router) rankMembers(to *route, slots ring.Slots, computePenalty func(slot int) time.Duration) []int {
+	var costs [ring.MaxGroupSize]time.Duration
+	ranked := slices.AppendSeq(make([]int, 0, slots.Count()), slots.All())
+	for _, slot := range ranked {
+		cost := 2 * assumedRTT
+		if to.reachable.Has(slot) {
+			cost = cmp.Or(r.getRTT(to, slot), assumedRTT)
+		}
+		if computePenalty != nil {
+			cost += computePenalty(slot)
+		}
+		costs[slot] = cost + time.Duration(to.stats[slot].failureCount)*failurePenalty + time.Duration(r.env.Random().Int64N(int64(rankJitter)))
+	}
+	slices.SortFunc(ranked, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	return ranked
+}

@@ -1,0 +1,204 @@
+package lookup
+
+import (
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// MaxWatches limits the concurrent watches of one client.
+const MaxWatches = 1024
+
+const (
+	// subscriptionCount is the number of members that notify one watch.
+	subscriptionCount = 3
+	// renewalInterval, with its jitter, stays below message.SubscriptionLease.
+	renewalInterval = 22 * time.Second
+	// subscribeTimeout is the time after which a silent member is replaced.
+	subscribeTimeout = time.Second
+	// pollInterval separates the quorum reads that bound the delay if all notifications fail.
+	pollInterval = time.Minute
+	// minPollDelay separates the reads that an expiry or a notification causes.
+	minPollDelay = 500 * time.Millisecond
+)
+
+// watch is one Watch.
+type watch struct {
+	*Client
+	key      keyspace.Key
+	onChange func(GetResult)
+
+	// delivered is the latest result, and version that of its record. Both are valid once
+	// hasDelivered is set.
+	delivered    GetResult
+	version      record.Version
+	hasDelivered bool
+
+	failureCount                int
+	cancelPoll, cancelExtraPoll env.Cancel
+	subscriptions               [subscriptionCount]subscription
+	isStopped                   bool
+}
+
+// subscription is the lease at one member.
+type subscription struct {
+	slot                    int
+	failureCount            int
+	cancelCall, cancelTimer env.Cancel
+}
+
+// Watch passes the current state of key to onChange, and then each newer version and each expiry
+// that it learns of, in order. It may skip versions that follow each other closely. It retries
+// while the key is unavailable; the only error is for exceeding MaxWatches, and is final.
+func (c *Client) Watch(key keyspace.Key, onChange func(GetResult)) env.Cancel {
+	if c.watchCount >= MaxWatches {
+		return c.env.After(0, func() { onChange(GetResult{Err: fmt.Errorf("%w: the client has %d watches", ErrQuota, MaxWatches)}) })
+	}
+	c.watchCount++
+	w := &watch{Client: c, key: key, onChange: onChange}
+	w.poll()
+	return w.stop
+}
+
+func (w *watch) stop() {
+	if w.isStopped {
+		return
+	}
+	w.isStopped = true
+	w.Client.watchCount--
+	w.cancelPoll.Stop()
+	w.cancelExtraPoll.Stop()
+	for index := range w.subscriptions {
+		w.subscriptions[index].cancelCall.Stop()
+		w.subscriptions[index].cancelTimer.Stop()
+	}
+}
+
+func (w *watch) poll() {
+	w.cancelPoll = w.Get(w.key, GetOptions{}, func(result GetResult) {
+		if result.Err != nil {
+			w.failureCount++
+			w.schedulePoll(4 * computeBackoff(w.env, w.failureCount))
+			return
+		}
+		isFirst := !w.hasDelivered
+		w.failureCount = 0
+		w.deliver(result)
+		for index := 0; isFirst && !w.isStopped && index < subscriptionCount; index++ {
+			w.subscribe(&w.subscriptions[index])
+		}
+	})
+}
+
+func (w *watch) schedulePoll(delay time.Duration) {
+	w.cancelPoll.Stop()
+	w.cancelPoll = w.env.After(delay, w.poll)
+}
+
+// deliver passes result on if it is news, and schedules the next read.
+func (w *watch) deliver(result GetResult) {
+	var version record.Version
+	if result.Record != nil {
+		version = result.Record.Version()
+	}
+	order := version.Compare(w.version)
+	isNews := !w.hasDelivered || order > 0 || order == 0 && result.Expired && !w.delivered.Expired
+	if isNews {
+		w.delivered, w.version, w.hasDelivered = result, version, true
+	}
+	delay := env.AddJitter(w.env, pollInterval)
+	if r := w.delivered.Record; r != nil && r.ExpiresAt != 0 && !w.delivered.Expired {
+		// Past the expiry, the delay grows with the apparent error of the local clock.
+		delay = min(delay, max(w.computeRemainingLifetime(r).Abs(), minPollDelay))
+	}
+	w.schedulePoll(delay)
+	if isNews {
+		w.onChange(result)
+	}
+}
+
+// computeRemainingLifetime returns the time until r expires by the local clock.
+func (w *watch) computeRemainingLifetime(r *record.Record) time.Duration {
+	return time.Unix(int64(min(r.ExpiresAt, 1<<40)), 0).Sub(w.env.WallTime())
+}
+
+// subscribe moves s to a random member, so that one that withholds is replaced within a lease.
+func (w *watch) subscribe(s *subscription) {
+	s.cancelCall.Stop()
+	s.cancelTimer.Stop()
+	s.failureCount++
+	s.cancelTimer = w.env.After(min(subscribeTimeout<<min(s.failureCount-1, 8), renewalInterval), func() { w.subscribe(s) })
+	group := w.router.findRoute(w.key)
+	if group == nil {
+		return
+	}
+	s.slot = w.chooseNotifier(group)
+	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
+	s.cancelCall = w.transport.Call(group.config.Contact(s.slot), &message.Subscribe{Key: w.key, Known: w.version}, options,
+		func(reply message.Message, _ error) { w.handleNotification(s, reply) })
+}
+
+// chooseNotifier prefers members that have an address and no other subscription of w.
+func (w *watch) chooseNotifier(group *route) int {
+	var used ring.Slots
+	for _, other := range w.subscriptions {
+		if other.cancelCall != nil {
+			used = used.With(other.slot)
+		}
+	}
+	return w.router.rankMembers(group, group.config.AllSlots(), func(slot int) time.Duration {
+		penalty := time.Duration(w.env.Random().Int64N(int64(time.Second)))
+		if !group.reachable.Has(slot) {
+			penalty += 2 * time.Second
+		}
+		if used.Has(slot) {
+			penalty += 4 * time.Second
+		}
+		return penalty
+	})[0]
+}
+
+func (w *watch) handleNotification(s *subscription, reply message.Message) {
+	ballot, pushed := message.UnpackBallot(reply)
+	if ballot == nil || ballot.Status != message.VoteVersion {
+		return
+	}
+	if s.failureCount > 0 {
+		s.failureCount = 0
+		s.cancelTimer.Stop()
+		s.cancelTimer = w.env.After(env.AddJitter(w.env, renewalInterval), func() { w.subscribe(s) })
+	}
+	if pushed == nil || pushed.Version().Compare(w.version) <= 0 || w.verifyRecord(w.key, pushed) != nil {
+		return
+	}
+	group := w.router.findRoute(w.key)
+	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && w.computeRemainingLifetime(pushed) <= 0 ||
+		group == nil || pushed.Kind != record.KindBlob && getEra(pushed) != group.config.Era ||
+		pushed.Version().Compare(w.cache.getFloor(w.key)) < 0
+	if needsQuorum {
+		w.pollSoon()
+		return
+	}
+	w.cache.remember(pushed)
+	w.deliver(GetResult{Record: pushed})
+}
+
+// pollSoon starts one more read after minPollDelay, unless such a read is in progress.
+func (w *watch) pollSoon() {
+	if w.cancelExtraPoll == nil {
+		w.cancelExtraPoll = w.env.After(minPollDelay, func() {
+			w.cancelExtraPoll = w.Get(w.key, GetOptions{}, func(result GetResult) {
+				w.cancelExtraPoll = nil
+				if result.Err == nil {
+					w.deliver(result)
+				}
+			})
+		})
+	}
+}
