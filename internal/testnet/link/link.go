@@ -91,7 +91,8 @@ func (l *Link) SetConditions(conditions Conditions) {
 	l.conditions = conditions
 }
 
-// SetBypass turns latency, loss and the uplink limit off or on again. NAT applies in both cases.
+// SetBypass turns loss, jitter and the uplink limit off or on again. NAT and the round-trip time
+// apply in both cases, so that peers learn no wrong addresses or timeouts.
 func (l *Link) SetBypass(isBypassed bool) { l.isBypassed = isBypassed }
 
 // Stats returns the counters.
@@ -114,7 +115,8 @@ func (l *Link) Send(now time.Duration, to netip.AddrPort, payloadBytes int) (pac
 	if !isMapped {
 		return Packet{}, countDrop(&l.stats.NATDrops)
 	}
-	packet = Packet{From: from, To: to, SenderRole: l.profile.Role, ArrivesAt: now, CopyCount: 1}
+	latency := l.topology.RTT(l.profile.Site.Host, destination.Host) / 2
+	packet = Packet{From: from, To: to, SenderRole: l.profile.Role, ArrivesAt: now + latency, CopyCount: 1}
 	if l.isBypassed {
 		return packet, true
 	}
@@ -127,8 +129,7 @@ func (l *Link) Send(now time.Duration, to netip.AddrPort, payloadBytes int) (pac
 	case l.random.Float64() < l.profile.LossShare:
 		return Packet{}, countDrop(&l.stats.LossDrops)
 	}
-	delay := l.topology.RTT(l.profile.Site.Host, destination.Host)/2 + scaleDuration(l.profile.Jitter, l.random.Float64())
-	packet.ArrivesAt = departsAt + delay
+	packet.ArrivesAt = departsAt + latency + scaleDuration(l.profile.Jitter, l.random.Float64())
 	if l.random.Float64() < l.profile.DuplicateShare {
 		packet.CopyCount = 2
 	}
