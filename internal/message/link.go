@@ -3,6 +3,7 @@ package message
 import (
 	"net/netip"
 
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -11,6 +12,12 @@ func init() {
 	register[Pong](2, "pong", PriorityControl)
 	register[Heartbeat](3, "heartbeat", PriorityControl)
 	register[Ack](4, "ack", PriorityControl)
+	register[DialRequest](5, "dial_request", PriorityNormal)
+	register[DialOrder](6, "dial_order", PriorityNormal)
+	register[DialReply](7, "dial_reply", PriorityNormal)
+	register[DialBack](8, "dial_back", PriorityNormal)
+	register[RelayRequest](9, "relay_request", PriorityControl)
+	register[RelayReply](10, "relay_reply", PriorityControl)
 }
 
 // Ping is a request that the transport itself answers with Pong.
@@ -40,3 +47,54 @@ type Ack struct{}
 
 // Code implements wire.Value.
 func (*Ack) Code(*wire.Codec) {}
+
+// DialRequest asks a peer to have Dialer send a DialBack to the verified source address of the
+// request. The reply is a DialReply.
+type DialRequest struct {
+	Dialer ring.Member
+}
+
+// Code implements wire.Value.
+func (m *DialRequest) Code(c *wire.Codec) { m.Dialer.Code(c) }
+
+// DialOrder passes a DialRequest on to the dialer. The reply is a DialReply.
+type DialOrder struct {
+	Target ring.Member
+}
+
+// Code implements wire.Value.
+func (m *DialOrder) Code(c *wire.Codec) { m.Target.Code(c) }
+
+// DialReply reports whether the dialer has sent its DialBack.
+type DialReply struct {
+	Dialed bool
+}
+
+// Code implements wire.Value.
+func (m *DialReply) Code(c *wire.Codec) { c.Flags(&m.Dialed) }
+
+// DialBack is a one-way message whose arrival shows that its receiver accepts unsolicited
+// datagrams.
+type DialBack struct{}
+
+// Code implements wire.Value.
+func (*DialBack) Code(*wire.Codec) {}
+
+// RelayRequest asks a reachable peer to become or stay a relay of the sender.
+type RelayRequest struct{}
+
+// Code implements wire.Value.
+func (*RelayRequest) Code(*wire.Codec) {}
+
+// RelayReply answers RelayRequest.
+type RelayReply struct {
+	Accepted bool
+	// Observed is the source address of the request.
+	Observed netip.AddrPort
+}
+
+// Code implements wire.Value.
+func (m *RelayReply) Code(c *wire.Codec) {
+	c.Flags(&m.Accepted)
+	c.Address(&m.Observed)
+}

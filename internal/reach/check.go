@@ -1,0 +1,209 @@
+package reach
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	maxHelpers         = 24
+	maxObservers       = 5
+	maxDialers         = 6
+	maxRelayCandidates = 8
+	// conclusiveCount is the number of dialers that settle the reachability either way.
+	conclusiveCount = 2
+
+	callTimeout = 1500 * time.Millisecond
+	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
+	dialBackDelay = 400 * time.Millisecond
+)
+
+// check is one run of the procedure: observe the address, request dial-backs, select relays.
+type check struct {
+	*Monitor
+	// helpers are all known helpers, starting with the current partners.
+	helpers      []ring.Contact
+	dialers      []dialer
+	observations []observation
+	address      netip.AddrPort
+	// isDialing is true while dial-backs are awaited.
+	isDialing bool
+}
+
+// dialer is a helper to which no NAT mapping can exist.
+type dialer struct {
+	ring.Contact
+	dialed, confirmed bool
+}
+
+func (m *Monitor) startCheck() {
+	m.check = &check{Monitor: m}
+	c := m.check
+	for _, helper := range append(listHelpers(m.partners), m.options.FindHelpers(maxHelpers)...) {
+		isDuplicate := func(other ring.Contact) bool { return other.ID == helper.ID || other.Address == helper.Address }
+		if helper.IsReachable() && helper.ID != m.contact.ID && !slices.ContainsFunc(c.helpers, isDuplicate) {
+			c.helpers = append(c.helpers, helper)
+		}
+	}
+	collectObservations(m, c.assignRoles(), &message.Ping{}, getObservedAddress, c.evaluateAddress)
+}
+
+// assignRoles picks the dialers and returns the observers. Helpers without a NAT mapping are
+// scarce in a small network, so at most half of all helpers are spent as observers.
+func (c *check) assignRoles() (observers []ring.Contact) {
+	var unmapped []ring.Contact
+	for _, helper := range c.helpers {
+		if isMappingPossible(c.env, c.transport.GetLink(helper.ID).LastSent) {
+			observers = append(observers, helper)
+		} else {
+			unmapped = append(unmapped, helper)
+		}
+	}
+	observers = observers[:min(len(observers), maxObservers)]
+	for _, helper := range unmapped {
+		if len(observers) < min(maxObservers, (len(c.helpers)+1)/2) {
+			observers = append(observers, helper)
+		} else if len(c.dialers) < maxDialers {
+			c.dialers = append(c.dialers, dialer{Contact: helper})
+		}
+	}
+	return observers
+}
+
+// collectObservations calls all helpers, and reports in their order those whose reply has an address.
+func collectObservations[R message.Message](m *Monitor, helpers []ring.Contact, request message.Message, getAddress func(R) netip.AddrPort, onDone func([]observation)) {
+	observations, pendingCount := make([]observation, len(helpers)), len(helpers)
+	if pendingCount == 0 {
+		onDone(nil)
+	}
+	for index, helper := range helpers {
+		rpc.Call(m.transport, helper, request, rpc.CallOptions{Timeout: callTimeout}, func(reply R, err error) {
+			if err == nil {
+				observations[index] = observation{helper, getAddress(reply)}
+			}
+			if pendingCount--; pendingCount == 0 {
+				onDone(slices.DeleteFunc(observations, func(o observation) bool { return !o.address.IsValid() }))
+			}
+		})
+	}
+}
+
+func filterByAddress(observations []observation, address netip.AddrPort) []observation {
+	return slices.DeleteFunc(slices.Clone(observations), func(o observation) bool { return o.address != address })
+}
+
+// evaluateAddress continues with the address that most observers report. Without a majority,
+// the NAT probably maps each destination to another port.
+func (c *check) evaluateAddress(observations []observation) {
+	if len(observations) == 0 {
+		c.retryCheck(maxOfflineInterval)
+		return
+	}
+	c.observations = observations
+	for _, o := range observations {
+		if agreeing := filterByAddress(observations, o.address); 2*len(agreeing) > len(observations) {
+			c.address = o.address
+			c.requestDialBacks(agreeing)
+			return
+		}
+	}
+	c.selectRelays(len(observations) > conclusiveCount)
+}
+
+func (c *check) requestDialBacks(observers []observation) {
+	pendingCount := len(c.dialers)
+	c.isDialing = true
+	if pendingCount == 0 || c.settled && c.address == c.contact.Address {
+		c.evaluateDialBacks()
+		return
+	}
+	for index := range c.dialers {
+		d := &c.dialers[index]
+		request := &message.DialRequest{Dialer: ring.Member{ID: d.ID, Address: d.Address}}
+		rpc.Call(c.transport, observers[index%len(observers)].helper, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.DialReply, err error) {
+			d.dialed = d.dialed || err == nil && reply.Dialed
+			if pendingCount--; pendingCount == 0 {
+				c.env.After(dialBackDelay, c.evaluateDialBacks)
+			}
+		})
+	}
+}
+
+// handleDialBack counts a datagram that no NAT mapping can have let in.
+func (c *check) handleDialBack(request *rpc.Request) {
+	index := slices.IndexFunc(c.dialers, func(d dialer) bool { return d.ID == request.From && d.Address == request.Address })
+	if index < 0 || isMappingPossible(c.env, c.transport.GetLink(request.From).LastSent) {
+		return
+	}
+	c.dialers[index].dialed, c.dialers[index].confirmed = true, true
+	if _, confirmedCount := c.countDialers(); confirmedCount >= conclusiveCount {
+		c.evaluateDialBacks()
+	}
+}
+
+func (c *check) countDialers() (dialedCount, confirmedCount int) {
+	for _, d := range c.dialers {
+		if d.dialed {
+			dialedCount++
+		}
+		if d.confirmed {
+			confirmedCount++
+		}
+	}
+	return dialedCount, confirmedCount
+}
+
+// evaluateDialBacks decides the reachability. Without evidence the previous decision stands,
+// and the first one is "reachable", because a new network has no relays otherwise.
+func (c *check) evaluateDialBacks() {
+	if !c.isDialing {
+		return
+	}
+	c.isDialing = false
+	dialedCount, confirmedCount := c.countDialers()
+	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
+	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
+	if dialedCount == 0 {
+		isReachable = !c.determined || c.contact.IsReachable()
+		settled = c.settled && (!isReachable || c.address == c.contact.Address)
+	}
+	if isReachable {
+		c.finishCheck(c.address, filterByAddress(c.observations, c.address), settled)
+	} else {
+		c.selectRelays(settled)
+	}
+}
+
+// selectRelays prefers the observers that answered, which start with the current relays.
+func (c *check) selectRelays(settled bool) {
+	candidates := listHelpers(c.observations)
+	for _, helper := range c.helpers {
+		isHelper := func(other ring.Contact) bool { return other.ID == helper.ID }
+		// A dialer stays unmapped for the next check while the result is open and others can relay.
+		isSpared := !settled && len(c.observations) > conclusiveCount
+		if len(candidates) < maxRelayCandidates && !isSpared && !slices.ContainsFunc(candidates, isHelper) {
+			candidates = append(candidates, helper)
+		}
+	}
+	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAcceptedAddress, func(relays []observation) {
+		c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
+	})
+}
+
+func getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
+	if !reply.Accepted {
+		return netip.AddrPort{}
+	}
+	return reply.Observed
+}
+
+// isMappingPossible reports whether a NAT may still hold the mapping of a datagram at eventTime.
+func isMappingPossible(e env.Env, eventTime time.Duration) bool {
+	return eventTime != 0 && e.Now()-eventTime < maxMappingLifetime
+}

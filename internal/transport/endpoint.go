@@ -1,0 +1,164 @@
+// Package transport implements rpc.Transport over datagrams, without a handshake. It encrypts,
+// fragments, retransmits, relays, validates addresses and limits the upload. docs/transport.md
+// specifies the formats.
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// MaxDatagramSize is the largest UDP payload that an Endpoint sends or accepts.
+	MaxDatagramSize = 1232
+	// DefaultUploadLimit is 1 Mbit/s, in bytes per second.
+	DefaultUploadLimit = 125_000
+	// DefaultMaxLinks is the default number of peers whose keys and paths are cached.
+	DefaultMaxLinks = 4096
+)
+
+// Errors of Call, besides those of package rpc.
+var (
+	ErrInvalidPeer = errors.New("peer ID is not a valid public key")
+	ErrTooLarge    = errors.New("message exceeds rpc.MaxMessageSize")
+)
+
+// Options configure an Endpoint. Zero values select the defaults.
+type Options struct {
+	// UploadLimit is in bytes per second at the IP layer.
+	UploadLimit int
+	// MaxLinks limits the cached peers. Each second, the Endpoint derives keys for at most half
+	// that many unknown senders.
+	MaxLinks int
+}
+
+// Endpoint is the local end of all exchanges. All methods run on the thread of its env.Env.
+type Endpoint struct {
+	env     env.Env
+	self    identity.ID
+	handler func(*rpc.Request)
+
+	links   *linkTable
+	cookies *cookieIssuer
+	limits  *limits
+	uplink  *uplink
+	stats   Stats
+	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
+	// repeat after a restart.
+	counter uint64
+
+	calls       map[exchangeID]*call
+	schedule    *schedule
+	bulk        *bulkWindow
+	discoveries map[exchangeID]*discovery
+
+	requestParts *cache[assemblyKey, *assembly]
+	replyParts   *cache[assemblyKey, *assembly]
+	sentReplies  *cache[exchangeKey, []*transfer]
+	deferred     *cache[identity.ID, []packet]
+}
+
+var _ rpc.Transport = (*Endpoint)(nil)
+
+// New returns an Endpoint that talks only to endpoints with the same networkID.
+func New(e env.Env, key *identity.Key, networkID [32]byte, options Options) *Endpoint {
+	maxLinks := cmp.Or(max(options.MaxLinks, 0), DefaultMaxLinks)
+	t := &Endpoint{
+		env: e, self: key.ID(), handler: func(*rpc.Request) {},
+		links:   newLinkTable(newKeyDeriver(key, networkID), maxLinks),
+		cookies: newCookieIssuer(e),
+		limits:  newLimits(e, maxLinks),
+		stats:   Stats{Sent: map[string]Traffic{}, Drops: map[string]uint64{}},
+		counter: e.Random().Uint64(),
+
+		calls:       map[exchangeID]*call{},
+		discoveries: map[exchangeID]*discovery{},
+
+		requestParts: newCache[assemblyKey, *assembly](e, maxRequestAssemblyBytes, nil),
+		replyParts:   newCache[assemblyKey, *assembly](e, maxReplyAssemblyBytes, nil),
+		sentReplies:  newCache[exchangeKey, []*transfer](e, maxSentReplyBytes, nil),
+		deferred:     newCache[identity.ID](e, maxDeferredBytes, discardPackets),
+	}
+	t.uplink = &uplink{env: e, stats: &t.stats}
+	t.SetUploadLimit(options.UploadLimit)
+	t.schedule = &schedule{env: e, onDue: t.handleCallTimer}
+	t.bulk = newBulkWindow(e, t.startCall)
+	return t
+}
+
+// SetUploadLimit changes Options.UploadLimit and refills the token bucket.
+func (t *Endpoint) SetUploadLimit(bytesPerSecond int) {
+	t.uplink.setRate(cmp.Or(max(bytesPerSecond, 0), DefaultUploadLimit))
+}
+
+// Self implements rpc.Transport.
+func (t *Endpoint) Self() identity.ID { return t.self }
+
+// SetHandler implements rpc.Transport.
+func (t *Endpoint) SetHandler(handler func(*rpc.Request)) { t.handler = handler }
+
+// Send implements rpc.Transport.
+func (t *Endpoint) Send(to ring.Contact, m message.Message) {
+	outgoing, err := t.newTransfer(kindMessage, t.newExchangeID(), m)
+	if err != nil {
+		return
+	}
+	if to.ID == t.self {
+		t.deliverLocally(outgoing.payload, discardReply)
+		return
+	}
+	peer := t.links.open(to.ID)
+	if peer == nil {
+		t.stats.Drops[dropNoPath]++
+		return
+	}
+	// A heartbeat must also reach a peer that has restarted.
+	_, outgoing.longHeader = m.(*message.Heartbeat)
+	if paths := t.listPaths(peer, to); len(paths) > 0 {
+		t.sendTransfer(peer, paths[0], outgoing, allFragments)
+	} else {
+		t.stats.Drops[dropNoPath]++
+	}
+}
+
+// GetLink implements rpc.Transport. It also protects the link from eviction as recently used.
+func (t *Endpoint) GetLink(id identity.ID) rpc.Link {
+	peer := t.links.find(id)
+	if peer == nil {
+		return rpc.Link{}
+	}
+	return rpc.Link{
+		RTT: peer.rtt.smoothed, LastReceived: peer.lastReceived, LastSent: peer.lastSent,
+		Address: peer.address, FailureCount: peer.failureCount,
+	}
+}
+
+// DeriveVoteKey implements rpc.Transport.
+func (t *Endpoint) DeriveVoteKey(id identity.ID) ([32]byte, bool) {
+	if peer := t.links.open(id); peer != nil {
+		return peer.keys.vote, true
+	}
+	return [32]byte{}, false
+}
+
+func (t *Endpoint) newExchangeID() exchangeID { return exchangeID(t.env.Random().Uint64()) }
+
+// newTransfer encodes m. An oversized message is a local bug, so it is logged too.
+func (t *Endpoint) newTransfer(kind frameKind, exchange exchangeID, m message.Message) (*transfer, error) {
+	messageType, payload := message.GetType(m), message.Encode(m)
+	if len(payload) > rpc.MaxMessageSize {
+		t.env.Logger().Error("message exceeds the size limit", "type", messageType.Name, "size", len(payload))
+		return nil, fmt.Errorf("%w: %s has %d bytes", ErrTooLarge, messageType.Name, len(payload))
+	}
+	return &transfer{
+		kind: kind, exchange: exchange, payload: payload,
+		class: class{messageType.Name, messageType.Priority},
+	}, nil
+}

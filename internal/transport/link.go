@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/identity"
+)
+
+// shortHeaderLifetime is how long after its latest datagram a peer is assumed to know the link ID.
+const shortHeaderLifetime = 2 * time.Minute
+
+// link is the cached state for one peer. Times are zero for never.
+type link struct {
+	id   identity.ID
+	keys pairKeys
+
+	lastReceived, lastSent time.Duration
+	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
+	knewLinkAt   time.Duration
+	rtt          rttEstimate
+	failureCount int
+	requestRate  bucket
+	forwardRate  bucket
+	// queuedBytes is the size of the datagrams for this peer in the uplink queues.
+	queuedBytes int
+
+	// address is the latest verified address, verifiedAt the time of its latest proof, and
+	// addressSeenAt the time of the latest datagram from it.
+	address                   netip.AddrPort
+	verifiedAt, addressSeenAt time.Duration
+	// candidate is the latest unverified source address, and credit what may be sent to it.
+	candidate    netip.AddrPort
+	credit       int
+	challengedAt time.Duration
+
+	// cookie is the peer's latest offer, until the peer shows that it has verified the local
+	// address. acceptedAt is the time of the latest of these two events.
+	cookie     cookie
+	acceptedAt time.Duration
+
+	// relayed is nil until a datagram of the peer arrives through a relay.
+	relayed *relayedPath
+	// relayCursor rotates the first choice among the relays of a contact.
+	relayCursor uint8
+}
+
+// isRecent reports whether the event at eventTime has happened and is younger than lifetime.
+func isRecent(eventTime, now, lifetime time.Duration) bool {
+	return eventTime != 0 && now-eventTime < lifetime
+}
+
+// linkTable is the LRU cache of links.
+type linkTable struct {
+	deriver  *keyDeriver
+	byID     *simplelru.LRU[identity.ID, *link]
+	byLinkID map[linkID]*link
+}
+
+func newLinkTable(deriver *keyDeriver, capacity int) *linkTable {
+	table := &linkTable{deriver: deriver, byLinkID: map[linkID]*link{}}
+	table.byID = newLRU(capacity, func(_ identity.ID, evicted *link) {
+		if table.byLinkID[evicted.keys.linkID] == evicted {
+			delete(table.byLinkID, evicted.keys.linkID)
+		}
+	})
+	return table
+}
+
+// find returns the cached link to id, or nil.
+func (t *linkTable) find(id identity.ID) *link {
+	peer, _ := t.byID.Get(id)
+	return peer
+}
+
+// derive returns a new link that is not cached, or nil if id is invalid.
+func (t *linkTable) derive(id identity.ID) *link {
+	if keys, valid := t.deriver.deriveKeys(id); valid {
+		return &link{id: id, keys: keys}
+	}
+	return nil
+}
+
+// retain marks peer as recently used, and caches it unless another link to it is cached.
+func (t *linkTable) retain(peer *link) *link {
+	if cached := t.find(peer.id); cached != nil {
+		return cached
+	}
+	t.byID.Add(peer.id, peer)
+	if t.byLinkID[peer.keys.linkID] == nil {
+		t.byLinkID[peer.keys.linkID] = peer
+	}
+	return peer
+}
+
+// open returns the cached link to id, which it creates if necessary, or nil if id is invalid.
+func (t *linkTable) open(id identity.ID) *link {
+	if peer := t.find(id); peer != nil {
+		return peer
+	}
+	if peer := t.derive(id); peer != nil {
+		return t.retain(peer)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// pathLifetime is the shortest common NAT timeout. A path that has been silent for longer
+// ranks below the paths of a contact.
+const pathLifetime = 30 * time.Second
+
+// path is a way to a peer.
+type path struct {
+	// address is the next hop: the relay, or else the peer.
+	address netip.AddrPort
+	relay   *link
+	// isReturn marks an address that was read from an incoming datagram and so may be spoofed.
+	isReturn bool
+}
+
+// relayedPath is the path of the latest relayed datagram from a peer.
+type relayedPath struct {
+	path
+	seenAt time.Duration
+}
+
+// getNextHop returns the link to the owner of p.address.
+func (p path) getNextHop(peer *link) *link {
+	if p.relay != nil {
+		return p.relay
+	}
+	return peer
+}
+
+// listPaths returns the distinct paths to peer, best first.
+func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
+	paths := make([]path, 0, 2)
+	add := func(p path) {
+		isSame := func(other path) bool { return other.address == p.address }
+		if p.address.IsValid() && !slices.ContainsFunc(paths, isSame) {
+			paths = append(paths, p)
+		}
+	}
+	now, verified := t.env.Now(), path{address: peer.address}
+	isOwnClient := slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.self })
+	if isOwnClient || isRecent(peer.addressSeenAt, now, pathLifetime) {
+		add(verified)
+	}
+	add(path{address: unmapAddress(contact.Address)})
+	if peer.relayed != nil && isRecent(peer.relayed.seenAt, now, pathLifetime) {
+		add(peer.relayed.path)
+	}
+	if len(paths) == 0 {
+		peer.relayCursor++
+	}
+	for index := range contact.Relays {
+		add(t.findRelayPath(peer, contact.Relays[(index+int(peer.relayCursor))%len(contact.Relays)]))
+	}
+	add(verified)
+	if peer.relayed != nil && len(paths) == 0 {
+		add(peer.relayed.path)
+	}
+	return paths
+}
+
+// findRelayPath returns the zero path if relay cannot forward to peer.
+func (t *Endpoint) findRelayPath(peer *link, relay ring.Contact) path {
+	if relay.ID == t.self || relay.ID == peer.id {
+		return path{}
+	}
+	hop := t.links.open(relay.ID)
+	if hop == nil {
+		return path{}
+	}
+	if isRecent(hop.addressSeenAt, t.env.Now(), pathLifetime) {
+		return path{address: hop.address, relay: hop}
+	}
+	return path{address: unmapAddress(relay.Address), relay: hop}
+}
+
+// unmapAddress converts an IPv4-mapped IPv6 address, as a dual-stack socket reports it, to IPv4.
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}

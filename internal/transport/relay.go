@@ -1,0 +1,36 @@
+package transport
+
+import "pollen.example/pollen/internal/identity"
+
+// handleForward passes a datagram on to a peer whose own datagrams have arrived here. The
+// sender cannot name an address, and an envelope cannot be relayed twice.
+func (t *Endpoint) handleForward(in *incoming) {
+	if in.via.relay != nil || len(in.payload) <= idSize || len(in.payload) > maxDirectPayload {
+		t.stats.Drops[dropMalformed]++
+		return
+	}
+	target := t.links.find(identity.ID(in.payload))
+	if target == nil || !target.address.IsValid() && !target.candidate.IsValid() {
+		t.stats.Drops[dropNoPath]++
+		return
+	}
+	if !in.peer.forwardRate.take(t.env.Now(), forwardRate) {
+		t.stats.Drops[dropRateLimit]++
+		return
+	}
+	via := path{address: target.address, isReturn: true}
+	if !via.address.IsValid() {
+		// A caller that awaits a reply through this relay has not proved its address yet.
+		via.address = target.candidate
+	}
+	t.sendSingleFrame(target, via, classRelay, t.newExchangeID(), frame{kind: kindForwarded, payload: in.payload[idSize:]})
+}
+
+// handleForwarded unwraps a relayed datagram. Its replies return through the same relay.
+func (t *Endpoint) handleForwarded(in *incoming) {
+	if in.via.relay != nil {
+		t.stats.Drops[dropMalformed]++
+		return
+	}
+	t.receiveDatagram(path{address: in.via.address, relay: in.peer, isReturn: true}, in.payload)
+}

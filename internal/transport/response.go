@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+)
+
+const (
+	// maxRequestRepairs limits how often a peer can ask for fragments of one request.
+	maxRequestRepairs = 16
+	// fetchesPerRequest is the number of unanswered fetches after which the request is
+	// repeated, because the peer may no longer have the reply.
+	fetchesPerRequest = 2
+)
+
+// recordResponse measures the round trip at the first response, and keeps the path that works.
+func (t *Endpoint) recordResponse(in *incoming) {
+	c := in.call
+	if !c.responded {
+		if c.attemptCount == 1 && c.request.sentAt != 0 {
+			sample := t.env.Now() - c.request.sentAt
+			in.peer.rtt.addSample(sample)
+			c.bulk.queueDelay = sample - in.peer.rtt.minimum
+		} else {
+			in.peer.rtt.addAmbiguousSample()
+			c.bulk.isAmbiguous = true
+		}
+	}
+	c.responded, c.peer, c.via = true, in.peer, in.via
+}
+
+func (t *Endpoint) handleReply(in *incoming) {
+	c := in.call
+	t.recordResponse(in)
+	if !in.isFragment() {
+		t.deliverReply(c, in.payload)
+		return
+	}
+	parts, isNew := addFragment(t.replyParts, in)
+	if !slices.Contains(c.replies, parts.key) {
+		c.replies = append(slices.Delete(c.replies, 0, max(0, len(c.replies)+1-maxStreamReplies)), parts.key)
+		c.bulk.fragmentCount = len(parts.fragments)
+	}
+	if isNew {
+		c.silenceCount = 0
+	}
+	switch {
+	case parts.isComplete() && isNew:
+		t.deliverReply(c, parts.join())
+	case parts.isComplete():
+	case in.poll || parts.reportPending:
+		parts.reportPending = true
+		t.schedule.set(c, min(c.deadline, t.env.Now()+max(reorderDelay, c.peer.rtt.smoothed/4)))
+	default:
+		t.awaitResponse(c)
+	}
+}
+
+func (t *Endpoint) deliverReply(c *call, payload []byte) {
+	if c.finished {
+		return
+	}
+	m, err := message.Decode(payload)
+	if err != nil {
+		t.stats.Drops[dropMalformed]++
+	}
+	c.answered = true
+	switch {
+	case !c.options.Stream || err != nil:
+		t.finishCall(c)
+	case c.peer != nil:
+		t.awaitResponse(c)
+	}
+	c.onReply(m, err)
+}
+
+func (t *Endpoint) listPartialReplies(c *call) (partial []*assembly) {
+	for _, key := range c.replies {
+		if parts, found := t.replyParts.get(key); found && !parts.isComplete() {
+			partial = append(partial, parts)
+		}
+	}
+	return partial
+}
+
+// fetchMissing asks for the missing fragments of the replies to c. It returns false if there
+// are none, or if it is time to repeat the request instead.
+func (t *Endpoint) fetchMissing(c *call) bool {
+	partial := t.listPartialReplies(c)
+	if len(partial) == 0 || !c.answered && c.silenceCount%(fetchesPerRequest+1) == fetchesPerRequest {
+		return false
+	}
+	for _, parts := range partial {
+		if parts.reportPending {
+			c.bulk.lostCount += parts.missingCount
+		}
+		parts.reportPending = false
+		t.sendSingleFrame(c.peer, c.via, classRepair, c.request.exchange, parts.buildRepairFrame(kindFetch))
+	}
+	c.silenceCount++
+	return true
+}
+
+// handleMissing resends the fragments of a request that the peer lacks.
+func (t *Endpoint) handleMissing(in *incoming) {
+	c := in.call
+	t.recordResponse(in)
+	if c.request.queuedCount == 0 && c.repairCount < maxRequestRepairs && c.attemptCount > 0 {
+		c.repairCount++
+		c.silenceCount = 0
+		t.stats.Retransmissions++
+		t.sendTransfer(c.peer, in.via, c.request, parseFragmentSet(in.payload))
+	}
+	t.awaitResponse(c)
+}

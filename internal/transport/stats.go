@@ -1,0 +1,52 @@
+package transport
+
+import "maps"
+
+// Stats are the counters of an Endpoint since its start.
+type Stats struct {
+	// Sent is keyed by message type name. The transport's own datagrams are under "relay"
+	// (forwarded for other peers), "repair", "validation", "padding" and "discovery".
+	Sent map[string]Traffic
+	// Received covers all incoming datagrams.
+	Received Traffic
+	// Drops counts discarded datagrams and messages by reason.
+	Drops map[string]uint64
+	// Retransmissions counts repeated requests and repairs of fragmented messages.
+	Retransmissions uint64
+}
+
+// Traffic counts datagrams and their bytes at the IP layer.
+type Traffic struct {
+	Bytes, Datagrams uint64
+}
+
+// The keys of Stats.Drops.
+const (
+	dropMalformed   = "malformed"
+	dropForged      = "unauthenticated"
+	dropUnknownLink = "unknown_link"
+	dropLateReply   = "late_reply"
+	dropRateLimit   = "rate_limit"
+	dropQueueFull   = "queue_full"
+	dropNoPath      = "no_path"
+)
+
+// Stats returns a copy of the counters.
+func (t *Endpoint) Stats() Stats {
+	stats := t.stats
+	stats.Sent, stats.Drops = maps.Clone(stats.Sent), maps.Clone(stats.Drops)
+	return stats
+}
+
+// TotalSent returns the sum of Sent.
+func (s Stats) TotalSent() (total Traffic) {
+	for _, traffic := range s.Sent {
+		total.Bytes += traffic.Bytes
+		total.Datagrams += traffic.Datagrams
+	}
+	return total
+}
+
+func (t Traffic) addDatagram(size int) Traffic {
+	return Traffic{t.Bytes + uint64(size), t.Datagrams + 1}
+}

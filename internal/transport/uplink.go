@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+)
+
+const (
+	// minBurstBytes lets a read from all 64 members leave at once, even during bulk transfer,
+	// which may use only the top third of the bucket.
+	minBurstBytes = 24 << 10
+	// burstDuration sets the burst at upload limits above minBurstBytes / burstDuration.
+	burstDuration = 100 * time.Millisecond
+	// maxQueueDelay sets the length at which a queue sheds new messages.
+	maxQueueDelay = time.Second
+	// maxLinkQueueBytes is the backlog for one peer at which its non-control messages are shed.
+	maxLinkQueueBytes = 64 << 10
+	// minPacingInterval limits the wake-ups while datagrams wait.
+	minPacingInterval = 10 * time.Millisecond
+)
+
+// queueWeights are the shares of the upload limit, in percent, while all queues are busy.
+var queueWeights = [...]int{message.PriorityControl: 60, message.PriorityNormal: 25, message.PriorityBulk: 15}
+
+// packet is a sealed datagram on its way out.
+type packet struct {
+	class
+	address  netip.AddrPort
+	datagram []byte
+	// hop and transfer are nil for a datagram that belongs to no message.
+	hop      *link
+	transfer *transfer
+}
+
+func (p *packet) getSize() int { return getIPSize(p.address, len(p.datagram)) }
+
+func (p *packet) discard() {
+	if p.transfer != nil {
+		p.transfer.queuedCount--
+	}
+}
+
+func discardPackets(packets []packet) {
+	for _, p := range packets {
+		p.discard()
+	}
+}
+
+// uplink enforces the upload limit with a token bucket and weighted fair queues.
+type uplink struct {
+	env   env.Env
+	stats *Stats
+	// rate is in bytes per second. tokens goes below zero by at most one datagram.
+	rate, burst, tokens float64
+	refilledAt          time.Duration
+
+	queues [len(queueWeights)]queue
+	// virtualTime is the virtual start time of the latest datagram sent.
+	virtualTime int64
+	stopTimer   env.Cancel
+	wakeAt      time.Duration
+}
+
+type queue struct {
+	packets   []packet
+	byteCount int
+	// virtualTime is the virtual start time of the first packet.
+	virtualTime int64
+}
+
+func (u *uplink) setRate(bytesPerSecond int) {
+	u.rate = float64(bytesPerSecond)
+	u.burst = max(minBurstBytes, u.rate*burstDuration.Seconds())
+	u.tokens, u.refilledAt = u.burst, u.env.Now()
+}
+
+// admit reports whether a new message for hop, which may be nil, can be queued. A message is
+// queued whole or not at all.
+func (u *uplink) admit(priority message.Priority, hop *link) bool {
+	isLinkFull := hop != nil && priority != message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
+	if isLinkFull || float64(u.queues[priority].byteCount) >= u.rate*maxQueueDelay.Seconds() {
+		u.stats.Drops[dropQueueFull]++
+		return false
+	}
+	return true
+}
+
+func (u *uplink) sendIfRoom(p packet) {
+	if u.admit(p.priority, p.hop) {
+		u.send(p)
+	}
+}
+
+// send transmits p now or queues it.
+func (u *uplink) send(p packet) {
+	u.refillTokens()
+	if u.selectQueue() == nil && u.tokens >= u.getTokenFloor(p.priority == message.PriorityBulk) {
+		u.transmit(&p)
+		return
+	}
+	q := &u.queues[p.priority]
+	q.virtualTime = max(q.virtualTime, u.virtualTime)
+	q.packets = append(q.packets, p)
+	q.account(&p, p.getSize())
+	u.drainQueues()
+}
+
+func (q *queue) account(p *packet, sizeChange int) {
+	q.byteCount += sizeChange
+	if p.hop != nil {
+		p.hop.queuedBytes += sizeChange
+	}
+}
+
+func (u *uplink) refillTokens() {
+	now := u.env.Now()
+	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
+}
+
+// getTokenFloor returns the tokens that must be in the bucket for a datagram to leave.
+func (u *uplink) getTokenFloor(isBulkOnly bool) float64 {
+	if isBulkOnly {
+		return u.burst * 2 / 3
+	}
+	return 0
+}
+
+// selectQueue returns the busy queue with the earliest virtual time, or nil.
+func (u *uplink) selectQueue() (next *queue) {
+	for index := range u.queues {
+		if q := &u.queues[index]; len(q.packets) > 0 && (next == nil || q.virtualTime < next.virtualTime) {
+			next = q
+		}
+	}
+	return next
+}
+
+func (u *uplink) drainQueues() {
+	for q := u.selectQueue(); q != nil; q = u.selectQueue() {
+		isBulkOnly := u.queues[message.PriorityControl].byteCount+u.queues[message.PriorityNormal].byteCount == 0
+		if deficit := u.getTokenFloor(isBulkOnly) - u.tokens; deficit > 0 {
+			u.scheduleDrain(max(minPacingInterval, time.Duration(deficit/u.rate*float64(time.Second))))
+			return
+		}
+		p := q.packets[0]
+		q.packets[0] = packet{}
+		q.packets = q.packets[1:]
+		q.account(&p, -p.getSize())
+		u.virtualTime = q.virtualTime
+		q.virtualTime += int64(100 * p.getSize() / queueWeights[p.priority])
+		u.transmit(&p)
+	}
+}
+
+func (u *uplink) scheduleDrain(delay time.Duration) {
+	if u.stopTimer != nil && u.wakeAt <= u.env.Now()+delay {
+		return
+	}
+	u.stopTimer.Stop()
+	u.wakeAt = u.env.Now() + delay
+	u.stopTimer = u.env.After(delay, func() {
+		u.stopTimer = nil
+		u.refillTokens()
+		u.drainQueues()
+	})
+}
+
+func (u *uplink) transmit(p *packet) {
+	if x := p.transfer; x != nil {
+		x.queuedCount--
+		if x.cancelled {
+			return
+		}
+		x.sentAt = u.env.Now()
+	}
+	u.tokens -= float64(p.getSize())
+	u.stats.Sent[p.name] = u.stats.Sent[p.name].addDatagram(p.getSize())
+	u.env.Send(p.address, p.datagram)
+}
