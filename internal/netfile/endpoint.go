@@ -57,14 +57,23 @@ func parseAddress(text string) (endpoint, error) {
 	return endpoint{host: host, port: uint16(port)}, nil
 }
 
-// Resolve returns the network of f. A host name that does not resolve is logged and left out,
-// because cached routes or the other hosts may be enough.
-func (f *File) Resolve(ctx context.Context, logger *slog.Logger) (*ring.Network, error) {
+// Resolved is a network whose host names are resolved. It has no exported fields, so that the
+// public API can define an opaque type from it.
+type Resolved struct {
+	network *ring.Network
+}
+
+// Network returns the parameters, which the caller must not modify.
+func (r *Resolved) Network() *ring.Network { return r.network }
+
+// Resolve returns the network of f. A host name that does not resolve is logged to the default
+// logger and left out, because cached routes or the other hosts may be enough.
+func (f *File) Resolve() (*Resolved, error) {
 	network, endpoints, err := f.convert()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
 	contacts := make([]ring.Contact, len(endpoints))
 	var resolutions sync.WaitGroup
@@ -72,7 +81,7 @@ func (f *File) Resolve(ctx context.Context, logger *slog.Logger) (*ring.Network,
 		resolutions.Go(func() {
 			address, err := resolveHost(ctx, e.host)
 			if contacts[index].ID = e.id; err != nil {
-				logger.Warn("host in the network file does not resolve", "host", e.host, "error", err)
+				slog.Warn("host in the network file does not resolve", "host", e.host, "error", err)
 				return
 			}
 			contacts[index].Address = netip.AddrPortFrom(address, e.port)
@@ -85,7 +94,7 @@ func (f *File) Resolve(ctx context.Context, logger *slog.Logger) (*ring.Network,
 			network.Bootstrap = append(network.Bootstrap, contact)
 		}
 	}
-	return network, nil
+	return &Resolved{network}, nil
 }
 
 // resolveHost prefers IPv4, which more home networks can reach.

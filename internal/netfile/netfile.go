@@ -2,11 +2,9 @@
 package netfile
 
 import (
-	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -46,7 +44,11 @@ func Load(path string) (*ring.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file.Resolve(context.Background(), slog.Default())
+	resolved, err := file.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	return resolved.Network(), nil
 }
 
 // Save writes network to path, replacing any file there.

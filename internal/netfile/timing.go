@@ -41,3 +41,8 @@ func (t Timing) convert(v *validator) ring.Timing {
 		Heartbeat:    parse("heartbeat", t.Heartbeat, minHeartbeat),
 	}
 }
+
+// LocalTiming returns intervals for a network on one machine, which forms and heals in seconds.
+func LocalTiming() ring.Timing {
+	return ring.Timing{ListInterval: 30 * time.Second, Lease: 30 * time.Second, ResizeDelay: 5 * time.Minute, Heartbeat: 2 * time.Second}
+}

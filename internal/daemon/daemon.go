@@ -1,0 +1,136 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// leaveDelay lets the exit announcements of a peer pass its upload limit before the socket closes.
+const leaveDelay = 200 * time.Millisecond
+
+// Options configure a Daemon.
+type Options struct {
+	Network *ring.Network
+	// DataDirectory holds the state of a peer, or only the route cache of a client. Clients may
+	// share one, and keep no state if it is empty.
+	DataDirectory string
+	// Routes are added to the cached routes.
+	Routes []*ring.Proof
+	// ClientOnly selects a node that holds no slots and does not register.
+	ClientOnly bool
+	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
+	Socket eventloop.Socket
+	// ListenAddress defaults to a free port: on loopback if the supervisor is there, and else on
+	// all interfaces. A peer keeps that port across restarts.
+	ListenAddress string
+	Clock         eventloop.Clock
+	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
+	PublicAddress netip.AddrPort
+	// UploadLimit is in bytes per second. Zero selects the transport's default.
+	UploadLimit int
+	// Logger may be nil.
+	Logger *slog.Logger
+	// WrapTransport, if set, decorates the transport that the state machines use.
+	WrapTransport func(env.Env, *identity.Key, rpc.Transport) rpc.Transport
+}
+
+// Daemon runs a node on its own event loop. Its methods are safe for concurrent use, but must
+// not be called from that loop, except Post.
+type Daemon struct {
+	*host
+
+	network *ring.Network
+	node    *node.Node
+}
+
+// Start starts a peer or a client.
+func Start(options Options) (*Daemon, error) {
+	d := &Daemon{host: newHost(options.Logger), network: options.Network}
+	if err := d.start(options); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Daemon) start(options Options) (err error) {
+	key, err := d.openResources(options)
+	if err != nil {
+		return err
+	}
+	cache := newRouteCache(options.DataDirectory, d.network.ID, d.logger)
+	nodeOptions := node.Options{
+		Env: d.loop, Network: d.network, Key: key, Store: d.store, Routes: append(cache.load(), options.Routes...),
+		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress,
+	}
+	if d.address.Addr().IsLoopback() && !options.ClientOnly {
+		nodeOptions.PublicAddress = cmp.Or(options.PublicAddress, d.address)
+	}
+	if options.WrapTransport != nil {
+		nodeOptions.WrapTransport = func(t rpc.Transport) rpc.Transport { return options.WrapTransport(d.loop, key, t) }
+	}
+	if d.node, err = node.New(nodeOptions); err != nil {
+		return err
+	}
+	d.run(d.node.Receive)
+	if options.DataDirectory != "" {
+		d.addRelease(cache.maintain(d))
+	}
+	if !options.ClientOnly {
+		d.addRelease(d.leave)
+	}
+	return nil
+}
+
+// openResources opens the socket and the store, and returns the key of the node.
+func (d *Daemon) openResources(options Options) (*identity.Key, error) {
+	address := cmp.Or(options.ListenAddress, selectBindAddress(netip.AddrPortFrom(d.network.Supervisor.Address.Addr(), 0)))
+	if options.ClientOnly {
+		return keyfile.Generate(), d.openLoop(options.Socket, address, "", options.Clock)
+	}
+	if options.DataDirectory == "" {
+		return nil, errors.New("a peer needs a data directory")
+	}
+	if err := d.lockDirectory(options.DataDirectory); err != nil {
+		return nil, err
+	}
+	if err := d.openLoop(options.Socket, address, options.DataDirectory, options.Clock); err != nil {
+		return nil, err
+	}
+	if err := d.openStore(options.DataDirectory, d.network.ID, d.loop.Post); err != nil {
+		return nil, err
+	}
+	return node.LoadKey(d.store, d.loop.Random()), nil
+}
+
+func (d *Daemon) leave() error {
+	d.Do((*node.Node).Leave)
+	time.Sleep(leaveDelay)
+	return nil
+}
+
+// Network returns the network of the daemon.
+func (d *Daemon) Network() *ring.Network { return d.network }
+
+// Post queues action for the event loop, whose queue is limited. Prefer Do.
+func (d *Daemon) Post(action func(*node.Node)) { d.loop.Post(func() { action(d.node) }) }
+
+// Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.
+func (d *Daemon) Do(action func(*node.Node)) { _ = d.loop.Do(func() { action(d.node) }) }
+
+// Await runs start on the event loop of d and waits until it passes a result to finish, which it
+// may do once. If ctx ends first, Await cancels the operation and returns the error of ctx.
+func Await[T any](ctx context.Context, d *Daemon, start func(n *node.Node, finish func(T, error)) env.Cancel) (T, error) {
+	return await(ctx, d.host, func(finish func(T, error)) env.Cancel { return start(d.node, finish) })
+}

@@ -1,0 +1,122 @@
+// Package daemon runs a peer, a client or a supervisor on a real socket, clock and disk.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/store"
+)
+
+const storeCheckInterval = 30 * time.Second
+
+// ErrClosed is returned by calls to a daemon that has stopped.
+var ErrClosed = errors.New("closed")
+
+// host owns the event loop and the resources of one daemon.
+type host struct {
+	loop   *eventloop.Loop
+	logger *slog.Logger
+	// store is nil for a client.
+	store *store.Store
+	// address is the local address of the socket, or zero if the caller supplied the socket.
+	address netip.AddrPort
+	// stopped is closed when the event loop has returned.
+	stopped chan struct{}
+	// releases run in reverse order when the daemon stops.
+	releases  []func() error
+	closeOnce sync.Once
+	closeErr  error
+}
+
+func newHost(logger *slog.Logger) *host {
+	return &host{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), stopped: make(chan struct{})}
+}
+
+func (h *host) addRelease(release func() error) { h.releases = append(h.releases, release) }
+
+// run starts the event loop. A corrupt store stops it, because only a restart repairs that.
+func (h *host) run(receive func(from netip.AddrPort, datagram []byte)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var runErr, storeErr error
+	if h.store != nil {
+		env.Repeat(h.loop, storeCheckInterval, func() {
+			if err := h.store.Err(); errors.Is(err, store.ErrCorrupt) {
+				storeErr = fmt.Errorf("%w; restart to discard the damaged data", err)
+				cancel()
+			}
+		})
+	}
+	go func() {
+		defer close(h.stopped)
+		runErr = h.loop.Run(ctx, receive)
+	}()
+	h.addRelease(func() error {
+		cancel()
+		<-h.stopped
+		return errors.Join(runErr, storeErr)
+	})
+}
+
+// Close stops the daemon and releases its socket and data directory. It is idempotent.
+func (h *host) Close() error {
+	h.closeOnce.Do(func() {
+		for _, release := range slices.Backward(h.releases) {
+			h.closeErr = errors.Join(h.closeErr, release())
+		}
+	})
+	return h.closeErr
+}
+
+// Done returns a channel that is closed when the daemon has stopped.
+func (h *host) Done() <-chan struct{} { return h.stopped }
+
+// StoreError returns the reason why the daemon cannot write to its disk, or nil. Only code on
+// the event loop may call it.
+func (h *host) StoreError() error {
+	if h.store == nil {
+		return nil
+	}
+	return h.store.Err()
+}
+
+// Env returns the environment of the event loop. Only code on the loop may use it.
+func (h *host) Env() env.Env { return h.loop }
+
+// LocalAddress returns the address that the daemon bound, or zero if it was given a socket.
+func (h *host) LocalAddress() netip.AddrPort { return h.address }
+
+// await runs start on the event loop and waits until it passes a result to finish, which it may
+// do once. If ctx ends first, await cancels the operation.
+func await[T any](ctx context.Context, h *host, start func(finish func(T, error)) env.Cancel) (result T, err error) {
+	if err := ctx.Err(); err != nil {
+		return result, err
+	}
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	var cancel env.Cancel
+	if h.loop.Do(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) }) != nil {
+		return result, ErrClosed
+	}
+	select {
+	case finished := <-outcomes:
+		return finished.value, finished.err
+	case <-ctx.Done():
+		_ = h.loop.Do(cancel.Stop) // A stopped loop has nothing to cancel.
+		return result, ctx.Err()
+	case <-h.stopped:
+		return result, ErrClosed
+	}
+}

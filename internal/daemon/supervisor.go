@@ -1,0 +1,128 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/supervise"
+)
+
+// SupervisorKeyFileName is the key file in the data directory of a supervisor.
+const SupervisorKeyFileName = "supervisor.key"
+
+// SupervisorOptions configure a Supervisor.
+type SupervisorOptions struct {
+	Network *ring.Network
+	// DataDirectory holds the key. The rest of its content can be relearned from the peers.
+	DataDirectory string
+	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
+	Socket eventloop.Socket
+	// ListenAddress defaults to the supervisor's address if that is on loopback, and else to its
+	// port on all interfaces.
+	ListenAddress string
+	Clock         eventloop.Clock
+	// UploadLimit is in bytes per second. Zero selects the supervisor's default.
+	UploadLimit int
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Supervisor runs the supervisor on its own event loop. Its methods are safe for concurrent use,
+// but must not be called from that loop.
+type Supervisor struct {
+	*host
+
+	state *supervise.Supervisor
+}
+
+// InitNetwork creates the data directory of the supervisor of a new network. Only a supervisor
+// whose directory was created this way creates a ring. It never overwrites a key.
+func InitNetwork(directory string, networkID [32]byte, key *identity.Key) (err error) {
+	h := newHost(nil)
+	defer func() { err = errors.Join(err, h.Close()) }()
+	if err := h.lockDirectory(directory); err != nil {
+		return err
+	}
+	if err := keyfile.Save(filepath.Join(directory, SupervisorKeyFileName), key); err != nil {
+		return err
+	}
+	// There is no event loop, so this goroutine runs the completions of the disk.
+	completions := make(chan func(), 16)
+	if err := h.openStore(directory, networkID, func(completion func()) { completions <- completion }); err != nil {
+		return err
+	}
+	s := h.store
+	supervise.AllowGenesis(s)
+	isDurable := false
+	s.Sync(func() { isDurable = true })
+	for !isDurable && s.Err() == nil {
+		(<-completions)()
+	}
+	return s.Err()
+}
+
+// StartSupervisor starts a supervisor.
+func StartSupervisor(options SupervisorOptions) (*Supervisor, error) {
+	s := &Supervisor{host: newHost(options.Logger)}
+	if err := s.start(options); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Supervisor) start(options SupervisorOptions) error {
+	contact, keyPath := options.Network.Supervisor, filepath.Join(options.DataDirectory, SupervisorKeyFileName)
+	key, err := keyfile.Load(keyPath)
+	if err != nil {
+		return err
+	}
+	if key.ID() != contact.ID {
+		return fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s", keyPath, key.ID(), contact.ID)
+	}
+	if err := s.lockDirectory(options.DataDirectory); err != nil {
+		return err
+	}
+	if options.Socket == nil && options.ListenAddress == "" && !contact.IsReachable() {
+		return errors.New("supervisor.address does not resolve: correct it or set a listen address")
+	}
+	if err := s.openLoop(options.Socket, cmp.Or(options.ListenAddress, selectBindAddress(contact.Address)), "", options.Clock); err != nil {
+		return err
+	}
+	if err := s.openStore(options.DataDirectory, options.Network.ID, s.loop.Post); err != nil {
+		return err
+	}
+	s.state, err = supervise.New(supervise.Options{Env: s.loop, Network: options.Network, Key: key, Store: s.store, UploadLimit: options.UploadLimit})
+	if err != nil {
+		return err
+	}
+	s.run(s.state.Receive)
+	return nil
+}
+
+// selectBindAddress returns address if it is on loopback, and else its port on all interfaces.
+func selectBindAddress(address netip.AddrPort) string {
+	if address.Addr().IsLoopback() {
+		return address.String()
+	}
+	return fmt.Sprintf(":%d", address.Port())
+}
+
+// Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.
+func (s *Supervisor) Do(action func(*supervise.Supervisor)) {
+	_ = s.loop.Do(func() { action(s.state) })
+}
+
+// AwaitSupervisor is Await for a Supervisor.
+func AwaitSupervisor[T any](ctx context.Context, s *Supervisor, start func(state *supervise.Supervisor, finish func(T, error)) env.Cancel) (T, error) {
+	return await(ctx, s.host, func(finish func(T, error)) env.Cancel { return start(s.state, finish) })
+}
