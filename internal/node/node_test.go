@@ -1,0 +1,148 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+func shortenLists(timing *ring.Timing) {
+	timing.ListInterval, timing.Lease, timing.Probation, timing.ResizeDelay = 20*time.Second, time.Minute, 0, time.Minute
+}
+
+func hasGroupCount(expected int) func([]*ring.Config) bool {
+	return func(configs []*ring.Config) bool { return len(configs) == expected }
+}
+
+func TestRotationReplacesEveryMemberWithoutAGap(t *testing.T) {
+	n := startNetwork(t, 20, 7, 1, shortenLists)
+	n.serveFor(4 * time.Minute)
+	for _, config := range n.waitUntilHealthy(time.Minute) {
+		require.Greater(t, config.Epoch, uint64(7))
+	}
+}
+
+func TestSinglePeerGrowsToAFullGroup(t *testing.T) {
+	n := startNetwork(t, 1, 10, 0)
+	n.addPeers(11)
+	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 10 })
+	crashPeers(n.peers[:1])
+	n.requireAllSaved()
+}
+
+func TestGroupRefillsWithoutTheSupervisorAndKeepsItsProofShort(t *testing.T) {
+	n := startNetwork(t, 60, 16, 0, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	genesis := n.waitUntilHealthy(time.Second)[0]
+	for _, victim := range n.listMembers(genesis)[:4] {
+		crashPeers([]*testPeer{victim})
+		n.waitUntilHealthy(2 * time.Minute)
+		n.serveFor(time.Second)
+	}
+	n.RunFor(time.Minute)
+	proof := n.listMembers(genesis)[15].Groups.Proofs()[0]
+	require.Equal(t, genesis.Epoch+4, proof.Config().Epoch)
+	require.Len(t, proof.Steps, 1)
+}
+
+func TestGracefulExitIsReplacedBeforeAnyTimeout(t *testing.T) {
+	n := startNetwork(t, 12, 7, 0)
+	n.RunFor(time.Minute)
+	leaver := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:1]
+	leaver[0].Leave()
+	n.RunFor(time.Millisecond)
+	crashPeers(leaver)
+	n.waitUntilHealthy(15 * time.Second)
+}
+
+func TestPowerCutHealsWithoutTheSupervisor(t *testing.T) {
+	n := startNetwork(t, 20, 10, 1)
+	n.supervisorHost.Kill()
+	crashPeers(n.peers)
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(30 * time.Second)
+	n.requireAllSaved()
+}
+
+func TestOldDisksCatchUpBeforeTheyVote(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0)
+	restored := n.peers[:2]
+	snapshots := []store.Snapshot{restored[0].disk.Snapshot(), restored[1].disk.Snapshot()}
+	n.writeAll()
+	crashPeers(n.peers[:5])
+	for index, snapshot := range snapshots {
+		restored[index].disk.Restore(snapshot)
+	}
+	n.restartPeers(restored)
+	n.RunFor(20 * time.Second)
+	require.Equal(t, "catching_up", restored[0].Groups.Statuses()[0].State, "four sources are not a quorum")
+	n.restartPeers(n.peers[2:3])
+	n.RunFor(20 * time.Second)
+	n.requireAllSaved()
+}
+
+func TestArbiterRecoversAGroupWithOnlyAMajority(t *testing.T) {
+	n := startNetwork(t, 200, 16, 2, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[1])[:7])
+	configs := n.waitUntilHealthy(2 * time.Minute)
+	require.EqualValues(t, 1, configs[1].Generation)
+	n.serveFor(time.Second)
+}
+
+func TestOperatorRecoversASingleGroup(t *testing.T) {
+	n := startNetwork(t, 24, 16, 0)
+	n.RunFor(time.Minute)
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7])
+	n.RunFor(2 * time.Minute)
+	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	n.supervisor.Recover(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	n.waitUntilHealthy(time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestRangeWithoutAMajorityIsUnavailableUntilItsDisksReturn(t *testing.T) {
+	n := startNetwork(t, 12, 10, 0)
+	victims := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:5]
+	crashPeers(victims)
+	n.RunFor(5 * time.Minute)
+	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	n.restartPeers(victims)
+	n.waitUntilHealthy(2 * time.Minute)
+	n.requireAllSaved()
+}
+
+func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:5])
+	n.RunFor(15 * time.Minute)
+	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	n.waitUntilHealthy(time.Minute)
+	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	n.writeAll()
+	n.requireAllSaved()
+}
+
+func TestRingSplitsAndMergesUnderLoad(t *testing.T) {
+	n := startNetwork(t, 10, 10, 0, shortenLists)
+	n.addPeers(40)
+	n.serveFor(6 * time.Minute)
+	n.waitUntilHealthy(2*time.Minute, hasGroupCount(4))
+	for _, peer := range n.peers[10:] {
+		peer.Leave()
+		n.RunFor(time.Millisecond)
+		crashPeers([]*testPeer{peer})
+		n.waitUntilHealthy(2 * time.Minute)
+	}
+	n.serveFor(4 * time.Minute)
+	n.waitUntilHealthy(2*time.Minute, hasGroupCount(1))
+	n.requireAllSaved()
+}
