@@ -53,8 +53,10 @@ func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	v := g.views[update.Tag]
 	for _, tag := range update.Related {
-		// The sender of an unproven recovery repeats its tag; only a proof would be news.
-		if related := g.views[tag]; related == nil || related.order == nil || len(update.Statements) == 0 {
+		// A promise repeats the tag of its unproven recovery; only a proof would be news.
+		if related := g.views[tag]; g.isFullyKnown(tag) {
+			g.applyProven(related)
+		} else if related == nil || related.order == nil || len(update.Statements) == 0 {
 			g.requestDescription(tag, from)
 		}
 	}

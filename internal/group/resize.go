@@ -65,7 +65,7 @@ func (m *membership) prepareMerge() {
 // acceptYield keeps v if it is the decision that this group waits for.
 func (m *membership) acceptYield(v *view) {
 	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
-	if isYield && m.config.Absorbing && m.isSibling(v.config) {
+	if isYield && m.yielded != v && m.config.Absorbing && m.isSibling(v.config) {
 		m.yielded = v
 		m.scheduleTick(m.timing.debounce)
 	}

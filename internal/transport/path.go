@@ -63,6 +63,9 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	if peer.relayed != nil && len(paths) == 0 {
 		add(peer.relayed.path)
 	}
+	if len(paths) == 0 {
+		add(path{address: peer.candidate, isReturn: true})
+	}
 	return paths
 }
 
