@@ -154,7 +154,7 @@ func (v *view) acceptActivation(certificates []*ring.Certificate) {
 // shortenProof replaces the last steps of the proof by one, if the ready members include a
 // quorum of an earlier configuration in it. It reports whether the proof changed.
 func (v *view) shortenProof() bool {
-	for stepCount := 0; stepCount < len(v.proof.Steps)-1; stepCount++ {
+	for stepCount := range len(v.proof.Steps) - 1 {
 		earlier := v.proof.Truncate(stepCount)
 		var signers pool
 		for statement := range v.pool.all(ring.ClaimReady) {

@@ -40,7 +40,7 @@ func TestDecodeInvertsEncode(t *testing.T) {
 
 func TestDecodeRejectsEveryTruncation(t *testing.T) {
 	data := wire.Encode(fullSample)
-	for length := range len(data) {
+	for length := range data {
 		require.ErrorIs(t, wire.Decode(data[:length], new(sample)), wire.ErrMalformed, "length %d", length)
 	}
 }
