@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/reach"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
@@ -86,7 +87,9 @@ func New(options Options) (*Supervisor, error) {
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: taskQueue{limit: maxPendingDeliveries},
 	}
-	s.Transport = transport.New(e, s.key, network.ID, transport.Options{UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit)})
+	s.Transport = transport.New(e, s.key, network.ID, transport.Options{
+		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries,
+	})
 	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)
 	s.invalidProofs, _ = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
 	mux := new(rpc.Mux)
@@ -95,6 +98,7 @@ func New(options Options) (*Supervisor, error) {
 	if err := s.restore(); err != nil {
 		return nil, err
 	}
+	reach.ServeDialBacks(e, s.Transport, mux)
 	rpc.Handle(mux, s.handlePuzzleRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)
