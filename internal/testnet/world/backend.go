@@ -60,18 +60,8 @@ type Backend interface {
 	// SetPreloading brackets the preload. While it is set, the backend may bypass link emulation
 	// and upload limits. It reports whether it does.
 	SetPreloading(isPreloading bool) (isBypassed bool)
-	// SetAttackPlan replaces the plan of all current and future colluders.
-	SetAttackPlan(plan AttackPlan)
-}
-
-// AttackPlan converts to adversary.Plan. The zero value makes colluders behave honestly.
-type AttackPlan struct {
-	Strategies                      []string
-	Delays                          []time.Duration
-	TargetKeys                      []keyspace.Key
-	Colluders                       []identity.ID
-	Seed                            uint64
-	FloodLookupRate, FloodWriteRate float64
+	// StartAttack activates the strategies of all current and future colluders.
+	StartAttack()
 }
 
 // Listener receives the events of a Backend.
@@ -86,10 +76,12 @@ type Listener interface {
 
 // Setup holds what all processes of a run share.
 type Setup struct {
-	// Scenario includes the effective seed and peer count, and Pollen.UploadLimit.
+	// Scenario includes the effective seed and peer count.
 	Scenario       *scenario.Scenario
 	Network        *ring.Network
 	SupervisorSeed identity.Seed
+	// TargetKeys are the keys whose groups the colluders attack.
+	TargetKeys []keyspace.Key
 }
 
 // NewTopology returns the topology of the run. Regions are indexed in the order of their names.
@@ -129,6 +121,8 @@ type ProcessSpec struct {
 	Profile     link.Profile
 	Conditions  link.Conditions
 	ClockOffset time.Duration
+	// UploadLimit is the node's limit in bytes per second. Zero selects the product's default.
+	UploadLimit int
 	// AllowGenesis is set for the first start of the supervisor.
 	AllowGenesis bool
 	// Routes is a Reply.Routes for a client to start with; agent.DecodeRoutes decodes it.

@@ -59,7 +59,6 @@ const (
 	OutcomeNotFound
 	// OutcomeUnavailable is a failed lookup, or a write that may still take effect.
 	OutcomeUnavailable
-	OutcomeRefused
 )
 
 // Reply answers the Request with the same ID.
@@ -81,7 +80,6 @@ type Version struct {
 
 // Status is a snapshot of a process. Counters are cumulative since the process started.
 type Status struct {
-	ID          identity.ID
 	Registered  bool
 	Memberships []Membership
 	// Messages counts what the process sent, by message type.
