@@ -38,14 +38,23 @@ type Socket interface {
 	Close() error
 }
 
-// Clock returns the calendar time.
-type Clock func() time.Time
+// Clock supplies the two times of env.Env.
+type Clock interface {
+	// Now returns positive monotonic time. It may stop, but must not run faster than real time.
+	Now() time.Duration
+	WallTime() time.Time
+}
+
+type systemClock struct{ origin time.Time }
+
+func (c systemClock) Now() time.Duration { return time.Since(c.origin) }
+func (systemClock) WallTime() time.Time  { return time.Now() }
 
 // Options configure a Loop.
 type Options struct {
 	// Logger defaults to a logger that discards everything.
 	Logger *slog.Logger
-	// Clock supplies WallTime and defaults to time.Now. It does not affect Now or timers.
+	// Clock defaults to the clocks of the operating system.
 	Clock Clock
 }
 
@@ -54,7 +63,6 @@ type Options struct {
 type Loop struct {
 	socket  Socket
 	options Options
-	origin  time.Time
 	random  *rand.Rand
 	posted  postQueue
 
@@ -74,11 +82,11 @@ func New(socket Socket, options Options) *Loop {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Clock == nil {
-		options.Clock = time.Now
+		options.Clock = systemClock{origin: time.Now().Add(-time.Second)}
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
-	l := &Loop{socket: socket, options: options, origin: time.Now().Add(-time.Second), random: rand.New(rand.NewChaCha8(seed))}
+	l := &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed))}
 	l.wakeTimer = time.AfterFunc(time.Hour, l.wake)
 	l.wakeTimer.Stop()
 	return l
@@ -156,11 +164,11 @@ func (l *Loop) finishTurn() {
 func (l *Loop) wake() { _ = l.Do(func() { l.wakeAt = 0 }) }
 
 // Now implements env.Env.
-func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
+func (l *Loop) Now() time.Duration { return l.options.Clock.Now() }
 
 // WallTime implements env.Env. The result has no monotonic reading, so differences between
 // results include the time for which the machine was suspended.
-func (l *Loop) WallTime() time.Time { return l.options.Clock().Round(0) }
+func (l *Loop) WallTime() time.Time { return l.options.Clock.WallTime().Round(0) }
 
 // Random implements env.Env.
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -63,14 +63,22 @@ func (p *session) requestSummary(target subtree) {
 	request.Bulk = p.chooseBulk(replySize)
 	p.summaryCount++
 	p.send(new(call), request, replySize, func(reply message.Message) error {
-		switch reply := reply.(type) {
-		case *message.Summary:
-			return p.handleSummary(target.prefix, reply)
-		case *message.BulkSummary:
-			return p.handleSummary(target.prefix, &reply.Summary)
+		summary, err := unwrapSummary(reply)
+		if err != nil {
+			return err
 		}
-		return rpc.ErrUnexpectedReply
+		return p.handleSummary(target.prefix, summary)
 	})
+}
+
+func unwrapSummary(reply message.Message) (*message.Summary, error) {
+	switch reply := reply.(type) {
+	case *message.Summary:
+		return reply, nil
+	case *message.BulkSummary:
+		return &reply.Summary, nil
+	}
+	return nil, rpc.ErrUnexpectedReply
 }
 
 func (p *session) listKnownEntries(prefix keyspace.Prefix) (known []message.Fingerprint) {

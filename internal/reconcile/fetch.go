@@ -16,11 +16,11 @@ const (
 	maxMissingCount = 32
 	// maxFetchedCount limits the records that one session stores.
 	maxFetchedCount = 1 << 16
-	// A session waits once for records that other sessions have requested: for a round trip to
+	// A session waits once for records that other sessions have requested: for 1.5 round trips to
 	// its own source within these bounds, or for bulkHedgeDelay.
 	minHedgeDelay  = 20 * time.Millisecond
-	maxHedgeDelay  = 200 * time.Millisecond
-	bulkHedgeDelay = time.Second
+	maxHedgeDelay  = 300 * time.Millisecond
+	bulkHedgeDelay = 500 * time.Millisecond
 )
 
 // fetcher is the part of a session that obtains the advertised records.
@@ -58,7 +58,7 @@ func (p *session) requestNextBatch() bool {
 		// The queue held only stored or deferred records, so the descent can resume.
 		return true
 	}
-	if len(batch) == 0 && len(p.calls) == 0 {
+	if len(batch) == 0 && (len(p.calls) == 0 || p.isHedging) {
 		batch, batchSize = p.takeDeferredBatch()
 	}
 	if len(batch) > 0 {
@@ -108,7 +108,7 @@ func (p *session) startHedgeTimer() {
 	}
 	delay := bulkHedgeDelay
 	if !p.isBulk {
-		delay = min(max(p.transport.GetLink(p.Source.ID).RTT, minHedgeDelay), maxHedgeDelay)
+		delay = min(max(p.transport.GetLink(p.Source.ID).RTT*3/2, minHedgeDelay), maxHedgeDelay)
 	}
 	p.cancelHedgeTimer = p.env.After(env.AddJitter(p.env, delay), func() {
 		p.isHedging = true
@@ -132,14 +132,22 @@ func (p *session) requestBatch(batch []message.EntrySummary, batchSize int) {
 		request.Keys = append(request.Keys, entry.Key)
 	}
 	p.send(&call{entries: batch}, request, batchSize, func(reply message.Message) error {
-		switch reply := reply.(type) {
-		case *message.RecordBatch:
-			return p.storeBatch(batch, reply.Records)
-		case *message.BulkRecordBatch:
-			return p.storeBatch(batch, reply.Records)
+		supplied, err := unwrapBatch(reply)
+		if err != nil {
+			return err
 		}
-		return rpc.ErrUnexpectedReply
+		return p.storeBatch(batch, supplied.Records)
 	})
+}
+
+func unwrapBatch(reply message.Message) (*message.RecordBatch, error) {
+	switch reply := reply.(type) {
+	case *message.RecordBatch:
+		return reply, nil
+	case *message.BulkRecordBatch:
+		return &reply.RecordBatch, nil
+	}
+	return nil, rpc.ErrUnexpectedReply
 }
 
 // storeBatch requeues the records that the reply omits, since records can grow after they are

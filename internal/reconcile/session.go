@@ -18,10 +18,8 @@ const (
 	maxUrgentSize = 24 << 10
 	// maxUrgentCallCount limits the concurrent calls of a session that does not use bulk calls.
 	maxUrgentCallCount = 16
-	// The limit of concurrent bulk calls of a session grows by one per reply, so that a source
-	// must supply data before it can occupy much of the transport's congestion window.
-	initialBulkCallCount = 2
-	maxBulkCallCount     = 6
+	// maxBulkCallCount is one more than the transport runs per source, so the next call is ready.
+	maxBulkCallCount = 5
 )
 
 // session is a running pull.
@@ -34,10 +32,9 @@ type session struct {
 	onDone func(Result)
 	isDone bool
 	// isBulk is set once the difference is known to be large.
-	isBulk        bool
-	urgentSize    int
-	bulkCallLimit int
-	calls         []*call
+	isBulk     bool
+	urgentSize int
+	calls      []*call
 }
 
 // call is a running request, and the records that it asks for.
@@ -50,7 +47,7 @@ type call struct {
 // call to Pull. Each call has a timeout, but the caller must limit the total duration, and must
 // not delete records in the prefix meanwhile.
 func (s *Service) Pull(options Session, onDone func(Result)) env.Cancel {
-	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}, bulkCallLimit: initialBulkCallCount}
+	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}}
 	binary.BigEndian.PutUint64(p.salt[:], s.env.Random().Uint64())
 	s.sessions = append(s.sessions, p)
 	p.requestSummary(subtree{prefix: options.Prefix})
@@ -81,7 +78,7 @@ func (p *session) startCall() bool {
 
 func (p *session) getCallLimit() int {
 	if p.isBulk {
-		return p.bulkCallLimit
+		return maxBulkCallCount
 	}
 	return maxUrgentCallCount
 }
@@ -109,8 +106,6 @@ func (p *session) send(c *call, m message.Message, replySize int, handleReply fu
 		}
 		if err != nil {
 			p.finish(err)
-		} else if options.Bulk {
-			p.bulkCallLimit = min(p.bulkCallLimit+1, maxBulkCallCount)
 		}
 		p.advance()
 		if len(c.entries) > 0 {

@@ -23,7 +23,7 @@ type stateTable struct {
 // MaxStateSize fails the Store permanently, because no later Sync could be truthful.
 func (s *Store) SetState(name string, value []byte) {
 	if size := len(name) + len(value); size > MaxStateSize {
-		s.fail(fmt.Errorf("state %q is %d bytes, limit is %d", name, size, MaxStateSize))
+		_ = s.fail(fmt.Errorf("state %q is %d bytes, limit is %d", name, size, MaxStateSize))
 		return
 	}
 	s.changedStates[name] = bytes.Clone(value)

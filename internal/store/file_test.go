@@ -1,0 +1,180 @@
+package store
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+)
+
+const goldenDirectory = "testdata/v1"
+
+var updateGolden = flag.Bool("update", false, "rewrite the files in "+goldenDirectory)
+
+// fileFixture is a Store on a FileDisk. The goroutine of the test is the thread of the Store.
+type fileFixture struct {
+	*Store
+	files  *FileDisk
+	posted chan func()
+}
+
+func openFileFixture(t testing.TB, directory string) *fileFixture {
+	f := &fileFixture{posted: make(chan func(), 16)}
+	var err error
+	f.files, err = OpenFileDisk(directory, func(callback func()) { f.posted <- callback })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.files.Close()) })
+	f.Store, err = Open(f.files)
+	require.NoError(t, err)
+	return f
+}
+
+func (f *fileFixture) runUntil(isDone func() bool) {
+	for !isDone() {
+		(<-f.posted)()
+	}
+}
+
+// waitUntilIdle waits for a Sync and for the end of any compaction.
+func (f *fileFixture) waitUntilIdle() {
+	isDurable := false
+	f.Sync(func() { isDurable = true })
+	f.runUntil(func() bool { return isDurable && f.compaction == nil && f.running == nil })
+}
+
+func (f *fileFixture) reopen(t testing.TB) *fileFixture {
+	require.NoError(t, f.files.Close())
+	return openFileFixture(t, f.files.log.directory)
+}
+
+func writeGoldenContents(t testing.TB, s *Store) {
+	putRecords(t, s, 4, 7, 20)
+	expiring := makeRecord(9, 1, 20)
+	expiring.ExpiresAt = 1000
+	_, err := s.Put(expiring)
+	require.NoError(t, err)
+	s.PruneExpired(1000)
+	s.DeleteOutside([]keyspace.Prefix{expiring.Key().Prefix(1), makeRecord(0, 1, 0).Key().Prefix(64)})
+	s.SetState("kept", []byte("value"))
+	s.SetState("deleted", nil)
+}
+
+func TestGoldenFiles(t *testing.T) {
+	directory := t.TempDir()
+	written := openFileFixture(t, directory)
+	writeGoldenContents(t, written.Store)
+	written.waitUntilIdle()
+	for _, name := range []string{headerFileName, "store-00000000.log"} {
+		actual, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		if *updateGolden {
+			require.NoError(t, os.WriteFile(filepath.Join(goldenDirectory, name), actual, fileMode))
+		}
+		expected, err := os.ReadFile(filepath.Join(goldenDirectory, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "%s changed: that needs a new format version", name)
+	}
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(goldenDirectory)))
+	golden := openFileFixture(t, directory)
+	require.False(t, golden.IsDamaged())
+	require.Equal(t, hashContents(t, written.Store), hashContents(t, golden.Store))
+}
+
+func TestUnknownVersionIsNotOverwritten(t *testing.T) {
+	directory := t.TempDir()
+	path, future := filepath.Join(directory, headerFileName), []byte(headerMagic+"\x02 another layout")
+	require.NoError(t, os.WriteFile(path, future, fileMode))
+	disk, err := OpenFileDisk(directory, nil)
+	require.NoError(t, err)
+	_, err = Open(disk)
+	require.ErrorIs(t, err, ErrUnknownVersion)
+	require.NoError(t, disk.Close())
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, future, actual)
+}
+
+func TestDirectoryIsLockedAndPrivate(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "new", "store")
+	f := openFileFixture(t, directory)
+	_, err := OpenFileDisk(directory, nil)
+	require.ErrorIs(t, err, ErrLocked)
+	f.SetState("synced", []byte{1})
+	f.waitUntilIdle()
+	f.SetState("unsynced", []byte{1})
+	require.Equal(t, []string{"synced"}, f.reopen(t).StateNames(""))
+
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		require.NoError(t, err)
+		require.True(t, info.Mode() == fileMode || runtime.GOOS == "windows", "%s has mode %s", entry.Name(), info.Mode())
+	}
+}
+
+func TestCompactionRemovesSegments(t *testing.T) {
+	f := openFileFixture(t, t.TempDir())
+	for sequence := range uint64(10) {
+		putRecords(t, f.Store, 500, sequence+1, 4000)
+		f.waitUntilIdle()
+		expected := hashContents(t, f.Store)
+		f = f.reopen(t)
+		require.False(t, f.IsDamaged())
+		require.Equal(t, expected, hashContents(t, f.Store))
+		require.LessOrEqual(t, len(f.files.log.listIndexes()), 5)
+	}
+}
+
+func TestFileDamage(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(log *segmentSet) error
+		isDamaged bool
+	}{
+		"torn tail":             {func(log *segmentSet) error { return os.WriteFile(log.buildPath(2), []byte("torn"), fileMode) }, false},
+		"first segment removed": {func(log *segmentSet) error { return os.Remove(log.buildPath(0)) }, true},
+		"last segment removed":  {func(log *segmentSet) error { return os.Remove(log.buildPath(1)) }, true},
+		"segment truncated":     {func(log *segmentSet) error { return os.Truncate(log.buildPath(1), 1000) }, true},
+		"header removed":        {func(log *segmentSet) error { return os.Remove(filepath.Join(log.directory, headerFileName)) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openFileFixture(t, t.TempDir())
+			putRecords(t, f.Store, 700, 1, 4000)
+			f.waitUntilIdle()
+			require.NoError(t, f.files.Close())
+			require.NoError(t, test.change(f.files.log))
+			f = f.reopen(t)
+			require.Equal(t, test.isDamaged, f.IsDamaged())
+			require.Greater(t, f.index.recordCount, uint64(100))
+
+			f.SetState("new key", []byte{1})
+			f.waitUntilIdle()
+			expected := hashContents(t, f.Store)
+			f = f.reopen(t)
+			require.False(t, f.IsDamaged())
+			require.Equal(t, expected, hashContents(t, f.Store))
+		})
+	}
+}
+
+func TestFileCommitIsRetriedAfterAnError(t *testing.T) {
+	f := openFileFixture(t, t.TempDir())
+	obstacle := f.files.log.buildPath(1)
+	require.NoError(t, os.Mkdir(obstacle, directoryMode))
+	putRecords(t, f.Store, 700, 1, 4000)
+	isDurable := false
+	f.Sync(func() { isDurable = true })
+	f.runUntil(func() bool { return f.Err() != nil })
+	require.False(t, isDurable)
+	require.NoError(t, os.Remove(obstacle))
+	f.runUntil(func() bool { return isDurable })
+	require.NoError(t, f.Err())
+	expected := hashContents(t, f.Store)
+	require.Equal(t, expected, hashContents(t, f.reopen(t).Store))
+}
