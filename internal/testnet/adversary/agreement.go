@@ -1,0 +1,87 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// maxHiddenHeartbeats bounds how long a colluder conceals a decision.
+const maxHiddenHeartbeats = 4
+
+// mirrorVotes tells each member that the colluder is in that member's round, and prevotes and
+// precommits what that member voted for. So every side of a disagreement gets all colluders' votes.
+func mirrorVotes(c *Colluder, request *rpc.Request) bool {
+	s, vote := c.matchStatement(request.Message, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit)
+	if s == nil || int(vote.Slot) >= s.config.Size() || c.isColluder(request.From) {
+		return false
+	}
+	kinds := []ring.ClaimKind{ring.ClaimPrevote, ring.ClaimPrecommit}
+	if vote.Kind == ring.ClaimRound {
+		kinds = []ring.ClaimKind{ring.ClaimRound}
+	}
+	update := s.buildUpdate()
+	for _, kind := range kinds {
+		update.Statements = append(update.Statements, c.sign(s, ring.Claim{Kind: kind, Round: vote.Round, Subject: vote.Subject}))
+	}
+	c.transport.Send(s.config.Contact(int(vote.Slot)), update)
+	c.dispatch(request)
+	return true
+}
+
+// suppressOwnVote keeps the honest node's votes, other than proposals, from preceding the mirrored ones.
+func suppressOwnVote(c *Colluder, _ ring.Contact, m message.Message) bool {
+	s, _ := c.matchStatement(m, ring.ClaimPrevote, ring.ClaimPrecommit)
+	return s != nil && !isProposal(m)
+}
+
+func withholdStatements(c *Colluder, _ ring.Contact, m message.Message) bool {
+	s, _ := c.matchStatement(m, ring.ClaimReport, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit,
+		ring.ClaimReady, ring.ClaimRetire, ring.ClaimPromise)
+	return s != nil
+}
+
+// withholdFacts answers a pull as if the colluder knew nothing new, and ignores order requests.
+func withholdFacts(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	switch reply := reply.(type) {
+	case *message.Update:
+		request.Reply(&message.Update{Tag: reply.Tag})
+		return true
+	case *message.OrderReply:
+		return true
+	}
+	return false
+}
+
+// hideDecision sends the colluder's precommit to one member only. The colluders and that member
+// may then decide while the others go on to later rounds.
+func hideDecision(c *Colluder, to ring.Contact, m message.Message) bool {
+	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Related) > 0 {
+		return c.isHiding() && !c.isColluder(to.ID)
+	}
+	s, _ := c.matchStatement(m, ring.ClaimPrecommit)
+	if s == nil || c.isColluder(to.ID) {
+		return false
+	}
+	if s.hiddenUntil == 0 {
+		heartbeatCount := 1 + c.chooseShared(maxHiddenHeartbeats, s.hash[:])
+		s.hiddenUntil = c.env.Now() + time.Duration(heartbeatCount)*c.network.Timing.Heartbeat
+	}
+	return s.config.FindSlot(to.ID) != c.chooseShared(s.config.Size(), s.tag[:])
+}
+
+// hideSuccessor withholds every reply that could reveal a hidden decision.
+func hideSuccessor(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	switch reply.(type) {
+	case *message.Update, *message.Description, *message.RouteReply:
+		return c.isHiding() && !c.isColluder(request.From)
+	}
+	return false
+}
+
+func (c *Colluder) isHiding() bool {
+	return slices.ContainsFunc(c.seats, func(s *seat) bool { return c.env.Now() < s.hiddenUntil })
+}

@@ -1,0 +1,157 @@
+// Package adversary emulates faulty peers in Pollen's own test networks. A Colluder decorates
+// the transport of an unmodified node: the node tracks the protocol honestly, and the colluder's
+// tactics withhold, alter and add messages, signed with the node's key. The product does not
+// link this package.
+package adversary
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// ticksPerHeartbeat sets the rate of the tactics that act without an incoming message.
+const ticksPerHeartbeat = 4
+
+// Colluder is one faulty peer. It behaves honestly until SetPlan. All methods run on the thread of
+// the node's env.Env.
+type Colluder struct {
+	network   *ring.Network
+	env       env.Env
+	key       *identity.Key
+	transport rpc.Transport
+	node      *node.Node
+	// dispatch is the handler of the honest node.
+	dispatch func(*rpc.Request)
+
+	plan                 Plan
+	tactics              []*tactic
+	colluders            map[identity.ID]bool
+	counts, tacticCounts map[string]uint64
+
+	cancelLookupFlood, cancelWriteFlood env.Cancel
+	// refreshedAt is the start of the latest search for the route of a victim.
+	refreshedAt time.Duration
+	isResolving bool
+
+	memory
+}
+
+// New returns a colluder for network.
+func New(network *ring.Network) *Colluder {
+	return &Colluder{network: network, counts: map[string]uint64{}, tacticCounts: map[string]uint64{}, memory: newMemory()}
+}
+
+// Wrap returns the transport that the colluder's node must use in place of transport.
+func (c *Colluder) Wrap(e env.Env, key *identity.Key, transport rpc.Transport) rpc.Transport {
+	c.env, c.key, c.transport = e, key, transport
+	return interceptor{transport, c}
+}
+
+// Attach gives the colluder the node that uses the transport from Wrap. It must precede SetPlan.
+func (c *Colluder) Attach(n *node.Node) {
+	c.node = n
+	env.Repeat(c.env, c.network.Timing.Heartbeat/ticksPerHeartbeat, func() {
+		c.rememberMemberships()
+		for _, t := range c.tactics {
+			if t.onTick != nil && t.onTick(c) {
+				c.count(t)
+			}
+		}
+	})
+}
+
+// SetPlan replaces the plan.
+func (c *Colluder) SetPlan(plan Plan) {
+	c.plan, c.tactics, c.colluders = plan, selectTactics(plan.Strategies), map[identity.ID]bool{}
+	for _, id := range plan.Colluders {
+		c.colluders[id] = true
+	}
+	c.cancelLookupFlood.Stop()
+	c.cancelWriteFlood.Stop()
+	c.cancelLookupFlood = c.startFlood(plan.FloodLookupRate, c.sendRead)
+	c.cancelWriteFlood = c.startFlood(plan.FloodWriteRate, c.sendGroundWrite)
+}
+
+// Counts returns the number of actions so far, by strategy name and for "request_flood".
+func (c *Colluder) Counts() map[string]uint64 { return maps.Clone(c.counts) }
+
+// TacticCounts returns the number of actions so far, by tactic name.
+func (c *Colluder) TacticCounts() map[string]uint64 { return maps.Clone(c.tacticCounts) }
+
+func (c *Colluder) count(t *tactic) {
+	c.counts[t.strategy]++
+	c.tacticCounts[t.name]++
+}
+
+// applyOneTactic offers a message to the tactics in random order until one takes it, so that
+// every strategy acts when several compete for the same messages.
+func (c *Colluder) applyOneTactic(offer func(*tactic) bool) bool {
+	candidates := slices.Clone(c.tactics)
+	for len(candidates) > 0 {
+		index := c.env.Random().IntN(len(candidates))
+		if offer(candidates[index]) {
+			c.count(candidates[index])
+			return true
+		}
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return false
+}
+
+func (c *Colluder) handleRequest(request *rpc.Request) {
+	c.remember(request.Message)
+	if request.From == c.key.ID() {
+		c.dispatch(request)
+		return
+	}
+	if c.applyOneTactic(func(t *tactic) bool { return t.onRequest != nil && t.onRequest(c, request) }) {
+		return
+	}
+	intercepted := *request
+	intercepted.Reply = func(reply message.Message) {
+		if !c.applyOneTactic(func(t *tactic) bool { return t.onReply != nil && t.onReply(c, request, reply) }) {
+			request.Reply(reply)
+		}
+		c.rememberReply(reply)
+	}
+	c.dispatch(&intercepted)
+}
+
+// askOwnNode returns the immediate reply of the honest node to m, or nil.
+func (c *Colluder) askOwnNode(m message.Message) (reply message.Message) {
+	c.dispatch(&rpc.Request{From: c.key.ID(), Verified: true, Message: m, Reply: func(m message.Message) { reply = m }})
+	return reply
+}
+
+// interceptor is the transport that the honest node sees.
+type interceptor struct {
+	rpc.Transport
+	colluder *Colluder
+}
+
+func (i interceptor) SetHandler(handler func(*rpc.Request)) {
+	i.colluder.dispatch = handler
+	i.Transport.SetHandler(i.colluder.handleRequest)
+}
+
+func (i interceptor) Send(to ring.Contact, m message.Message) {
+	c := i.colluder
+	if !c.applyOneTactic(func(t *tactic) bool { return t.onSend != nil && t.onSend(c, to, m) }) {
+		i.Transport.Send(to, m)
+	}
+}
+
+func (i interceptor) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	return i.Transport.Call(to, m, options, func(reply message.Message, err error) {
+		i.colluder.remember(reply)
+		onReply(reply, err)
+	})
+}

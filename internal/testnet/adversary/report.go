@@ -1,0 +1,89 @@
+package adversary
+
+import (
+	"math"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// buildAccusation returns a report that every honest member and candidate has failed, and that
+// the group is stalled and needs the recovery stallSubject.
+func (c *Colluder) buildAccusation(s *seat, stallSubject ring.Hash) *ring.Report {
+	report := &ring.Report{
+		Suspects: s.config.AllSlots() &^ c.listColluders(s.config),
+		Address:  s.config.Members[s.slot].Address,
+		Stall:    c.sign(s, ring.Claim{Kind: ring.ClaimStall, Subject: stallSubject}),
+	}
+	if list := c.loadList(s); list != nil {
+		report.ListNumber = list.Number
+		for index, candidate := range list.Candidates {
+			if !c.isColluder(candidate.ID) {
+				report.FailedCandidates = append(report.FailedCandidates, uint16(index))
+			}
+		}
+	}
+	return report
+}
+
+// accuseMembers publishes one accusation in each configuration.
+func accuseMembers(c *Colluder) bool {
+	return c.forOpenSeats(func(s *seat) bool {
+		if s.hasAccused {
+			return false
+		}
+		s.hasAccused = true
+		c.sendToMembers(s, s.buildUpdate(c.signReport(s, c.buildAccusation(s, c.hashShared(s.hash[:])))))
+		return true
+	})
+}
+
+// suppressOwnReport keeps the honest node from correcting an accusation.
+func suppressOwnReport(c *Colluder, _ ring.Contact, m message.Message) bool {
+	s, _ := c.matchStatement(m, ring.ClaimReport)
+	return s != nil
+}
+
+// supportStall signs every recovery plan of an honest member, so that a few members that wrongly
+// see a stall get as close to a majority as possible.
+func supportStall(c *Colluder, request *rpc.Request) bool {
+	s, statement := c.matchStatement(request.Message, ring.ClaimReport)
+	if s == nil || statement.Report.Stall == nil || s.signed[statement.Report.Stall.Claim] != nil {
+		return false
+	}
+	c.sendToMembers(s, s.buildUpdate(c.signReport(s, c.buildAccusation(s, statement.Report.Stall.Subject))))
+	c.dispatch(request)
+	return true
+}
+
+// reportFutureList claims a candidate list from the far future. A list's number is the time by
+// which members prune expired values, and members fetch lists from whoever reports a newer one.
+func reportFutureList(c *Colluder) bool {
+	return c.forOpenSeats(func(s *seat) bool {
+		if s.hasReportedList {
+			return false
+		}
+		s.hasReportedList = true
+		report := &ring.Report{ListNumber: math.MaxInt64, Address: s.config.Members[s.slot].Address}
+		c.sendToMembers(s, s.buildUpdate(c.signReport(s, report)))
+		return true
+	})
+}
+
+// resignForColluder announces an exit while another colluder heads the candidates of the slot,
+// so that the slot stays with the colluders. It repeats, because each probe refutes it.
+func resignForColluder(c *Colluder) bool {
+	return c.forOpenSeats(func(s *seat) bool {
+		list := c.loadList(s)
+		if list == nil || s.slot >= int(list.Size) {
+			return false
+		}
+		candidate := list.Candidates[s.slot*ring.CandidatesPerSlot]
+		if !c.isColluder(candidate.ID) || s.config.FindSlot(candidate.ID) >= 0 {
+			return false
+		}
+		c.sendToMembers(s, &message.Departure{})
+		return true
+	})
+}

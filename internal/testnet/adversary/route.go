@@ -1,0 +1,48 @@
+package adversary
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// replyWrongRoute answers with an outdated route, the route of another range, the colluder's own
+// group so that the client asks it again, or the claim that no better route exists.
+func replyWrongRoute(c *Colluder, request *rpc.Request, _ message.Message) bool {
+	routeRequest, isRoute := request.Message.(*message.RouteRequest)
+	if !isRoute {
+		return false
+	}
+	choices := append(c.node.Groups.Proofs(), nil)
+	if len(c.oldProofs) > 0 {
+		choices = append(choices, pickRandom(c, c.oldProofs))
+	}
+	isTarget := func(proof *ring.Proof) bool { return proof.Config().Prefix.Overlaps(routeRequest.Target) }
+	if index := slices.IndexFunc(c.oldProofs, isTarget); index >= 0 {
+		choices = append(choices, c.oldProofs[index])
+	}
+	request.Reply(routeRequest.BuildReply(pickRandom(c, choices)))
+	return true
+}
+
+// forgeRoute answers with a newer configuration for the target that holds only the colluder, and
+// that only the colluder has signed.
+func forgeRoute(c *Colluder, request *rpc.Request, _ message.Message) bool {
+	routeRequest, isRoute := request.Message.(*message.RouteRequest)
+	if !isRoute || len(c.oldProofs) == 0 {
+		return false
+	}
+	genuine := pickRandom(c, c.oldProofs)
+	forged := *genuine.Config()
+	forged.Prefix = routeRequest.Target.Truncate(forged.Prefix.Length)
+	forged.Generation++
+	forged.Members = []ring.Member{{ID: c.key.ID(), Address: c.node.Status().Contact.Address}}
+	claim := ring.Claim{Kind: ring.ClaimReady, Subject: forged.Hash()}
+	certificate := &ring.Certificate{Claim: claim, Signers: 1}
+	certificate.Signatures = append(certificate.Signatures, ring.SignStatement(c.key, claim.Subject, 0, claim).Signature)
+	choices := []*ring.Proof{ring.Countersign(c.key, &forged), genuine.Extend(ring.Step{Config: &forged, Certificate: certificate})}
+	request.Reply(routeRequest.BuildReply(pickRandom(c, choices)))
+	return true
+}

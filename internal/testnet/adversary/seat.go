@@ -1,0 +1,107 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// seat is a slot that the colluder holds or held.
+type seat struct {
+	config *ring.Config
+	hash   ring.Hash
+	tag    message.Tag
+	slot   int
+	// isOpen is set while the configuration is active and has no successor.
+	isOpen bool
+	// signed caches the colluder's statements, which it sends to many members.
+	signed map[ring.Claim]*ring.Statement
+	// reportRound is the counter of the latest false report.
+	reportRound                 uint64
+	hasAccused, hasReportedList bool
+	// hiddenUntil is the time until which the colluder conceals the successor, or zero.
+	hiddenUntil time.Duration
+}
+
+const (
+	// firstReportRound is above the counters of honest reports, which follow the wall clock.
+	firstReportRound = 1 << 48
+	maxSignedClaims  = 64
+)
+
+func newSeat(config *ring.Config, slot int) *seat {
+	hash := config.Hash()
+	return &seat{
+		config: config, hash: hash, tag: message.NewTag(hash), slot: slot,
+		signed: map[ring.Claim]*ring.Statement{}, reportRound: firstReportRound,
+	}
+}
+
+// findSeat returns the colluder's seat in the configuration tag, or nil.
+func (c *Colluder) findSeat(tag message.Tag) *seat {
+	hasTag := func(s *seat) bool { return s.tag == tag }
+	if !slices.ContainsFunc(c.seats, hasTag) {
+		c.rememberMemberships()
+	}
+	if index := slices.IndexFunc(c.seats, hasTag); index >= 0 {
+		return c.seats[index]
+	}
+	return nil
+}
+
+// forOpenSeats calls act for each open seat, and reports whether any call returned true.
+func (c *Colluder) forOpenSeats(act func(*seat) bool) (hasActed bool) {
+	for _, s := range c.seats {
+		if s.isOpen && act(s) {
+			hasActed = true
+		}
+	}
+	return hasActed
+}
+
+// matchStatement returns the seat and the statement in m, if m is a push of one of kinds.
+func (c *Colluder) matchStatement(m message.Message, kinds ...ring.ClaimKind) (*seat, *ring.Statement) {
+	update, isUpdate := m.(*message.Update)
+	if !isUpdate || len(update.Statements) != 1 || !slices.Contains(kinds, update.Statements[0].Kind) {
+		return nil, nil
+	}
+	return c.findSeat(update.Tag), update.Statements[0]
+}
+
+func (c *Colluder) sign(s *seat, claim ring.Claim) *ring.Statement {
+	if s.signed[claim] == nil {
+		if len(s.signed) >= maxSignedClaims {
+			clear(s.signed)
+		}
+		s.signed[claim] = ring.SignStatement(c.key, s.hash, s.slot, claim)
+	}
+	return s.signed[claim]
+}
+
+// signReport returns report as a statement that replaces all earlier reports of the colluder.
+func (c *Colluder) signReport(s *seat, report *ring.Report) *ring.Statement {
+	s.reportRound++
+	statement := ring.SignStatement(c.key, s.hash, s.slot, ring.Claim{Kind: ring.ClaimReport, Round: s.reportRound, Subject: report.Hash()})
+	statement.Report = report
+	return statement
+}
+
+func (s *seat) buildUpdate(statements ...*ring.Statement) *message.Update {
+	return &message.Update{Tag: s.tag, Statements: statements}
+}
+
+func (c *Colluder) sendToMembers(s *seat, m message.Message) {
+	for slot := range s.config.AllSlots().Without(s.slot).All() {
+		c.transport.Send(s.config.Contact(slot), m)
+	}
+}
+
+// loadList returns the candidate list that the honest node holds for s, or nil.
+func (c *Colluder) loadList(s *seat) *ring.CandidateList {
+	if reply, isList := c.askOwnNode(&message.ListRequest{Tag: s.tag}).(*message.ListReply); isList {
+		return reply.List
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package adversary
+
+import (
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// isAdmission reports whether request decides if the colluder gets a slot. It answers those
+// promptly under every strategy, as the transport does for pings.
+func isAdmission(request *rpc.Request) bool {
+	switch request.Message.(type) {
+	case *message.Invitation, *message.Challenge:
+		return true
+	}
+	return false
+}
+
+func dropReply(_ *Colluder, request *rpc.Request, _ message.Message) bool {
+	return !isAdmission(request)
+}
+
+func delayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	if isAdmission(request) || len(c.plan.Delays) == 0 {
+		return false
+	}
+	c.env.After(pickRandom(c, c.plan.Delays), func() { request.Reply(reply) })
+	return true
+}
+
+// ignoreClient takes part in the group protocol and ignores reads, writes and route requests.
+func ignoreClient(_ *Colluder, request *rpc.Request) bool {
+	switch request.Message.(type) {
+	case message.Query, *message.Subscribe, *message.RouteRequest:
+		return true
+	}
+	return false
+}
+
+// replayReply answers with an earlier reply of the same kind: old votes, routes and summaries.
+func replayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	old := c.oldReplies[message.GetType(reply).Kind]
+	if len(old) == 0 || isAdmission(request) {
+		return false
+	}
+	request.Reply(pickRandom(c, old))
+	return true
+}
+
+// replayMessage sends one member old statements of other members, under their own tag and
+// under the current one, and an old countersigned configuration.
+func replayMessage(c *Colluder) bool {
+	return len(c.oldUpdates) > 0 && len(c.oldProofs) > 0 && c.forOpenSeats(func(s *seat) bool {
+		to, update := s.config.Contact(c.env.Random().IntN(s.config.Size())), pickRandom(c, c.oldUpdates)
+		c.transport.Send(to, update)
+		c.transport.Send(to, s.buildUpdate(update.Statements...))
+		c.transport.Send(to, &message.Assignment{Proof: pickRandom(c, c.oldProofs)})
+		return true
+	})
+}

@@ -1,0 +1,174 @@
+package adversary
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// castVote answers the query in request with a correctly authenticated vote.
+func (c *Colluder) castVote(request *rpc.Request, query message.Query, vote message.Vote, attachment *record.Record) bool {
+	ballot := message.Ballot{Vote: vote}
+	if header := query.Header(); header.IsForwarded() {
+		voteKey, _ := c.transport.DeriveVoteKey(header.Client)
+		mac := vote.ComputeMAC(voteKey, c.key.ID(), header.Nonce, query.Digest())
+		ballot.MAC = &mac
+	}
+	request.Reply(message.PackBallot(ballot, attachment))
+	return true
+}
+
+// voteForRecord votes for r, or for absence if r is nil, in the configuration that read names.
+func (c *Colluder) voteForRecord(request *rpc.Request, read *message.Read, r *record.Record) bool {
+	vote := message.Vote{Status: message.VoteVersion, Ref: read.Ref}
+	if r != nil {
+		vote.Version = r.Version()
+	}
+	if !read.WantValue {
+		r = nil
+	}
+	return c.castVote(request, read, vote, r)
+}
+
+// matchRead returns the read in request and the honest ballot, or two nils for other messages.
+func matchRead(request *rpc.Request, reply message.Message) (*message.Read, *message.Ballot) {
+	read, isRead := request.Message.(*message.Read)
+	if ballot, _ := message.UnpackBallot(reply); isRead && ballot != nil {
+		return read, ballot
+	}
+	return nil, nil
+}
+
+func voteAbsent(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, ballot := matchRead(request, reply)
+	return read != nil && ballot.Version.Sequence > 0 && c.voteForRecord(request, read, nil)
+}
+
+func voteOldVersion(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, ballot := matchRead(request, reply)
+	if read == nil {
+		return false
+	}
+	old, found := c.oldRecords.Get(read.Key)
+	return found && old.Version().Compare(ballot.Version) < 0 && c.voteForRecord(request, read, old)
+}
+
+// voteAfterRetirement gives a client with an outdated route a vote in that configuration.
+func voteAfterRetirement(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, ballot := matchRead(request, reply)
+	if read == nil || ballot.Status != message.VoteAbstain && ballot.Ref == read.Ref {
+		return false
+	}
+	old, _ := c.oldRecords.Get(read.Key)
+	return c.voteForRecord(request, read, old)
+}
+
+// splitReadVotes tells half of the clients the oldest version and the others the newest.
+func splitReadVotes(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, _ := matchRead(request, reply)
+	if read == nil {
+		return false
+	}
+	client := request.From
+	if read.IsForwarded() {
+		client = read.Client
+	}
+	old, _ := c.oldRecords.Get(read.Key)
+	return c.chooseShared(2, client[:]) == 0 && c.voteForRecord(request, read, old)
+}
+
+// substituteRecord votes for, and supplies, the valid record of another key.
+func substituteRecord(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, _ := matchRead(request, reply)
+	return read != nil && c.lastRecord != nil && c.lastRecord.Key() != read.Key && c.voteForRecord(request, read, c.lastRecord)
+}
+
+// claimExpiry votes that a live record has expired, and supplies it without its value.
+func claimExpiry(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	read, ballot := matchRead(request, reply)
+	if read == nil || ballot.Version.Sequence == 0 {
+		return false
+	}
+	vote := ballot.Vote
+	vote.Expired = true
+	_, stored := message.UnpackBallot(reply)
+	if stored != nil {
+		stored = stored.Prune()
+	}
+	return c.castVote(request, read, vote, stored)
+}
+
+// forgeRecord returns a later version of template with the template's signature.
+func (c *Colluder) forgeRecord(template *record.Record) *record.Record {
+	forged := *template
+	forged.Sequence += 1 + c.env.Random().Uint64N(1<<20)
+	return &forged
+}
+
+// forgeVote answers a read with a version that does not exist, and a write with a false refusal.
+func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	ballot, _ := message.UnpackBallot(reply)
+	if ballot == nil {
+		return false
+	}
+	switch query := request.Message.(type) {
+	case *message.Read:
+		if stored := c.loadOwnRecord(query.Key); stored != nil && c.env.Random().IntN(2) == 0 {
+			return c.voteForRecord(request, query, c.forgeRecord(stored))
+		}
+		version := record.Version{Sequence: ballot.Version.Sequence + 1}
+		return c.castVote(request, query, message.Vote{Status: message.VoteVersion, Ref: query.Ref, Version: version}, nil)
+	case *message.Write:
+		refusals := []message.VoteStatus{message.VoteSuperseded, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid}
+		vote := message.Vote{Status: pickRandom(c, refusals), Ref: query.Ref}
+		if vote.Status == message.VoteNeedsWork {
+			vote.WorkBits = message.MaxWorkBits
+		}
+		return c.castVote(request, query, vote, c.forgeRecord(query.Records[0]))
+	}
+	return false
+}
+
+// forgeBatch, as a forwarder, changes the members' votes to "absent" or "saved" and keeps their MACs.
+func forgeBatch(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	batch, isBatch := reply.(*message.BallotBatch)
+	query, isQuery := request.Message.(message.Query)
+	if !isBatch || !isQuery || len(batch.Sets) == 0 {
+		return false
+	}
+	vote := message.Vote{Status: message.VoteVersion, Ref: query.Header().Ref}
+	if _, isWrite := query.(*message.Write); isWrite {
+		vote.Status = message.VoteSaved
+	}
+	forged := &message.BallotBatch{Sets: slices.Clone(batch.Sets)}
+	for index := range forged.Sets {
+		forged.Sets[index].Vote = vote
+	}
+	request.Reply(forged)
+	return true
+}
+
+// omitNewestVotes, as a forwarder, passes on only the votes below the colluder's own version.
+func omitNewestVotes(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	batch, isBatch := reply.(*message.BallotBatch)
+	read, isRead := request.Message.(*message.Read)
+	if !isBatch || !isRead {
+		return false
+	}
+	own, _ := message.UnpackBallot(c.askOwnNode(&message.Read{Key: read.Key}))
+	sets := slices.DeleteFunc(slices.Clone(batch.Sets), func(set message.VoteSet) bool { return set.Version.Compare(own.Version) >= 0 })
+	// An empty batch is a refusal, which would let the client try another forwarder sooner.
+	if len(sets) > 0 {
+		request.Reply(&message.BallotBatch{Sets: sets})
+	}
+	return true
+}
+
+// discardWrite acknowledges a write, in whichever configuration it names, without storing or
+// forwarding it.
+func discardWrite(c *Colluder, request *rpc.Request) bool {
+	write, isWrite := request.Message.(*message.Write)
+	return isWrite && c.castVote(request, write, message.Vote{Status: message.VoteSaved, Ref: write.Ref}, nil)
+}
