@@ -17,7 +17,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// leaveDelay lets the exit announcements of a peer pass its upload limit before the socket closes.
+// leaveDelay lets the exit announcements of a peer pass its upload limit, and its last changes
+// reach the disk, before it stops.
 const leaveDelay = 200 * time.Millisecond
 
 // Options configure a Daemon.
@@ -115,7 +116,10 @@ func (d *Daemon) openResources(options Options) (*identity.Key, error) {
 }
 
 func (d *Daemon) leave() error {
-	d.Do((*node.Node).Leave)
+	d.Do(func(n *node.Node) {
+		n.Leave()
+		d.store.Sync(func() {})
+	})
 	time.Sleep(leaveDelay)
 	return nil
 }

@@ -1,0 +1,67 @@
+package pollen
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+)
+
+// Address names a record. Its text form is OWNER/NAME.
+type Address struct {
+	Owner Owner
+	// Name is 1 to MaxNameSize bytes of UTF-8, compared byte for byte. It may contain "/".
+	Name string
+}
+
+// ParseAddress parses the text form of an Address.
+func ParseAddress(text string) (Address, error) {
+	ownerText, name, found := strings.Cut(text, "/")
+	if !found {
+		return Address{}, fmt.Errorf("%w: address %.80q is not OWNER/NAME", ErrInvalid, text)
+	}
+	owner, err := ParseOwner(ownerText)
+	if err != nil {
+		return Address{}, fmt.Errorf("%w: owner %w", ErrInvalid, err)
+	}
+	return Address{owner, name}, record.ValidateName(name)
+}
+
+func (a Address) String() string { return a.Owner.String() + "/" + a.Name }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseAddress(string(text))
+	return err
+}
+
+func (a Address) deriveKey() keyspace.Key { return record.DeriveKey(identity.ID(a.Owner), a.Name) }
+
+// Hash is a SHA-256 digest. Its text form is 64 hexadecimal digits.
+type Hash [32]byte
+
+// ParseHash parses the text form of a Hash.
+func ParseHash(text string) (Hash, error) {
+	data, err := hex.DecodeString(text)
+	if err != nil || len(data) != len(Hash{}) {
+		return Hash{}, fmt.Errorf("%w: hash %.80q is not 64 hexadecimal digits", ErrInvalid, text)
+	}
+	return Hash(data), nil
+}
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) (err error) {
+	*h, err = ParseHash(string(text))
+	return err
+}

@@ -1,0 +1,55 @@
+package pollen
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/netfile"
+)
+
+// Options configure a Client. The zero value is ready to use.
+type Options struct {
+	// CacheDirectory keeps routes between runs, which saves hops and lets the client start
+	// without the bootstrap peers. Clients and networks may share it. Empty means no files.
+	CacheDirectory string
+	// ListenAddress is the local UDP address. The default is a free port.
+	ListenAddress string
+	// Logger receives diagnostics. The default discards them.
+	Logger *slog.Logger
+}
+
+// Client reads and writes records. It is opaque and safe for concurrent use. It never returns an
+// older version of an address than one that it has already returned or saved.
+//
+// An operation ends with ErrUnavailable at the deadline of its context, or after 10 seconds
+// if the context has none.
+type Client daemon.Daemon
+
+// Open returns a client that stores nothing for the network and needs no admission. It does not
+// wait for the network, so it succeeds offline too.
+func Open(network *Network, options Options) (*Client, error) {
+	d, err := daemon.Start(daemon.Options{
+		Network: (*netfile.Resolved)(network).Network(), ClientOnly: true,
+		DataDirectory: options.CacheDirectory, ListenAddress: options.ListenAddress, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open client: %w", err)
+	}
+	return (*Client)(d), nil
+}
+
+// Close saves the route cache and ends all operations with ErrClosed. It is idempotent.
+func (c *Client) Close() error { return c.getDaemon().Close() }
+
+func (c *Client) getDaemon() *daemon.Daemon { return (*daemon.Daemon)(c) }
+
+// computeTimeout returns the time until the deadline of ctx, or zero for the default.
+func computeTimeout(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return max(time.Until(deadline), time.Nanosecond)
+	}
+	return 0
+}

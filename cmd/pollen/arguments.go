@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/alecthomas/kong"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/record"
+)
+
+// recordName and recordAddress keep an argument byte for byte. kong's own decoders would replace
+// invalid UTF-8, and so name another record.
+type (
+	recordName    string
+	recordAddress pollen.Address
+)
+
+// Decode implements kong.MapperValue.
+func (n *recordName) Decode(decoder *kong.DecodeContext) error {
+	token, err := decoder.Scan.PopValue("name")
+	if err != nil {
+		return err
+	}
+	*n = recordName(fmt.Sprint(token.Value))
+	return record.ValidateName(string(*n))
+}
+
+// Decode implements kong.MapperValue.
+func (a *recordAddress) Decode(decoder *kong.DecodeContext) error {
+	token, err := decoder.Scan.PopValue("address")
+	if err != nil {
+		return err
+	}
+	return (*pollen.Address)(a).UnmarshalText(fmt.Append(nil, token.Value))
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/peer"
+	"pollen.example/pollen/supervisor"
+)
+
+const (
+	// peerThreadCount covers the event loop, and the disk or the API beside it. More threads only
+	// add memory and wake-ups.
+	peerThreadCount = 2
+	// peerGCPercent trades some CPU for a smaller heap.
+	peerGCPercent = 50
+
+	peerRole       = "peer"
+	supervisorRole = "supervisor"
+)
+
+// directoryFlags select the data directory of a daemon.
+type directoryFlags struct {
+	networkFlag
+
+	DataDir string `help:"The daemon's data directory (default: one for this network in the user's data directory)." placeholder:"DIR" type:"path"`
+}
+
+// locate returns the network and the data directory of role.
+func (f directoryFlags) locate(role string) (*pollen.Network, string, error) {
+	network, err := f.loadNetwork()
+	if err != nil {
+		return nil, "", err
+	}
+	directory, err := locateDataDirectory(f.DataDir, role, network.ID())
+	return network, directory, err
+}
+
+type daemonFlags struct {
+	directoryFlags
+
+	Listen      string     `help:"UDP address to bind (default: a free port for a peer; the network file's port for the supervisor)." placeholder:"HOST:PORT"`
+	APIListen   string     `help:"Loopback address of the HTTP API; empty for none. Port 0 picks one and keeps it (default: ${api_address})." default:"${api_address}" placeholder:"HOST:PORT"`
+	UploadLimit uint32     `help:"Upload limit in bytes per second (default: 125000 for a peer)." placeholder:"BYTES"`
+	LogLevel    slog.Level `help:"One of debug, info, warn and error." default:"info"`
+	LogFormat   string     `help:"One of text and json." default:"text" enum:"text,json"`
+}
+
+func (f daemonFlags) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// runningDaemon is a peer or a supervisor.
+type runningDaemon interface {
+	API() (url, token string)
+	Done() <-chan struct{}
+	Close() error
+}
+
+// serveUntilStopped waits for a signal or a failure, and closes daemon.
+func serveUntilStopped(ctx context.Context, daemon runningDaemon, directory string, logger *slog.Logger) error {
+	url, _ := daemon.API()
+	logger.Info("started", "version", findVersion(), "data_dir", directory, "api_url", url)
+	select {
+	case <-ctx.Done():
+	case <-daemon.Done():
+	}
+	logger.Info("stopping")
+	return daemon.Close()
+}
+
+type peerCommand struct {
+	daemonFlags
+
+	PublicAddress netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection." placeholder:"IP:PORT"`
+	Key           string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`
+}
+
+func (c *peerCommand) Run(ctx context.Context) error {
+	limitRuntime()
+	network, directory, err := c.locate(peerRole)
+	if err != nil {
+		return err
+	}
+	options := peer.Options{
+		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress,
+		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: c.newLogger(),
+	}
+	if c.Key != "" {
+		if options.APIKey, err = loadKey(c.Key); err != nil {
+			return err
+		}
+	}
+	p, err := peer.Start(network, options)
+	if err != nil {
+		return err
+	}
+	return serveUntilStopped(ctx, p, directory, options.Logger)
+}
+
+// limitRuntime keeps a peer process small, unless the environment tunes the runtime itself.
+func limitRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), peerThreadCount))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(peerGCPercent)
+	}
+}
+
+type supervisorCommand struct {
+	daemonFlags
+}
+
+func (c *supervisorCommand) Run(ctx context.Context) error {
+	network, directory, err := c.locate(supervisorRole)
+	if err != nil {
+		return err
+	}
+	logger := c.newLogger()
+	s, err := supervisor.Start(network, supervisor.Options{
+		DataDirectory: directory, ListenAddress: c.Listen, UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger,
+	})
+	if err != nil {
+		return addHint(err, fs.ErrNotExist, `--data-dir must be the directory that "pollen network init" created, or a backup of it`)
+	}
+	return serveUntilStopped(ctx, s, directory, logger)
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/peer"
+)
+
+// The exit codes besides 0.
+const (
+	exitError       = 1
+	exitUsage       = 2
+	exitNotFound    = 3
+	exitUnavailable = 4
+)
+
+// commandError is an error with an exit code and the user's next step.
+type commandError struct {
+	error
+
+	exitCode int
+	hint     string
+}
+
+func (e *commandError) Unwrap() error { return e.error }
+
+// addHint attaches hint to err if err matches cause.
+func addHint(err, cause error, hint string) error {
+	if errors.Is(err, cause) {
+		return &commandError{err, exitError, hint}
+	}
+	return err
+}
+
+func newUsageError(err error) error {
+	command := "pollen"
+	if invalid, ok := errors.AsType[*kong.ParseError](err); ok && invalid.Context != nil && invalid.Context.Selected() != nil {
+		command = invalid.Context.Selected().FullPath()
+	}
+	return &commandError{err, exitUsage, fmt.Sprintf("run \"%s --help\"", command)}
+}
+
+// knownCauses classifies the errors of the library. The first match applies.
+var knownCauses = []commandError{
+	{pollen.ErrNotFound, exitNotFound, ""},
+	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered, and a write may still take effect; try again, or find the cause with "pollen status" and "pollen get --trace"`},
+	{pollen.ErrInvalid, exitUsage, ""},
+	{pollen.ErrValueTooLarge, exitError, "split the value, or save a pointer to it"},
+	{pollen.ErrQuota, exitError, "the group of this record is full or busy; try again later"},
+	{peer.ErrLocked, exitError, "stop that daemon, or give each one its own --data-dir"},
+	{syscall.EADDRINUSE, exitError, "stop the program on that port, or choose another with --listen or --api-listen"},
+}
+
+// reportError prints err with its hint and returns the exit code.
+func reportError(err error) int {
+	classified := classifyError(err)
+	printProgress("pollen: %s", strings.ReplaceAll(err.Error(), "\n", "\n        "))
+	if classified.hint != "" {
+		printProgress("hint: %s", classified.hint)
+	}
+	return classified.exitCode
+}
+
+func classifyError(err error) commandError {
+	if classified, ok := errors.AsType[*commandError](err); ok {
+		return *classified
+	}
+	for _, cause := range knownCauses {
+		if errors.Is(err, cause.error) {
+			return cause
+		}
+	}
+	return commandError{exitCode: exitError}
+}

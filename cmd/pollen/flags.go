@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"pollen.example/pollen"
+)
+
+// progressInterval separates the progress lines of a slow operation.
+const progressInterval = 3 * time.Second
+
+type networkFlag struct {
+	Network string `help:"The network file." default:"network.toml" placeholder:"FILE" type:"path"`
+}
+
+func (f networkFlag) loadNetwork() (*pollen.Network, error) {
+	network, err := pollen.LoadNetwork(f.Network)
+	return network, addHint(err, fs.ErrNotExist, `name your network's file with --network, or create a network with "pollen network init"`)
+}
+
+type keyFlag struct {
+	Key string `help:"The owner's key file (default: ${key_file})." default:"${key_file}" placeholder:"FILE" type:"path"`
+}
+
+func loadKey(path string) (*pollen.Key, error) {
+	key, err := pollen.LoadKey(path)
+	return key, addHint(err, fs.ErrNotExist, `name your key with --key, or create one with "pollen keygen"`)
+}
+
+type jsonFlag struct {
+	JSON bool `help:"Print JSON."`
+}
+
+// printResult writes value as one line of JSON, or else text.
+func (f jsonFlag) printResult(value any, text string) error {
+	if f.JSON {
+		return json.NewEncoder(os.Stdout).Encode(value)
+	}
+	_, err := os.Stdout.WriteString(text)
+	return err
+}
+
+type timeoutFlag struct {
+	Timeout time.Duration `help:"Time after which the operation is unavailable." default:"10s"`
+}
+
+// Validate is a kong hook.
+func (f timeoutFlag) Validate() error {
+	if f.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", f.Timeout)
+	}
+	return nil
+}
+
+// runWithProgress runs operation within the timeout, and reports the wait if it is long.
+func (f timeoutFlag) runWithProgress(ctx context.Context, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	finished := make(chan error, 1)
+	go func() { finished <- operation(ctx) }()
+	for elapsed := progressInterval; ; elapsed += progressInterval {
+		select {
+		case err := <-finished:
+			return err
+		case <-time.After(progressInterval):
+			printProgress("waiting for the network (%s of %s)", elapsed, f.Timeout)
+		}
+	}
+}
+
+// clientFlags are those of the commands that contact the network without a daemon.
+type clientFlags struct {
+	networkFlag
+	timeoutFlag
+	jsonFlag
+
+	CacheDir string `help:"Directory of the route cache; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR"`
+}
+
+func (f clientFlags) openClient() (*pollen.Client, error) {
+	network, err := f.loadNetwork()
+	if err != nil {
+		return nil, err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return pollen.Open(network, pollen.Options{CacheDirectory: f.CacheDir, Logger: logger})
+}
+
+// useClient runs operation on a new client, within the timeout.
+func (f clientFlags) useClient(ctx context.Context, operation func(context.Context, *pollen.Client) error) error {
+	client, err := f.openClient()
+	if err != nil {
+		return err
+	}
+	err = f.runWithProgress(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+	return errors.Join(err, client.Close())
+}

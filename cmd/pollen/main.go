@@ -1,0 +1,86 @@
+// Command pollen creates Pollen networks, runs their daemons, and reads and writes records.
+// docs/cli.md is its manual.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strconv"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/supervisor"
+)
+
+// version is set by the linker.
+var version string
+
+const description = `A distributed hash table for owner-signed records that tolerates colluding peers.
+
+Settings come from flags, then POLLEN_* environment variables, then the configuration file.
+
+Exit codes: 0 success, 1 error, 2 usage, 3 not found, 4 unavailable.`
+
+// commandLine is the grammar of the program.
+type commandLine struct {
+	Config  string           `help:"TOML file with default settings (default: ${config_file})." placeholder:"FILE" type:"path"`
+	Version kong.VersionFlag `help:"Print the version." env:"-"`
+
+	Keygen keygenCommand `cmd:"" group:"Records" help:"Create an owner key and print the owner id."`
+	Put    putCommand    `cmd:"" group:"Records" help:"Save a value from a file or standard input."`
+	Get    getCommand    `cmd:"" group:"Records" help:"Write a value to standard output, byte for byte."`
+	Delete deleteCommand `cmd:"" group:"Records" help:"Replace a record with a tombstone."`
+	Watch  watchCommand  `cmd:"" group:"Records" help:"Print records and then each new version."`
+	Blob   blobCommand   `cmd:"" group:"Records" help:"Save and read immutable values by their hash."`
+
+	Peer       peerCommand       `cmd:"" group:"Daemons" help:"Run a peer and its local HTTP API."`
+	Supervisor supervisorCommand `cmd:"" group:"Daemons" help:"Run the supervisor and its status page."`
+	Status     statusCommand     `cmd:"" group:"Daemons" help:"Show the state of a local daemon, or else of the network."`
+
+	Network networkCommand `cmd:"" group:"Operators" help:"Create a network or replace its supervisor key."`
+	Ring    ringCommand    `cmd:"" group:"Operators" help:"Inspect and repair the ring through the running supervisor."`
+
+	Completion completionCommand `cmd:"" help:"Print a completion script for a shell."`
+	Complete   completeCommand   `cmd:"" hidden:"" passthrough:""`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := run(ctx, os.Args[1:]); err != nil {
+		os.Exit(reportError(err))
+	}
+}
+
+func run(ctx context.Context, arguments []string) error {
+	parser := kong.Must(new(commandLine),
+		kong.Name("pollen"), kong.Description(description), kong.DefaultEnvars("POLLEN"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Vars{
+			"version": "pollen " + findVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
+			"cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,
+			"group_size": strconv.Itoa(supervisor.DefaultGroupSize), "genesis_peers": strconv.Itoa(supervisor.DefaultGenesisPeers),
+		})
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		return newUsageError(err)
+	}
+	return command.Run()
+}
+
+func findVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return build.Main.Version
+	}
+	return version
+}
+
+// printProgress writes one line to standard error, which keeps standard output for results.
+func printProgress(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"path/filepath"
+	"strings"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/supervisor"
+)
+
+type networkCommand struct {
+	Init       networkInitCommand `cmd:"" help:"Create the supervisor's key and the public network file."`
+	ReplaceKey replaceKeyCommand  `cmd:"" help:"Replace the supervisor's key in three steps."`
+}
+
+type networkInitCommand struct {
+	directoryFlags
+	jsonFlag
+
+	Address      string   `help:"UDP address at which peers reach the supervisor. The default serves this machine only." default:"127.0.0.1:7400"`
+	Bootstrap    []string `help:"Reachable peers that new clients ask first." placeholder:"[ID@]HOST:PORT"`
+	GroupSize    int      `help:"Slots in a full group, at most 64." default:"${group_size}"`
+	GenesisPeers int      `help:"Number of registered peers at which the ring is created." default:"${genesis_peers}"`
+	GenesisDepth int      `help:"The ring starts with 2^depth groups." default:"0"`
+	Timing       string   `help:"Intervals: production (minutes), local (seconds), or auto for local on loopback." default:"auto" enum:"auto,production,local"`
+}
+
+func (c *networkInitCommand) Run() error {
+	if c.GroupSize < 1 || c.GenesisPeers < 1 {
+		return newUsageError(fmt.Errorf("--group-size is %d and --genesis-peers is %d, minimum is 1", c.GroupSize, c.GenesisPeers))
+	}
+	address, _ := netip.ParseAddrPort(c.Address)
+	isLoopback := address.Addr().IsLoopback() || strings.HasPrefix(c.Address, "localhost:")
+	genesis := supervisor.Genesis{
+		Address: c.Address, Bootstrap: c.Bootstrap, GroupSize: c.GroupSize, GenesisPeers: c.GenesisPeers, GenesisDepth: c.GenesisDepth,
+		LocalTiming: c.Timing == "local" || c.Timing == "auto" && isLoopback, ID: supervisor.GenerateNetworkID(),
+	}
+	directory, err := locateDataDirectory(c.DataDir, supervisorRole, genesis.ID)
+	if err != nil {
+		return err
+	}
+	network, err := supervisor.CreateNetwork(directory, c.Network, genesis)
+	if err != nil {
+		return addHint(err, fs.ErrExist, "a network is never overwritten; choose another --network and --data-dir")
+	}
+	const text = `Created network %s.
+  Public file:  %s
+  Secret key:   %s (back it up)
+Next, start the supervisor and at least %d peers:
+  pollen supervisor --network %[2]q --data-dir %[5]q
+  pollen peer --network %[2]q --data-dir DIR
+`
+	return c.printResult(map[string]string{"network_id": network.ID(), "network_file": c.Network, "data_dir": directory},
+		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), c.GenesisPeers, directory))
+}
+
+type replaceKeyCommand struct {
+	directoryFlags
+
+	Step string `arg:"" enum:"prepare,activate,retire" help:"prepare (accept a new key), activate (sign with it) or retire (reject the old key)."`
+}
+
+func (c *replaceKeyCommand) Run() error {
+	_, directory, err := c.locate(supervisorRole)
+	if err != nil {
+		return err
+	}
+	var next string
+	switch c.Step {
+	case "prepare":
+		err, next = supervisor.PrepareKey(directory, c.Network), `Distribute it. When nearly all peers and clients have it, run the step "activate".`
+	case "activate":
+		err = addHint(supervisor.ActivateKey(directory, c.Network), fs.ErrNotExist, `run the step "prepare" first`)
+		next = `Back up the new key, restart the supervisor and distribute the file. When every group has reconfigured, run the step "retire".`
+	default:
+		err, next = supervisor.RetireKeys(c.Network), "Distribute it and restart the supervisor."
+	}
+	if err == nil {
+		_, err = fmt.Printf("Updated %s. %s\n", c.Network, next)
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen.example/pollen"
+)
+
+// readFlags are those of the commands that read one value.
+type readFlags struct {
+	clientFlags
+
+	Trace bool `help:"Print each hop, timeout and rejected answer to standard error."`
+}
+
+// printValue writes the value that get returns for address.
+func (f readFlags) printValue(ctx context.Context, address pollen.Address, get func(context.Context, *pollen.Client) (*pollen.Record, error)) error {
+	if f.Trace {
+		ctx = pollen.WithTrace(ctx, func(event pollen.TraceEvent) {
+			printProgress("%8.1f ms  %-8s  %-8.8s  %s", float64(event.Elapsed)/float64(time.Millisecond), event.Kind, event.Peer, event.Detail)
+		})
+	}
+	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		found, err := get(ctx, client)
+		var value string
+		if err == nil {
+			value = string(found.Value)
+		}
+		return errors.Join(err, f.printResult(pollen.Result{Address: address, Record: found, Err: err}, value))
+	})
+}
+
+type getCommand struct {
+	readFlags
+
+	Address recordAddress `arg:"" help:"OWNER/NAME."`
+}
+
+func (c *getCommand) Run(ctx context.Context) error {
+	address := pollen.Address(c.Address)
+	return c.printValue(ctx, address, func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
+		return client.Get(ctx, address)
+	})
+}
+
+type blobGetCommand struct {
+	readFlags
+
+	Address recordAddress `arg:"" help:"OWNER/HASH."`
+}
+
+func (c *blobGetCommand) Run(ctx context.Context) error {
+	valueHash, err := pollen.ParseHash(c.Address.Name)
+	if err != nil {
+		return err
+	}
+	return c.printValue(ctx, pollen.Address(c.Address), func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
+		return client.GetBlob(ctx, c.Address.Owner, valueHash)
+	})
+}
+
+type watchCommand struct {
+	clientFlags
+
+	Count     uint            `help:"Exit after this many lines (default: never)."`
+	Addresses []recordAddress `arg:"" name:"address" help:"OWNER/NAME."`
+}
+
+func (c *watchCommand) Run(ctx context.Context) (err error) {
+	client, err := c.openClient()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, client.Close()) }()
+	addresses := make([]pollen.Address, len(c.Addresses))
+	for index, address := range c.Addresses {
+		addresses[index] = pollen.Address(address)
+	}
+	results, err := client.Watch(ctx, addresses...)
+	if err != nil {
+		return err
+	}
+	warning := time.AfterFunc(c.Timeout, func() { printProgress("no quorum has answered within %s; still trying", c.Timeout) })
+	lineCount := uint(0)
+	for result := range results {
+		warning.Stop()
+		lineCount++
+		if err := c.printResult(result, formatResult(result)); err != nil || lineCount == c.Count {
+			return err
+		}
+	}
+	return nil
+}
+
+// formatResult returns one line: address, outcome, sequence and quoted value, separated by tabs.
+func formatResult(result pollen.Result) string {
+	line := result.Address.String() + "\t" + result.Outcome()
+	if result.Record != nil {
+		line += fmt.Sprintf("\t%d", result.Record.Sequence)
+	}
+	if result.Err == nil {
+		line += fmt.Sprintf("\t%q", result.Record.Value)
+	}
+	return line + "\n"
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"pollen.example/pollen"
+)
+
+type keygenCommand struct {
+	keyFlag
+	jsonFlag
+
+	Show bool `help:"Print the owner id of an existing key instead." env:"-"`
+}
+
+func (c *keygenCommand) Run() (err error) {
+	key := pollen.GenerateKey()
+	if c.Show {
+		key, err = loadKey(c.Key)
+	} else {
+		err = addHint(key.Save(c.Key), fs.ErrExist, "a key is never overwritten; choose another --key, or print this key's owner id with --show")
+	}
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string]any{"owner": key.Owner(), "key_file": c.Key}, key.Owner().String()+"\n")
+}
+
+// writeFlags are those of the commands that sign a record.
+type writeFlags struct {
+	clientFlags
+	keyFlag
+}
+
+// saveRecord runs save with the owner's key and prints the address of its result.
+func (f writeFlags) saveRecord(ctx context.Context, save func(context.Context, *pollen.Client, *pollen.Key) (*pollen.Record, error)) error {
+	key, err := loadKey(f.Key)
+	if err != nil {
+		return err
+	}
+	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		saved, err := save(ctx, client, key)
+		switch {
+		case err != nil:
+			return err
+		case saved.Kind == pollen.KindBlob:
+			return f.printResult(map[string]any{"owner": saved.Owner, "value_hash": saved.ValueHash}, fmt.Sprintf("%s/%s\n", saved.Owner, saved.ValueHash))
+		default:
+			return f.printResult(saved.Receipt(), saved.Address().String()+"\n")
+		}
+	})
+}
+
+// readValue returns the content of path, or of standard input for "-". It ends early with ctx.
+func readValue(ctx context.Context, path string) (value []byte, err error) {
+	input := os.Stdin
+	if path != "-" {
+		if input, err = os.Open(path); err != nil {
+			return nil, fmt.Errorf("read value: %w", err)
+		}
+		defer input.Close()
+	}
+	finished := make(chan error, 1)
+	var content []byte
+	go func() {
+		var err error
+		content, err = io.ReadAll(io.LimitReader(input, pollen.MaxValueSize+1))
+		finished <- err
+	}()
+	select {
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case err = <-finished:
+		value = content
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read value: %w", err)
+	}
+	if len(value) > pollen.MaxValueSize {
+		return nil, fmt.Errorf("%w: %s exceeds the limit of %d bytes", pollen.ErrValueTooLarge, input.Name(), pollen.MaxValueSize)
+	}
+	return value, nil
+}
+
+type putCommand struct {
+	writeFlags
+
+	ExpiresIn time.Duration `help:"Lifetime of the value, such as 90s or 24h (default: unlimited)."`
+	Name      recordName    `arg:"" help:"1 to 255 bytes of UTF-8."`
+	File      string        `arg:"" default:"-" help:"The value, at most 4096 bytes (default: standard input)."`
+}
+
+func (c *putCommand) Run(ctx context.Context) error {
+	if c.ExpiresIn != 0 && c.ExpiresIn < time.Second {
+		return fmt.Errorf("%w: --expires-in is %s, minimum is 1s", pollen.ErrInvalid, c.ExpiresIn)
+	}
+	value, err := readValue(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	var expiresAt time.Time
+	if c.ExpiresIn != 0 {
+		expiresAt = time.Now().Add(c.ExpiresIn)
+	}
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.Put(ctx, key, string(c.Name), value, pollen.WithExpiry(expiresAt))
+	})
+}
+
+type deleteCommand struct {
+	writeFlags
+
+	Name recordName `arg:"" help:"The name of the record."`
+}
+
+func (c *deleteCommand) Run(ctx context.Context) error {
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.Delete(ctx, key, string(c.Name))
+	})
+}
+
+type blobCommand struct {
+	Put blobPutCommand `cmd:"" help:"Save an immutable value and print its address, OWNER/HASH."`
+	Get blobGetCommand `cmd:"" help:"Write a blob to standard output."`
+}
+
+type blobPutCommand struct {
+	writeFlags
+
+	File string `arg:"" default:"-" help:"The value, at most 4096 bytes (default: standard input)."`
+}
+
+func (c *blobPutCommand) Run(ctx context.Context) error {
+	value, err := readValue(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.PutBlob(ctx, key, value)
+	})
+}

@@ -1,0 +1,45 @@
+package pollen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/record"
+)
+
+// The errors of a Client. Test for them with [errors.Is].
+var (
+	// ErrNotFound means that a quorum holds no value at the address.
+	ErrNotFound = errors.New("not found")
+	// ErrDeleted means that the latest version is a tombstone. It also matches ErrNotFound.
+	ErrDeleted = fmt.Errorf("%w: deleted by its owner", ErrNotFound)
+	// ErrExpired means that the latest version has expired. It also matches ErrNotFound.
+	ErrExpired = fmt.Errorf("%w: expired", ErrNotFound)
+	// ErrUnavailable means that no quorum answered in time. A write may still take effect.
+	ErrUnavailable = lookup.ErrUnavailable
+	// ErrSuperseded means that the network holds a newer version than the record to publish.
+	ErrSuperseded = lookup.ErrSuperseded
+	// ErrQuota means that the group of the address is full or limits its write rate.
+	ErrQuota = lookup.ErrQuota
+	// ErrValueTooLarge means that a value has more than MaxValueSize bytes.
+	ErrValueTooLarge = record.ErrValueTooLarge
+	// ErrInvalid means that a name, a field or a signature is invalid.
+	ErrInvalid = record.ErrInvalid
+	// ErrClosed means that the Client was closed.
+	ErrClosed = daemon.ErrClosed
+)
+
+// wrapError names the failed operation. A context deadline also counts as ErrUnavailable.
+func wrapError(operation string, subject any, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%s %s: %w: %w", operation, subject, ErrUnavailable, err)
+	default:
+		return fmt.Errorf("%s %s: %w", operation, subject, err)
+	}
+}

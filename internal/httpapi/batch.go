@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"pollen.example/pollen"
+)
+
+const (
+	// maxBatchSize limits the addresses of one lookup or watch request.
+	maxBatchSize     = 1000
+	maxBatchBodySize = 2 << 20
+	// keepAliveInterval separates the comments that reveal a dead event stream.
+	keepAliveInterval = 15 * time.Second
+)
+
+// parseAddresses returns the addresses in the query of a GET, or else in the JSON body.
+func (a *peerAPI) parseAddresses(r *http.Request) ([]pollen.Address, error) {
+	var request struct {
+		Addresses []string `json:"addresses"`
+	}
+	if r.Method != http.MethodPost {
+		request.Addresses = r.URL.Query()["address"]
+	} else if err := ReadJSON(r, maxBatchBodySize, &request); err != nil {
+		return nil, err
+	}
+	if count := len(request.Addresses); count == 0 || count > maxBatchSize {
+		return nil, newBadRequest("the request has %d addresses, expected 1 to %d", count, maxBatchSize)
+	}
+	addresses := make([]pollen.Address, len(request.Addresses))
+	for index, text := range request.Addresses {
+		var err error
+		if addresses[index], err = a.parseAddress(text); err != nil {
+			return nil, fmt.Errorf("addresses[%d]: %w", index, err)
+		}
+	}
+	return addresses, nil
+}
+
+func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
+	addresses, err := a.parseAddresses(r)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(w, map[string][]pollen.Result{"results": a.client.GetBatch(r.Context(), addresses)})
+}
+
+func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
+	addresses, err := a.parseAddresses(r)
+	if err != nil {
+		return err
+	}
+	if !a.watchSlots.TryAcquire(int64(len(addresses))) {
+		return NewProblem(http.StatusTooManyRequests, "quota", "open watches would exceed the limit of %d addresses", pollen.MaxWatches)
+	}
+	defer a.watchSlots.Release(int64(len(addresses)))
+	results, err := a.client.Watch(r.Context(), addresses...)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	if r.Method != http.MethodHead {
+		streamResults(w, results)
+	}
+	return nil
+}
+
+// streamResults writes server-sent events until results is closed or the client has gone.
+func streamResults(w http.ResponseWriter, results <-chan pollen.Result) {
+	controller := http.NewResponseController(w)
+	err := controller.SetReadDeadline(time.Time{})
+	keepAlive := time.NewTicker(keepAliveInterval)
+	defer keepAlive.Stop()
+	for err == nil && controller.Flush() == nil {
+		select {
+		case result, isOpen := <-results:
+			if !isOpen {
+				return
+			}
+			var data []byte
+			if data, err = json.Marshal(result); err == nil {
+				_, err = fmt.Fprintf(w, "data: %s\n\n", data)
+			}
+		case <-keepAlive.C:
+			_, err = fmt.Fprint(w, ": keep-alive\n\n")
+		}
+	}
+}

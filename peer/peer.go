@@ -1,0 +1,104 @@
+// Package peer runs a Pollen peer inside a program. A peer is a client that also stores records
+// and votes for the network, at about one group slot on average.
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/netfile"
+)
+
+// ownerKeyFileName is the default key of the HTTP API, in the data directory.
+const ownerKeyFileName = "owner.key"
+
+// ErrLocked means that another daemon uses the data directory.
+var ErrLocked = daemon.ErrLocked
+
+// Options configure a Peer. Only DataDirectory is required.
+type Options struct {
+	// DataDirectory holds the peer's identity and records. It belongs to one network, and one
+	// peer at a time can open it.
+	DataDirectory string
+	// ListenAddress is the local UDP address. The default is a free port, kept across restarts.
+	ListenAddress string
+	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
+	PublicAddress netip.AddrPort
+	// UploadLimit is in bytes per second. Zero selects the default.
+	UploadLimit int
+	// APIAddress, if set, serves the HTTP API on that loopback address. With port 0, a free port
+	// is chosen and kept across restarts.
+	APIAddress string
+	// APIKey signs the HTTP API's records of the owner "self". The default is the file owner.key
+	// in DataDirectory, which is created if necessary.
+	APIKey *pollen.Key
+	// Logger receives diagnostics. The default discards them.
+	Logger *slog.Logger
+}
+
+// Peer is a running peer. Its embedded client reads and writes records.
+type Peer struct {
+	*pollen.Client
+
+	// api is nil without Options.APIAddress.
+	api *httpapi.Server
+}
+
+// Start starts a peer. It does not wait for the network: the peer registers in the background,
+// and its client works without that.
+func Start(network *pollen.Network, options Options) (*Peer, error) {
+	d, err := daemon.Start(daemon.Options{
+		Network: (*netfile.Resolved)(network).Network(), DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress,
+		PublicAddress: options.PublicAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start peer: %w", err)
+	}
+	p := &Peer{Client: (*pollen.Client)(d)}
+	if options.APIAddress != "" {
+		if err := p.startAPI(options); err != nil {
+			return nil, errors.Join(fmt.Errorf("start peer: %w", err), p.Close())
+		}
+	}
+	return p, nil
+}
+
+func (p *Peer) startAPI(options Options) (err error) {
+	key := options.APIKey
+	if key == nil {
+		saved, err := keyfile.LoadOrCreate(filepath.Join(options.DataDirectory, ownerKeyFileName))
+		if err != nil {
+			return err
+		}
+		key = (*pollen.Key)(saved)
+	}
+	p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, httpapi.NewPeerRoutes(p.Client, key), options.Logger)
+	return err
+}
+
+// API returns the base URL and the bearer token of the HTTP API, or empty strings if it is off.
+func (p *Peer) API() (url, token string) {
+	if p.api == nil {
+		return "", ""
+	}
+	return p.api.URL, p.api.Token
+}
+
+// Done returns a channel that is closed when the peer has stopped: after Close, or by itself
+// after a socket failure or disk corruption. Close then returns the cause.
+func (p *Peer) Done() <-chan struct{} { return (*daemon.Daemon)(p.Client).Done() }
+
+// Close tells the peer's groups that it leaves, and stops it. It is idempotent.
+func (p *Peer) Close() (err error) {
+	if p.api != nil {
+		err = p.api.Close()
+	}
+	return errors.Join(err, p.Client.Close())
+}

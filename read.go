@@ -1,0 +1,125 @@
+package pollen
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+)
+
+// maxBatchConcurrency limits the lookups of one GetBatch that are in progress.
+const maxBatchConcurrency = 256
+
+// Result is the outcome of reading one address: Record and Err are those of [Client.Get].
+type Result struct {
+	Address Address
+	Record  *Record
+	Err     error
+}
+
+// Outcome returns "ok", "not_found", "deleted", "expired", "invalid", "quota" or "unavailable".
+func (r Result) Outcome() string {
+	switch {
+	case r.Err == nil:
+		return "ok"
+	case errors.Is(r.Err, ErrDeleted):
+		return "deleted"
+	case errors.Is(r.Err, ErrExpired):
+		return "expired"
+	case errors.Is(r.Err, ErrNotFound):
+		return "not_found"
+	case errors.Is(r.Err, ErrInvalid):
+		return "invalid"
+	case errors.Is(r.Err, ErrQuota):
+		return "quota"
+	default:
+		return "unavailable"
+	}
+}
+
+// MarshalJSON implements json.Marshaler, in the format of the HTTP API.
+func (r Result) MarshalJSON() ([]byte, error) {
+	fields := struct {
+		Address Address `json:"address"`
+		Outcome string  `json:"outcome"`
+		Detail  string  `json:"detail,omitzero"`
+		Hash    Hash    `json:"hash,omitzero"`
+		Record  *Record `json:"record,omitzero"`
+	}{Address: r.Address, Outcome: r.Outcome(), Record: r.Record}
+	if r.Err != nil {
+		fields.Detail = r.Err.Error()
+	}
+	if r.Record != nil {
+		fields.Hash = r.Record.Hash()
+	}
+	return json.Marshal(fields)
+}
+
+// Get returns the latest saved version at address, or a newer one whose write is in progress.
+// ErrNotFound is as reliable as a value: a quorum has confirmed it. With ErrDeleted and
+// ErrExpired, Get also returns the signed record.
+func (c *Client) Get(ctx context.Context, address Address) (*Record, error) {
+	if err := record.ValidateName(address.Name); err != nil {
+		return nil, wrapError("get", address, err)
+	}
+	found, err := c.read(ctx, address.deriveKey())
+	return found, wrapError("get", address, err)
+}
+
+// GetBatch reads all addresses concurrently and returns their results in the same order. Each
+// succeeds or fails by itself.
+func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
+	results := make([]Result, len(addresses))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxBatchConcurrency)
+	for index, address := range addresses {
+		lookups.Go(func() error {
+			found, err := c.Get(ctx, address)
+			results[index] = Result{address, found, err}
+			return nil
+		})
+	}
+	_ = lookups.Wait() // The errors are in results.
+	return results
+}
+
+// GetBlob returns the blob of owner whose value has the SHA-256 valueHash.
+func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Record, error) {
+	found, err := c.read(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash))
+	return found, wrapError("get blob", valueHash, err)
+}
+
+func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
+	options := lookup.GetOptions{Timeout: computeTimeout(ctx), Trace: findTracer(ctx)}
+	result, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(lookup.GetResult, error)) env.Cancel {
+		return n.Client.Get(key, options, func(result lookup.GetResult) { finish(result, nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return convertResult(result)
+}
+
+func convertResult(result lookup.GetResult) (*Record, error) {
+	switch {
+	case result.Err != nil:
+		return nil, result.Err
+	case result.Record == nil:
+		return nil, ErrNotFound
+	case result.Record.Kind == record.KindTombstone:
+		return newRecord(result.Record), ErrDeleted
+	case result.Expired || result.Record.Pruned:
+		return newRecord(result.Record), ErrExpired
+	default:
+		return newRecord(result.Record), nil
+	}
+}

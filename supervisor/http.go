@@ -1,0 +1,108 @@
+package supervisor
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/supervise"
+)
+
+//go:embed page/index.html page/status.js page/status.css
+var pageFiles embed.FS
+
+func (s *Supervisor) buildRoutes() []httpapi.Route {
+	return httpapi.AddMetrics(s.collectMetrics, []httpapi.Route{
+		newPageRoute("/", "index.html", "text/html"),
+		newPageRoute("/status.js", "status.js", "text/javascript"),
+		newPageRoute("/status.css", "status.css", "text/css"),
+		{Method: http.MethodGet, Path: "/v1/status", Handler: s.getStatus},
+		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Handler: newActionHandler(s.RecoverRange)},
+		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/reopen", Handler: newActionHandler(s.ReopenRange)},
+		httpapi.NewHealthRoute("live", s.checkLiveness),
+		httpapi.NewHealthRoute("ready", s.checkReadiness),
+	})
+}
+
+// newPageRoute serves a file of the status page. It needs no token, because the page holds no
+// data: its script reads the token from the URL fragment.
+func newPageRoute(path, fileName, contentType string) httpapi.Route {
+	return httpapi.Route{Method: http.MethodGet, Path: path, IsPublic: true, Handler: func(w http.ResponseWriter, _ *http.Request) error {
+		content, err := pageFiles.ReadFile("page/" + fileName)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		return httpapi.WriteBody(w, contentType+"; charset=utf-8", content)
+	}}
+}
+
+func (s *Supervisor) getStatus(w http.ResponseWriter, _ *http.Request) error {
+	status, err := s.Status()
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, status)
+}
+
+func newActionHandler(run func(context.Context, string) (Configuration, error)) httpapi.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		configuration, err := run(r.Context(), r.PathValue("prefix"))
+		switch {
+		case err == nil:
+			return httpapi.WriteJSON(w, configuration)
+		case errors.Is(err, ErrUnknownRange):
+			return httpapi.NewProblem(http.StatusNotFound, "unknown_range", "%v", err)
+		default:
+			return httpapi.NewProblem(http.StatusConflict, "refused", "%v", err)
+		}
+	}
+}
+
+func (s *Supervisor) checkLiveness(context.Context) error {
+	status, err := s.Status()
+	if err == nil && status.StorageError != "" {
+		return errors.New("storage: " + status.StorageError)
+	}
+	return err
+}
+
+func (s *Supervisor) checkReadiness(context.Context) error {
+	status, err := s.Status()
+	if err == nil && (status.State != supervise.StateRunning || len(status.Gaps) > 0) {
+		return fmt.Errorf("state is %s, with %d gaps in the ring", status.State, len(status.Gaps))
+	}
+	return err
+}
+
+func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
+	status, err := s.Status()
+	if err != nil {
+		return
+	}
+	groupCounts := map[string]float64{supervise.HealthOK: 0, supervise.HealthListExhausted: 0, supervise.HealthSilent: 0}
+	var recordCount uint64
+	for _, group := range status.Groups {
+		groupCounts[group.Health]++
+		recordCount += group.RecordCount
+	}
+	for health, count := range groupCounts {
+		samples.AddGauge("groups", "Groups, by health.", count, httpapi.Labels{"health": health})
+	}
+	admission := status.Admission
+	samples.AddFlag("supervisor_running", "Whether the supervisor signs candidate lists.", status.State == supervise.StateRunning)
+	samples.AddFlag("storage_failing", "Whether writes to the disk fail.", status.StorageError != "")
+	samples.AddGauge("ring_gaps", "Ranges without a known configuration.", float64(len(status.Gaps)), nil)
+	samples.AddGauge("ring_records", "Records in the network, as members estimate.", float64(recordCount), nil)
+	samples.AddGauge("registered_peers", "Registered peers that answer.", float64(admission.PeerCount), nil)
+	samples.AddGauge("registered_addresses", "Distinct addresses in the registry.", float64(admission.AddressCount), nil)
+	samples.AddGauge("registration_work", "Expected hashes for the next registration.", float64(admission.Work), nil)
+	samples.AddCounter("registrations", "Registrations and renewals.", admission.RegistrationCount, nil)
+	samples.AddCounter("refused_registrations", "Refused registrations.", admission.RefusalCount, nil)
+	samples.AddCounter("failed_challenges", "Sampled peers that did not answer.", admission.FailedChallengeCount, nil)
+	samples.AddCounter("candidate_lists", "Signed candidate lists.", status.ListCount, nil)
+	samples.AddCounter("countersignatures", "Countersigned configurations.", status.CountersignatureCount, nil)
+}

@@ -1,0 +1,98 @@
+package supervisor
+
+import (
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/supervise"
+)
+
+// Status is the supervisor's view of the network.
+type Status struct {
+	// Role is "supervisor".
+	Role      string `json:"role"`
+	NetworkID string `json:"network_id"`
+	// State is "awaiting_genesis", "refilling" (after a restart) or "running".
+	State string `json:"state"`
+	// Groups are in key order.
+	Groups []Group `json:"groups"`
+	// Gaps are the prefixes without a known configuration.
+	Gaps      []string  `json:"gaps"`
+	Admission Admission `json:"admission"`
+	// ListCount and CountersignatureCount count the signatures since the start.
+	ListCount             uint64 `json:"list_count"`
+	CountersignatureCount uint64 `json:"countersignature_count"`
+	// StorageError is set while writes to the disk fail.
+	StorageError string `json:"storage_error,omitzero"`
+}
+
+// Group describes the newest known configuration of one range.
+type Group struct {
+	Configuration
+
+	// Era is the number of reopenings of the range.
+	Era uint16 `json:"era"`
+	// Health is "ok", "list_exhausted" (writes are refused) or "silent" (possibly stalled).
+	Health string `json:"health"`
+	// Size is the number of members, and RegisteredCount the number that hold a lease.
+	Size            int `json:"size"`
+	RegisteredCount int `json:"registered_count"`
+	// AgeSeconds is the time since the configuration became known.
+	AgeSeconds int64 `json:"age_seconds"`
+	// Resize is "split" or "merge" while one is ordered.
+	Resize string `json:"resize,omitzero"`
+	// RecordCount and ByteCount are the members' estimates.
+	RecordCount uint64 `json:"record_count"`
+	ByteCount   uint64 `json:"byte_count"`
+}
+
+// Admission describes the registry of peers.
+type Admission struct {
+	// PeerCount is the number of registered peers that answer.
+	PeerCount int `json:"peer_count"`
+	// EntryCount includes abandoned registrations, and AddressCount is their distinct addresses.
+	EntryCount   int `json:"entry_count"`
+	AddressCount int `json:"address_count"`
+	// Demand is the recent number of registrations and renewals per second.
+	Demand float64 `json:"demand"`
+	// Work is the expected number of hashes that the next registration costs.
+	Work uint32 `json:"work"`
+	// RegistrationCount, RefusalCount and FailedChallengeCount count events since the start.
+	RegistrationCount    uint64 `json:"registration_count"`
+	RefusalCount         uint64 `json:"refusal_count"`
+	FailedChallengeCount uint64 `json:"failed_challenge_count"`
+}
+
+// Status returns a snapshot. Its only error is pollen.ErrClosed.
+func (s *Supervisor) Status() (status Status, err error) {
+	err = pollen.ErrClosed
+	s.daemon.Do(func(state *supervise.Supervisor) {
+		status, err = describeStatus(state.Status()), nil
+		if storeErr := s.daemon.StoreError(); storeErr != nil {
+			status.StorageError = storeErr.Error()
+		}
+	})
+	status.NetworkID = s.network.ID()
+	return status, err
+}
+
+func describeStatus(local supervise.Status) Status {
+	status := Status{
+		Role: "supervisor", State: local.State, Groups: []Group{}, Gaps: []string{},
+		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures,
+		Admission: Admission{
+			PeerCount: local.PeerCount, EntryCount: local.EntryCount, AddressCount: local.AddressCount,
+			Demand: local.Demand, Work: local.Work, RegistrationCount: local.Counters.Registrations,
+			RefusalCount: local.Counters.RefusedRegistrations, FailedChallengeCount: local.Counters.FailedChallenges,
+		},
+	}
+	for _, group := range local.Groups {
+		status.Groups = append(status.Groups, Group{
+			Configuration: describeRef(group.Ref), Era: group.Era, Health: group.Health,
+			Size: group.Size, RegisteredCount: group.RegisteredCount, AgeSeconds: int64(group.Age.Seconds()),
+			Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
+		})
+	}
+	for _, gap := range local.Gaps {
+		status.Gaps = append(status.Gaps, gap.String())
+	}
+	return status
+}

@@ -1,0 +1,139 @@
+// Package supervisor creates Pollen networks and runs their supervisor inside a program. The
+// supervisor admits peers and samples the candidates for each group. It holds no records, and
+// lookups do not depend on it.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/supervise"
+)
+
+// The errors of this package. Test for them with [errors.Is].
+var (
+	// ErrLocked means that another daemon uses the data directory.
+	ErrLocked = daemon.ErrLocked
+	// ErrUnknownRange means that no group or gap has exactly the given prefix.
+	ErrUnknownRange = supervise.ErrUnknownRange
+	// ErrNotStalled means that no majority of the group requests a recovery.
+	ErrNotStalled = supervise.ErrNotStalled
+	// ErrRangeAlive means that a majority of the group answers, so it must not be reopened.
+	ErrRangeAlive = supervise.ErrRangeAlive
+	// ErrTooFewPeers means that too few peers are registered to form a group.
+	ErrTooFewPeers = supervise.ErrTooFewPeers
+)
+
+// Options configure a Supervisor. Only DataDirectory is required.
+type Options struct {
+	// DataDirectory is the directory that CreateNetwork wrote, a backup of it, or a directory
+	// with only its supervisor.key.
+	DataDirectory string
+	// ListenAddress is the local UDP address. The default is the port in the network file.
+	ListenAddress string
+	// UploadLimit is in bytes per second. Zero selects the default.
+	UploadLimit int
+	// APIAddress, if set, serves the status page, metrics and operator actions on that loopback
+	// address. With port 0, a free port is chosen and kept across restarts.
+	APIAddress string
+	// Logger receives diagnostics. The default discards them.
+	Logger *slog.Logger
+}
+
+// Supervisor is a running supervisor. It is safe for concurrent use.
+type Supervisor struct {
+	network *pollen.Network
+	daemon  *daemon.Supervisor
+	// api is nil without Options.APIAddress.
+	api *httpapi.Server
+}
+
+// Start starts the supervisor of network.
+func Start(network *pollen.Network, options Options) (*Supervisor, error) {
+	d, err := daemon.StartSupervisor(daemon.SupervisorOptions{
+		Network: (*netfile.Resolved)(network).Network(), DataDirectory: options.DataDirectory,
+		ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start supervisor: %w", err)
+	}
+	s := &Supervisor{network: network, daemon: d}
+	if options.APIAddress != "" {
+		if s.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, s.buildRoutes(), options.Logger); err != nil {
+			return nil, errors.Join(fmt.Errorf("start supervisor: %w", err), s.Close())
+		}
+	}
+	return s, nil
+}
+
+// API returns the base URL and the bearer token of the HTTP API, or empty strings if it is off.
+// The status page is at URL/#token=TOKEN.
+func (s *Supervisor) API() (url, token string) {
+	if s.api == nil {
+		return "", ""
+	}
+	return s.api.URL, s.api.Token
+}
+
+// Done returns a channel that is closed when the supervisor has stopped: after Close, or by
+// itself after a socket failure or disk corruption. Close then returns the cause.
+func (s *Supervisor) Done() <-chan struct{} { return s.daemon.Done() }
+
+// Close stops the supervisor. It is idempotent.
+func (s *Supervisor) Close() (err error) {
+	if s.api != nil {
+		err = s.api.Close()
+	}
+	return errors.Join(err, s.daemon.Close())
+}
+
+// Configuration names the members of one range at one time.
+type Configuration struct {
+	// Prefix is the range, such as "01*", or "*" for the whole ring.
+	Prefix string `json:"prefix"`
+	// Generation increases with each recovery, and Epoch with each reconfiguration.
+	Generation uint32 `json:"generation"`
+	Epoch      uint64 `json:"epoch"`
+}
+
+func describeRef(ref ring.Ref) Configuration {
+	return Configuration{ref.Prefix.String(), ref.Generation, ref.Epoch}
+}
+
+// RecoverRange orders the recovery that a majority of the stalled group at prefix requests, and
+// returns the ordered successor. It is needed only where no neighbouring group can do so.
+func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configuration, error) {
+	return s.runAction(ctx, "recover", prefix, (*supervise.Supervisor).Recover)
+}
+
+// ReopenRange restarts a range that has lost its majority, with fresh members. It gives up the
+// records of the range: each is served again only after its owner has written it again.
+func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
+	return s.runAction(ctx, "reopen", prefix, (*supervise.Supervisor).Reopen)
+}
+
+type action func(state *supervise.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error))
+
+func (s *Supervisor) runAction(ctx context.Context, name, prefixText string, start action) (Configuration, error) {
+	prefix, err := keyspace.ParsePrefix(prefixText)
+	if err != nil {
+		return Configuration{}, fmt.Errorf("%s: %w: %w", name, ErrUnknownRange, err)
+	}
+	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *supervise.Supervisor, finish func(ring.Ref, error)) env.Cancel {
+		start(state, prefix, finish)
+		return nil
+	})
+	if err != nil {
+		return Configuration{}, fmt.Errorf("%s %s: %w", name, prefix, err)
+	}
+	return describeRef(ref), nil
+}

@@ -1,0 +1,106 @@
+package pollen
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+)
+
+// MaxWatches limits the addresses that one client watches at a time.
+const MaxWatches = lookup.MaxWatches
+
+// maxWatchBacklog is the number of undelivered results, beyond one for each address, from which
+// a watch skips versions.
+const maxWatchBacklog = 256
+
+// Watch delivers the current state of each address, then its newer versions in order. A version
+// that is replaced quickly, or while the receiver lags, may be skipped; the latest one never is.
+// The watch outlasts outages and reconfigurations. An address beyond MaxWatches gets one result,
+// with ErrQuota. The channel is closed when ctx ends or the client is closed.
+func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result, error) {
+	for _, address := range addresses {
+		if err := record.ValidateName(address.Name); err != nil {
+			return nil, wrapError("watch", address, err)
+		}
+	}
+	d := c.getDaemon()
+	queue := &resultQueue{capacity: len(addresses) + maxWatchBacklog, changed: make(chan struct{}, 1)}
+	var cancels []env.Cancel
+	d.Do(func(n *node.Node) {
+		for _, address := range addresses {
+			cancels = append(cancels, n.Client.Watch(address.deriveKey(), func(result lookup.GetResult) {
+				found, err := convertResult(result)
+				queue.push(Result{address, found, wrapError("watch", address, err)})
+			}))
+		}
+	})
+	results := make(chan Result)
+	go func() {
+		defer close(results)
+		queue.drain(ctx, d.Done(), results)
+		d.Do(func(*node.Node) {
+			for _, cancel := range cancels {
+				cancel.Stop()
+			}
+		})
+	}()
+	return results, nil
+}
+
+// resultQueue passes results from the event loop, which must not block, to a receiver.
+type resultQueue struct {
+	capacity int
+	changed  chan struct{}
+
+	mutex   sync.Mutex
+	pending []Result
+}
+
+// push appends result. In a full queue, it replaces the pending results of its address.
+func (q *resultQueue) push(result Result) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) >= q.capacity {
+		q.pending = slices.DeleteFunc(q.pending, func(older Result) bool { return older.Address == result.Address })
+	}
+	q.pending = append(q.pending, result)
+	select {
+	case q.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (q *resultQueue) pop() (result Result, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) == 0 {
+		return Result{}, false
+	}
+	result, q.pending = q.pending[0], q.pending[1:]
+	return result, true
+}
+
+// drain sends the queued results to receiver until ctx ends or stopped is closed.
+func (q *resultQueue) drain(ctx context.Context, stopped <-chan struct{}, receiver chan<- Result) {
+	for {
+		var output chan<- Result
+		var changed <-chan struct{} = q.changed
+		result, found := q.pop()
+		if found {
+			output, changed = receiver, nil
+		}
+		select {
+		case output <- result:
+		case <-changed:
+		case <-ctx.Done():
+			return
+		case <-stopped:
+			return
+		}
+	}
+}
