@@ -40,12 +40,16 @@ type check struct {
 type dialer struct {
 	ring.Contact
 	dialed, confirmed bool
+	// inconclusive marks a dial-back that arrived, but possibly through a NAT mapping.
+	inconclusive bool
 }
 
 func (m *Monitor) startCheck() {
 	m.check = &check{Monitor: m}
 	c := m.check
-	for _, helper := range append(listHelpers(m.partners), m.options.FindHelpers(maxHelpers)...) {
+	found := slices.Clone(m.options.FindHelpers(maxHelpers))
+	m.env.Random().Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	for _, helper := range append(listHelpers(m.partners), found...) {
 		isDuplicate := func(other ring.Contact) bool { return other.ID == helper.ID || other.Address == helper.Address }
 		if helper.IsReachable() && helper.ID != m.contact.ID && !slices.ContainsFunc(c.helpers, isDuplicate) {
 			c.helpers = append(c.helpers, helper)
@@ -57,23 +61,27 @@ func (m *Monitor) startCheck() {
 // assignRoles picks the dialers and returns the observers. Helpers without a NAT mapping are
 // scarce in a small network, so at most half of all helpers are spent as observers.
 func (c *check) assignRoles() (observers []ring.Contact) {
-	var unmapped []ring.Contact
+	var unmapped, failed []ring.Contact
 	for _, helper := range c.helpers {
-		if isMappingPossible(c.env, c.transport.GetLink(helper.ID).LastSent) {
-			observers = append(observers, helper)
-		} else {
+		switch link := c.transport.GetLink(helper.ID); {
+		case !isMappingPossible(c.env, link.LastSent):
 			unmapped = append(unmapped, helper)
+		case link.FailureCount > 0:
+			failed = append(failed, helper)
+		default:
+			observers = append(observers, helper)
 		}
 	}
-	observers = observers[:min(len(observers), maxObservers)]
+	observerCount := min(maxObservers, (len(observers)+len(unmapped)+1)/2)
 	for _, helper := range unmapped {
-		if len(observers) < min(maxObservers, (len(c.helpers)+1)/2) {
+		if len(observers) < observerCount {
 			observers = append(observers, helper)
 		} else if len(c.dialers) < maxDialers {
 			c.dialers = append(c.dialers, dialer{Contact: helper})
 		}
 	}
-	return observers
+	observers = append(observers, failed...)
+	return observers[:min(len(observers), maxObservers)]
 }
 
 // collectObservations calls all helpers, and reports in their order those whose reply has an address.
@@ -127,7 +135,7 @@ func (c *check) requestDialBacks(observers []observation) {
 		d := &c.dialers[index]
 		request := &message.DialRequest{Dialer: ring.Member{ID: d.ID, Address: d.Address}}
 		rpc.Call(c.transport, observers[index%len(observers)].helper, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.DialReply, err error) {
-			d.dialed = d.dialed || err == nil && reply.Dialed
+			d.dialed = err == nil && reply.Dialed
 			if pendingCount--; pendingCount == 0 {
 				c.env.After(dialBackDelay, c.evaluateDialBacks)
 			}
@@ -137,11 +145,16 @@ func (c *check) requestDialBacks(observers []observation) {
 
 // handleDialBack counts a datagram that no NAT mapping can have let in.
 func (c *check) handleDialBack(request *rpc.Request) {
-	index := slices.IndexFunc(c.dialers, func(d dialer) bool { return d.ID == request.From && d.Address == request.Address })
-	if index < 0 || isMappingPossible(c.env, c.transport.GetLink(request.From).LastSent) {
+	index := slices.IndexFunc(c.dialers, func(d dialer) bool { return d.ID == request.From })
+	if index < 0 {
 		return
 	}
-	c.dialers[index].dialed, c.dialers[index].confirmed = true, true
+	d := &c.dialers[index]
+	if request.Address != d.Address || isMappingPossible(c.env, c.transport.GetLink(d.ID).LastSent) {
+		d.inconclusive = true
+		return
+	}
+	d.confirmed = true
 	if _, confirmedCount := c.countDialers(); confirmedCount >= conclusiveCount {
 		c.evaluateDialBacks()
 	}
@@ -149,7 +162,7 @@ func (c *check) handleDialBack(request *rpc.Request) {
 
 func (c *check) countDialers() (dialedCount, confirmedCount int) {
 	for _, d := range c.dialers {
-		if d.dialed {
+		if d.confirmed || d.dialed && !d.inconclusive {
 			dialedCount++
 		}
 		if d.confirmed {

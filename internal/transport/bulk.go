@@ -37,6 +37,7 @@ type bulkState struct {
 	// queueDelay is the delay of the first response above the minimum, unless isAmbiguous.
 	queueDelay               time.Duration
 	isAmbiguous              bool
+	respondedAt              time.Duration
 	fragmentCount, lostCount int
 }
 
@@ -135,7 +136,7 @@ func (w *bulkWindow) release(c *call) {
 	var pause time.Duration
 	if c.answered && !state.isAmbiguous {
 		w.adaptSharedWindow(state.isCongested())
-		pause = source.adaptWindow(state)
+		pause = source.adaptWindow(state, w.env.Now()-state.respondedAt)
 	} else {
 		source.window = 1
 	}
@@ -175,10 +176,13 @@ func (w *bulkWindow) adaptSharedWindow(isCongested bool) {
 }
 
 // adaptWindow returns the pause before the next call, which is how a window of one call yields.
-func (s *bulkSource) adaptWindow(state *bulkState) time.Duration {
+func (s *bulkSource) adaptWindow(state *bulkState, replyDuration time.Duration) time.Duration {
 	switch {
 	case !state.isCongested():
-		s.window = min(maxSourceWindow, s.window+1)
+		// Behind a reply that takes this long to arrive, a further one would only queue.
+		if replyDuration <= 2*targetQueueDelay {
+			s.window = min(maxSourceWindow, s.window+1)
+		}
 	case s.window > 1:
 		s.window /= 2
 	default:

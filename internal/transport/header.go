@@ -14,7 +14,10 @@ import (
 // layout in the low four.
 type form uint8
 
-const protocolVersion = 1
+const (
+	protocolVersion = 1
+	formMask        = 0x0f
+)
 
 const (
 	// formLong names the sender by its ID, and formShort by the link ID.
@@ -57,17 +60,17 @@ const (
 )
 
 var layouts = [...]layout{
-	formLong - formLong:     {sender: idSize, counter: 4},
-	formShort - formLong:    {linkID: len(linkID{}), counter: 4},
-	formResponse - formLong: {counter: 8},
-	formReset - formLong:    {linkID: len(linkID{})},
+	formLong & formMask:     {sender: idSize, counter: 4},
+	formShort & formMask:    {linkID: len(linkID{}), counter: 4},
+	formResponse & formMask: {counter: 8},
+	formReset & formMask:    {linkID: len(linkID{})},
 	// A discovery request has an unused sender field, so that it is as large as its answer.
-	formDiscover - formLong: {sender: idSize},
-	formIdentity - formLong: {sender: idSize},
+	formDiscover & formMask: {sender: idSize},
+	formIdentity & formMask: {sender: idSize},
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
-	sizes := layouts[h.form-formLong]
+	sizes := layouts[h.form&formMask]
 	buffer = append(buffer, byte(h.form))
 	buffer = append(buffer, h.sender[:sizes.sender]...)
 	buffer = append(buffer, h.linkID[:sizes.linkID]...)
@@ -83,7 +86,7 @@ func parseHeader(datagram []byte) (h header, size int) {
 		return header{}, 0
 	}
 	h.form = form(datagram[0])
-	sizes := layouts[h.form-formLong]
+	sizes := layouts[h.form&formMask]
 	size = 1 + sizes.sender + sizes.linkID + exchangeSize + sizes.counter
 	if h.isSealed() && len(datagram) <= size+tagSize || !h.isSealed() && len(datagram) != size {
 		return header{}, 0

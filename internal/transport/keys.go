@@ -7,7 +7,7 @@ import (
 	"crypto/sha512"
 
 	"filippo.io/edwards25519"
-	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated for not being post-quantum; a KEM needs a handshake.
 
 	"pollen.example/pollen/internal/identity"
 )

@@ -51,7 +51,10 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	}
 	add(path{address: unmapAddress(contact.Address)})
 	if peer.relayed != nil && isRecent(peer.relayed.seenAt, now, pathLifetime) {
-		add(peer.relayed.path)
+		working := peer.relayed.path
+		isPublished := func(relay ring.Contact) bool { return relay.Address == working.address }
+		working.isReturn = !slices.ContainsFunc(contact.Relays, isPublished)
+		add(working)
 	}
 	if len(paths) == 0 {
 		peer.relayCursor++

@@ -18,6 +18,7 @@ const (
 func (t *Endpoint) recordResponse(in *incoming) {
 	c := in.call
 	if !c.responded {
+		c.bulk.respondedAt = t.env.Now()
 		if c.attemptCount == 1 && c.request.sentAt != 0 {
 			sample := t.env.Now() - c.request.sentAt
 			in.peer.rtt.addSample(sample)
