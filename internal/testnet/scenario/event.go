@@ -32,8 +32,6 @@ const (
 	SelectLongestUptime = "longest_uptime"
 	// SelectGroup selects members of the group of the first target key.
 	SelectGroup = "group"
-	// SelectAll is SelectRandom with the bootstrap peers and the colluders included.
-	SelectAll = "all"
 )
 
 // The values of Event.Direction.
@@ -50,6 +48,9 @@ const (
 	StateKeyOnly = "key_only"
 )
 
+// SideRegion is the value of Event.SupervisorSide that puts the supervisor inside the region.
+const SideRegion = "region"
+
 // Event is one [[event]] table. eventSchemas lists the keys of each kind.
 type Event struct {
 	Departure
@@ -58,7 +59,7 @@ type Event struct {
 	Duration time.Duration `key:"duration_s"`
 
 	Share  float64 `key:"share" limit:"share"`
-	Select string  `key:"select" values:"random region colluders longest_uptime group all"`
+	Select string  `key:"select" values:"random region colluders longest_uptime group"`
 	Region string  `key:"region"`
 	// MemberCount replaces Share for SelectGroup. Colluders are selected first, unless
 	// SpareColluders is set.

@@ -42,15 +42,6 @@ func (w Weights) Choose(uniform float64) (chosen string) {
 	return chosen
 }
 
-// The keys of Network.NAT.
-const (
-	NATPublic         = "public"
-	NATFullCone       = "full_cone"
-	NATPortRestricted = "port_restricted"
-	NATSymmetric      = "symmetric"
-	NATUDPBlocked     = "udp_blocked"
-)
-
 // Network describes the peers and their links.
 type Network struct {
 	// Peers lists population sizes. The first is the one that runs.
@@ -97,11 +88,8 @@ type RecordKind struct {
 	WriteShare  float64      `key:"write_share" limit:"share"`
 }
 
-// The keys of Workload.ColdState.
-const (
-	ColdEmpty          = "empty"
-	ColdWarmupSnapshot = "warmup_snapshot"
-)
+// ColdWarmupSnapshot is the key of Workload.ColdState for clients that start with cached routes.
+const ColdWarmupSnapshot = "warmup_snapshot"
 
 // Workload describes the operations of honest peers.
 type Workload struct {
@@ -139,7 +127,7 @@ const (
 // Churn describes background departures and the arrivals that replace them.
 type Churn struct {
 	Departure
-	HourlyLeavePercent  float64 `key:"hourly_leave_percent" limit:"percent"`
+	HourlyLeavePercent  float64 `key:"hourly_leave_percent"`
 	SessionDistribution string  `key:"session_distribution" values:"weibull lognormal"`
 	SessionShape        float64 `key:"session_shape" limit:"positive"`
 }

@@ -17,8 +17,9 @@ const (
 	// MaxKeyCount limits the keys of a flash crowd or an attack.
 	MaxKeyCount = 100_000
 	// maxIdentitiesPerAddress is the number of ports that the link emulation gives one address.
-	maxIdentitiesPerAddress = 256
-	maxWindowIntervals      = 1000
+	maxIdentitiesPerAddress          = 256
+	maxWindowIntervals               = 1000
+	minSessionShape, maxSessionShape = 0.1, 10.0
 )
 
 // validator collects the violated rules that involve more than one key.
@@ -44,7 +45,8 @@ func (s *Scenario) validate() error {
 	v.require(s.Pollen.GroupSize <= ring.MaxGroupSize,
 		"pollen.group_size: value is %d, limit is %d", s.Pollen.GroupSize, ring.MaxGroupSize)
 	v.require(s.Pollen.GenesisDepth == nil || *s.Pollen.GenesisDepth <= ring.MaxDepth, "pollen.genesis_depth: limit is %d", ring.MaxDepth)
-	v.require(s.Churn.HourlyLeavePercent < 100, "churn.hourly_leave_percent: value must be below 100")
+	v.require(s.Churn.SessionShape >= minSessionShape && s.Churn.SessionShape <= maxSessionShape,
+		"churn.session_shape: value is %v, expected %v to %v", s.Churn.SessionShape, minSessionShape, maxSessionShape)
 	v.validateDeparture("churn", s.Churn.Departure)
 	v.validateRecords()
 	v.validateAttack()
@@ -120,6 +122,7 @@ func (v *validator) validateEvent(path string, event *Event) {
 	case EventRequestFlood:
 		v.require(v.Attack.Share > 0, "%s: request_flood requires a positive attack.share", path)
 	case EventPopulationRamp:
+		v.require(event.Select != SelectColluders && event.Select != SelectGroup, "%s.select: a ramp does not support %q", path, event.Select)
 		v.require(event.TargetShare*float64(v.PeerCount()) <= MaxPeers, "%s.target_share: the population exceeds %d peers", path, MaxPeers)
 	}
 }

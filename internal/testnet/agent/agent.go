@@ -1,0 +1,148 @@
+// Package agent performs the requests of the scenario driver inside one peer or client. Both
+// backends use it, on the thread of the node.
+package agent
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/wire"
+)
+
+// maxRoutes limits a route snapshot.
+const maxRoutes = 1024
+
+// Agent wraps one node.
+type Agent struct {
+	node      *node.Node
+	setup     *world.Setup
+	ownerKeys map[int]*identity.Key
+}
+
+// New returns the agent of n.
+func New(_ env.Env, n *node.Node, setup *world.Setup) *Agent {
+	return &Agent{node: n, setup: setup, ownerKeys: map[int]*identity.Key{}}
+}
+
+// Handle starts request and passes its replies to emit. An attempt is emitted before its records
+// are sent, so emit must have handed it over when it returns.
+func (a *Agent) Handle(request world.Request, emit func(world.Reply)) {
+	reply := func(reply world.Reply) {
+		reply.ID = request.ID
+		emit(reply)
+	}
+	switch request.Action {
+	case world.ActionGet:
+		a.node.Client.Get(request.Key, lookup.GetOptions{Timeout: request.Timeout}, func(result lookup.GetResult) {
+			reply(describeLookup(result))
+		})
+	case world.ActionPut:
+		a.putRecord(request, reply)
+	case world.ActionPreload:
+		a.preloadRecords(request, reply)
+	case world.ActionStatus:
+		reply(world.Reply{Status: a.getStatus()})
+	case world.ActionRoutes:
+		routes := routeList(a.node.Router.Routes())
+		routes = routes[:min(len(routes), maxRoutes)]
+		reply(world.Reply{Routes: wire.Encode(&routes)})
+	}
+}
+
+func describeLookup(result lookup.GetResult) world.Reply {
+	if result.Err == nil && result.Record == nil {
+		return world.Reply{Outcome: world.OutcomeNotFound}
+	}
+	return describeResult(result.Err, result.Record)
+}
+
+func describeResult(err error, records ...*record.Record) world.Reply {
+	if err != nil {
+		return world.Reply{Outcome: world.OutcomeUnavailable, Error: err.Error()}
+	}
+	return world.Reply{Versions: listVersions(records...)}
+}
+
+// listVersions hashes the values themselves, and does not trust the value hashes of the records.
+func listVersions(records ...*record.Record) (versions []world.Version) {
+	for _, r := range records {
+		rehashed := *r
+		rehashed.ValueHash = sha256.Sum256(r.Value)
+		versions = append(versions, world.Version{Sequence: r.Sequence, Hash: rehashed.Hash()})
+	}
+	return versions
+}
+
+// buildRecord returns the owner's key and an unsigned record, whose value depends only on the
+// draft and salt.
+func (a *Agent) buildRecord(draft world.Draft, salt uint64) (*identity.Key, record.Record) {
+	if a.ownerKeys[draft.Owner] == nil {
+		a.ownerKeys[draft.Owner] = world.DeriveOwnerKey(a.setup.Scenario.Seed, draft.Owner)
+	}
+	value := make([]byte, draft.ValueSize)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, draft, salt))).Read(value) // It never fails.
+	return a.ownerKeys[draft.Owner], record.Record{Name: draft.Name, Sequence: draft.Sequence, Value: value}
+}
+
+func (a *Agent) putRecord(request world.Request, reply func(world.Reply)) {
+	owner, draft := a.buildRecord(request.Drafts[0], request.ID)
+	options := lookup.WriteOptions{Timeout: request.Timeout, OnAttempt: func(r *record.Record) {
+		reply(world.Reply{Outcome: world.OutcomeAttempt, Versions: listVersions(r)})
+	}}
+	a.node.Client.Put(owner, draft, options, func(saved *record.Record, err error) { reply(describeResult(err, saved)) })
+}
+
+// preloadRecords uses no salt, so that a retried batch sends the same records.
+func (a *Agent) preloadRecords(request world.Request, reply func(world.Reply)) {
+	var records []*record.Record
+	for _, draft := range request.Drafts {
+		owner, unsigned := a.buildRecord(draft, 0)
+		signed, err := record.Sign(unsigned, a.setup.Network.ID, owner)
+		if err != nil {
+			reply(describeResult(err))
+			return
+		}
+		records = append(records, signed)
+	}
+	reply(world.Reply{Outcome: world.OutcomeAttempt, Versions: listVersions(records...)})
+	a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, func(err error) { reply(describeResult(err, records...)) })
+}
+
+func (a *Agent) getStatus() *world.Status {
+	nodeStatus := a.node.Status()
+	status := &world.Status{Registered: nodeStatus.Registered, Messages: map[string]world.Traffic{}}
+	for _, m := range nodeStatus.Memberships {
+		status.Memberships = append(status.Memberships, world.Membership{
+			Ref: m.Config.Ref, GroupSize: m.Config.Size(), Ready: m.Ready, Active: m.Active, Retired: m.Retired,
+		})
+	}
+	for name, traffic := range a.node.Transport.Stats().Sent {
+		status.Messages[name] = world.Traffic(traffic)
+	}
+	return status
+}
+
+// routeList is the format of world.Reply.Routes.
+type routeList []*ring.Proof
+
+// Code implements wire.Value.
+func (l *routeList) Code(c *wire.Codec) {
+	wire.SliceFunc(c, (*[]*ring.Proof)(l), maxRoutes, wire.Ref[ring.Proof])
+}
+
+// DecodeRoutes decodes a route snapshot. It returns nil for an empty or invalid one.
+func DecodeRoutes(data []byte) []*ring.Proof {
+	var routes routeList
+	if wire.Decode(data, &routes) != nil {
+		return nil
+	}
+	return routes
+}

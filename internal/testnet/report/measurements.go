@@ -1,0 +1,150 @@
+// Package report turns the measurements of a run into verdicts, report.json and a text summary.
+package report
+
+import "time"
+
+// maxErrorKinds limits the distinct error messages in a report.
+const maxErrorKinds = 12
+
+// Measurements are the raw results of a run. Times are relative to the start of the measurement.
+type Measurements struct {
+	Backend    string
+	Setup      Setup
+	Produced   Produced
+	Population Population
+
+	Operations []Operation
+	// Joins last from the start of a process to its first saved write and successful lookup.
+	Joins     []*Operation
+	Uploads   []Upload
+	Health    []Health
+	Resources []Resources
+
+	Messages        map[string]Traffic
+	AttackActions   map[string]uint64
+	Errors          map[string]int
+	Transitions     Transitions
+	PeakNATMappings int
+	AuditedKeys     int
+	ProcessFailures []string
+	Notes           []string
+}
+
+// CountError counts the cause of a failed operation.
+func (m *Measurements) CountError(isWrite bool, cause string) {
+	if m.Errors == nil {
+		m.Errors = map[string]int{}
+	}
+	cause = map[bool]string{false: "lookup: ", true: "write: "}[isWrite] + cause
+	if m.Errors[cause] == 0 && len(m.Errors) >= maxErrorKinds {
+		cause = "other"
+	}
+	m.Errors[cause]++
+}
+
+// Tag is a set of properties of an operation's client and key.
+type Tag uint16
+
+// The properties.
+const (
+	TagCold Tag = 1 << iota
+	TagAffected
+	TagHardNAT
+	TagLogin
+	// TagAbsent marks a lookup of a key that had no saved write when the lookup began.
+	TagAbsent
+	TagFlashCrowd
+	TagAttackTarget
+	TagOwnerOffline
+	TagTargetGroup
+)
+
+// If returns t if condition holds, and else the empty set.
+func (t Tag) If(condition bool) Tag {
+	if condition {
+		return t
+	}
+	return 0
+}
+
+// Has reports whether t includes all of other.
+func (t Tag) Has(other Tag) bool { return t&other == other }
+
+// Operation is one lookup, write or join.
+type Operation struct {
+	Start, Latency                time.Duration
+	Tags                          Tag
+	IsWrite, Succeeded, IsAborted bool
+}
+
+// Traffic counts datagrams and their bytes at the IP layer.
+type Traffic struct {
+	Bytes     uint64 `json:"bytes"`
+	Datagrams uint64 `json:"datagrams"`
+}
+
+// Upload is what one honest peer sent between two polls.
+type Upload struct {
+	Traffic
+	Peer              int
+	Midpoint, Elapsed time.Duration
+	Tags              Tag
+	// UplinkRate is in bytes per second, and zero for an unlimited uplink.
+	UplinkRate float64
+}
+
+// Health describes the groups at one poll.
+type Health struct {
+	Time                            time.Duration
+	Peers, Groups, WithQuorum, Full int
+	// NotRefilled counts the groups that were not full since the last departure caused by an event.
+	NotRefilled                   int
+	MaxColluders, TargetColluders int
+	MaxColluderShare              float64
+	// SlotsByNAT counts the slots of honest peers.
+	SlotsByNAT map[string]int
+}
+
+// Resources describes one honest peer process at the end of the measurement.
+type Resources struct {
+	SlotCount   int
+	MemoryBytes uint64
+	// CPUShare is the mean share of one core.
+	CPUShare float64
+}
+
+// Transitions counts the configurations that became active.
+type Transitions struct {
+	// Reconfigurations includes the other kinds.
+	Reconfigurations int `json:"reconfigurations"`
+	Splits           int `json:"splits"`
+	Merges           int `json:"merges"`
+	Recoveries       int `json:"recoveries"`
+}
+
+// Setup describes the phases before the warm-up.
+type Setup struct {
+	GenesisSeconds    float64 `json:"genesis_s"`
+	PreloadSeconds    float64 `json:"preload_s"`
+	PreloadedVersions int     `json:"preloaded_versions"`
+	// IsEmulationBypassed reports that link emulation or upload limits were off during the preload.
+	IsEmulationBypassed bool `json:"preload_bypassed_emulation"`
+}
+
+// Produced describes the initial honest peers and the preloaded records.
+type Produced struct {
+	Quantiles map[string]Quantiles `json:"quantiles"`
+	NAT       map[string]int       `json:"nat"`
+	Regions   map[string]int       `json:"regions"`
+}
+
+// Population counts the changes to the set of peers.
+type Population struct {
+	Departures     int `json:"departures"`
+	NewPeers       int `json:"new_peers"`
+	Returns        int `json:"returns"`
+	AddressChanges int `json:"address_changes"`
+	DiskFaults     int `json:"disk_faults"`
+	// DiskFaultExits counts the processes that exited because of a corrupt or full disk.
+	DiskFaultExits int `json:"disk_fault_exits"`
+}

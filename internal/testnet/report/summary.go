@@ -1,0 +1,57 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+var verdictNames = map[bool]string{true: "PASS", false: "FAIL"}
+
+// WriteSummary prints the main figures, the failed expectations and the verdict.
+func (r *Report) WriteSummary(output io.Writer) {
+	printLine := func(label, format string, arguments ...any) {
+		fmt.Fprintf(output, "%-15s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	printLine("Scenario", "%s, %d peers, seed %d (%s)", r.Scenario, r.Peers, r.Seed, r.Backend)
+	labels := []string{"Lookups", "Absent lookups", "Cold lookups", "Writes", "Joins"}
+	for index, latency := range []Latency{r.Lookups, r.AbsentLookups, r.ColdLookups, r.Writes, r.Joins} {
+		if latency.Count > 0 {
+			printLine(labels[index], "%v", latency)
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
+		printLine("Errors", "%d x %s", r.Errors[cause], cause)
+	}
+	printLine("Upload", "mean %.0f bytes/s and %.1f datagrams/s per peer, p99 %.0f bytes/s", r.Upload.MeanBytes, r.Upload.MeanDatagrams, r.Upload.P99Bytes)
+	groups := r.Groups
+	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations, %d splits, %d merges, %d recoveries",
+		groups.Count, groups.Full, groups.MaxColluders, groups.Reconfigurations, groups.Splits, groups.Merges, groups.Recoveries)
+	if r.Processes != nil {
+		printLine("Peer process", "one slot: p50 %.1f MB, max %.1f MB; CPU p50 %.2f%% of a core",
+			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)
+	}
+	for _, note := range slices.Concat(r.ProcessFailures, r.Notes) {
+		printLine("Note", "%s", note)
+	}
+	r.Check.WriteSummary(output)
+	r.Brief.writeSummary(output, "Brief")
+	r.Product.writeSummary(output, "Product")
+	fmt.Fprintln(output, verdictNames[r.Passed])
+}
+
+func (v *Verdicts) writeSummary(output io.Writer, basis string) {
+	if len(v.Expectations) == 0 {
+		return
+	}
+	failed := slices.DeleteFunc(slices.Clone(v.Expectations), func(verdict Verdict) bool { return verdict.Passed })
+	fmt.Fprintf(output, "%s: %d of %d expectations hold\n", basis, len(v.Expectations)-len(failed), len(v.Expectations))
+	for _, verdict := range failed {
+		value := verdict.Value.String()
+		if value == "NaN" {
+			value = "no samples"
+		}
+		fmt.Fprintf(output, "  FAIL %s = %v, measured: %s  %s\n", verdict.Name, verdict.Limit, value, verdict.Window)
+	}
+}

@@ -1,0 +1,166 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// Verdict is the result of one expectation.
+type Verdict struct {
+	// Name is the scenario key. A name that starts with "min_" is a lower limit.
+	Name string `json:"name"`
+	// Window describes the time range and filters; with every_s, those of the worst interval.
+	Window string `json:"window,omitempty"`
+	Limit  Number `json:"limit"`
+	Value  Number `json:"value"`
+	Passed bool   `json:"passed"`
+}
+
+// Verdicts holds the expectations of one basis.
+type Verdicts struct {
+	Passed       bool      `json:"passed"`
+	Expectations []Verdict `json:"expectations"`
+}
+
+// add compares value with limit, unless limit is nil. A value without samples fails.
+func (v *Verdicts) add(name, window string, limit *float64, value Number) {
+	if limit == nil {
+		return
+	}
+	passed := float64(value) <= *limit
+	if strings.HasPrefix(name, "min_") {
+		passed = float64(value) >= *limit
+	}
+	v.Expectations = append(v.Expectations, Verdict{name, window, Number(*limit), value, passed})
+	v.Passed = v.Passed && passed
+}
+
+// judgeRun adds the expectations on the whole run, all of which are promises.
+func (r *Report) judgeRun(s *scenario.Scenario, m *Measurements) {
+	expect := &s.Expect
+	for _, count := range []struct {
+		name  string
+		limit *float64
+		value int
+	}{
+		{"max_forged", expect.MaxForged, r.Check.Forged},
+		{"max_rolled_back", expect.MaxRolledBack, r.Check.RolledBack},
+		{"max_false_not_found", expect.MaxFalseNotFound, r.Check.FalseNotFound},
+		{"max_lost_writes", expect.MaxLostWrites, r.Check.LostWrites},
+		{"max_conflicting_acks", expect.MaxConflictingAcks, r.Check.ConflictingAcks},
+		{"max_unanswered", expect.MaxUnanswered, r.Check.Unanswered},
+		{"max_non_monotonic", expect.MaxNonMonotonic, r.Check.NonMonotonic},
+		{"max_process_failures", new(0.0), len(m.ProcessFailures)},
+		{"min_reconfigurations", expect.MinReconfigurations, m.Transitions.Reconfigurations},
+		{"min_splits", expect.MinSplits, m.Transitions.Splits},
+		{"max_splits", expect.MaxSplits, m.Transitions.Splits},
+		{"min_merges", expect.MinMerges, m.Transitions.Merges},
+		{"max_merges", expect.MaxMerges, m.Transitions.Merges},
+		{"min_recoveries", expect.MinRecoveries, m.Transitions.Recoveries},
+		{"max_recoveries", expect.MaxRecoveries, m.Transitions.Recoveries},
+		{"max_group_colluders", expect.MaxGroupColluders, r.Groups.MaxColluders},
+		{"max_nat_mappings", expect.MaxNATMappings, m.PeakNATMappings},
+	} {
+		r.Brief.add(count.name, "", count.limit, Number(count.value))
+	}
+	if expect.GroupsFullBy != nil {
+		r.Brief.add("groups_full_by_s", "", new(expect.GroupsFullBy.Seconds()), r.Groups.RefilledSeconds)
+	}
+	if r.Processes != nil {
+		r.Brief.add("max_peer_memory_mb", "", expect.MaxPeerMemoryMB, r.Processes.OneSlotMemoryMB.Max)
+	} else if expect.MaxPeerMemoryMB != nil {
+		r.Notes = append(r.Notes, "max_peer_memory_mb was not checked, because this backend does not measure memory")
+	}
+	strategies := slices.Clone(s.Attack.Strategies)
+	if slices.ContainsFunc(s.Events, func(event scenario.Event) bool { return event.Kind == scenario.EventRequestFlood }) {
+		strategies = append(strategies, scenario.EventRequestFlood)
+	}
+	for _, strategy := range strategies {
+		r.Brief.add("min_actions_"+strategy, "", new(1.0), Number(m.AttackActions[strategy]))
+	}
+}
+
+func (s selection) String() string {
+	text := fmt.Sprintf("%v-%v s", s.from.Seconds(), s.to.Seconds())
+	if s.clients != "" {
+		text += ", clients " + s.clients
+	}
+	if s.keys != "" {
+		text += ", keys " + s.keys
+	}
+	return text
+}
+
+// judgeWindow adds one verdict for each limit of window: that of its worst interval.
+func (r *Report) judgeWindow(s *scenario.Scenario, m *Measurements, window *scenario.Window) {
+	step := window.To - window.From
+	if window.Every > 0 {
+		step = window.Every
+	}
+	var worst []Verdict
+	for from := window.From; from < window.To; from += step {
+		verdicts := judgeInterval(s, m, window, selection{from, min(from+step, window.To), window.Clients, window.Keys})
+		if worst == nil {
+			worst = verdicts
+		}
+		for index, verdict := range verdicts {
+			if verdict.isWorseThan(worst[index]) {
+				worst[index] = verdict
+			}
+		}
+	}
+	target := &r.Brief
+	if window.Basis == scenario.BasisProduct {
+		target = &r.Product
+	}
+	for _, verdict := range worst {
+		target.add(verdict.Name, verdict.Window, new(float64(verdict.Limit)), verdict.Value)
+	}
+}
+
+func (v Verdict) isWorseThan(other Verdict) bool {
+	if strings.HasPrefix(v.Name, "min_") {
+		return math.IsNaN(float64(v.Value)) || v.Value < other.Value
+	}
+	return math.IsNaN(float64(v.Value)) || v.Value > other.Value
+}
+
+func judgeInterval(s *scenario.Scenario, m *Measurements, window *scenario.Window, interval selection) []Verdict {
+	lookups, writes, joins := m.summarize(interval, false), m.summarize(interval, true), m.summarizeJoins(interval)
+	uploads, name := m.summarizeUploads(interval), interval.String()
+	var v Verdicts
+	v.add("max_lookup_p99_ms", name, window.MaxLookupP99Milliseconds, lookups.Milliseconds.P99)
+	v.add("min_lookup_success_share", name, window.MinLookupSuccessShare, lookups.SuccessShare)
+	v.add("max_lookup_success_share", name, window.MaxLookupSuccessShare, lookups.SuccessShare)
+	v.add("max_write_p99_ms", name, window.MaxWriteP99Milliseconds, writes.Milliseconds.P99)
+	v.add("min_write_success_share", name, window.MinWriteSuccessShare, writes.SuccessShare)
+	v.add("max_join_p99_s", name, window.MaxJoinP99Seconds, joins.Milliseconds.P99/1000)
+	v.add("max_upload_mean_bytes_s", name, window.MaxUploadMean, uploads.MeanBytes)
+	v.add("max_upload_p99_bytes_s", name, window.MaxUploadP99, uploads.P99Bytes)
+	v.add("max_upload_peak_bytes_s", name, window.MaxUploadPeak, uploads.PeakBytes)
+	v.add("max_uplink_utilization_p99", name, window.MaxUplinkUtilizationP99, uploads.UtilizationP99)
+	if window.MaxUploadRatio != nil {
+		baseline := m.summarizeUploads(selection{to: findFirstEvent(s), clients: window.Clients})
+		v.add("max_upload_ratio", name, window.MaxUploadRatio, uploads.MeanBytes/baseline.MeanBytes)
+	}
+	if len(v.Expectations) == 0 {
+		v.add("min_operations", name, new(1.0), Number(lookups.Count+writes.Count))
+	}
+	return v.Expectations
+}
+
+// findFirstEvent returns the time of the first event after time 0.
+func findFirstEvent(s *scenario.Scenario) time.Duration {
+	first := s.Duration
+	for _, event := range s.Events {
+		if event.At > 0 {
+			first = min(first, event.At)
+		}
+	}
+	return first
+}

@@ -1,0 +1,103 @@
+package world
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
+)
+
+const (
+	bytesPerKbit = 125
+	// rttSampleCount is the number of pairs from which the report describes the round-trip times.
+	rttSampleCount = 20_000
+)
+
+// allocateSite returns an unused host, in region unless region is empty.
+func (d *driver) allocateSite(region string) link.Site {
+	for {
+		site := link.Site{Host: d.hostCount % link.MaxHosts}
+		d.hostCount++
+		if d.scenario.Network.Regions[region] == 0 || d.getRegion(site) == region {
+			return site
+		}
+	}
+}
+
+// getRegion returns the name of the region of site, or "" in a scenario without regions.
+func (d *driver) getRegion(site link.Site) string {
+	if names := d.scenario.Network.Regions.Names(); len(names) > 0 {
+		return names[d.topology.Region(site.Host)]
+	}
+	return ""
+}
+
+func (d *driver) findRegion(name string) int {
+	return slices.Index(d.scenario.Network.Regions.Names(), name)
+}
+
+// addHomeProcess adds an honest peer or client with a random home link and clock.
+func (d *driver) addHomeProcess(kind ProcessKind, region string) *process {
+	network := &d.scenario.Network
+	p := d.addProcess(ProcessSpec{
+		Kind: kind, UploadLimit: d.scenario.Pollen.UploadLimit, ClockOffset: d.drawSeconds(network.ClockOffsetSeconds),
+		Profile: link.Profile{
+			Site:        d.allocateSite(region),
+			Jitter:      scaleDuration(time.Millisecond, network.JitterMilliseconds.Draw(d.random)),
+			LossShare:   network.LossPercent.Draw(d.random) / 100,
+			UplinkRate:  network.UplinkKbit.Draw(d.random) * bytesPerKbit,
+			UplinkQueue: network.UplinkQueue,
+			NAT: link.NAT{
+				Type:    link.NATType(network.NAT.Choose(d.random.Float64())),
+				Timeout: d.drawSeconds(network.NATTimeoutSeconds), MaxMappings: network.NATMaxMappings,
+			},
+		},
+	})
+	p.isMultiDevice = d.drawChance(d.scenario.Load.MultiDeviceShare)
+	return p
+}
+
+func (p *process) hasHardNAT() bool {
+	return p.spec.Profile.NAT.Type == link.Symmetric || p.spec.Profile.NAT.Type == link.UDPBlocked
+}
+
+func (p *process) getNATName() string {
+	return string(cmp.Or(p.spec.Profile.NAT.Type, link.Public))
+}
+
+// measureDistributions describes the links of the initial honest peers.
+func (d *driver) measureDistributions() {
+	peers := d.filterProcesses((*process).isHonestPeer)
+	values := map[string][]float64{}
+	produced := &d.measured.Produced
+	produced.NAT, produced.Regions = map[string]int{}, map[string]int{}
+	for _, p := range peers {
+		profile := p.spec.Profile
+		for name, value := range map[string]float64{
+			"jitter_ms": profile.Jitter.Seconds() * 1000, "loss_percent": profile.LossShare * 100,
+			"uplink_kbit": profile.UplinkRate / bytesPerKbit, "nat_timeout_s": profile.NAT.Timeout.Seconds(),
+			"clock_offset_s": p.spec.ClockOffset.Seconds(),
+		} {
+			values[name] = append(values[name], value)
+		}
+		produced.NAT[p.getNATName()]++
+		if region := d.getRegion(profile.Site); region != "" {
+			produced.Regions[region]++
+		}
+	}
+	for range rttSampleCount {
+		if first, second := peers[d.random.IntN(len(peers))], peers[d.random.IntN(len(peers))]; first != second {
+			rtt := d.topology.RTT(first.spec.Profile.Site.Host, second.spec.Profile.Site.Host)
+			values["rtt_ms"] = append(values["rtt_ms"], rtt.Seconds()*1000)
+		}
+	}
+	for _, k := range d.keys {
+		values["size_bytes"] = append(values["size_bytes"], float64(k.preloadSize))
+	}
+	produced.Quantiles = map[string]report.Quantiles{}
+	for name, samples := range values {
+		produced.Quantiles[name] = report.NewQuantiles(samples)
+	}
+}

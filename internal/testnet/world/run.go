@@ -1,0 +1,198 @@
+package world
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/check"
+	"pollen.example/pollen/internal/testnet/history"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// The output files of a run.
+const (
+	HistoryFile = "history.jsonl"
+	ReportFile  = "report.json"
+)
+
+// Options configure Run.
+type Options struct {
+	// Directory receives HistoryFile and ReportFile. Run creates it.
+	Directory string
+	// Progress, if not nil, receives a line for each phase, each event and each half minute.
+	Progress io.Writer
+}
+
+// Run runs a scenario and checks its history. An error means that the run did not complete; a
+// failed expectation is in the report.
+func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
+	historyPath, reportPath := filepath.Join(options.Directory, HistoryFile), filepath.Join(options.Directory, ReportFile)
+	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+		return nil, fmt.Errorf("create output directory: %w", err)
+	}
+	if err := os.Remove(reportPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("remove the previous report: %w", err)
+	}
+	file, err := os.Create(historyPath)
+	if err != nil {
+		return nil, fmt.Errorf("create history: %w", err)
+	}
+	d := newDriver(s, backend, history.NewWriter(file), options.Progress)
+	if err := errors.Join(d.run(ctx), d.history.Flush(), file.Close()); err != nil {
+		return nil, err
+	}
+	result, err := check.File(historyPath)
+	if err != nil {
+		return nil, err
+	}
+	r := report.Build(s, &d.measured, result)
+	return r, r.Save(reportPath)
+}
+
+// driver is the state of one run. It implements Listener.
+type driver struct {
+	scenario *scenario.Scenario
+	backend  Backend
+	setup    *Setup
+	topology *link.Topology
+	random   *rand.Rand
+	history  *history.Writer
+	progress io.Writer
+	measured report.Measurements
+
+	// nextProgressAt and loggedCount are the time and the first operation of the next progress line.
+	nextProgressAt time.Duration
+	loggedCount    int
+
+	phase string
+	// origin is the backend time at which the measurement starts. It is set with the warm-up.
+	origin     time.Duration
+	isFinished bool
+	err        error
+
+	population
+	colluderState
+	keyTable
+	ringState
+	loadState
+	faultState
+}
+
+func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, progress io.Writer) *driver {
+	d := &driver{
+		scenario: s, backend: backend, history: writer, progress: progress, phase: history.PhasePreload,
+		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, 0))),
+		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0)},
+	}
+	d.measured = report.Measurements{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
+	d.operations, d.loadFactor = map[uint64]*operation{}, 1
+	d.topology = d.setup.NewTopology()
+	d.createPopulation()
+	d.createKeys()
+	d.setup.Network = d.buildNetwork()
+	d.measureDistributions()
+	return d
+}
+
+func (d *driver) run(ctx context.Context) error {
+	if err := errors.Join(d.backend.Run(ctx, d.setup, d), d.err); err != nil || d.isFinished {
+		return err
+	}
+	return errors.Join(fmt.Errorf("the run ended in phase %s", d.phase), context.Cause(ctx))
+}
+
+// OnStart implements Listener. It chains the phases of the run.
+func (d *driver) OnStart() {
+	d.startNetwork(func() {
+		d.seedTargetGroup(func() {
+			d.measured.Setup.GenesisSeconds = d.backend.Now().Seconds()
+			d.preloadRecords(d.startWarmup)
+		})
+	})
+}
+
+func (d *driver) startWarmup() {
+	d.phase, d.origin = history.PhaseWarmup, d.backend.Now()+d.scenario.Warmup
+	d.logProgress("warm-up for %v", d.scenario.Warmup)
+	d.scheduleAt(0, d.startMeasurement)
+	d.scheduleAt(d.scenario.Duration, d.endMeasurement)
+	d.startMonitor()
+	d.startLoad()
+	d.startChurn()
+	d.scheduleAttack()
+	d.scheduleEvents()
+}
+
+func (d *driver) startMeasurement() {
+	d.phase = history.PhaseMeasure
+	d.logProgress("measurement for %v", d.scenario.Duration)
+	d.saveRouteSnapshots()
+}
+
+// endMeasurement lets the outstanding operations end before the audit.
+func (d *driver) endMeasurement() {
+	d.phase = history.PhaseAudit
+	d.backend.After(max(d.scenario.Load.LookupTimeout, writeTimeout, d.getPollInterval()), func() {
+		d.auditKeys(func() { d.finish(nil) })
+	})
+}
+
+func (d *driver) finish(err error) {
+	if d.isFinished {
+		return
+	}
+	d.isFinished, d.err = true, err
+	for _, p := range d.processes {
+		d.abortOperations(p)
+	}
+	d.backend.Finish()
+}
+
+// getTime returns the time since the start of the measurement, which is negative in the warm-up.
+func (d *driver) getTime() time.Duration { return d.backend.Now() - d.origin }
+
+// scheduleAt runs callback at a time of the scenario, or at once if that time has passed.
+func (d *driver) scheduleAt(at time.Duration, callback func()) {
+	d.backend.After(max(0, at-d.getTime()), callback)
+}
+
+// repeatPoisson calls fire with each scheduled time of a Poisson process between from and until,
+// within the measurement. getRate returns events per second and may change at any time.
+func (d *driver) repeatPoisson(from, until time.Duration, getRate func() float64, fire func(at time.Duration)) {
+	// The process is memoryless, so a longer gap is drawn again with the rate of that time.
+	const maxGap = time.Second
+	d.scheduleAt(from, func() {
+		gap := d.random.ExpFloat64() / getRate()
+		next, isDue := from+maxGap, gap < maxGap.Seconds()
+		if isDue {
+			next = from + scaleDuration(time.Second, gap)
+		}
+		if next >= min(until, d.scenario.Duration) {
+			return
+		}
+		if isDue {
+			d.scheduleAt(next, func() { fire(next) })
+		}
+		d.repeatPoisson(next, until, getRate, fire)
+	})
+}
+
+func (d *driver) drawChance(probability float64) bool { return d.random.Float64() < probability }
+
+func (d *driver) drawSeconds(distribution scenario.Distribution) time.Duration {
+	return scaleDuration(time.Second, distribution.Draw(d.random))
+}
+
+func (d *driver) logProgress(format string, arguments ...any) {
+	if d.progress != nil {
+		fmt.Fprintf(d.progress, "[%6.0f s] %s\n", d.backend.Now().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
