@@ -43,7 +43,7 @@ func (c *call) send(a assignment) time.Duration {
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(c.round+int(receiver.roundAttemptCount), maxTimeoutDoublings)
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
 	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
-	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: !c.policy.isBroadcast}
+	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
 		receiver.forwardCount++

@@ -40,10 +40,12 @@ type watch struct {
 	version      record.Version
 	hasDelivered bool
 
-	failureCount                int
-	cancelPoll, cancelExtraPoll env.Cancel
-	subscriptions               [subscriptionCount]subscription
-	isStopped                   bool
+	failureCount int
+	// pollAt is the time of the next quorum read, or zero. cancelRead is set while one runs.
+	pollAt                 time.Duration
+	cancelPoll, cancelRead env.Cancel
+	subscriptions          [subscriptionCount]subscription
+	isStopped              bool
 }
 
 // subscription is the lease at one member.
@@ -73,7 +75,7 @@ func (w *watch) stop() {
 	w.isStopped = true
 	w.Client.watchCount--
 	w.cancelPoll.Stop()
-	w.cancelExtraPoll.Stop()
+	w.cancelRead.Stop()
 	for index := range w.subscriptions {
 		w.subscriptions[index].cancelCall.Stop()
 		w.subscriptions[index].cancelTimer.Stop()
@@ -81,14 +83,19 @@ func (w *watch) stop() {
 }
 
 func (w *watch) poll() {
-	w.cancelPoll = w.Get(w.key, GetOptions{}, func(result GetResult) {
-		if result.Err != nil {
+	if w.pollAt = 0; w.cancelRead != nil {
+		w.schedulePoll(minPollDelay)
+		return
+	}
+	w.cancelRead = w.Get(w.key, GetOptions{}, func(result GetResult) {
+		if w.cancelRead = nil; result.Err != nil {
 			w.failureCount++
 			w.schedulePoll(4 * computeBackoff(w.env, w.failureCount))
 			return
 		}
 		isFirst := !w.hasDelivered
 		w.failureCount = 0
+		w.schedulePoll(env.AddJitter(w.env, pollInterval))
 		w.deliver(result)
 		for index := 0; isFirst && !w.isStopped && index < subscriptionCount; index++ {
 			w.subscribe(&w.subscriptions[index])
@@ -96,12 +103,15 @@ func (w *watch) poll() {
 	})
 }
 
+// schedulePoll makes a quorum read start no later than after delay.
 func (w *watch) schedulePoll(delay time.Duration) {
-	w.cancelPoll.Stop()
-	w.cancelPoll = w.env.After(delay, w.poll)
+	if pollAt := w.env.Now() + delay; w.pollAt == 0 || pollAt < w.pollAt {
+		w.cancelPoll.Stop()
+		w.pollAt, w.cancelPoll = pollAt, w.env.After(delay, w.poll)
+	}
 }
 
-// deliver passes result on if it is news, and schedules the next read.
+// deliver passes result on if it is news, and schedules a read for the time of expiry.
 func (w *watch) deliver(result GetResult) {
 	var version record.Version
 	if result.Record != nil {
@@ -112,12 +122,10 @@ func (w *watch) deliver(result GetResult) {
 	if isNews {
 		w.delivered, w.version, w.hasDelivered = result, version, true
 	}
-	delay := env.AddJitter(w.env, pollInterval)
 	if r := w.delivered.Record; r != nil && r.ExpiresAt != 0 && !w.delivered.Expired {
 		// Past the expiry, the delay grows with the apparent error of the local clock.
-		delay = min(delay, max(w.computeRemainingLifetime(r).Abs(), minPollDelay))
+		w.schedulePoll(min(max(w.computeRemainingLifetime(r).Abs(), minPollDelay), 2*pollInterval))
 	}
-	w.schedulePoll(delay)
 	if isNews {
 		w.onChange(result)
 	}
@@ -140,8 +148,22 @@ func (w *watch) subscribe(s *subscription) {
 	}
 	s.slot = w.chooseNotifier(group)
 	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
-	s.cancelCall = w.transport.Call(group.config.Contact(s.slot), &message.Subscribe{Key: w.key, Known: w.version}, options,
-		func(reply message.Message, _ error) { w.handleNotification(s, reply) })
+	member, isFirstReply := group.config.Contact(s.slot), true
+	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.version}, options, func(reply message.Message, _ error) {
+		ballot, pushed := message.UnpackBallot(reply)
+		if ballot == nil {
+			return
+		}
+		if isFirstReply && (ballot.Status != message.VoteVersion || w.router.table.findRef(ballot.Ref) == nil) {
+			w.router.fetch(member, w.key, nil, func(*route, error) {})
+		}
+		if isFirstReply && ballot.Status == message.VoteVersion {
+			s.cancelTimer.Stop()
+			s.failureCount, s.cancelTimer = 0, w.env.After(env.AddJitter(w.env, renewalInterval), func() { w.subscribe(s) })
+		}
+		isFirstReply = false
+		w.handleNotification(pushed)
+	})
 }
 
 // chooseNotifier prefers members that have an address and no other subscription of w.
@@ -164,16 +186,9 @@ func (w *watch) chooseNotifier(group *route) int {
 	})[0]
 }
 
-func (w *watch) handleNotification(s *subscription, reply message.Message) {
-	ballot, pushed := message.UnpackBallot(reply)
-	if ballot == nil || ballot.Status != message.VoteVersion {
-		return
-	}
-	if s.failureCount > 0 {
-		s.failureCount = 0
-		s.cancelTimer.Stop()
-		s.cancelTimer = w.env.After(env.AddJitter(w.env, renewalInterval), func() { w.subscribe(s) })
-	}
+// handleNotification delivers pushed, which may be nil, if it is authentic and newer. Expiry and
+// the era need a quorum.
+func (w *watch) handleNotification(pushed *record.Record) {
 	if pushed == nil || pushed.Version().Compare(w.version) <= 0 || w.verifyRecord(w.key, pushed) != nil {
 		return
 	}
@@ -182,23 +197,9 @@ func (w *watch) handleNotification(s *subscription, reply message.Message) {
 		group == nil || pushed.Kind != record.KindBlob && getEra(pushed) != group.config.Era ||
 		pushed.Version().Compare(w.cache.getFloor(w.key)) < 0
 	if needsQuorum {
-		w.pollSoon()
+		w.schedulePoll(minPollDelay)
 		return
 	}
 	w.cache.remember(pushed)
 	w.deliver(GetResult{Record: pushed})
-}
-
-// pollSoon starts one more read after minPollDelay, unless such a read is in progress.
-func (w *watch) pollSoon() {
-	if w.cancelExtraPoll == nil {
-		w.cancelExtraPoll = w.env.After(minPollDelay, func() {
-			w.cancelExtraPoll = w.Get(w.key, GetOptions{}, func(result GetResult) {
-				w.cancelExtraPoll = nil
-				if result.Err == nil {
-					w.deliver(result)
-				}
-			})
-		})
-	}
 }

@@ -26,7 +26,7 @@ func init() {
 
 // Limits of a Write.
 const (
-	// MaxBatchRecords and MaxBatchSize limit the records and their encoded size in bytes.
+	// MaxBatchRecords and MaxBatchSize limit the records and their values, in bytes.
 	MaxBatchRecords = 64
 	MaxBatchSize    = 16 << 10
 	// MaxWorkBits is the highest proof of work that a member demands and a client attempts.
@@ -154,7 +154,15 @@ func (m *Write) Code(c *wire.Codec) {
 		wire.Uint(c, &m.Work)
 	}
 	wire.SliceFunc(c, &m.Records, MaxBatchRecords, wire.Ref[record.Record])
-	c.Require(len(m.Records) > 0, "write without records")
+	c.Require(len(m.Records) > 0 && CountValueBytes(m.Records) <= MaxBatchSize, "write is empty or too large")
+}
+
+// CountValueBytes returns the total size of the values of records.
+func CountValueBytes(records []*record.Record) (byteCount int) {
+	for _, r := range records {
+		byteCount += len(r.Value)
+	}
+	return byteCount
 }
 
 // DeriveWorkChallenge binds a proof of work to a configuration and the digest of a Write.

@@ -76,7 +76,7 @@ func (v *Voter) forward(request *rpc.Request, query message.Query) {
 	forwarded := query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce})
 	options, size := rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, minQueryBytes
 	if write, isWrite := query.(*message.Write); isWrite {
-		options, size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(size, countValueBytes(write.Records))
+		options, size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(size, message.CountValueBytes(write.Records))
 	}
 	count := header.Forward.Count()
 	c := &collector{

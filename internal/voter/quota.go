@@ -48,7 +48,7 @@ type quota struct {
 }
 
 func (c change) computeCost() float64 {
-	return float64(countValueBytes(c.records) + recordCost*len(c.records))
+	return float64(message.CountValueBytes(c.records) + recordCost*len(c.records))
 }
 
 // computeWorkBits returns the proof of work that planned needs. It rises from minWorkBits to

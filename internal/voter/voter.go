@@ -3,6 +3,8 @@
 package voter
 
 import (
+	"errors"
+
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -67,8 +69,8 @@ func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
 // voteOnRead returns the vote on read, and the stored record if read asks for it.
 func (v *Voter) voteOnRead(read *message.Read) (message.Vote, *record.Record) {
 	seat, found := v.authority.FindSeat(read.Key, read.Ref)
-	// A store that has failed may lack records, so it must not deny their existence.
-	if !found || v.store.IsDamaged() {
+	// A corrupt store may lack records or be unable to produce them.
+	if !found || errors.Is(v.store.Err(), store.ErrCorrupt) {
 		return message.Vote{}, nil
 	}
 	entry, _ := v.store.Lookup(read.Key)

@@ -15,9 +15,7 @@ func (v *Voter) handleWrite(request *rpc.Request, write *message.Write) {
 	} else {
 		v.sendVote(request, write, vote, conflict)
 	}
-	if vote.Status != message.VoteInvalid {
-		v.forward(request, write)
-	}
+	v.forward(request, write)
 }
 
 // voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
@@ -51,7 +49,7 @@ func (v *Voter) checkRecords(seat Seat, records []*record.Record) message.VoteSt
 	switch {
 	case !seat.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
 		return message.VotePaused
-	case slices.ContainsFunc(records, isInvalid) || countValueBytes(records) > message.MaxBatchSize:
+	case slices.ContainsFunc(records, isInvalid):
 		return message.VoteInvalid
 	}
 	return message.VoteSaved
@@ -109,11 +107,4 @@ func (v *Voter) applyChange(seat Seat, planned change) message.VoteStatus {
 	}
 	v.quota.charge(v.env.Now(), seat.Config.Prefix, planned)
 	return message.VoteSaved
-}
-
-func countValueBytes(records []*record.Record) (byteCount int) {
-	for _, r := range records {
-		byteCount += len(r.Value)
-	}
-	return byteCount
 }
