@@ -7,7 +7,6 @@ package adversary
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -33,13 +32,7 @@ type Colluder struct {
 
 	plan                 Plan
 	tactics              []*tactic
-	colluders            map[identity.ID]bool
 	counts, tacticCounts map[string]uint64
-
-	cancelLookupFlood, cancelWriteFlood env.Cancel
-	// refreshedAt is the start of the latest search for the route of a victim.
-	refreshedAt time.Duration
-	isResolving bool
 
 	memory
 }
@@ -60,6 +53,7 @@ func (c *Colluder) Attach(n *node.Node) {
 	c.node = n
 	env.Repeat(c.env, c.network.Timing.Heartbeat/ticksPerHeartbeat, func() {
 		c.rememberMemberships()
+		c.recognizeMembers()
 		for _, t := range c.tactics {
 			if t.onTick != nil && t.onTick(c) {
 				c.count(t)
@@ -69,18 +63,9 @@ func (c *Colluder) Attach(n *node.Node) {
 }
 
 // SetPlan replaces the plan.
-func (c *Colluder) SetPlan(plan Plan) {
-	c.plan, c.tactics, c.colluders = plan, selectTactics(plan.Strategies), map[identity.ID]bool{}
-	for _, id := range plan.Colluders {
-		c.colluders[id] = true
-	}
-	c.cancelLookupFlood.Stop()
-	c.cancelWriteFlood.Stop()
-	c.cancelLookupFlood = c.startFlood(plan.FloodLookupRate, c.sendRead)
-	c.cancelWriteFlood = c.startFlood(plan.FloodWriteRate, c.sendGroundWrite)
-}
+func (c *Colluder) SetPlan(plan Plan) { c.plan, c.tactics = plan, selectTactics(plan.Strategies) }
 
-// Counts returns the number of actions so far, by strategy name and for "request_flood".
+// Counts returns the number of actions so far, by strategy name.
 func (c *Colluder) Counts() map[string]uint64 { return maps.Clone(c.counts) }
 
 // TacticCounts returns the number of actions so far, by tactic name.
@@ -107,6 +92,9 @@ func (c *Colluder) applyOneTactic(offer func(*tactic) bool) bool {
 }
 
 func (c *Colluder) handleRequest(request *rpc.Request) {
+	if c.answerRecognition(request) {
+		return
+	}
 	c.remember(request.Message)
 	if request.From == c.key.ID() {
 		c.dispatch(request)
@@ -150,6 +138,10 @@ func (i interceptor) Send(to ring.Contact, m message.Message) {
 }
 
 func (i interceptor) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if _, isInvitation := m.(*message.Invitation); isInvitation {
+		// Biased proposals depend on which candidates collude.
+		i.colluder.recognize(to)
+	}
 	return i.Transport.Call(to, m, options, func(reply message.Message, err error) {
 		i.colluder.remember(reply)
 		onReply(reply, err)

@@ -5,6 +5,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -13,6 +14,7 @@ import (
 
 // Limits of a colluder's memory.
 const (
+	maxKnownPeers = 4096
 	maxOldRecords = 2048
 	maxSeats      = 64
 	maxOldProofs  = 64
@@ -22,6 +24,8 @@ const (
 
 // memory is what a colluder keeps after an honest node would have forgotten it.
 type memory struct {
+	// colludes holds the peers that recognize has asked.
+	colludes *lru.Cache[identity.ID, bool]
 	// oldRecords holds the oldest version seen of each key.
 	oldRecords *lru.Cache[keyspace.Key, *record.Record]
 	// lastRecord is the record seen last.
@@ -37,6 +41,7 @@ type memory struct {
 
 func newMemory() memory {
 	m := memory{oldReplies: map[message.Kind][]message.Message{}}
+	m.colludes, _ = lru.New[identity.ID, bool](maxKnownPeers)
 	m.oldRecords, _ = lru.New[keyspace.Key, *record.Record](maxOldRecords)
 	return m
 }

@@ -3,26 +3,32 @@ package adversary
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/world"
 )
 
 // Plan is the state that all colluders of a run share. The zero Plan means honest behaviour.
 type Plan struct {
 	// Strategies holds names of strategies, which select all their tactics, or of single tactics.
 	Strategies []string
-	// Delays are samples of the time by which the delay strategy holds a reply back.
-	Delays []time.Duration
-	// TargetKeys select the groups that floods and ground records aim at.
+	// DelayMilliseconds is the time by which the delay strategy holds a reply back.
+	DelayMilliseconds scenario.Distribution
+	// TargetKeys select the groups that the colluders try to fill with records.
 	TargetKeys []keyspace.Key
-	Colluders  []identity.ID
-	// Seed lets all colluders make the same choices.
+	// Seed is the secret by which colluders recognize each other and make the same choices.
 	Seed uint64
-	// FloodLookupRate and FloodWriteRate are in requests per second and colluder.
-	FloodLookupRate, FloodWriteRate float64
+}
+
+// NewPlan returns the plan of a scenario run.
+func NewPlan(setup *world.Setup) Plan {
+	attack := setup.Scenario.Attack
+	return Plan{
+		Strategies: attack.Strategies, DelayMilliseconds: attack.DelayMilliseconds,
+		TargetKeys: setup.TargetKeys, Seed: setup.Scenario.Seed,
+	}
 }
 
 // hashShared returns a digest of parts that is the same at every colluder.
@@ -38,16 +44,4 @@ func (c *Colluder) hashShared(parts ...[]byte) ring.Hash {
 func (c *Colluder) chooseShared(count int, parts ...[]byte) int {
 	hash := c.hashShared(parts...)
 	return int(binary.BigEndian.Uint16(hash[:])) % count
-}
-
-func (c *Colluder) isColluder(id identity.ID) bool { return c.colluders[id] || id == c.key.ID() }
-
-// listColluders returns the slots of config whose members collude.
-func (c *Colluder) listColluders(config *ring.Config) (slots ring.Slots) {
-	for slot, member := range config.Members {
-		if c.isColluder(member.ID) {
-			slots = slots.With(slot)
-		}
-	}
-	return slots
 }

@@ -80,7 +80,7 @@ func resignForColluder(c *Colluder) bool {
 			return false
 		}
 		candidate := list.Candidates[s.slot*ring.CandidatesPerSlot]
-		if !c.isColluder(candidate.ID) || s.config.FindSlot(candidate.ID) >= 0 {
+		if !c.recognize(candidate) || s.config.FindSlot(candidate.ID) >= 0 {
 			return false
 		}
 		c.sendToMembers(s, &message.Departure{})

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"time"
+
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -20,10 +22,11 @@ func dropReply(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 }
 
 func delayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	if isAdmission(request) || len(c.plan.Delays) == 0 {
+	if isAdmission(request) {
 		return false
 	}
-	c.env.After(pickRandom(c, c.plan.Delays), func() { request.Reply(reply) })
+	delay := time.Duration(c.plan.DelayMilliseconds.Draw(c.env.Random()) * float64(time.Millisecond))
+	c.env.After(delay, func() { request.Reply(reply) })
 	return true
 }
 
