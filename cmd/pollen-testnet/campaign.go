@@ -1,0 +1,46 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"pollen.example/pollen/internal/testnet/campaign"
+)
+
+type campaignCommand struct {
+	Seeds     uint64  `default:"1000" placeholder:"N" help:"Number of seeds (default ${default})."`
+	FirstSeed uint64  `default:"1" placeholder:"S" help:"First seed (default ${default})."`
+	Workers   int     `placeholder:"N" help:"Number of seeds to run at once (default: one for each core)."`
+	FailFast  bool    `help:"Start no further seed after a failure."`
+	Seed      *uint64 `placeholder:"S" help:"Run only this seed, and print the log of all peers."`
+}
+
+func (c *campaignCommand) Run(ctx context.Context) error {
+	if c.Seed != nil {
+		result := campaign.RunSeed(*c.Seed, os.Stdout)
+		if fmt.Print(result.Describe()); result.IsFailure() {
+			return errors.New("the seed failed")
+		}
+		return nil
+	}
+	runContext, stop := context.WithCancel(ctx)
+	defer stop()
+	summary := campaign.Run(runContext, campaign.Options{
+		FirstSeed: c.FirstSeed, SeedCount: c.Seeds, WorkerCount: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
+		OnResult: func(result campaign.Result) {
+			if result.IsFailure() {
+				if fmt.Print(result.Describe()); c.FailFast {
+					stop()
+				}
+			}
+		},
+	})
+	if summary.Write(os.Stdout); len(summary.Failures) > 0 {
+		return fmt.Errorf("%d of %d seeds failed", len(summary.Failures), summary.SeedCount)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"pollen.example/pollen/internal/testnet/simulate"
+)
+
+type simulateCommand struct{ scenarioArguments }
+
+func (c *simulateCommand) Run(ctx context.Context) error {
+	loaded, err := c.loadScenario()
+	if err != nil {
+		return err
+	}
+	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel})
+	err = runScenario(ctx, loaded, backend, c.Directory)
+	findings := backend.Findings()
+	if findings.BrokenAssumption != "" {
+		fmt.Println("The run left the protocol's assumptions", findings.BrokenAssumption)
+	}
+	if findings.IsFailure() {
+		return errors.Join(err, errors.New("invariant violated "+findings.Violation))
+	}
+	if findings.Violation != "" {
+		fmt.Println("An invariant then failed", findings.Violation)
+	}
+	return err
+}

@@ -1,0 +1,154 @@
+package invariant
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+)
+
+// observedConfig is a proven configuration that some peer has held.
+type observedConfig struct {
+	*ring.Config
+	hash             ring.Hash
+	isActive, isHeld bool
+	// activeCount is the number of honest members that were active and not frozen at the last sweep.
+	activeCount int
+}
+
+func (m *Monitor) observePeers() {
+	for _, config := range m.held {
+		config.isHeld, config.activeCount = false, 0
+	}
+	m.held = m.held[:0]
+	for _, p := range m.peers {
+		m.observePeer(p)
+	}
+	for _, config := range m.held {
+		m.checkAssumptions(config)
+	}
+	for _, config := range m.held {
+		m.checkSuccession(config)
+	}
+}
+
+func (m *Monitor) observePeer(p *peer) {
+	known := p.configs
+	p.configs = make(map[*ring.Config]*observedConfig, len(known))
+	for _, status := range p.node.Groups.Statuses() {
+		config := known[status.Config]
+		if config == nil {
+			config = m.internConfig(status.Config)
+		}
+		p.configs[status.Config] = config
+		if !config.isHeld {
+			config.isHeld, m.held = true, append(m.held, config)
+		}
+		if status.Active && !config.isActive {
+			config.isActive = true
+			m.findings.ConfigCounts[config.Origin]++
+		}
+		if status.State == "active" && !m.colluders[p.node.Transport.Self()] {
+			config.activeCount++
+		}
+	}
+}
+
+func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
+	hash := config.Hash()
+	if m.configs[hash] == nil {
+		m.configs[hash] = &observedConfig{Config: config, hash: hash}
+		for _, predecessor := range config.Predecessors {
+			m.successors[predecessor] = append(m.successors[predecessor], m.configs[hash])
+		}
+	}
+	return m.configs[hash]
+}
+
+// checkSuccession checks that each predecessor of config has decided one successor, and that of
+// two successors that became active, through recoveries too, one took over from the other.
+func (m *Monitor) checkSuccession(config *observedConfig) {
+	for _, predecessor := range config.Predecessors {
+		for _, other := range m.successors[predecessor] {
+			if other == config {
+				continue
+			}
+			areDecisions := config.Origin != ring.OriginRecovery && other.Origin != ring.OriginRecovery
+			areChained := slices.Contains(config.Predecessors, other.hash) || slices.Contains(other.Predecessors, config.hash)
+			if areDecisions && config.DecisionHash() != other.DecisionHash() {
+				m.recordViolation("two successors: %s and %s were decided from one configuration", config.Ref, other.Ref)
+			} else if config.isActive && other.isActive && config.Prefix.Overlaps(other.Prefix) && !areChained {
+				m.recordViolation("two successors: %s and %s became active from one configuration", config.Ref, other.Ref)
+			}
+		}
+	}
+}
+
+// checkAssumptions checks the fault limit of config and, for a recovery, of its predecessors.
+// A recovery may complete with a bare majority of survivors, so that is the number assumed.
+func (m *Monitor) checkAssumptions(config *observedConfig) {
+	if faultyCount := m.countFaulty(config.Config); faultyCount > computeFaultLimit(config.Config) {
+		m.ReportBrokenAssumption("%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+	}
+	if config.Origin == ring.OriginReopening {
+		m.ReportBrokenAssumption("%s was reopened", config.Ref)
+	}
+	for _, hash := range config.Predecessors {
+		predecessor := m.configs[hash]
+		if config.Origin != ring.OriginRecovery || predecessor == nil {
+			continue
+		}
+		if faultyCount := m.countFaulty(predecessor.Config); faultyCount > ComputeRecoveryFaultLimit(predecessor.Size()) {
+			m.ReportBrokenAssumption("%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
+		}
+	}
+}
+
+// computeFaultLimit does not call ring.Config.FaultLimit, so that a defect there excuses nothing.
+func computeFaultLimit(config *ring.Config) int { return (config.Size() - 1) / 3 }
+
+// ComputeRecoveryFaultLimit returns survivors - (f + 1) for a majority of groupSize as survivors.
+func ComputeRecoveryFaultLimit(groupSize int) int { return groupSize/2 - (groupSize-1)/3 }
+
+func (m *Monitor) countFaulty(config *ring.Config) int {
+	return CountMembers(config, func(id identity.ID) bool { return m.colluders[id] || m.oldDisks[id] })
+}
+
+// CountMembers returns the number of members of config for which matches returns true.
+func CountMembers(config *ring.Config, matches func(identity.ID) bool) (memberCount int) {
+	for _, member := range config.Members {
+		if matches(member.ID) {
+			memberCount++
+		}
+	}
+	return memberCount
+}
+
+// ListCurrent returns the configurations of the last sweep that no active one supersedes.
+func (m *Monitor) ListCurrent() (configs []*ring.Config) {
+	for _, config := range m.held {
+		if !slices.ContainsFunc(m.held, func(other *observedConfig) bool { return other.isActive && other.Supersedes(config.Ref) }) {
+			configs = append(configs, config.Config)
+		}
+	}
+	return configs
+}
+
+// ListConverged returns the configurations in which, at the last sweep, every honest member was
+// running, had caught up and accepted writes.
+func (m *Monitor) ListConverged() (configs []*ring.Config) {
+	for _, config := range m.held {
+		if config.activeCount == CountMembers(config.Config, func(id identity.ID) bool { return !m.colluders[id] }) {
+			configs = append(configs, config.Config)
+		}
+	}
+	return configs
+}
+
+// FindConfig returns the configuration ref if a peer held it at the last sweep, or else nil.
+func (m *Monitor) FindConfig(ref ring.Ref) *ring.Config {
+	if index := slices.IndexFunc(m.held, func(config *observedConfig) bool { return config.Ref == ref }); index >= 0 {
+		return m.held[index].Config
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+// Package invariant checks the safety of a simulated network from the state of all its peers, and
+// tells a violation of the protocol from a run that has left the protocol's assumptions.
+package invariant
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+// keysPerSweep is the number of saved keys that one Sweep checks, in rotation.
+const keysPerSweep = 32
+
+// Findings is the result of a run so far.
+type Findings struct {
+	// Violation describes the first broken invariant, or is empty.
+	Violation string
+	// BrokenAssumption describes the first fault beyond the protocol's assumptions. It is empty if
+	// there was none before Violation.
+	BrokenAssumption string
+	// ConfigCounts counts the configurations that became active, by origin.
+	ConfigCounts map[ring.Origin]int
+}
+
+// IsFailure reports whether an invariant broke while the assumptions held.
+func (f Findings) IsFailure() bool { return f.Violation != "" && f.BrokenAssumption == "" }
+
+// Monitor observes the peers of one run. It changes nothing in them.
+type Monitor struct {
+	getTime  func() time.Duration
+	findings Findings
+
+	peers     []*peer
+	peersByID map[identity.ID]*peer
+	colluders map[identity.ID]bool
+	oldDisks  map[identity.ID]bool
+
+	configs map[ring.Hash]*observedConfig
+	// held lists the configurations that a live peer held at the last sweep.
+	held       []*observedConfig
+	successors map[ring.Hash][]*observedConfig
+
+	saved     map[keyspace.Key]record.Version
+	savedKeys []keyspace.Key
+	keyCursor int
+}
+
+type peer struct {
+	node  *node.Node
+	store *store.Store
+	// configs avoids hashing the peer's configurations again at each sweep.
+	configs map[*ring.Config]*observedConfig
+}
+
+// NewMonitor returns a monitor that labels its findings with the time from getTime.
+func NewMonitor(getTime func() time.Duration) *Monitor {
+	return &Monitor{
+		getTime: getTime, findings: Findings{ConfigCounts: map[ring.Origin]int{}},
+		peersByID: map[identity.ID]*peer{}, colluders: map[identity.ID]bool{}, oldDisks: map[identity.ID]bool{},
+		configs: map[ring.Hash]*observedConfig{}, successors: map[ring.Hash][]*observedConfig{},
+		saved: map[keyspace.Key]record.Version{},
+	}
+}
+
+// Findings returns the result so far.
+func (m *Monitor) Findings() Findings { return m.findings }
+
+// AddPeer starts to observe a process that has just started.
+func (m *Monitor) AddPeer(n *node.Node, s *store.Store) {
+	p := &peer{node: n, store: s}
+	m.peers, m.peersByID[n.Transport.Self()] = append(m.peers, p), p
+}
+
+// RemovePeer stops observing a process that is about to end.
+func (m *Monitor) RemovePeer(id identity.ID) {
+	if p := m.peersByID[id]; p != nil {
+		m.observePeer(p)
+		m.peers = slices.DeleteFunc(m.peers, func(other *peer) bool { return other == p })
+		delete(m.peersByID, id)
+	}
+}
+
+// MarkColluder makes the monitor assume that id casts any vote that would do harm.
+func (m *Monitor) MarkColluder(id identity.ID) { m.colluders[id] = true }
+
+// IsColluder reports whether MarkColluder was called for id.
+func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
+
+// MarkOldDisk counts id against the fault limit from now on, because its disk has lost synced data.
+func (m *Monitor) MarkOldDisk(id identity.ID) { m.oldDisks[id] = true }
+
+// Sweep reads the memberships of all peers and checks them and some saved keys.
+func (m *Monitor) Sweep() {
+	m.observePeers()
+	for range min(keysPerSweep, len(m.savedKeys)) {
+		m.keyCursor = (m.keyCursor + 1) % len(m.savedKeys)
+		m.checkKey(m.savedKeys[m.keyCursor])
+	}
+}
+
+// ReportViolation records a broken invariant, unless there is an earlier one.
+func (m *Monitor) ReportViolation(format string, arguments ...any) {
+	if m.findings.Violation == "" {
+		// A configuration beyond the assumptions may have appeared since the last sweep.
+		m.observePeers()
+		m.recordViolation(format, arguments...)
+	}
+}
+
+func (m *Monitor) recordViolation(format string, arguments ...any) {
+	if m.findings.Violation == "" {
+		m.findings.Violation = m.describe(format, arguments...)
+	}
+}
+
+// ReportBrokenAssumption records that later violations are not defects of the protocol.
+func (m *Monitor) ReportBrokenAssumption(format string, arguments ...any) {
+	if m.findings.BrokenAssumption == "" && m.findings.Violation == "" {
+		m.findings.BrokenAssumption = m.describe(format, arguments...)
+	}
+}
+
+func (m *Monitor) describe(format string, arguments ...any) string {
+	return fmt.Sprintf("at %.3f s: %s", m.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}

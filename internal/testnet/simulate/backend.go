@@ -1,0 +1,140 @@
+// Package simulate runs scenarios on virtual time. It drives the product's state machines in one
+// thread, over the link model and memory disks, so a seed reproduces a run exactly.
+package simulate
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/invariant"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+const (
+	// VerifyCacheSize is the number of valid signatures that all simulated peers share.
+	VerifyCacheSize = 1 << 18
+	sweepInterval   = time.Second
+)
+
+// Options configure a Backend.
+type Options struct {
+	// LogOutput, if set, receives the log records of all processes from LogLevel up.
+	LogOutput io.Writer
+	LogLevel  slog.Level
+}
+
+// Backend implements world.Backend.
+type Backend struct {
+	options  Options
+	setup    *world.Setup
+	listener world.Listener
+	network  *virtual.Network
+	topology *link.Topology
+	monitor  *invariant.Monitor
+
+	// machines is indexed by world.ProcessID.
+	machines []*machine
+	bySite   map[link.Site]*process
+	images   map[diskImage]store.Snapshot
+	ownerIDs map[int]identity.ID
+
+	attackPlan               adversary.Plan
+	isPreloading, isFinished bool
+}
+
+var _ world.Backend = (*Backend)(nil)
+
+// New returns a Backend for one run.
+func New(options Options) *Backend {
+	b := &Backend{
+		options: options, bySite: map[link.Site]*process{}, images: map[diskImage]store.Snapshot{},
+		ownerIDs: map[int]identity.ID{},
+	}
+	b.monitor = invariant.NewMonitor(b.Now)
+	return b
+}
+
+// Name implements world.Backend.
+func (b *Backend) Name() string { return "simulation" }
+
+// Run implements world.Backend. A broken invariant does not end the run; see Findings.
+func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Listener) error {
+	identity.SetVerifyCacheSize(VerifyCacheSize)
+	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
+	b.network = virtual.New(setup.Scenario.Seed)
+	b.network.SetLink(b.transmit)
+	b.network.SetLogOutput(b.options.LogOutput, b.options.LogLevel)
+	listener.OnStart()
+	for !b.network.RunUntil(sweepInterval, func() bool { return b.isFinished }) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		b.monitor.Sweep()
+	}
+	return nil
+}
+
+// Findings returns what the invariant monitor found during Run.
+func (b *Backend) Findings() invariant.Findings { return b.monitor.Findings() }
+
+// Finish implements world.Backend.
+func (b *Backend) Finish() { b.isFinished = true }
+
+// Now implements world.Backend.
+func (b *Backend) Now() time.Duration { return b.network.Now() }
+
+// After implements world.Backend.
+func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
+	return b.network.After(delay, callback)
+}
+
+// SetPreloading implements world.Backend.
+func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
+	b.isPreloading = isPreloading
+	b.forEachProcess(b.applyPreloading)
+	return true
+}
+
+// StartAttack implements world.Backend.
+func (b *Backend) StartAttack() {
+	b.attackPlan = adversary.NewPlan(b.setup)
+	b.forEachProcess(b.applyAttackPlan)
+}
+
+func (b *Backend) forEachProcess(apply func(*process)) {
+	for _, m := range b.machines {
+		if m.process != nil {
+			apply(m.process)
+		}
+	}
+}
+
+// transmit passes a datagram through the links of its sender and its receiver.
+func (b *Backend) transmit(sender *virtual.Host, datagram virtual.Packet) {
+	source, _ := link.FindSite(sender.Address())
+	packet, isSent := b.bySite[source].link.Send(b.Now(), datagram.To, len(datagram.Payload))
+	if !isSent {
+		return
+	}
+	b.network.After(packet.ArrivesAt-b.Now(), func() {
+		destination, _ := link.FindSite(packet.To)
+		receiver := b.bySite[destination]
+		if receiver == nil || !receiver.link.Receive(packet) {
+			return
+		}
+		// A receiver may decrypt in place, so a duplicate needs its own bytes.
+		for range packet.CopyCount - 1 {
+			receiver.host.Receive(packet.From, bytes.Clone(datagram.Payload))
+		}
+		receiver.host.Receive(packet.From, datagram.Payload)
+	})
+}

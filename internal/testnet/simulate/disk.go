@@ -1,0 +1,52 @@
+package simulate
+
+import (
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+type diskImage struct {
+	id    world.ProcessID
+	image int
+}
+
+// prepareDisk makes the disk ready for a start on host.
+func (m *machine) prepareDisk(host *virtual.Host) {
+	if m.disk == nil {
+		m.disk = store.NewMemoryDisk(host)
+	}
+	m.disk.Crash()
+	m.disk.Capacity = 0
+	if m.isDiskFull {
+		m.disk.Capacity, m.isDiskFull = max(1, m.disk.Size()), false
+	}
+}
+
+// SaveDisk implements world.Backend.
+func (b *Backend) SaveDisk(id world.ProcessID, image int) {
+	if disk := b.getMachine(id).disk; disk != nil {
+		b.images[diskImage{id, image}] = disk.Snapshot()
+	}
+}
+
+// RestoreDisk implements world.Backend.
+func (b *Backend) RestoreDisk(id world.ProcessID, image int) {
+	if m := b.getMachine(id); m.disk != nil {
+		m.disk.Restore(b.images[diskImage{id, image}])
+		m.hasOldDisk = true
+	}
+}
+
+// DamageDisk implements world.Backend.
+func (b *Backend) DamageDisk(id world.ProcessID, fault world.DiskFault) {
+	m := b.getMachine(id)
+	switch {
+	case fault == world.DiskFull:
+		m.isDiskFull = true
+	case fault == world.DiskErased:
+		m.disk, m.hasOldDisk = nil, false
+	case m.disk != nil:
+		m.disk.Corrupt()
+	}
+}
