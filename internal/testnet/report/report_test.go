@@ -1,0 +1,96 @@
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/check"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+const window = "[[expect.window]]\nfrom_s = 0\nto_s = 120\n"
+
+func buildReport(t *testing.T, text string, m *Measurements, result check.Result) *Report {
+	t.Helper()
+	s, err := scenario.Parse([]byte("duration_s = 120\n[network]\npeers = 10\n" + text))
+	require.NoError(t, err)
+	r := Build(s, m, &result)
+	_, err = json.Marshal(r)
+	require.NoError(t, err)
+	return r
+}
+
+// makeLookups returns 200 lookups of 100 ms over two minutes, of which the last failureCount fail.
+func makeLookups(failureCount int) *Measurements {
+	m := new(Measurements)
+	for index := range 200 {
+		m.Operations = append(m.Operations, Operation{
+			Start: time.Duration(index) * 600 * time.Millisecond, Latency: 100 * time.Millisecond, Succeeded: index < 200-failureCount,
+		})
+	}
+	return m
+}
+
+func TestFailuresCountAsInfiniteLatency(t *testing.T) {
+	const text = window + "basis = 'brief'\nmax_lookup_p99_ms = 100\n"
+	assert.True(t, buildReport(t, text, makeLookups(2), check.Result{}).Passed)
+
+	r := buildReport(t, text, makeLookups(3), check.Result{})
+	assert.False(t, r.Passed)
+	assert.True(t, math.IsInf(float64(r.Lookups.Milliseconds.P99), 1))
+
+	r = buildReport(t, text+"every_s = 60\n", makeLookups(2), check.Result{})
+	var summary strings.Builder
+	r.WriteSummary(&summary)
+	assert.Contains(t, summary.String(), "FAIL max_lookup_p99_ms = 100, measured: +Inf  60-120 s")
+}
+
+func TestWindowSelectsClientsAndKeys(t *testing.T) {
+	const text = window + "basis = 'product'\nmin_lookup_success_share = 1.0\n"
+	m := makeLookups(0)
+	assert.False(t, buildReport(t, text+"clients = 'cold'", m, check.Result{}).Passed, "a window without operations fails")
+
+	m.Operations = append(m.Operations, Operation{Tags: TagCold}, Operation{Tags: TagAbsent}, Operation{IsWrite: true})
+	assert.True(t, buildReport(t, text, m, check.Result{}).Passed)
+	r := buildReport(t, text+"keys = 'absent'", m, check.Result{})
+	assert.Equal(t, []bool{false, true, false}, []bool{r.Passed, r.Brief.Passed, r.Product.Passed})
+}
+
+func TestUploadPercentilesUseMeansPerPeerAndMinute(t *testing.T) {
+	m := new(Measurements)
+	for peer := range 2 {
+		for at := 5 * time.Second; at < 2*time.Minute; at += 10 * time.Second {
+			m.Uploads = append(m.Uploads, Upload{Traffic: Traffic{Bytes: 10_000}, Peer: peer, Midpoint: at, Elapsed: 10 * time.Second, UplinkRate: 4000})
+		}
+	}
+	m.Uploads[0].Bytes += 60_000
+	upload := buildReport(t, "", m, check.Result{}).Upload
+	assert.Equal(t, UploadRates{MeanBytes: 1250, P99Bytes: 2000, PeakBytes: 2000, UtilizationP99: 0.5}, upload)
+}
+
+func TestRunExpectations(t *testing.T) {
+	const attack = "[attack]\nshare = 0.1\nstrategies = ['drop', 'forge']\n"
+	refill := []Health{{Time: 0}, {Time: 10 * time.Second, NotRefilled: 1}, {Time: 20 * time.Second}, {Time: 30 * time.Second}}
+	for name, test := range map[string]struct {
+		text     string
+		measured Measurements
+		result   check.Result
+		isPassed bool
+	}{
+		"all strategies fired":   {attack, Measurements{AttackActions: map[string]uint64{"drop": 1, "forge": 1}}, check.Result{}, true},
+		"a strategy never fired": {attack, Measurements{AttackActions: map[string]uint64{"drop": 1}}, check.Result{}, false},
+		"a rollback":             {"[expect]\nmax_rolled_back = 0", Measurements{}, check.Result{RolledBack: 1}, false},
+		"a process failed":       {"", Measurements{ProcessFailures: []string{"panic"}}, check.Result{}, false},
+		"no split":               {"[expect]\nmin_splits = 1", Measurements{}, check.Result{}, false},
+		"refilled in time":       {"[expect]\ngroups_full_by_s = 20", Measurements{Health: refill}, check.Result{}, true},
+		"refilled late":          {"[expect]\ngroups_full_by_s = 19", Measurements{Health: refill}, check.Result{}, false},
+	} {
+		assert.Equal(t, test.isPassed, buildReport(t, test.text, &test.measured, test.result).Passed, name)
+	}
+}
