@@ -2,9 +2,11 @@ package world
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/history"
+	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -54,7 +56,10 @@ func (d *driver) repeatForClients(from, until time.Duration, getRate func() floa
 }
 
 func (d *driver) getClientTags(p *process) report.Tag {
-	return report.TagAffected.If(d.backend.Now() < p.affectedUntil) | report.TagHardNAT.If(p.hasHardNAT())
+	isCutOff := slices.ContainsFunc(d.partitions, func(partition link.Partition) bool {
+		return partition.Region == d.topology.Region(p.spec.Profile.Site.Host)
+	})
+	return report.TagAffected.If(isCutOff || d.backend.Now() < p.affectedUntil) | report.TagHardNAT.If(p.hasHardNAT())
 }
 
 func (d *driver) getKeyTags(k *key) report.Tag {
