@@ -145,7 +145,7 @@ func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 
 func (b *batch) finish(t *tally) {
 	t.confirmedAt = b.env.Now()
-	b.Client.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
+	b.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
 	for _, r := range b.write.Records {
 		b.cache.remember(r)
 	}

@@ -50,7 +50,9 @@ type call struct {
 	// target is the tally whose members the call asks, and members their state, by slot.
 	target  *tally
 	members []memberState
-	locator locator
+	// deferred holds the members of target that wait for a forwarder.
+	deferred ring.Slots
+	locator  locator
 
 	startedAt, nextRoundAt time.Duration
 	round, sentBytes       int
@@ -223,6 +225,7 @@ func (c *call) setTarget(next *tally) {
 		members[slot].hasAnswered = next.voted.Has(slot)
 	}
 	c.target, c.members = next, members
+	c.deferred &= next.config.AllSlots()
 	c.trace.emit(TraceRoute, identity.ID{}, "use configuration %s of %d members", next.config.Ref, next.config.Size())
 	c.operation.acceptRoute(next.route)
 }

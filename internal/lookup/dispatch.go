@@ -116,53 +116,38 @@ func (c *call) chooseMembers(askable ring.Slots, voteCount float64) (chosen []in
 
 // dispatch sends the query to the chosen members, each directly or through one forwarder.
 func (c *call) dispatch(chosen []int) {
+	isRetry := c.sentBytes > 0
 	var indirect ring.Slots
 	for _, slot := range chosen {
 		if !c.target.reachable.Has(slot) || c.policy.savesUpload && len(chosen) > maxDirectCopies {
 			indirect = indirect.With(slot)
 		}
 	}
-	assignments, covered := c.assignForwarders(indirect)
-	forwarderCount := len(assignments)
+	var assignments []assignment
+	c.isExhaustive, c.deferred = false, 0
+	switch {
+	case c.target.anchors == 0:
+		indirect = 0
+	case !isRetry && c.shouldDefer():
+		c.deferMembers(indirect)
+	default:
+		assignments = c.assignForwarders(indirect)
+	}
+	covered := indirect
+	for _, a := range assignments {
+		covered = covered.With(a.slot)
+	}
 	for _, slot := range chosen {
 		if !covered.Has(slot) {
 			assignments = append(assignments, assignment{slot: slot})
 		}
 	}
-	if c.sentBytes > 0 {
+	if isRetry {
 		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.voted.Count(), c.round)
 	}
-	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members directly and %d through %d forwarders",
-		len(assignments)-forwarderCount, covered.Count(), forwarderCount)
-	byteCount := len(assignments) * c.policy.querySize
-	c.retryBudget.charge(c.env.Now(), byteCount, c.sentBytes > 0)
-	c.sentBytes, c.isExhaustive = c.sentBytes+byteCount, false
+	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members, %d of them through forwarders", len(chosen), indirect.Count())
+	c.retryBudget.charge(c.env.Now(), len(assignments)*c.policy.querySize, isRetry)
 	for _, a := range assignments {
 		c.send(a)
 	}
-}
-
-// assignment is one query: its receiver, and the members to which that one forwards it.
-type assignment struct {
-	slot    int
-	forward ring.Slots
-}
-
-// assignForwarders splits indirect over the best anchors. It also returns all slots involved.
-func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment, covered ring.Slots) {
-	t := c.target
-	if indirect == 0 || t.anchors == 0 {
-		return nil, 0
-	}
-	anchors := c.router.rankMembers(t.route, t.anchors, func(slot int) time.Duration {
-		return time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
-	})
-	for _, slot := range anchors[:min(len(anchors), (indirect.Count()+c.policy.fanout-1)/c.policy.fanout)] {
-		assignments, covered = append(assignments, assignment{slot: slot}), covered.With(slot)
-	}
-	for index, slot := range slices.Collect((indirect &^ covered).All()) {
-		a := &assignments[index%len(assignments)]
-		a.forward = a.forward.With(slot)
-	}
-	return assignments, covered | indirect
 }

@@ -59,6 +59,7 @@ func (c *call) send(a assignment) time.Duration {
 		member := &c.members[slot]
 		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxFailureCount), member.roundAttemptCount+1
 	}
+	c.sentBytes += c.policy.querySize
 	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, options, x.handleReply)
 	return x.dueAt
 }
@@ -93,6 +94,9 @@ func (x *exchange) addBallot(reply message.Message) bool {
 		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency)
 		x.addVote(x.requested, x.slot, ballot.Vote)
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
+	}
+	if !x.isDone && ballot.Status != message.VoteAbstain && x.target.config.FindSlot(x.requested.config.Members[x.slot].ID) == x.slot {
+		x.forwardDeferred(x.slot)
 	}
 	return true
 }

@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 	"pollen.example/pollen/internal/voter"
@@ -29,7 +30,7 @@ const testTimeout = 5 * time.Minute
 // cluster is a set of real voters on virtual time. The test assigns their seats.
 type cluster struct {
 	*virtual.Network
-	t          *testing.T
+	t          testing.TB
 	network    *ring.Network
 	supervisor *identity.Key
 	owner      *identity.Key
@@ -64,7 +65,7 @@ func makeKey(index uint64) *identity.Key {
 	return identity.NewKey(seed)
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t testing.TB) *cluster {
 	c := &cluster{Network: virtual.New(1), t: t, supervisor: makeKey(1 << 40), owner: makeKey(1 << 41), peers: map[netip.AddrPort]*testPeer{}}
 	c.network = &ring.Network{ID: [32]byte{1}, Supervisor: ring.Contact{ID: c.supervisor.ID(), Address: virtual.MakeAddress(1 << 20)}}
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
@@ -82,7 +83,7 @@ func newCluster(t *testing.T) *cluster {
 // addClient starts a peer without a store.
 func (c *cluster) addClient(options RouterOptions) *testPeer {
 	index := len(c.peers) + 1
-	p := &testPeer{Host: c.AddHost(fmt.Sprint("peer", index), virtual.MakeAddress(index))}
+	p := &testPeer{Host: c.AddHost(fmt.Sprint("peer", index), link.Site{Host: index}.Address(0))}
 	p.delay = time.Duration(10+c.Random().IntN(40)) * time.Millisecond
 	p.endpoint = transport.New(p, makeKey(uint64(index)), c.network.ID, transport.Options{})
 	p.SetReceiver(p.endpoint.Receive)

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// valueSourceCount is the number of members that are asked for the value at once.
+	// valueSourceCount is the number of members that are asked for the value at once if the
+	// first one fails to produce it.
 	valueSourceCount = 2
 	readQuerySize    = 140
 	readByteBudget   = 128 << 10
@@ -68,7 +69,7 @@ type read struct {
 // Get passes a version of key to onDone that is no older than the last saved write, nor than
 // any version that this client has returned or saved.
 func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
-	r := &read{onDone: onDone, valueQuota: valueSourceCount, valueDueTimes: map[message.Query]time.Duration{}}
+	r := &read{onDone: onDone, valueQuota: 1, valueDueTimes: map[message.Query]time.Duration{}}
 	r.call = call{Client: c, operation: r, key: key, trace: newTracer(c.env, options.Trace)}
 	r.offer(c.cache.getRecord(key))
 	if r.hasBlob() {

@@ -39,7 +39,7 @@ func (c *cluster) resolve(p *testPeer, key keyspace.Key, refresh bool) (proof *r
 
 func listRefs(router *Router) (refs []string) {
 	for _, proof := range router.Routes() {
-		refs = append(refs, proof.Config().Ref.String())
+		refs = append(refs, proof.Config().String())
 	}
 	return refs
 }

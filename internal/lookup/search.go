@@ -102,8 +102,8 @@ func (s *search) startIfUnblocked() {
 	}) {
 		return
 	}
-	s.Router.waiting = slices.DeleteFunc(s.waiting, func(other *search) bool { return other == s })
-	s.Router.running = append(s.running, s)
+	s.waiting = slices.DeleteFunc(s.waiting, func(other *search) bool { return other == s })
+	s.running = append(s.running, s)
 	s.asked, s.bootstrapOrder = map[keyspace.Prefix]ring.Slots{}, append(s.env.Random().Perm(len(s.bootstrap)), len(s.bootstrap))
 	s.closestLength = -1
 	if closest := s.chooseGroup(); closest != nil {
@@ -134,7 +134,7 @@ func (s *search) stop() {
 	s.cancelTimeout.Stop()
 	s.cancelHedge.Stop()
 	isSelf := func(other *search) bool { return other == s }
-	s.Router.running, s.Router.waiting = slices.DeleteFunc(s.running, isSelf), slices.DeleteFunc(s.waiting, isSelf)
+	s.running, s.waiting = slices.DeleteFunc(s.running, isSelf), slices.DeleteFunc(s.waiting, isSelf)
 }
 
 // finish ends the search and schedules its result.

@@ -73,7 +73,7 @@ func (w *watch) stop() {
 		return
 	}
 	w.isStopped = true
-	w.Client.watchCount--
+	w.watchCount--
 	w.cancelPoll.Stop()
 	w.cancelRead.Stop()
 	for index := range w.subscriptions {

@@ -71,14 +71,14 @@ func (f *fixture) sign(draft record.Record) *record.Record {
 	return signed
 }
 
-func (f *fixture) buildWrite(name string, sequence uint64) *message.Write {
-	return &message.Write{Records: []*record.Record{f.sign(record.Record{Name: name, Sequence: sequence})}}
+func (f *fixture) buildWrite(sequence uint64) *message.Write {
+	return &message.Write{Records: []*record.Record{f.sign(record.Record{Name: "presence", Sequence: sequence})}}
 }
 
 func TestAcknowledgementFollowsSync(t *testing.T) {
 	f := newFixture(t)
 	f.disk.SyncDelay = time.Second
-	write := f.buildWrite("presence", 1)
+	write := f.buildWrite(1)
 	first, repeated := f.send(write), f.send(write)
 	f.RunFor(900 * time.Millisecond)
 	require.Empty(t, *first)
@@ -109,7 +109,7 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite("presence", 5)).Status)
+			require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite(5)).Status)
 			if test.prepare != nil {
 				test.prepare(f)
 			}
@@ -122,7 +122,7 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 
 func TestReadSendsValueOnlyIfRequestedAndNewer(t *testing.T) {
 	f := newFixture(t)
-	write := f.buildWrite("presence", 1)
+	write := f.buildWrite(1)
 	f.getVote(write)
 	stored := write.Records[0]
 	ballot := message.Ballot{Vote: message.Vote{Status: message.VoteVersion, Version: stored.Version()}}
@@ -138,7 +138,7 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 	f.voter.SetLimits(limits)
 	var demands []uint8
 	for sequence := range uint64(15) {
-		write := f.buildWrite("presence", sequence+1)
+		write := f.buildWrite(sequence+1)
 		vote := f.getVote(write)
 		if demands = append(demands, vote.WorkBits); vote.Status == message.VoteSaved {
 			continue
@@ -154,7 +154,7 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 	}
 	require.Equal(t, []uint8{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11, 12, 14, 15}, demands)
 	f.RunFor(time.Minute)
-	require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite("presence", 99)).Status)
+	require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite(99)).Status)
 }
 
 func TestForwardingIsLimitedPerSource(t *testing.T) {
@@ -179,16 +179,16 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 
 func TestSubscriptionsAreLimitedAndExpire(t *testing.T) {
 	f := newFixture(t)
-	replies := f.send(&message.Subscribe{Key: f.buildWrite("presence", 1).Records[0].Key()})
+	replies := f.send(&message.Subscribe{Key: f.buildWrite(1).Records[0].Key()})
 	for index := range maxClientSubscriptions - 1 {
 		require.Equal(t, message.VoteVersion, f.getVote(&message.Subscribe{Key: record.DeriveKey(identity.ID{}, fmt.Sprint(index))}).Status)
 	}
 	require.Equal(t, message.VoteAbstain, f.getVote(&message.Subscribe{}).Status)
-	f.getVote(f.buildWrite("presence", 1))
+	f.getVote(f.buildWrite(1))
 	require.Len(t, *replies, 2)
 
 	f.RunFor(message.SubscriptionLease)
-	f.getVote(f.buildWrite("presence", 2))
+	f.getVote(f.buildWrite(2))
 	require.Len(t, *replies, 2)
 	require.Empty(t, f.voter.subscriptions.byKey)
 	require.Empty(t, f.voter.subscriptions.countByClient)

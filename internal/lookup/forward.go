@@ -1,0 +1,73 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// maxDeferral is how long members behind NAT wait for an anchor to answer.
+const maxDeferral = 200 * time.Millisecond
+
+// assignment is one query: its receiver, and the members to which that one forwards it.
+type assignment struct {
+	slot    int
+	forward ring.Slots
+}
+
+func (c *call) countForwarders(indirect ring.Slots) int {
+	return (indirect.Count() + c.policy.fanout - 1) / c.policy.fanout
+}
+
+// assignForwarders splits indirect over the best anchors. A forwarder casts its own vote too.
+func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) {
+	if indirect == 0 {
+		return nil
+	}
+	t := c.target
+	anchors := c.router.rankMembers(t.route, t.anchors, func(slot int) time.Duration {
+		return time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
+	})
+	for _, slot := range anchors[:min(len(anchors), c.countForwarders(indirect))] {
+		assignments, indirect = append(assignments, assignment{slot: slot}), indirect.Without(slot)
+	}
+	for index, slot := range slices.Collect(indirect.All()) {
+		a := &assignments[index%len(assignments)]
+		a.forward = a.forward.With(slot)
+	}
+	return assignments
+}
+
+// shouldDefer reports whether the direct queries will find nearer forwarders than the known
+// round-trip times can. Waiting for the first replies costs less than one distant forwarder.
+func (c *call) shouldDefer() bool {
+	measuredCount := 0
+	for slot := range c.target.anchors.All() {
+		if c.router.getRTT(c.target.route, slot) != 0 {
+			measuredCount++
+		}
+	}
+	return !c.policy.savesUpload && 2*measuredCount < c.target.anchors.Count()
+}
+
+// deferMembers leaves slots to the anchors that answer first.
+func (c *call) deferMembers(slots ring.Slots) {
+	c.deferred = slots
+	for slot := range slots.All() {
+		c.members[slot].dueAt = c.env.Now() + maxDeferral
+	}
+}
+
+// forwardDeferred gives an equal share of the deferred members to the member in slot, which has
+// just voted, if that is an anchor.
+func (c *call) forwardDeferred(slot int) {
+	if c.deferred == 0 || !c.target.anchors.Has(slot) || c.members[slot].forwardCount > 0 {
+		return
+	}
+	a := assignment{slot: slot}
+	for _, member := range slices.Collect(c.deferred.All())[:c.deferred.Count()/c.countForwarders(c.deferred)] {
+		a.forward, c.deferred = a.forward.With(member), c.deferred.Without(member)
+	}
+	c.send(a)
+}
