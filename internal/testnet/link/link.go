@@ -115,25 +115,33 @@ func (l *Link) Send(now time.Duration, to netip.AddrPort, payloadBytes int) (pac
 	if !isMapped {
 		return Packet{}, countDrop(&l.stats.NATDrops)
 	}
-	latency := l.topology.RTT(l.profile.Site.Host, destination.Host) / 2
-	packet = Packet{From: from, To: to, SenderRole: l.profile.Role, ArrivesAt: now + latency, CopyCount: 1}
-	if l.isBypassed {
-		return packet, true
+	packet = Packet{From: from, To: to, SenderRole: l.profile.Role}
+	if !l.transmit(now, &packet, payloadBytes+HeaderBytes, l.topology.RTT(l.profile.Site.Host, destination.Host)/2) {
+		return Packet{}, false
 	}
-	departsAt, isQueued := l.enqueueUplink(now, payloadBytes+HeaderBytes)
+	return packet, true
+}
+
+// transmit sets the arrival time and the copy count of packet, or returns false if it is dropped.
+func (l *Link) transmit(now time.Duration, packet *Packet, packetBytes int, latency time.Duration) (isSent bool) {
+	packet.ArrivesAt, packet.CopyCount = now+latency, 1
+	if l.isBypassed {
+		return true
+	}
+	departsAt, isQueued := l.enqueueUplink(now, packetBytes)
 	switch {
 	case !isQueued:
-		return Packet{}, countDrop(&l.stats.QueueDrops)
+		return countDrop(&l.stats.QueueDrops)
 	case l.conditions.isStalled(now, Outbound):
-		return Packet{}, countDrop(&l.stats.FaultDrops)
+		return countDrop(&l.stats.FaultDrops)
 	case l.random.Float64() < l.profile.LossShare:
-		return Packet{}, countDrop(&l.stats.LossDrops)
+		return countDrop(&l.stats.LossDrops)
 	}
 	packet.ArrivesAt = departsAt + latency + scaleDuration(l.profile.Jitter, l.random.Float64())
 	if l.random.Float64() < l.profile.DuplicateShare {
 		packet.CopyCount = 2
 	}
-	return packet, true
+	return true
 }
 
 func (l *Link) translateSource(now time.Duration, to netip.AddrPort) (from netip.AddrPort, isMapped bool) {

@@ -1,0 +1,75 @@
+package link
+
+import (
+	"math"
+	"net/netip"
+	"time"
+)
+
+const (
+	// SegmentHeaderBytes is the size of the IPv4 and TCP headers, with timestamps.
+	SegmentHeaderBytes = 52
+	// minRetransmissionTimeout is what Linux adds to the round-trip time.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	// maxTransmissions is the number of times that one segment is sent at most.
+	maxTransmissions = 6
+)
+
+// Flow is the sending half of a TCP connection. TCP passes every NAT type outwards, and only a
+// Public link accepts connections. Loss and a full uplink queue delay a segment and those behind
+// it. A stall or a partition discards it. There is no congestion window.
+type Flow struct {
+	From, To netip.AddrPort
+	// arrivesAt is the arrival time of the latest segment.
+	arrivesAt time.Duration
+}
+
+// NewFlow returns the flow of a new outgoing connection, from a random port.
+func (l *Link) NewFlow(to netip.AddrPort) Flow {
+	port := uint16(firstMappedPort + l.random.IntN(math.MaxUint16+1-firstMappedPort))
+	return Flow{From: netip.AddrPortFrom(l.Address().Addr(), port), To: to}
+}
+
+// IsListening reports whether a connection to address reaches the process.
+func (l *Link) IsListening(address netip.AddrPort) bool {
+	return l.nat.isPublic() && address == l.Address()
+}
+
+// SendSegment is Send for a segment of flow. The receiver passes the packet to ReceiveSegment.
+func (l *Link) SendSegment(now time.Duration, flow *Flow, payloadBytes int) (packet Packet, isSent bool) {
+	destination, isRoutable := FindSite(flow.To)
+	if !isRoutable || flow.From.Addr() != l.Address().Addr() {
+		return Packet{}, countDrop(&l.stats.NATDrops)
+	}
+	rtt := l.topology.RTT(l.profile.Site.Host, destination.Host)
+	var delay time.Duration
+	for transmissionCount := range maxTransmissions {
+		l.stats.SentPackets++
+		l.stats.SentBytes += uint64(payloadBytes + SegmentHeaderBytes)
+		packet = Packet{From: flow.From, To: flow.To, SenderRole: l.profile.Role}
+		if l.transmit(now, &packet, payloadBytes+SegmentHeaderBytes, rtt/2) {
+			flow.arrivesAt = max(flow.arrivesAt, packet.ArrivesAt+delay)
+			packet.ArrivesAt, packet.CopyCount = flow.arrivesAt, 1
+			return packet, true
+		}
+		if l.conditions.isStalled(now, Outbound) {
+			break
+		}
+		delay += (rtt + minRetransmissionTimeout) << transmissionCount
+	}
+	return Packet{}, false
+}
+
+// ReceiveSegment is Receive for a packet from SendSegment. It counts an acknowledgement as sent.
+func (l *Link) ReceiveSegment(packet Packet) (isDelivered bool) {
+	if l.conditions.isStalled(packet.ArrivesAt, Inbound) || l.isPartitioned(packet) {
+		return countDrop(&l.stats.FaultDrops)
+	}
+	if packet.To.Addr() != l.Address().Addr() {
+		return countDrop(&l.stats.NATDrops)
+	}
+	l.stats.ReceivedPackets++
+	l.stats.SentPackets++
+	l.stats.SentBytes += SegmentHeaderBytes
+	return true
+}

@@ -1,0 +1,67 @@
+package localnet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/ring"
+)
+
+const maxBootstrapCount = 32
+
+// createNetwork writes the network file and the data directories. ports holds the supervisor's
+// port and then one port for each peer.
+func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
+	key := keyfile.Generate()
+	network := &ring.Network{
+		Supervisor: ring.Contact{ID: key.ID(), Address: ports[0].address},
+		GroupSize:  options.GroupSize, GenesisPeers: options.PeerCount, Timing: netfile.LocalTiming(),
+		// This depth gives a peer about one slot.
+		GenesisDepth: uint8(max(0, math.Round(math.Log2(float64(options.PeerCount)/float64(options.GroupSize))))),
+	}
+	_, _ = rand.Read(network.ID[:]) // It never returns an error.
+	processes := []Process{describeProcess(options, RoleSupervisor, RoleSupervisor, ports[0].address)}
+	for index, port := range ports[1:] {
+		processes = append(processes, describeProcess(options, RolePeer, fmt.Sprintf("peer-%d", index), port.address))
+		if index < maxBootstrapCount {
+			network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: port.address})
+		}
+	}
+	if err := daemon.InitNetwork(processes[0].DataDirectory, network.ID, key); err != nil {
+		return nil, err
+	}
+	for _, p := range processes {
+		if err := writeToken(p); err != nil {
+			return nil, err
+		}
+	}
+	return processes, netfile.Save(filepath.Join(options.Directory, NetworkFileName), network)
+}
+
+// describeProcess returns a process that uses address for both UDP and its HTTP API.
+func describeProcess(options Options, role, name string, address netip.AddrPort) Process {
+	dataDirectory := filepath.Join(options.Directory, name)
+	return Process{
+		Role: role, DataDirectory: dataDirectory, APIURL: "http://" + address.String(), APIToken: rand.Text(),
+		Command: []string{
+			options.Executable, role, "--network", filepath.Join(options.Directory, NetworkFileName),
+			dataDirectoryFlag, dataDirectory, "--listen", address.String(), "--api-listen", address.String(),
+		},
+	}
+}
+
+func writeToken(p Process) error {
+	return errors.Join(
+		os.MkdirAll(p.DataDirectory, fileio.DirectoryMode),
+		os.WriteFile(filepath.Join(p.DataDirectory, httpapi.TokenFileName), []byte(p.APIToken+"\n"), fileio.PrivateMode))
+}
