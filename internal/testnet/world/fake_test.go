@@ -67,7 +67,7 @@ func (b *fakeBackend) After(delay time.Duration, callback func()) env.Cancel {
 func (b *fakeBackend) Start(spec ProcessSpec) {
 	b.recordCall("Start", spec.ID, false)
 	for _, other := range b.running {
-		require.False(b.t, other.Profile.Site == spec.Profile.Site, "two processes share a site")
+		require.NotEqual(b.t, other.Profile.Site, spec.Profile.Site, "two processes share a site")
 	}
 	b.running[spec.ID] = spec
 }
