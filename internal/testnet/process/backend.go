@@ -1,0 +1,264 @@
+// Package process runs a scenario with one operating system process for each peer, client and
+// supervisor. The runner starts copies of its own executable, which call RunChild. A child runs
+// the product's daemon with an emulated link around its loopback socket and an adjustable clock,
+// and takes commands from a pipe. It needs Linux.
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+const (
+	// LogFileName is the file in Options.Directory that collects the logs of all children.
+	LogFileName = "processes.log"
+	// maxPendingEvents is the number of timers and replies that can wait for the driver.
+	maxPendingEvents = 4096
+)
+
+// Options configure a Backend.
+type Options struct {
+	// Command is the executable and the arguments of a program that calls RunChild.
+	Command []string
+	// Directory receives the log and, until Run returns, the data directories of the children.
+	Directory string
+	LogLevel  slog.Level
+}
+
+// Backend implements world.Backend.
+type Backend struct {
+	options  Options
+	listener world.Listener
+	clock    networkClock
+	// template holds the fields of a launch that are the same for all children.
+	template launch
+	// diskDirectory holds all data directories and disk images.
+	diskDirectory string
+	logFile       *os.File
+
+	events chan func()
+	// finished is closed when the driver takes no more events.
+	finished chan struct{}
+
+	// These fields belong to the thread of the driver.
+	isFinished   bool
+	machines     map[world.ProcessID]*machine
+	isPreloading bool
+	isAttacking  bool
+}
+
+// New returns a Backend for one run.
+func New(options Options) *Backend {
+	return &Backend{
+		options:  options,
+		events:   make(chan func(), maxPendingEvents),
+		finished: make(chan struct{}),
+		machines: map[world.ProcessID]*machine{},
+	}
+}
+
+// Name implements world.Backend.
+func (b *Backend) Name() string { return "processes" }
+
+// Run implements world.Backend.
+func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Listener) (err error) {
+	if err := checkPlatform(); err != nil {
+		return err
+	}
+	// Holding the port keeps concurrent runs, which use the same addresses, apart.
+	reservation, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return fmt.Errorf("reserve a port: %w", err)
+	}
+	defer reservation.Close()
+	if err := b.createFiles(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.logFile.Close(), os.RemoveAll(b.diskDirectory)) }()
+	defer b.killAll()
+
+	b.listener, b.clock = listener, networkClock{origin: time.Now()}
+	basePort := reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	b.template = launch{Setup: setup, Origin: b.clock.origin, BasePort: basePort, LogLevel: b.options.LogLevel}
+	listener.OnStart()
+	for !b.isFinished {
+		select {
+		case event := <-b.events:
+			event()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (b *Backend) createFiles() (err error) {
+	if err := os.MkdirAll(b.options.Directory, fileio.DirectoryMode); err != nil {
+		return err
+	}
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC | os.O_APPEND
+	if b.logFile, err = os.OpenFile(filepath.Join(b.options.Directory, LogFileName), flags, fileio.PublicMode); err != nil {
+		return err
+	}
+	if b.diskDirectory, err = os.MkdirTemp(b.options.Directory, "disks-"); err != nil {
+		return errors.Join(err, b.logFile.Close())
+	}
+	return nil
+}
+
+func (b *Backend) killAll() {
+	close(b.finished)
+	var pending sync.WaitGroup
+	pending.Add(len(b.machines))
+	for _, m := range b.machines {
+		m.actions.post(func() {
+			defer pending.Done()
+			m.kill()
+			_ = os.RemoveAll(m.dataDirectory) // Run removes the parent and reports any error.
+		})
+	}
+	pending.Wait()
+}
+
+// deliver runs event on the thread of the driver, unless the run has ended.
+func (b *Backend) deliver(event func()) {
+	select {
+	case b.events <- event:
+	case <-b.finished:
+	}
+}
+
+// Finish implements world.Backend.
+func (b *Backend) Finish() { b.isFinished = true }
+
+// Now implements world.Backend.
+func (b *Backend) Now() time.Duration { return b.clock.now() }
+
+// After implements world.Backend.
+func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
+	isCancelled := false
+	timer := time.AfterFunc(delay, func() {
+		b.deliver(func() {
+			if !isCancelled {
+				callback()
+			}
+		})
+	})
+	return func() {
+		isCancelled = true
+		timer.Stop()
+	}
+}
+
+// post queues action for the machine of id, and reports its error as a failure of that process.
+func (b *Backend) post(id world.ProcessID, action func(*machine) error) {
+	m := b.machines[id]
+	if m == nil {
+		m = newMachine(b, id)
+		b.machines[id] = m
+	}
+	m.actions.post(func() {
+		select {
+		case <-b.finished:
+		default:
+			m.reportFailure(action(m))
+		}
+	})
+}
+
+func (b *Backend) postInfallible(id world.ProcessID, action func(*machine)) {
+	b.post(id, func(m *machine) error {
+		action(m)
+		return nil
+	})
+}
+
+func (b *Backend) send(id world.ProcessID, c command) {
+	b.postInfallible(id, func(m *machine) { m.send(c) })
+}
+
+// Start implements world.Backend.
+func (b *Backend) Start(spec world.ProcessSpec) {
+	b.post(spec.ID, func(m *machine) error { return m.start(spec) })
+	if b.isPreloading {
+		b.send(spec.ID, command{Kind: commandSetPreloading, IsPreloading: true})
+	}
+	if b.isAttacking {
+		b.send(spec.ID, command{Kind: commandStartAttack})
+	}
+}
+
+// Kill implements world.Backend.
+func (b *Backend) Kill(id world.ProcessID) { b.postInfallible(id, (*machine).kill) }
+
+// Stop implements world.Backend.
+func (b *Backend) Stop(id world.ProcessID) { b.postInfallible(id, (*machine).stop) }
+
+// Pause implements world.Backend.
+func (b *Backend) Pause(id world.ProcessID, clockStops bool) {
+	b.postInfallible(id, func(m *machine) { m.pause(clockStops) })
+}
+
+// Resume implements world.Backend.
+func (b *Backend) Resume(id world.ProcessID) { b.postInfallible(id, (*machine).resume) }
+
+// SetConditions implements world.Backend.
+func (b *Backend) SetConditions(id world.ProcessID, conditions link.Conditions) {
+	b.send(id, command{Kind: commandSetConditions, Conditions: conditions})
+}
+
+// SetClockOffset implements world.Backend.
+func (b *Backend) SetClockOffset(id world.ProcessID, offset time.Duration) {
+	b.send(id, command{Kind: commandSetClockOffset, ClockOffset: offset})
+}
+
+// Send implements world.Backend.
+func (b *Backend) Send(id world.ProcessID, request world.Request) {
+	b.send(id, command{Kind: commandRequest, Request: request})
+}
+
+// SaveDisk implements world.Backend.
+func (b *Backend) SaveDisk(id world.ProcessID, image int) {
+	b.post(id, func(m *machine) error { return m.saveDisk(image) })
+}
+
+// RestoreDisk implements world.Backend.
+func (b *Backend) RestoreDisk(id world.ProcessID, image int) {
+	b.post(id, func(m *machine) error { return m.restoreDisk(image) })
+}
+
+// DamageDisk implements world.Backend.
+func (b *Backend) DamageDisk(id world.ProcessID, fault world.DiskFault) {
+	b.post(id, func(m *machine) error { return m.damageDisk(fault) })
+}
+
+// SetPreloading implements world.Backend.
+func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
+	b.isPreloading = isPreloading
+	b.broadcast(command{Kind: commandSetPreloading, IsPreloading: isPreloading})
+	return true
+}
+
+// StartAttack implements world.Backend.
+func (b *Backend) StartAttack() {
+	b.isAttacking = true
+	b.broadcast(command{Kind: commandStartAttack})
+}
+
+func (b *Backend) broadcast(c command) {
+	for id := range b.machines {
+		b.send(id, c)
+	}
+}

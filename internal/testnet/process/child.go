@@ -1,0 +1,212 @@
+package process
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/agent"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+// preloadUploadLimit, in bytes per second, replaces the upload limit during the preload.
+const preloadUploadLimit = 4 << 20
+
+// child is the state of one child process.
+type child struct {
+	launch
+	clock   *machineClock
+	socket  *emulatedSocket
+	streams daemon.StreamOptions
+	logger  *slog.Logger
+
+	reportMutex sync.Mutex
+	reports     *gob.Encoder
+
+	// host is the running daemon or supervisor.
+	host interface {
+		Close() error
+		Done() <-chan struct{}
+	}
+	// daemon and agent are nil in the supervisor, and colluder is nil in an honest process.
+	daemon   *daemon.Daemon
+	agent    *agent.Agent
+	colluder *adversary.Colluder
+}
+
+// RunChild runs one process of a test network, under the control of the Backend that is connected
+// to input and output. The program must exit when it returns.
+func RunChild(input io.Reader, output io.Writer) error {
+	c := &child{reports: gob.NewEncoder(output)}
+	err := c.run(gob.NewDecoder(input))
+	if err != nil {
+		c.report(report{Failure: err.Error()})
+	}
+	return err
+}
+
+func (c *child) run(commands *gob.Decoder) error {
+	if err := commands.Decode(&c.launch); err != nil {
+		return fmt.Errorf("read launch parameters: %w", err)
+	}
+	if err := c.start(); err != nil {
+		return err
+	}
+	results := make(chan error, 1)
+	go func() { results <- c.serveCommands(commands) }()
+	select {
+	case err := <-results:
+		return errors.Join(err, c.host.Close())
+	case <-c.host.Done():
+		return errors.Join(errors.New("daemon stopped"), c.host.Close())
+	}
+}
+
+func (c *child) start() (err error) {
+	network := newNetworkClock(c.Origin)
+	c.clock = &machineClock{network: network, wallOffset: c.Spec.ClockOffset}
+	c.logger = newLogger(os.Stderr, c.LogLevel, network).With("process", c.Spec.ID)
+	model := link.New(c.Setup.NewTopology(), c.Spec.Profile, uint64(network.now()))
+	model.SetConditions(c.Spec.Conditions)
+	if c.socket, err = listenEmulated(c.Spec.Profile.Site, model, c.BasePort, network); err != nil {
+		return err
+	}
+	c.streams.Dial = c.socket.dialStream
+	if c.Spec.Kind != world.KindClient && model.IsListening(model.Address()) {
+		if c.streams.Listener, err = c.socket.listenStreams(); err != nil {
+			return err
+		}
+	}
+	if c.IsDiskFull {
+		if err := failFileWrites(); err != nil {
+			return err
+		}
+	}
+	if c.Spec.Kind == world.KindSupervisor {
+		return c.startSupervisor()
+	}
+	return c.startDaemon()
+}
+
+func (c *child) startSupervisor() (err error) {
+	if c.Spec.AllowGenesis {
+		if err := daemon.InitNetwork(c.DataDirectory, c.Setup.Network.ID, identity.NewKey(c.Setup.SupervisorSeed)); err != nil {
+			return err
+		}
+	}
+	c.host, err = daemon.StartSupervisor(daemon.SupervisorOptions{
+		Network: c.Setup.Network, DataDirectory: c.DataDirectory, Socket: c.socket, Streams: c.streams, Clock: c.clock, Logger: c.logger,
+	})
+	return err
+}
+
+func (c *child) startDaemon() (err error) {
+	options := daemon.Options{
+		Network: c.Setup.Network, DataDirectory: c.DataDirectory, Routes: agent.DecodeRoutes(c.Spec.Routes),
+		Socket: c.socket, Streams: c.streams, Clock: c.clock, UploadLimit: c.Spec.UploadLimit, Logger: c.logger,
+	}
+	if c.Spec.Kind == world.KindClient {
+		options.ClientOnly, options.DataDirectory = true, ""
+	}
+	if c.Spec.Profile.Role == link.Colluder {
+		c.colluder = adversary.New(c.Setup.Network)
+		options.WrapTransport = c.colluder.Wrap
+	}
+	if c.daemon, err = daemon.Start(options); err != nil {
+		return err
+	}
+	c.host = c.daemon
+	c.daemon.Do(func(n *node.Node) {
+		c.agent = agent.New(c.daemon.Env(), n, c.Setup)
+		if c.colluder != nil {
+			c.colluder.Attach(n)
+		}
+	})
+	return nil
+}
+
+// serveCommands returns nil at commandLeave.
+func (c *child) serveCommands(commands *gob.Decoder) error {
+	for {
+		var next command
+		if err := commands.Decode(&next); err != nil {
+			return fmt.Errorf("read command: %w", err)
+		}
+		switch next.Kind {
+		case commandRequest:
+			c.handleRequest(next.Request)
+		case commandSetConditions:
+			c.socket.accessLink(func(l *link.Link) { l.SetConditions(next.Conditions) })
+		case commandSetClockOffset:
+			c.clock.setWallOffset(next.ClockOffset)
+		case commandSetPreloading:
+			c.setPreloading(next.IsPreloading)
+		case commandStartAttack:
+			c.startAttack()
+		case commandPause:
+			c.socket.setOfflineUntil(math.MaxInt64)
+			c.clock.setStopped(next.ClockStops)
+			c.report(report{IsPaused: true})
+		case commandResume:
+			c.clock.setStopped(false)
+			c.socket.setOfflineUntil(c.clock.network.now())
+		case commandLeave:
+			return nil
+		}
+	}
+}
+
+func (c *child) handleRequest(request world.Request) {
+	var memoryBytes uint64
+	var cpuTime time.Duration
+	if request.MeasureResources {
+		memoryBytes, cpuTime = measureResources()
+	}
+	c.daemon.Do(func(*node.Node) {
+		c.agent.Handle(request, func(reply world.Reply) {
+			if status := reply.Status; status != nil {
+				status.MemoryBytes, status.CPUTime = memoryBytes, cpuTime
+				c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
+				if c.colluder != nil {
+					status.AttackActions = c.colluder.Counts()
+				}
+			}
+			c.report(report{Reply: &reply})
+		})
+	})
+}
+
+func (c *child) setPreloading(isPreloading bool) {
+	c.socket.accessLink(func(l *link.Link) { l.SetBypass(isPreloading) })
+	limit := c.Spec.UploadLimit
+	if isPreloading {
+		limit = max(limit, preloadUploadLimit)
+	}
+	if c.daemon != nil {
+		c.daemon.Do(func(n *node.Node) { n.Transport.SetUploadLimit(limit) })
+	}
+}
+
+func (c *child) startAttack() {
+	if c.colluder != nil {
+		c.daemon.Do(func(*node.Node) { c.colluder.SetPlan(adversary.NewPlan(c.Setup)) })
+	}
+}
+
+// report returns once r is in the pipe, so that a later crash cannot lose it.
+func (c *child) report(r report) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	_ = c.reports.Encode(&r) // It fails only if the runner has exited, which also ends the input.
+}

@@ -1,0 +1,57 @@
+package process
+
+import (
+	"log/slog"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+// The runner and a child exchange gob streams: a launch and then commands on the child's standard
+// input, and reports on its standard output.
+
+// launch is everything that a child needs to start.
+type launch struct {
+	Setup *world.Setup
+	Spec  world.ProcessSpec
+	// Origin is time zero of the network clock.
+	Origin time.Time
+	// BasePort is the port of the real sockets of this network.
+	BasePort      uint16
+	DataDirectory string
+	IsDiskFull    bool
+	LogLevel      slog.Level
+}
+
+type commandKind uint8
+
+const (
+	commandRequest commandKind = iota
+	commandSetConditions
+	commandSetClockOffset
+	commandSetPreloading
+	commandStartAttack
+	// commandPause prepares the child for SIGSTOP. The child confirms it with report.IsPaused.
+	commandPause
+	commandResume
+	commandLeave
+)
+
+// command holds the field that its Kind uses.
+type command struct {
+	Kind         commandKind
+	Request      world.Request
+	Conditions   link.Conditions
+	ClockOffset  time.Duration
+	IsPreloading bool
+	ClockStops   bool
+}
+
+// report has exactly one field set.
+type report struct {
+	Reply    *world.Reply
+	IsPaused bool
+	// Failure is the reason for which the child is about to exit.
+	Failure string
+}

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	// maxDatagramBytes exceeds any datagram of the product together with its envelope.
+	maxDatagramBytes = 4096
+	// receiveBufferBytes lets the kernel hold a burst while the process waits for a core.
+	receiveBufferBytes = 1 << 20
+	// instancesPerPort is the number of addresses that a link.Site has.
+	instancesPerPort = 16
+)
+
+// getSocketAddress returns the loopback address of the real socket of site. Networks that run at
+// the same time differ in basePort.
+func getSocketAddress(site link.Site, basePort uint16) netip.AddrPort {
+	return netip.AddrPortFrom(site.Address(site.Instance).Addr(), basePort+uint16(site.Instance/instancesPerPort))
+}
+
+// emulatedSocket is a UDP socket behind a link.Link. The sender transmits at once and prefixes an
+// envelope with the emulated addresses and the arrival time. The receiver holds the datagram until
+// then, so packets in flight survive the crash of their sender, and the delay needs no goroutine.
+type emulatedSocket struct {
+	connection *net.UDPConn
+	basePort   uint16
+	clock      networkClock
+
+	// These fields belong to the goroutine that reads.
+	delayed    []envelope // sorted by arrival time
+	deadline   time.Duration
+	readBuffer [maxDatagramBytes]byte
+
+	mutex      sync.Mutex
+	link       *link.Link
+	sendBuffer []byte
+	// offlineUntil is the time before which packets are dropped, because the machine was suspended.
+	offlineUntil time.Duration
+}
+
+func listenEmulated(site link.Site, model *link.Link, basePort uint16, clock networkClock) (*emulatedSocket, error) {
+	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getSocketAddress(site, basePort)))
+	if err != nil {
+		return nil, fmt.Errorf("%w (scenarios need all of 127.0.0.0/8 on the loopback interface, as on Linux)", err)
+	}
+	_ = connection.SetReadBuffer(receiveBufferBytes) // A smaller buffer only loses packets.
+	return &emulatedSocket{connection: connection, basePort: basePort, clock: clock, link: model, offlineUntil: clock.now()}, nil
+}
+
+// WriteToUDPAddrPort implements eventloop.Socket. A dropped datagram is not an error.
+func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.clock.now()
+	if now < s.offlineUntil {
+		return len(payload), nil
+	}
+	packet, isSent := s.link.Send(now, to, len(payload))
+	if !isSent {
+		return len(payload), nil
+	}
+	site, _ := link.FindSite(to)
+	s.sendBuffer = wire.Append(s.sendBuffer[:0], &envelope{packet, payload})
+	_, err := s.connection.WriteToUDPAddrPort(s.sendBuffer, getSocketAddress(site, s.basePort))
+	return len(payload), err
+}
+
+// ReadFromUDPAddrPort implements eventloop.Socket.
+func (s *emulatedSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error) {
+	for {
+		for len(s.delayed) > 0 && s.delayed[0].ArrivesAt <= s.clock.now() {
+			next := s.delayed[0]
+			s.delayed = slices.Delete(s.delayed, 0, 1)
+			if s.acceptPacket(next.Packet) {
+				return copy(buffer, next.payload), next.From, nil
+			}
+		}
+		if err := s.readUntilNextArrival(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, netip.AddrPort{}, err
+		}
+	}
+}
+
+func (s *emulatedSocket) acceptPacket(packet link.Packet) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return packet.ArrivesAt >= s.offlineUntil && s.link.Receive(packet)
+}
+
+// readUntilNextArrival queues one datagram from the real socket, unless a queued one is due first.
+func (s *emulatedSocket) readUntilNextArrival() error {
+	if err := s.updateDeadline(); err != nil {
+		return err
+	}
+	size, _, err := s.connection.ReadFromUDPAddrPort(s.readBuffer[:])
+	if err != nil {
+		return err
+	}
+	var datagram envelope
+	if wire.Decode(s.readBuffer[:size], &datagram) == nil {
+		s.delayDatagram(datagram)
+	}
+	return nil
+}
+
+func (s *emulatedSocket) delayDatagram(datagram envelope) {
+	index := len(s.delayed)
+	for index > 0 && s.delayed[index-1].ArrivesAt > datagram.ArrivesAt {
+		index--
+	}
+	for range datagram.CopyCount {
+		s.delayed = slices.Insert(s.delayed, index, datagram)
+	}
+}
+
+func (s *emulatedSocket) updateDeadline() error {
+	var deadline time.Duration
+	if len(s.delayed) > 0 {
+		deadline = s.delayed[0].ArrivesAt
+	}
+	if deadline == s.deadline {
+		return nil
+	}
+	s.deadline = deadline
+	if deadline == 0 {
+		return s.connection.SetReadDeadline(time.Time{})
+	}
+	return s.connection.SetReadDeadline(s.clock.origin.Add(deadline))
+}
+
+// Close implements eventloop.Socket.
+func (s *emulatedSocket) Close() error { return s.connection.Close() }
+
+// accessLink runs action with exclusive access to the link.
+func (s *emulatedSocket) accessLink(action func(*link.Link)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action(s.link)
+}
+
+func (s *emulatedSocket) setOfflineUntil(until time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.offlineUntil = until
+}
