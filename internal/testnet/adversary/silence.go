@@ -31,7 +31,7 @@ func delayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
 }
 
 // ignoreClient takes part in the group protocol and ignores reads, writes and route requests.
-func ignoreClient(_ *Colluder, request *rpc.Request) bool {
+func ignoreClient(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	switch request.Message.(type) {
 	case message.Query, *message.Subscribe, *message.RouteRequest:
 		return true

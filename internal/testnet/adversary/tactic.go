@@ -25,7 +25,7 @@ type tactic struct {
 var allTactics = []*tactic{
 	{strategy: "drop", name: "drop_reply", onReply: dropReply},
 	{strategy: "delay", name: "delay_reply", onReply: delayReply},
-	{strategy: "selective_response", name: "ignore_client", onRequest: ignoreClient},
+	{strategy: "selective_response", name: "ignore_client", onReply: ignoreClient},
 	{strategy: "misroute", name: "wrong_route", onReply: replyWrongRoute},
 	{strategy: "forge", name: "forged_vote", onReply: forgeVote},
 	{strategy: "forge", name: "forged_batch", onReply: forgeBatch},
