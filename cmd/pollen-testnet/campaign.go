@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"pollen.example/pollen/internal/testnet/campaign"
 )
+
+// campaignGCPercent trades memory, of which a seed needs little, for fewer collections.
+const campaignGCPercent = 400
 
 type campaignCommand struct {
 	Seeds     uint64  `default:"1000" placeholder:"N" help:"Number of seeds (default ${default})."`
@@ -27,6 +31,7 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 		}
 		return nil
 	}
+	debug.SetGCPercent(campaignGCPercent)
 	runContext, stop := context.WithCancel(ctx)
 	defer stop()
 	summary := campaign.Run(runContext, campaign.Options{

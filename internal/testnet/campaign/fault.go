@@ -130,12 +130,17 @@ func (r *run) eraseDisks() (isInjected bool) {
 		}) {
 			continue
 		}
-		m.peer.Host.Logger().Info("disk erased")
-		r.erasedIDs[m.peer.ID()], m.oldImage, isInjected = true, nil, true
-		r.crashAndRestart(m)
-		m.disk.Restore(store.Snapshot{})
+		r.eraseDisk(m)
+		isInjected = true
 	}
 	return isInjected
+}
+
+func (r *run) eraseDisk(m *machine) {
+	r.log("disk erased", "peer", m.index)
+	r.erasedIDs[m.id] = true
+	r.crashAndRestart(m)
+	m.disk.Restore(store.Snapshot{})
 }
 
 // restoreOldDisk restarts a peer from an earlier image of its disk. The disk counts against f
@@ -201,8 +206,9 @@ func (r *run) addFilter(added *filter) bool {
 
 // filterSteps drops or delays one or two protocol steps, at some or all endpoints.
 func (r *run) filterSteps() bool {
+	steps := pickRandom(r.random, messageSteps...)
 	return r.addFilter(&filter{
-		steps:     pickRandom(r.random, messageSteps...) | pickRandom(r.random, messageSteps...),
+		steps:     steps | pickRandom(r.random, messageSteps...),
 		receivers: pickRandom(r.random, allEndpoints, endpointSet(r.random.Uint64())),
 		delay:     pickRandom(r.random, 0, 0, r.drawDuration(2*heartbeat)),
 	})
@@ -229,4 +235,14 @@ func (r *run) suspendSupervisor() bool {
 func (r *run) resizeRing() bool {
 	r.supervisor.targetDepth = uint8(r.random.IntN(maxDepth + 1))
 	return true
+}
+
+// ListFaults returns the names of all kinds of fault.
+func ListFaults() (names []string) { return listFaultNames(allFaults) }
+
+func listFaultNames(faults []fault) (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
 }

@@ -61,10 +61,6 @@ func drawParameters(random *rand.Rand) parameters {
 func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
-	var faultNames []string
-	for _, f := range p.faults {
-		faultNames = append(faultNames, f.name)
-	}
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, faults %v, tactics %v",
-		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, faultNames, p.tactics)
+		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, listFaultNames(p.faults), p.tactics)
 }

@@ -69,7 +69,9 @@ type run struct {
 }
 
 // RunSeed runs one seed. It writes the debug log of all peers to logOutput unless that is nil.
-func RunSeed(seed uint64, logOutput io.Writer) Result {
+func RunSeed(seed uint64, logOutput io.Writer) Result { return newRun(seed, logOutput).execute() }
+
+func newRun(seed uint64, logOutput io.Writer) *run {
 	network := virtual.New(seed)
 	network.SetLogOutput(logOutput, slog.LevelDebug)
 	r := &run{
@@ -77,7 +79,12 @@ func RunSeed(seed uint64, logOutput io.Writer) Result {
 		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(), erasedIDs: map[identity.ID]bool{},
 	}
-	r.result = Result{Seed: seed, Parameters: r.String(), TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	return r
+}
+
+func (r *run) execute() Result {
+	r.result.Parameters = r.String()
 	r.runPhases()
 	r.result.Findings, r.result.TraceChecksum = r.monitor.Findings(), r.trace.Sum32()
 	for _, m := range r.machines {

@@ -35,10 +35,12 @@ func (b *Backend) observeRequest(request world.Request) func(world.Reply) {
 	case world.ActionGet:
 		checkResult := b.monitor.BeginRead(request.Key)
 		return func(reply world.Reply) {
-			if reply.Outcome == world.OutcomeNotFound {
+			switch reply.Outcome {
+			case world.OutcomeNotFound:
 				checkResult(record.Version{})
-			} else if reply.Outcome == world.OutcomeOK {
+			case world.OutcomeOK:
 				checkResult(convertVersion(reply.Versions[0]))
+			default:
 			}
 		}
 	case world.ActionPut, world.ActionPreload:

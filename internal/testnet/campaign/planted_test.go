@@ -1,0 +1,91 @@
+//go:build planted
+
+package campaign_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	moduleRoot = "../../.."
+	// maxSeedCount is the number of seeds within which the campaign must find each bug.
+	maxSeedCount = "1000"
+
+	lostWrite = "saved write lost|stale read"
+)
+
+// plantedBug replaces one piece of text in a product file, for one build only.
+type plantedBug struct {
+	name, path, original, replacement string
+	// expectedViolation is a regular expression.
+	expectedViolation string
+}
+
+var plantedBugs = []plantedBug{
+	{
+		"skipped_freeze", "internal/group/manager.go",
+		"Writable: best.isOpen()", "Writable: best.isActive()", lostWrite,
+	},
+	{
+		"acknowledgement_before_fsync", "internal/voter/write.go",
+		"v.store.Sync(func() { v.sendVote(request, write, vote, nil) })",
+		"v.store.Sync(func() {}); v.sendVote(request, write, vote, nil)", lostWrite,
+	},
+	{
+		"majority_as_quorum", "internal/ring/config.go",
+		"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1", lostWrite + "|two successors",
+	},
+	{
+		"lock_ignored", "internal/group/agreement.go",
+		"m.lock == nil && m.proposal != nil", "m.proposal != nil", "two successors",
+	},
+	{
+		"no_catch_up_after_restart", "internal/group/state.go",
+		"m.activation, m.ready, m.retired = saved.activation,",
+		"m.caughtUp, m.activation, m.ready, m.retired = saved.ready, saved.activation,", lostWrite,
+	},
+	{
+		"reads_after_retirement", "internal/group/membership.go",
+		"return m.caughtUp && !m.retired &&", "return m.caughtUp &&", lostWrite,
+	},
+}
+
+// writeOverlay returns the path of a `go build -overlay` file that applies bug.
+func writeOverlay(t *testing.T, bug plantedBug) string {
+	t.Helper()
+	sourcePath, err := filepath.Abs(filepath.Join(moduleRoot, bug.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), bug.original), "%s must contain %q once", bug.path, bug.original)
+
+	patchedPath, overlayPath := filepath.Join(t.TempDir(), "patched.go"), filepath.Join(t.TempDir(), "overlay.json")
+	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func TestCampaignFindsPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			command := exec.CommandContext(t.Context(), "go", "run", "-overlay", writeOverlay(t, bug),
+				"./cmd/pollen-testnet", "campaign", "--fail-fast", "--seeds", maxSeedCount)
+			command.Dir = moduleRoot
+			output, err := command.CombinedOutput()
+			require.Error(t, err, "%s", output)
+			finding := regexp.MustCompile(`violation at .*(` + bug.expectedViolation + `).*\n.*--seed \d+`).Find(output)
+			require.NotNil(t, finding, "%s", output)
+			t.Logf("%s", finding)
+		})
+	}
+}

@@ -1,0 +1,45 @@
+package simulate_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+// runSmallScenario requires that the scenario passes with seed, and returns its history. The
+// report fails if a strategy never acted.
+func runSmallScenario(t *testing.T, seed uint64) string {
+	t.Helper()
+	loaded, err := scenario.Load("testdata/small.toml")
+	require.NoError(t, err)
+	require.NoError(t, loaded.Override(0, &seed))
+	backend, directory := simulate.New(simulate.Options{}), t.TempDir()
+	report, err := world.Run(t.Context(), loaded, backend, world.Options{Directory: directory})
+	require.NoError(t, err)
+
+	var summary strings.Builder
+	report.WriteSummary(&summary)
+	require.True(t, report.Passed, summary.String())
+	findings := backend.Findings()
+	require.Empty(t, findings.Violation)
+	require.Empty(t, findings.BrokenAssumption)
+	require.Positive(t, findings.ConfigCounts[ring.OriginChange])
+
+	history, err := os.ReadFile(filepath.Join(directory, "history.jsonl"))
+	require.NoError(t, err)
+	return string(history)
+}
+
+func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
+	history := runSmallScenario(t, 1)
+	require.Equal(t, history, runSmallScenario(t, 1))
+	require.NotEqual(t, history, runSmallScenario(t, 2))
+}
