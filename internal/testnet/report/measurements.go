@@ -1,10 +1,16 @@
 // Package report turns the measurements of a run into verdicts, report.json and a text summary.
 package report
 
-import "time"
+import (
+	"regexp"
+	"time"
+)
 
 // maxErrorKinds limits the distinct error messages in a report.
 const maxErrorKinds = 12
+
+// errorDetails matches the words of an error that vary: keys, counts and configurations.
+var errorDetails = regexp.MustCompile(`[\w*/.]*\d[\w*/.]*|\b[a-f]{8}\b`)
 
 // Measurements are the raw results of a run. Times are relative to the start of the measurement.
 type Measurements struct {
@@ -35,7 +41,7 @@ func (m *Measurements) CountError(isWrite bool, cause string) {
 	if m.Errors == nil {
 		m.Errors = map[string]int{}
 	}
-	cause = map[bool]string{false: "lookup: ", true: "write: "}[isWrite] + cause
+	cause = map[bool]string{false: "lookup: ", true: "write: "}[isWrite] + errorDetails.ReplaceAllString(cause, "N")
 	if m.Errors[cause] == 0 && len(m.Errors) >= maxErrorKinds {
 		cause = "other"
 	}

@@ -94,3 +94,10 @@ func TestRunExpectations(t *testing.T) {
 		assert.Equal(t, test.isPassed, buildReport(t, test.text, &test.measured, test.result).Passed, name)
 	}
 }
+
+func TestCountErrorGroupsCausesThatDifferInDetails(t *testing.T) {
+	var m Measurements
+	m.CountError(false, "key 136dd9b0: 4 votes in 0*/0.1, quorum is 43")
+	m.CountError(false, "key abcdefab: 30 votes in 10*/1.7, quorum is 43")
+	assert.Equal(t, map[string]int{"lookup: key N: N votes in N, quorum is N": 2}, m.Errors)
+}
