@@ -45,7 +45,7 @@ func (f directoryFlags) locate(role string) (*pollen.Network, string, error) {
 type daemonFlags struct {
 	directoryFlags
 
-	Listen      string     `help:"UDP address to bind (default: a free port for a peer; the network file's port for the supervisor)." placeholder:"HOST:PORT"`
+	Listen      string     `help:"UDP and TCP address to bind (default: a free port for a peer; the network file's port for the supervisor)." placeholder:"HOST:PORT"`
 	APIListen   string     `help:"Loopback address of the HTTP API; empty for none. Port 0 picks one and keeps it (default: ${api_address})." default:"${api_address}" placeholder:"HOST:PORT"`
 	UploadLimit uint32     `help:"Upload limit in bytes per second (default: 125000 for a peer)." placeholder:"BYTES"`
 	LogLevel    slog.Level `help:"One of debug, info, warn and error." default:"info"`

@@ -33,6 +33,8 @@ type Options struct {
 	ClientOnly bool
 	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
 	Socket eventloop.Socket
+	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
+	Streams StreamOptions
 	// ListenAddress defaults to a free port: on loopback if the supervisor is there, and else on
 	// all interfaces. A peer keeps that port across restarts.
 	ListenAddress string
@@ -72,7 +74,8 @@ func (d *Daemon) start(options Options) (err error) {
 	}
 	cache := newRouteCache(options.DataDirectory, d.network.ID, d.logger)
 	nodeOptions := node.Options{
-		Env: d.loop, Network: d.network, Key: key, Store: d.store, Routes: append(cache.load(), options.Routes...),
+		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
+		Network: d.network, Key: key, Store: d.store, Routes: append(cache.load(), options.Routes...),
 		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress,
 	}
 	if d.address.Addr().IsLoopback() && !options.ClientOnly {

@@ -27,6 +27,8 @@ type SupervisorOptions struct {
 	DataDirectory string
 	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
 	Socket eventloop.Socket
+	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
+	Streams StreamOptions
 	// ListenAddress defaults to the supervisor's address if that is on loopback, and else to its
 	// port on all interfaces.
 	ListenAddress string
@@ -101,7 +103,10 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	if err := s.openStore(options.DataDirectory, options.Network.ID, s.loop.Post); err != nil {
 		return err
 	}
-	s.state, err = supervise.New(supervise.Options{Env: s.loop, Network: options.Network, Key: key, Store: s.store, UploadLimit: options.UploadLimit})
+	s.state, err = supervise.New(supervise.Options{
+		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: options.Network, Key: key, Store: s.store,
+		UploadLimit: options.UploadLimit,
+	})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/tunnel"
 	"pollen.example/pollen/internal/voter"
 )
 
@@ -25,6 +26,8 @@ type Options struct {
 	Env     env.Env
 	Network *ring.Network
 	Key     *identity.Key
+	// Streams carry the datagrams where UDP is blocked. They may be nil.
+	Streams env.Streams
 	// Store is nil for a client, which holds no slots and does not register.
 	Store *store.Store
 	// Routes are cached routes from an earlier run. They are verified again.
@@ -46,6 +49,7 @@ type Node struct {
 	Groups *group.Manager
 
 	store      *store.Store
+	tunnel     *tunnel.Tunnel
 	monitor    *reach.Monitor
 	enrollment *enroll.Client
 }
@@ -64,7 +68,7 @@ type Status struct {
 // New starts a Node.
 func New(options Options) (*Node, error) {
 	n := &Node{store: options.Store}
-	n.Transport = transport.New(options.Env, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit})
+	n.startTransport(options)
 	var messenger rpc.Transport = n.Transport
 	if options.WrapTransport != nil {
 		messenger = options.WrapTransport(messenger)
@@ -89,6 +93,16 @@ func New(options Options) (*Node, error) {
 	return n, nil
 }
 
+func (n *Node) startTransport(options Options) {
+	role := tunnel.RolePeer
+	if options.Store == nil {
+		role = tunnel.RoleClient
+	}
+	n.tunnel = tunnel.New(tunnel.Options{Env: options.Env, Network: options.Network, Streams: options.Streams, Role: role})
+	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit})
+	n.tunnel.Attach(n.Transport)
+}
+
 func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
 	e, network := options.Env, options.Network
 	n.Groups, err = group.New(group.Options{
@@ -102,6 +116,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.enrollment = enroll.New(e, messenger, mux, network, enroll.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
 	n.monitor = reach.New(e, messenger, mux, reach.Options{
 		PublicAddress: options.PublicAddress,
+		IsTunnelled:   n.tunnel.IsActive,
 		FindHelpers: func(count int) []ring.Contact {
 			helpers := append(n.Router.SampleContacts(count), n.enrollment.Helpers()...)
 			helpers = append(helpers, network.Supervisor)
@@ -138,7 +153,7 @@ func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
 }
 
 // Receive handles one datagram.
-func (n *Node) Receive(from netip.AddrPort, datagram []byte) { n.Transport.Receive(from, datagram) }
+func (n *Node) Receive(from netip.AddrPort, datagram []byte) { n.tunnel.Receive(from, datagram) }
 
 // Leave announces a graceful exit. The host stops the node afterwards.
 func (n *Node) Leave() {

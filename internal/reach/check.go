@@ -114,6 +114,10 @@ func (c *check) evaluateAddress(observations []observation) {
 		return
 	}
 	c.observations = observations
+	if c.options.IsTunnelled != nil && c.options.IsTunnelled() {
+		c.selectRelays(true)
+		return
+	}
 	for _, o := range observations {
 		if agreeing := filterByAddress(observations, o.address); 2*len(agreeing) > len(observations) {
 			c.address = o.address

@@ -30,6 +30,8 @@ type Options struct {
 	PublicAddress netip.AddrPort
 	// FindHelpers returns up to count peers that are believed to be reachable.
 	FindHelpers func(count int) []ring.Contact
+	// IsTunnelled, if set, reports whether UDP is blocked, which makes the peer unreachable.
+	IsTunnelled func() bool
 	// OnChange, if set, runs after each check that changes the contact.
 	OnChange func(ring.Contact)
 }

@@ -21,6 +21,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/tunnel"
 )
 
 const (
@@ -40,6 +41,8 @@ const (
 type Options struct {
 	Env     env.Env
 	Network *ring.Network
+	// Streams accept the peers whose UDP is blocked. They may be nil.
+	Streams env.Streams
 	// Key is the key of Network.Supervisor.
 	Key *identity.Key
 	// Store may be current, restored from a backup, or empty.
@@ -58,6 +61,7 @@ type Supervisor struct {
 	key     *identity.Key
 	store   *store.Store
 	router  *lookup.Router
+	tunnel  *tunnel.Tunnel
 
 	registry *admission.Registry
 	gate     *admission.Gate
@@ -87,9 +91,11 @@ func New(options Options) (*Supervisor, error) {
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: taskQueue{limit: maxPendingDeliveries},
 	}
-	s.Transport = transport.New(e, s.key, network.ID, transport.Options{
+	s.tunnel = tunnel.New(tunnel.Options{Env: e, Network: network, Streams: options.Streams, Role: tunnel.RoleSupervisor})
+	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
 		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries,
 	})
+	s.tunnel.Attach(s.Transport)
 	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)
 	s.invalidProofs, _ = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
 	mux := new(rpc.Mux)
@@ -112,7 +118,7 @@ func New(options Options) (*Supervisor, error) {
 
 // Receive handles one datagram.
 func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
-	s.Transport.Receive(from, datagram)
+	s.tunnel.Receive(from, datagram)
 }
 
 func (s *Supervisor) reviewGroups() {

@@ -5,7 +5,7 @@ import "maps"
 // Stats are the counters of an Endpoint since its start.
 type Stats struct {
 	// Sent is keyed by message type name. The transport's own datagrams are under "relay"
-	// (forwarded for other peers), "repair", "validation", "padding" and "discovery".
+	// (forwarded for other peers), "repair", "validation", "padding", "discovery" and "tunnel".
 	Sent map[string]Traffic
 	// Received covers all incoming datagrams.
 	Received Traffic

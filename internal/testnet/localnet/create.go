@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -19,8 +18,8 @@ import (
 
 const maxBootstrapCount = 32
 
-// createNetwork writes the network file and the data directories. ports holds the supervisor's
-// port and then one port for each peer.
+// createNetwork writes the network file and the data directories. ports holds portsPerProcess
+// ports for the supervisor and then for each peer.
 func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 	key := keyfile.Generate()
 	network := &ring.Network{
@@ -30,11 +29,12 @@ func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 		GenesisDepth: uint8(max(0, math.Round(math.Log2(float64(options.PeerCount)/float64(options.GroupSize))))),
 	}
 	_, _ = rand.Read(network.ID[:]) // It never returns an error.
-	processes := []Process{describeProcess(options, RoleSupervisor, RoleSupervisor, ports[0].address)}
-	for index, port := range ports[1:] {
-		processes = append(processes, describeProcess(options, RolePeer, fmt.Sprintf("peer-%d", index), port.address))
+	processes := []Process{describeProcess(options, RoleSupervisor, RoleSupervisor, ports)}
+	for index := range options.PeerCount {
+		peerPorts := ports[(1+index)*portsPerProcess:]
+		processes = append(processes, describeProcess(options, RolePeer, fmt.Sprintf("peer-%d", index), peerPorts))
 		if index < maxBootstrapCount {
-			network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: port.address})
+			network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: peerPorts[0].address})
 		}
 	}
 	if err := daemon.InitNetwork(processes[0].DataDirectory, network.ID, key); err != nil {
@@ -48,14 +48,16 @@ func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 	return processes, netfile.Save(filepath.Join(options.Directory, NetworkFileName), network)
 }
 
-// describeProcess returns a process that uses address for both UDP and its HTTP API.
-func describeProcess(options Options, role, name string, address netip.AddrPort) Process {
+// describeProcess returns a process that listens on the first of ports, and serves its HTTP API on
+// the second.
+func describeProcess(options Options, role, name string, ports []*reservedPort) Process {
+	address, apiAddress := ports[0].address, ports[1].address
 	dataDirectory := filepath.Join(options.Directory, name)
 	return Process{
-		Role: role, DataDirectory: dataDirectory, APIURL: "http://" + address.String(), APIToken: rand.Text(),
+		Role: role, DataDirectory: dataDirectory, APIURL: "http://" + apiAddress.String(), APIToken: rand.Text(),
 		Command: []string{
 			options.Executable, role, "--network", filepath.Join(options.Directory, NetworkFileName),
-			dataDirectoryFlag, dataDirectory, "--listen", address.String(), "--api-listen", address.String(),
+			dataDirectoryFlag, dataDirectory, "--listen", address.String(), "--api-listen", apiAddress.String(),
 		},
 	}
 }

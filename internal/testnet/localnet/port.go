@@ -14,6 +14,9 @@ const (
 	portCount = 22000
 )
 
+// portsPerProcess covers the port for peers, which is UDP and TCP, and the port of the HTTP API.
+const portsPerProcess = 2
+
 // reservedPort holds one port number on 127.0.0.1, for UDP and TCP, until its process starts.
 type reservedPort struct {
 	address netip.AddrPort

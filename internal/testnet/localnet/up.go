@@ -57,7 +57,7 @@ func Up(ctx context.Context, options Options) (processes []Process, err error) {
 	var ports []*reservedPort
 	processes, err = loadStoppedNetwork(ctx, options)
 	if errors.Is(err, fs.ErrNotExist) {
-		if ports, err = reservePorts(1 + options.PeerCount); err != nil {
+		if ports, err = reservePorts((1 + options.PeerCount) * portsPerProcess); err != nil {
 			return nil, err
 		}
 		defer releasePorts(ports)
@@ -108,7 +108,7 @@ func startNetwork(ctx context.Context, directory string, processes []Process, po
 	defer fail(nil)
 	for index := range processes {
 		if len(ports) > 0 {
-			releasePorts(ports[index : index+1])
+			releasePorts(ports[index*portsPerProcess:][:portsPerProcess])
 		}
 		if err := errors.Join(context.Cause(ctx), startProcess(&processes[index], fail)); err != nil {
 			return err

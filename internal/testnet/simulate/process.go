@@ -32,6 +32,7 @@ type process struct {
 	uploadLimit int
 	host        *virtual.Host
 	link        *link.Link
+	streams     *streams
 	// peer and agent are nil in the supervisor.
 	peer  *Peer
 	agent *agent.Agent
@@ -59,6 +60,7 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 		host: b.network.AddHost(fmt.Sprintf("process-%d", spec.ID), site.Address(0)),
 		link: link.New(b.topology, spec.Profile, b.network.Random().Uint64()),
 	}
+	p.streams = &streams{backend: b, process: p}
 	p.host.SetClockOffset(spec.ClockOffset)
 	p.link.SetConditions(spec.Conditions)
 	m.process, b.bySite[site] = p, p
@@ -81,7 +83,7 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
 	p := m.process
 	p.peer, err = StartPeer(PeerOptions{
-		Node: node.Options{Network: b.setup.Network, Routes: agent.DecodeRoutes(spec.Routes)},
+		Node: node.Options{Network: b.setup.Network, Streams: p.streams, Routes: agent.DecodeRoutes(spec.Routes)},
 		Host: p.host, Disk: m.disk, IsColluder: spec.Profile.Role == link.Colluder, Monitor: b.monitor,
 	})
 	if err != nil {
@@ -104,7 +106,7 @@ func (b *Backend) startSupervisor(m *machine, spec world.ProcessSpec) error {
 		supervise.AllowGenesis(opened)
 	}
 	supervisor, err := supervise.New(supervise.Options{
-		Env: m.process.host, Network: b.setup.Network, Key: identity.NewKey(b.setup.SupervisorSeed), Store: opened,
+		Env: m.process.host, Streams: m.process.streams, Network: b.setup.Network, Key: identity.NewKey(b.setup.SupervisorSeed), Store: opened,
 	})
 	if err == nil {
 		m.process.host.SetReceiver(supervisor.Receive)

@@ -1,0 +1,62 @@
+package tunnel
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/env"
+)
+
+const (
+	// maxAliases limits the circuits to which a destination can reply.
+	maxAliases = 1024
+	// aliasFirstByte puts all aliases in 100::/8, which is not routable.
+	aliasFirstByte = 0x01
+	// aliasPrefixBytes is the length of the IPv6 prefix that the transport limits as one source.
+	aliasPrefixBytes = 7
+)
+
+// circuit is a blocked process, as its destination sees it.
+type circuit struct {
+	gateway netip.AddrPort
+	id      circuitID
+}
+
+// aliasTable gives each circuit an alias: the address by which the local transport knows it.
+// An alias means nothing to another process, and never reaches a socket.
+type aliasTable struct {
+	salt     uint64
+	circuits *simplelru.LRU[netip.AddrPort, circuit]
+}
+
+func newAliasTable(e env.Env) *aliasTable {
+	circuits, _ := simplelru.NewLRU[netip.AddrPort, circuit](maxAliases, nil) // The size is positive.
+	return &aliasTable{salt: e.Random().Uint64(), circuits: circuits}
+}
+
+func isAlias(address netip.AddrPort) bool {
+	return address.Addr().Is6() && address.Addr().As16()[0] == aliasFirstByte
+}
+
+// add returns the alias of c. The circuits of one gateway host share a prefix.
+func (a *aliasTable) add(c circuit) netip.AddrPort {
+	host := getSource(c.gateway).Addr().As16()
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(host[:], a.salt))
+	octets := [16]byte(digest[:16])
+	octets[0] = aliasFirstByte
+	binary.LittleEndian.PutUint32(octets[aliasPrefixBytes:], uint32(c.id))
+	alias := netip.AddrPortFrom(netip.AddrFrom16(octets), c.gateway.Port())
+	a.circuits.Add(alias, c)
+	return alias
+}
+
+func (a *aliasTable) resolve(alias netip.AddrPort) (circuit, bool) { return a.circuits.Get(alias) }
+
+// getSource returns the IPv4 address or the IPv6 /56 of address.
+func getSource(address netip.AddrPort) netip.Prefix {
+	source, _ := address.Addr().Prefix(min(address.Addr().BitLen(), 8*aliasPrefixBytes)) // The length is valid.
+	return source
+}

@@ -1,0 +1,146 @@
+package tunnel
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+)
+
+const (
+	// firstAnswerTimeout is how long a process that has never received a datagram waits for one.
+	// The streams then race the answer, so a wrong guess costs only a few connections.
+	firstAnswerTimeout = 300 * time.Millisecond
+	// Later, silenceTimeout without a datagram starts a check, which probes up to maxCheckProbes
+	// destinations and waits for checkTimeout.
+	silenceTimeout = 2 * time.Second
+	checkTimeout   = time.Second
+	maxCheckProbes = 3
+	// recoveryInterval separates the UDP probes of a blocked process.
+	recoveryInterval = 30 * time.Second
+
+	// The datagrams that may be lost are kept within these limits, and repeated on a stream.
+	maxBacklogCount = 64
+	maxBacklogAge   = 2 * time.Second
+)
+
+// udpState is what a process assumes about UDP. Any incoming datagram leads to udpWorking.
+type udpState uint8
+
+const (
+	udpUntested udpState = iota
+	udpWorking
+	udpChecking
+	udpBlocked
+)
+
+// client decides between UDP and streams.
+type client struct {
+	*Tunnel
+	state udpState
+	// silentSince is the time of the first datagram sent after the latest one received, or zero.
+	silentSince time.Duration
+	probeQuota  int
+	probedAt    time.Duration
+	cancelCheck env.Cancel
+	backlog     []backlogEntry
+	pool        pool
+}
+
+type backlogEntry struct {
+	to       netip.AddrPort
+	datagram []byte
+	sentAt   time.Duration
+}
+
+func newClient(t *Tunnel) *client {
+	c := &client{Tunnel: t}
+	c.pool = pool{Tunnel: t, salt: t.Random().Uint64(), onOpen: c.handleOpen}
+	return c
+}
+
+func (c *client) isActive() bool { return c.state == udpBlocked && c.pool.hasOpenStream() }
+
+// confirmUDP returns to UDP. The streams stay open until they are idle, for replies in flight.
+func (c *client) confirmUDP() {
+	if c.isActive() {
+		c.Logger().Info("UDP works, leaving TCP")
+	}
+	c.cancelCheck.Stop()
+	c.state, c.silentSince, c.backlog, c.cancelCheck = udpWorking, 0, nil, nil
+}
+
+func (c *client) send(to netip.AddrPort, datagram []byte) {
+	if c.state == udpBlocked {
+		c.pool.dialIfUseful(to)
+		if c.pool.send(to, datagram) {
+			c.probeIfDue(to)
+			return
+		}
+	}
+	c.Env.Send(to, datagram)
+	c.detectSilence(to)
+	if c.state != udpWorking {
+		c.backlog = append(c.backlog[max(0, len(c.backlog)+1-maxBacklogCount):], backlogEntry{to, bytes.Clone(datagram), c.Now()})
+	}
+}
+
+// detectSilence advances the state after a UDP datagram to the address to.
+func (c *client) detectSilence(to netip.AddrPort) {
+	switch {
+	case c.state == udpUntested:
+		c.startCheck(firstAnswerTimeout, 0)
+	case c.state != udpWorking:
+	case c.silentSince == 0:
+		c.silentSince = c.Now()
+	case c.Now()-c.silentSince > silenceTimeout:
+		// The silence proves nothing yet, because one-way messages get no answer.
+		c.startCheck(checkTimeout, maxCheckProbes)
+	}
+	if c.state == udpChecking && c.probeQuota > 0 {
+		c.probeQuota--
+		c.sendProbe(to)
+	}
+}
+
+func (c *client) startCheck(timeout time.Duration, probeQuota int) {
+	c.state, c.probeQuota = udpChecking, probeQuota
+	c.cancelCheck = c.After(timeout, func() {
+		c.state = udpBlocked
+		for _, entry := range c.backlog {
+			c.pool.dialIfUseful(entry.to)
+		}
+		c.flushBacklog()
+	})
+}
+
+func (c *client) probeIfDue(to netip.AddrPort) {
+	if c.Now()-c.probedAt > recoveryInterval {
+		c.sendProbe(to)
+	}
+}
+
+func (c *client) sendProbe(to netip.AddrPort) {
+	c.probedAt = c.Now()
+	c.Env.Send(to, []byte{byte(kindProbe)})
+}
+
+// handleOpen uses a new stream. Its remote end is alive, so a probe there tests only UDP.
+func (c *client) handleOpen(remote netip.AddrPort) {
+	if c.state == udpBlocked {
+		c.Logger().Debug("no UDP answer, using TCP", "remote", remote)
+		c.sendProbe(remote)
+		c.flushBacklog()
+	}
+}
+
+func (c *client) flushBacklog() {
+	var unsent []backlogEntry
+	for _, entry := range c.backlog {
+		if c.Now()-entry.sentAt <= maxBacklogAge && !c.pool.send(entry.to, entry.datagram) {
+			unsent = append(unsent, entry)
+		}
+	}
+	c.backlog = unsent
+}

@@ -1,0 +1,117 @@
+package tunnel
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+)
+
+const (
+	maxPeerStreams       = 64
+	maxSupervisorStreams = 8192
+	// maxSourceStreams limits the streams from one IPv4 address or IPv6 /56.
+	maxSourceStreams = 16
+	// A gateway forwards circuitRate bytes per second for one client in each direction, with a
+	// burst of circuitBurst bytes.
+	circuitRate  = 64 << 10
+	circuitBurst = 256 << 10
+	// idleTimeout closes a stream on which the dialling end has sent nothing.
+	idleTimeout = time.Minute
+)
+
+// server accepts the streams of blocked processes, and is their gateway.
+type server struct {
+	*Tunnel
+	byRemote     map[netip.AddrPort]*incomingStream
+	byCircuit    map[circuitID]*incomingStream
+	sourceCounts map[netip.Prefix]int
+}
+
+// incomingStream is the stream of one blocked process. It implements env.StreamHandler.
+type incomingStream struct {
+	*server
+	stream            env.Stream
+	remote            netip.AddrPort
+	circuit           circuitID
+	idle              idleTimer
+	outbound, inbound byteBucket
+}
+
+func newServer(t *Tunnel) *server {
+	return &server{
+		Tunnel: t, byRemote: map[netip.AddrPort]*incomingStream{}, byCircuit: map[circuitID]*incomingStream{},
+		sourceCounts: map[netip.Prefix]int{},
+	}
+}
+
+func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHandler {
+	maxStreams, id := maxPeerStreams, circuitID(s.Random().Uint32())
+	if s.options.Role == RoleSupervisor {
+		maxStreams = maxSupervisorStreams
+	}
+	isDuplicate := s.byRemote[remote] != nil || s.byCircuit[id] != nil
+	if isDuplicate || len(s.byRemote) >= maxStreams || s.sourceCounts[getSource(remote)] >= maxSourceStreams {
+		return nil
+	}
+	incoming := &incomingStream{server: s, stream: stream, remote: remote, circuit: id}
+	// The longer timeout lets the client close first, so that none of its frames is lost.
+	incoming.idle.start(s.Env, 2*idleTimeout, incoming.HandleClose)
+	s.byRemote[remote], s.byCircuit[id] = incoming, incoming
+	s.sourceCounts[getSource(remote)]++
+	return incoming
+}
+
+// forwardInbound passes a datagram from a destination to the client of its circuit.
+func (s *server) forwardInbound(from netip.AddrPort, p *packet) {
+	if incoming := s.byCircuit[p.circuit]; incoming != nil && incoming.inbound.take(s.Now(), len(p.datagram)) {
+		s.endpoint.QueueDatagram(incoming.remote, (&packet{kind: kindAddressed, address: from, datagram: p.datagram}).encode())
+	}
+}
+
+func (i *incomingStream) HandleOpen() {}
+
+func (i *incomingStream) HandleFrame(frame []byte) {
+	i.idle.usedAt = i.Now()
+	switch p, isPacket := parsePacket(frame); {
+	case !isPacket:
+		i.endpoint.Receive(i.remote, frame)
+	case !i.outbound.take(i.Now(), len(frame)):
+	case p.kind == kindProbe:
+		i.writeFrame(i.stream, []byte{byte(kindEcho)})
+	case p.kind == kindAddressed && i.options.Role == RolePeer && isForwardable(i.remote.Addr(), p.address.Addr()):
+		i.endpoint.QueueDatagram(p.address, (&packet{kind: kindOutbound, circuit: i.circuit, datagram: p.datagram}).encode())
+	}
+}
+
+func (i *incomingStream) HandleClose() {
+	i.stream.Close()
+	i.idle.cancel()
+	delete(i.byRemote, i.remote)
+	delete(i.byCircuit, i.circuit)
+	source := getSource(i.remote)
+	if i.sourceCounts[source]--; i.sourceCounts[source] == 0 {
+		delete(i.sourceCounts, source)
+	}
+}
+
+// isForwardable keeps clients out of the gateway's own host and private network.
+func isForwardable(client, destination netip.Addr) bool {
+	if destination = destination.Unmap(); client.IsLoopback() {
+		return destination.IsLoopback()
+	}
+	return destination.IsGlobalUnicast() && (client.IsPrivate() || !destination.IsPrivate())
+}
+
+// byteBucket is a token bucket in one word: the time at which it is full again.
+type byteBucket time.Duration
+
+// take consumes the tokens for a frame of byteCount bytes, if the bucket holds them.
+func (b *byteBucket) take(now time.Duration, byteCount int) bool {
+	fullAt := max(time.Duration(*b), now) + time.Duration(byteCount+streamOverheadBytes)*time.Second/circuitRate
+	if fullAt-now > circuitBurst*time.Second/circuitRate {
+		return false
+	}
+	*b = byteBucket(fullAt)
+	return true
+}

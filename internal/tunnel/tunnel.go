@@ -1,0 +1,120 @@
+// Package tunnel carries the transport's datagrams over TCP where UDP is blocked. A blocked
+// process keeps streams to a few reachable peers, its gateways, which exchange its datagrams with
+// their destinations over UDP. To the layers above, that is one more NAT. docs/transport.md
+// specifies the procedure and the formats.
+package tunnel
+
+import (
+	"net/netip"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
+)
+
+// streamOverheadBytes is what a frame costs beyond a UDP datagram: the longer TCP header, the
+// length prefix and one acknowledgement.
+const streamOverheadBytes = 24 + 2 + 52
+
+// Role selects the parts of the protocol that a process runs.
+type Role uint8
+
+// The roles.
+const (
+	// RoleClient falls back to streams, and accepts none.
+	RoleClient Role = iota
+	// RolePeer also accepts streams and acts as a gateway.
+	RolePeer
+	// RoleSupervisor accepts streams, but no datagram through a gateway: admission depends on the
+	// source address, which a gateway hides.
+	RoleSupervisor
+)
+
+// Endpoint is the transport above a Tunnel.
+type Endpoint interface {
+	// Receive handles one datagram.
+	Receive(from netip.AddrPort, datagram []byte)
+	// QueueDatagram passes datagram to Tunnel.Send within the upload limit, or drops it.
+	QueueDatagram(to netip.AddrPort, datagram []byte)
+	// ChargeOverhead counts byteCount bytes against the upload limit.
+	ChargeOverhead(byteCount int)
+}
+
+// Options configure a Tunnel.
+type Options struct {
+	Env     env.Env
+	Network *ring.Network
+	// Streams may be nil, which leaves only UDP.
+	Streams env.Streams
+	Role    Role
+}
+
+// Tunnel is the env.Env of a transport. Its Send selects UDP or a stream.
+type Tunnel struct {
+	env.Env
+
+	options  Options
+	endpoint Endpoint
+	aliases  *aliasTable
+	server   *server
+	// client is nil if the process never falls back to streams.
+	client *client
+}
+
+// New returns a Tunnel. Attach must follow before the first datagram.
+func New(options Options) *Tunnel {
+	t := &Tunnel{Env: options.Env, options: options, aliases: newAliasTable(options.Env)}
+	t.server = newServer(t)
+	if options.Streams != nil && options.Role != RoleSupervisor {
+		t.client = newClient(t)
+	}
+	return t
+}
+
+// Attach sets the transport, and starts to accept streams.
+func (t *Tunnel) Attach(endpoint Endpoint) {
+	t.endpoint = endpoint
+	if t.options.Streams != nil && t.options.Role != RoleClient {
+		t.options.Streams.Listen(t.server.accept)
+	}
+}
+
+// IsActive reports whether UDP is considered blocked, so that datagrams leave on streams.
+func (t *Tunnel) IsActive() bool { return t.client != nil && t.client.isActive() }
+
+// Send implements env.Env.
+func (t *Tunnel) Send(to netip.AddrPort, datagram []byte) {
+	switch incoming := t.server.byRemote[to]; {
+	case incoming != nil:
+		t.writeFrame(incoming.stream, datagram)
+	case isAlias(to):
+		if circuit, found := t.aliases.resolve(to); found {
+			t.Env.Send(circuit.gateway, (&packet{kind: kindInbound, circuit: circuit.id, datagram: datagram}).encode())
+		}
+	case t.client != nil:
+		t.client.send(to, datagram)
+	default:
+		t.Env.Send(to, datagram)
+	}
+}
+
+// Receive handles one datagram from the UDP socket.
+func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
+	if t.client != nil {
+		t.client.confirmUDP()
+	}
+	switch p, isPacket := parsePacket(datagram); {
+	case !isPacket:
+		t.endpoint.Receive(from, datagram)
+	case p.kind == kindProbe:
+		t.endpoint.QueueDatagram(from, []byte{byte(kindEcho)})
+	case p.kind == kindOutbound && t.options.Role == RolePeer:
+		t.endpoint.Receive(t.aliases.add(circuit{from, p.circuit}), p.datagram)
+	case p.kind == kindInbound:
+		t.server.forwardInbound(from, &p)
+	}
+}
+
+func (t *Tunnel) writeFrame(stream env.Stream, frame []byte) {
+	t.endpoint.ChargeOverhead(streamOverheadBytes)
+	stream.Write(frame)
+}
