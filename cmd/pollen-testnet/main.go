@@ -20,14 +20,16 @@ const (
 // commands lists the subcommands. Each has its own file and a Run method, which may take a
 // context.Context that ends at Ctrl-C.
 type commands struct {
-	Demo     demoCommand     `cmd:"" help:"Save and look up records on a small network while peers crash and colluders lie."`
-	Up       upCommand       `cmd:"" help:"Start pollen processes on loopback and wait until the ring serves writes."`
-	Down     downCommand     `cmd:"" help:"Stop the processes that up started."`
-	Run      runCommand      `cmd:"" help:"Run a scenario with one process for each peer."`
-	Simulate simulateCommand `cmd:"" help:"Run a scenario on virtual time, in one process."`
-	Campaign campaignCommand `cmd:"" help:"Test small rings with random faults, over many seeds."`
-	Check    checkCommand    `cmd:"" help:"Check a history against the promises."`
-	Child    childCommand    `cmd:"" hidden:""`
+	Demo         demoCommand         `cmd:"" help:"Save and look up records on a small network while peers crash and colluders lie."`
+	Up           upCommand           `cmd:"" help:"Start pollen processes on loopback and wait until the ring serves writes."`
+	Down         downCommand         `cmd:"" help:"Stop the processes that up started."`
+	Run          runCommand          `cmd:"" help:"Run a scenario with one process for each peer."`
+	Simulate     simulateCommand     `cmd:"" help:"Run a scenario on virtual time, in one process."`
+	Campaign     campaignCommand     `cmd:"" help:"Test small rings with random faults, over many seeds."`
+	Check        checkCommand        `cmd:"" help:"Check a history against the promises."`
+	Placement    placementCommand    `cmd:"" help:"Simulate a year of targeted joining under sortition and three other placement rules."`
+	Registration registrationCommand `cmd:"" help:"Measure the supervisor while simulated peers register and reconnect."`
+	Child        childCommand        `cmd:"" hidden:""`
 }
 
 func main() { os.Exit(runProgram(os.Args[1:])) }

@@ -39,14 +39,17 @@ func (g *group) forgetReplacedMembers(next *ring.Config) {
 	})
 }
 
-// inheritLoad continues the pressure of the groups that g displaced, so that a ring that is
-// several levels off waits only once. A half also starts with half of its parent's claims.
+// inheritLoad gives a half of a split half of its parent's claims. A merged group continues the
+// pressure of its halves. A half does not: it has its sibling's members, and must rotate some
+// before it splits again, or a few peers would hold every slot of the ring.
 func (g *group) inheritLoad(displaced table) {
 	if len(displaced) == 0 {
 		return
 	}
 	source := displaced[0]
-	g.pressure, g.pressureSince = source.pressure, source.pressureSince
+	if source.pressure == ring.ResizeMerge {
+		g.pressure, g.pressureSince = source.pressure, source.pressureSince
+	}
 	if g.config().Origin == ring.OriginSplit && source.prefix() == g.prefix().Parent() {
 		for slot, claimed := range source.usages {
 			g.recordUsage(slot, usage{claimed.recordCount / 2, claimed.byteCount / 2})

@@ -22,6 +22,8 @@ type refill struct {
 	isActive bool
 	// firstRegistrationAt is zero until a peer has reached the supervisor.
 	firstRegistrationAt time.Duration
+	// depletedAt is the latest census that found too few peers for the ring.
+	depletedAt time.Duration
 }
 
 func (r *refill) noteRegistration(now time.Duration) {
@@ -47,6 +49,10 @@ func (s *Supervisor) reviewRefill(previous admission.Census) {
 	if s.isCollapse(previous.Population, s.census.Population) {
 		s.startRefill("most leases ended")
 	}
+	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.census.Population
+	if isDepleted && s.env.Now()-s.refill.firstRegistrationAt < maxDepletedLists*s.network.Timing.ListInterval {
+		s.refill.depletedAt = s.env.Now()
+	}
 	if !s.refill.isActive || !s.hasRefilled(previous) {
 		return
 	}
@@ -56,12 +62,10 @@ func (s *Supervisor) reviewRefill(previous admission.Census) {
 	s.env.Logger().Info("registry refilled", "peer_count", s.census.PeerCount, "group_count", len(s.groups))
 }
 
-// hasRefilled reports whether every peer has had time to renew, and the registry is plausible.
+// hasRefilled reports whether every peer has had time to renew since the supervisor became
+// reachable, and the registry has stopped growing by more than 2% per census.
 func (s *Supervisor) hasRefilled(previous admission.Census) bool {
-	timing, elapsed := s.network.Timing, s.env.Now()-s.refill.firstRegistrationAt
+	lease, elapsed := s.network.Timing.Lease, s.env.Now()-max(s.refill.firstRegistrationAt, s.refill.depletedAt)
 	isGrowing := 50*s.census.Population > 51*previous.Population
-	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.census.Population
-	return s.refill.firstRegistrationAt != 0 && elapsed > timing.Lease/2 &&
-		(!isGrowing || elapsed > maxGrowingLeases*timing.Lease) &&
-		(!isDepleted || elapsed > maxDepletedLists*timing.ListInterval)
+	return s.refill.firstRegistrationAt != 0 && elapsed > lease/2 && (!isGrowing || elapsed > maxGrowingLeases*lease)
 }

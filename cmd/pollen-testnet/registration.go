@@ -1,0 +1,26 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"pollen.example/pollen/internal/testnet/registration"
+)
+
+type registrationCommand struct {
+	Peers int    `default:"300000" help:"Registering peers. They all run in this process."`
+	Seed  uint64 `default:"1" help:"Random seed."`
+}
+
+func (c *registrationCommand) Run() error {
+	report, err := registration.Run(c.Peers, c.Seed, func(phase registration.Phase) {
+		fmt.Fprintf(os.Stderr, "%s: %.0f s at %.0f%% of a core\n", phase.Name, phase.Seconds, 100*phase.MeanCoreShare)
+	})
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(report)
+}
