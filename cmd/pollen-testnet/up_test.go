@@ -1,0 +1,116 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shirou/gopsutil/v4/process"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/localnet"
+)
+
+func startLocalNetwork(t *testing.T, directory string, flags ...string) []localnet.Process {
+	t.Helper()
+	runAndExpect(t, 0, testnetPath, append([]string{"up", "--dir", directory}, flags...)...)
+	t.Cleanup(func() { runAndExpect(t, 0, testnetPath, "down", "--dir", directory) })
+	processes, err := localnet.ReadProcesses(directory)
+	require.NoError(t, err)
+	return processes
+}
+
+// callAPI returns the body of a 200 response, and otherwise false.
+func callAPI(t *testing.T, p localnet.Process, method, path, body string) (string, bool) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, p.APIURL+path, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+p.APIToken)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err.Error(), false
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	return string(data), err == nil && response.StatusCode == http.StatusOK
+}
+
+// saveGreeting saves "hello" through p and returns the address of the record.
+func saveGreeting(t *testing.T, p localnet.Process) string {
+	t.Helper()
+	body, isSaved := callAPI(t, p, http.MethodPut, "/v1/records/self/greeting", "hello")
+	require.True(t, isSaved, body)
+	var saved struct{ Owner string }
+	require.NoError(t, json.Unmarshal([]byte(body), &saved))
+	return saved.Owner + "/greeting"
+}
+
+// isRunning reports false for a zombie, which has no command line.
+func isRunning(pid int) bool {
+	commandLine, _ := (&process.Process{Pid: int32(pid)}).Cmdline()
+	return commandLine != ""
+}
+
+func startInBackground(t *testing.T, command ...string) *exec.Cmd {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	return cmd
+}
+
+func TestRecordedCommandRestartsAPeerAndDownFindsIt(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	processes := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4")
+	require.Len(t, processes, 9)
+	address := saveGreeting(t, processes[1])
+	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, "up", "--dir", directory, "--peers", "8"), "are running")
+
+	victim := processes[2]
+	require.NoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return !isRunning(victim.PID) }, commandTimeout, pollInterval)
+	restarted := startInBackground(t, victim.Command...)
+	require.Eventually(t, func() bool {
+		body, isFound := callAPI(t, victim, http.MethodGet, "/v1/records/"+address, "")
+		return isFound && body == "hello"
+	}, commandTimeout, pollInterval)
+
+	require.NoError(t, syscall.Kill(processes[3].PID, syscall.SIGSTOP))
+	assert.Contains(t, runAndExpect(t, 0, testnetPath, "down", "--dir", directory), "Stopped 9 processes")
+	assert.False(t, isRunning(restarted.Process.Pid))
+	for _, p := range processes {
+		assert.False(t, isRunning(p.PID), p.Command)
+	}
+}
+
+func TestUpRestartsAStoppedNetworkWithItsRecords(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	address := saveGreeting(t, startLocalNetwork(t, directory, "--peers", "1")[1])
+	runAndExpect(t, 0, testnetPath, "down", "--dir", directory)
+	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, "up", "--dir", directory, "--peers", "2"), "network of 1 peers")
+	startLocalNetwork(t, directory, "--peers", "1")
+	assert.Equal(t, "hello", runAndExpect(t, 0, pollenPath, "get", "--network", filepath.Join(directory, localnet.NetworkFileName), address))
+}
+
+func TestDownIgnoresAReusedProcessID(t *testing.T) {
+	directory := t.TempDir()
+	unrelated := startInBackground(t, "sleep", "300")
+	data, err := json.Marshal([]localnet.Process{
+		{Role: localnet.RolePeer, PID: unrelated.Process.Pid, Command: []string{pollenPath, "peer"}, DataDirectory: directory},
+	})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, localnet.ProcessesFileName), data, 0o600))
+	assert.Contains(t, runAndExpect(t, 0, testnetPath, "down", "--dir", directory), "Stopped 0 processes")
+	assert.True(t, isRunning(unrelated.Process.Pid))
+}

@@ -1,0 +1,149 @@
+//go:build linux
+
+package process
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+const (
+	childArgument = "run-as-child"
+	peerID        = world.ProcessID(1)
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) != 2 || os.Args[1] != childArgument {
+		m.Run()
+	} else if RunChild(os.Stdin, os.Stdout) != nil {
+		os.Exit(1)
+	}
+}
+
+// fixture drives one peer, which has no supervisor, from the goroutine of a test.
+type fixture struct {
+	*testing.T
+	backend  *Backend
+	replies  chan world.Reply
+	failures chan error
+}
+
+func (f *fixture) OnStart()                                     {}
+func (f *fixture) OnReply(_ world.ProcessID, reply world.Reply) { f.replies <- reply }
+func (f *fixture) OnFailure(_ world.ProcessID, err error)       { f.failures <- err }
+
+func newFixture(t *testing.T) *fixture {
+	t.Helper()
+	directory := t.TempDir()
+	f := &fixture{
+		T: t, replies: make(chan world.Reply, 16), failures: make(chan error, 16),
+		backend: New(Options{Command: []string{os.Args[0], childArgument}, Directory: directory}),
+	}
+	setup := &world.Setup{Scenario: &scenario.Scenario{}, Network: &ring.Network{
+		Supervisor: ring.Contact{ID: identity.NewKey(identity.Seed{}).ID(), Address: link.Site{}.Address(0)},
+		GroupSize:  4, GenesisPeers: 4, Timing: netfile.LocalTiming(),
+	}}
+	result := make(chan error)
+	go func() { result <- f.backend.Run(t.Context(), setup, f) }()
+	t.Cleanup(func() {
+		require.ErrorIs(t, <-result, context.Canceled)
+		remaining, err := filepath.Glob(filepath.Join(directory, "*"))
+		require.NoError(t, err)
+		assert.Equal(t, []string{filepath.Join(directory, LogFileName)}, remaining)
+	})
+	return f
+}
+
+// drive runs action on the thread of the driver.
+func (f *fixture) drive(action func(*Backend)) { f.backend.deliver(func() { action(f.backend) }) }
+
+func startPeer(b *Backend) {
+	b.Start(world.ProcessSpec{ID: peerID, Profile: link.Profile{Site: link.Site{Host: 1}}})
+}
+
+func requestStatus(b *Backend) {
+	b.Send(peerID, world.Request{Action: world.ActionStatus, MeasureResources: true})
+}
+
+func (f *fixture) receiveStatus() *world.Status {
+	select {
+	case reply := <-f.replies:
+		return reply.Status
+	case err := <-f.failures:
+		require.NoError(f, err)
+	case <-time.After(time.Minute):
+		require.FailNow(f, "no reply")
+	}
+	return nil
+}
+
+func TestCallsForOneProcessTakeEffectInOrder(t *testing.T) {
+	f := newFixture(t)
+	f.drive(func(b *Backend) {
+		startPeer(b)
+		b.Pause(peerID, false)
+		b.SaveDisk(peerID, 1)
+		b.Kill(peerID)
+		startPeer(b)
+		b.Stop(peerID)
+		b.RestoreDisk(peerID, 1)
+		startPeer(b)
+		requestStatus(b)
+	})
+	assert.NotNil(t, f.receiveStatus())
+	assert.Empty(t, f.failures)
+}
+
+func TestDiskFaultsAndImages(t *testing.T) {
+	m := newMachine(&Backend{diskDirectory: t.TempDir()}, peerID)
+	path, original := filepath.Join(m.dataDirectory, "store", "segment"), make([]byte, 1000)
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, original, 0o600))
+	require.NoError(t, m.saveDisk(7))
+
+	require.NoError(t, m.damageDisk(world.DiskCorrupt))
+	corrupted, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.Equal(t, corruptByteCount, bytes.Count(corrupted, []byte{0xff}))
+
+	require.NoError(t, m.damageDisk(world.DiskErased))
+	assert.NoFileExists(t, path)
+	require.NoError(t, m.restoreDisk(7))
+	restored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.Equal(t, original, restored)
+}
+
+func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
+	f := newFixture(t)
+	f.drive(func(b *Backend) {
+		startPeer(b)
+		b.Pause(peerID, true)
+		requestStatus(b)
+	})
+	assert.Never(t, func() bool { return len(f.replies) > 0 }, time.Second, 10*time.Millisecond)
+	f.drive(func(b *Backend) { b.Resume(peerID) })
+	status := f.receiveStatus()
+	assert.Positive(t, status.MemoryBytes)
+	assert.Positive(t, status.CPUTime)
+}
+
+func TestStartFailureNamesItsCause(t *testing.T) {
+	f := newFixture(t)
+	f.drive(func(b *Backend) { b.Start(world.ProcessSpec{Kind: world.KindSupervisor}) })
+	assert.ErrorContains(t, <-f.failures, "supervisor.key")
+}
