@@ -21,6 +21,9 @@ import (
 var (
 	// ErrUnavailable says that no quorum answered in time.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrReopened accompanies ErrUnavailable if a quorum answered, but the key has no version in
+	// the current era of its range.
+	ErrReopened = errors.New("range was reopened")
 	// ErrSuperseded says that the key has a different record with the same or a higher sequence.
 	ErrSuperseded = errors.New("superseded")
 	// ErrQuota says that the range is full.

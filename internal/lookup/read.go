@@ -174,7 +174,7 @@ func (r *read) decide(t *tally) bool {
 			agreeing.Count(), t.config.Size(), t.config.Ref, held.version.Sequence)
 		r.reviewVoters(t, held.version)
 		if held.version.Sequence>>record.EraShift != uint64(t.config.Era) {
-			r.finish(GetResult{Err: fmt.Errorf("%w: range %s was reopened, and key %.8s has not been written since", ErrUnavailable, t.config.Prefix, r.key)})
+			r.finish(GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)})
 		} else {
 			r.finish(GetResult{Record: held.record, Expired: isExpired})
 		}
