@@ -1,5 +1,5 @@
 GO ?= go
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
+VERSION ?= $(shell git describe --tags --always 2>/dev/null || echo dev)
 LINT_VERSION := v2.16.0
 LINT := $(CURDIR)/bin/tools/$(LINT_VERSION)/golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
@@ -26,7 +26,7 @@ test-js: build
 
 # Needs chromium on PATH, or its path in POLLEN_CHROMIUM.
 test-browser:
-	$(GO) test -tags browser -run Browser ./internal/httpapi/
+	$(GO) test -tags browser -run Browser ./supervisor/
 
 # Follow the README outside the checkout. Needs git and Node.js.
 test-readme:
@@ -38,9 +38,9 @@ lint: $(LINT)
 $(LINT):
 	GOBIN=$(dir $(LINT)) $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
 
-# Write one archive for each of PLATFORMS, and SHA256SUMS, to dist/.
+# Write one archive of the last commit for each of PLATFORMS, and SHA256SUMS, to dist/.
 release:
-	$(GO) run ./scripts/release -version "$(VERSION)" -output dist $(PLATFORMS)
+	scripts/release "$(VERSION)" dist $(PLATFORMS)
 
 clean:
 	rm -rf bin dist

@@ -17,6 +17,8 @@ type Options struct {
 	CacheDirectory string
 	// ListenAddress is the local UDP address. The default is a free port.
 	ListenAddress string
+	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.
+	UploadLimit int
 	// Logger receives diagnostics. The default discards them.
 	Logger *slog.Logger
 }
@@ -33,7 +35,7 @@ type Client daemon.Daemon
 func Open(network *Network, options Options) (*Client, error) {
 	d, err := daemon.Start(daemon.Options{
 		Network: (*netfile.Resolved)(network).Network(), ClientOnly: true,
-		DataDirectory: options.CacheDirectory, ListenAddress: options.ListenAddress, Logger: options.Logger,
+		DataDirectory: options.CacheDirectory, ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open client: %w", err)

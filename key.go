@@ -54,6 +54,7 @@ func (k *Key) String() string { return "key of " + k.Owner().String() }
 // Sign returns draft with Owner, ValueHash and Signature set, without using the network. Any
 // client can then publish it. See [Client.GetNextSequence] for the sequence number.
 func (k *Key) Sign(network *Network, draft Record) (*Record, error) {
+	draft.ValueHash = Hash{} // An earlier hash would mark an empty value as dropped.
 	signed, err := record.Sign(*draft.toInternal(), network.getRawID(), (*identity.Key)(k))
 	return newRecord(signed), err
 }

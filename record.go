@@ -145,14 +145,14 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 	}
 	kind := slices.Index(kindNames, fields.Kind)
 	sequence, sequenceErr := strconv.ParseUint(string(fields.Sequence), 10, 64)
-	expiresAt, expiryErr := strconv.ParseUint(string(fields.ExpiresAt), 10, 63)
+	expiresAt, expiryErr := strconv.ParseUint(string(fields.ExpiresAt), 10, 64)
 	switch {
 	case kind < 0:
 		return fmt.Errorf("%w: kind is %.40q, expected one of %q", ErrInvalid, fields.Kind, kindNames)
 	case sequenceErr != nil:
 		return fmt.Errorf("%w: sequence %.40q is not an unsigned 64-bit integer", ErrInvalid, fields.Sequence)
-	case expiryErr != nil:
-		return fmt.Errorf("%w: expires_at %.40q is not an unsigned 63-bit integer", ErrInvalid, fields.ExpiresAt)
+	case expiryErr != nil || expiresAt > record.MaxExpiresAt:
+		return fmt.Errorf("%w: expires_at %.40q is not seconds from 0 to %d", ErrInvalid, fields.ExpiresAt, uint64(record.MaxExpiresAt))
 	case len(fields.Signature) != len(r.Signature):
 		return fmt.Errorf("%w: signature is %d bytes, expected %d", ErrInvalid, len(fields.Signature), len(r.Signature))
 	case fields.ValueHash == Hash{}:

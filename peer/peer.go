@@ -31,7 +31,7 @@ type Options struct {
 	ListenAddress string
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
-	// UploadLimit is in bytes per second. Zero selects the default.
+	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.
 	UploadLimit int
 	// APIAddress, if set, serves the HTTP API on that loopback address. With port 0, a free port
 	// is chosen and kept across restarts.

@@ -154,7 +154,7 @@ func waitUntilActive(ctx context.Context, p *peer.Peer) error {
 // NewClient returns a client without state, which is closed with the network. It panics if no
 // socket can be opened.
 func (n *Network) NewClient() *pollen.Client {
-	client, err := pollen.Open(n.Network, pollen.Options{Logger: n.logger})
+	client, err := pollen.Open(n.Network, pollen.Options{UploadLimit: uploadLimit, Logger: n.logger})
 	if err != nil {
 		panic(fmt.Sprintf("pollentest: %v", err))
 	}

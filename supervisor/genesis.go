@@ -67,10 +67,10 @@ func CreateNetwork(dataDirectory, networkFile string, genesis Genesis) (*pollen.
 	file.ID = cmp.Or(genesis.ID, GenerateNetworkID())
 	file.Supervisor.Address, file.Bootstrap, file.GenesisDepth = genesis.Address, genesis.Bootstrap, genesis.GenesisDepth
 	resolved, err := file.Resolve()
-	if err == nil {
-		err = file.Write(networkFile)
-	}
 	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidGenesis, err)
+	}
+	if err := file.Write(networkFile); err != nil {
 		return nil, fmt.Errorf("create network: %w", err)
 	}
 	if err := daemon.InitNetwork(dataDirectory, resolved.Network().ID, key); err != nil {

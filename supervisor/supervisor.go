@@ -21,6 +21,8 @@ import (
 
 // The errors of this package. Test for them with [errors.Is].
 var (
+	// ErrInvalidGenesis means that a field of Genesis is invalid.
+	ErrInvalidGenesis = errors.New("invalid network parameters")
 	// ErrLocked means that another daemon uses the data directory.
 	ErrLocked = daemon.ErrLocked
 	// ErrUnknownRange means that no group or gap has exactly the given prefix.

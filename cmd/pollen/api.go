@@ -45,7 +45,7 @@ func callAPI(ctx context.Context, endpoint httpapi.Endpoint, method, path string
 	if response.StatusCode == http.StatusOK {
 		return json.NewDecoder(response.Body).Decode(target)
 	}
-	problem := new(httpapi.Problem)
+	problem := new(httpapi.ProblemError)
 	if json.NewDecoder(response.Body).Decode(problem) != nil {
 		return newDaemonError(fmt.Errorf("%s answers %s", endpoint.URL, response.Status))
 	}

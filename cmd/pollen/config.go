@@ -88,6 +88,9 @@ func (f *configFile) addValue(key string, value any, flag *kong.Flag) error {
 	if flag.Tag.Type == "path" && text != "" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~") {
 		text = filepath.Join(filepath.Dir(f.path), text)
 	}
+	if flag.Enum != "" && !flag.EnumMap()[text] {
+		return fmt.Errorf("%s is %q, expected one of %s", key, text, flag.Enum)
+	}
 	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: text})
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
 		return fmt.Errorf("%s: %w", key, err)

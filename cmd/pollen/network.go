@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
@@ -43,6 +44,9 @@ func (c *networkInitCommand) Run() error {
 		return err
 	}
 	network, err := supervisor.CreateNetwork(directory, c.Network, genesis)
+	if errors.Is(err, supervisor.ErrInvalidGenesis) {
+		return newUsageError(err)
+	}
 	if err != nil {
 		return addHint(err, fs.ErrExist, "a network is never overwritten; choose another --network and --data-dir")
 	}

@@ -11,8 +11,8 @@ import (
 	"pollen.example/pollen"
 )
 
-// Problem is an error in the format of RFC 9457.
-type Problem struct {
+// ProblemError is an error in the format of RFC 9457.
+type ProblemError struct {
 	Title  string `json:"title"`
 	Status int    `json:"status"`
 	// Code is a stable name of the cause.
@@ -20,14 +20,14 @@ type Problem struct {
 	Detail string `json:"detail"`
 }
 
-// NewProblem returns a Problem whose detail is formatted like fmt.Sprintf.
-func NewProblem(status int, code, format string, arguments ...any) *Problem {
-	return &Problem{http.StatusText(status), status, code, fmt.Sprintf(format, arguments...)}
+// NewProblem returns a ProblemError whose detail is formatted like fmt.Sprintf.
+func NewProblem(status int, code, format string, arguments ...any) *ProblemError {
+	return &ProblemError{http.StatusText(status), status, code, fmt.Sprintf(format, arguments...)}
 }
 
-func (p *Problem) Error() string { return p.Detail }
+func (p *ProblemError) Error() string { return p.Detail }
 
-func newBadRequest(format string, arguments ...any) *Problem {
+func newBadRequest(format string, arguments ...any) *ProblemError {
 	return NewProblem(http.StatusBadRequest, "invalid", format, arguments...)
 }
 
@@ -50,8 +50,8 @@ var problemCauses = []struct {
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "unavailable"},
 }
 
-func convertToProblem(err error) *Problem {
-	if problem, ok := errors.AsType[*Problem](err); ok {
+func convertToProblem(err error) *ProblemError {
+	if problem, ok := errors.AsType[*ProblemError](err); ok {
 		return problem
 	}
 	for _, cause := range problemCauses {

@@ -145,7 +145,7 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 }
 
 // newHint returns the problem of err, with hint appended to its detail.
-func newHint(err error, hint string) *Problem {
+func newHint(err error, hint string) *ProblemError {
 	problem := convertToProblem(err)
 	return NewProblem(problem.Status, problem.Code, "%s (%s)", problem.Detail, hint)
 }

@@ -62,7 +62,13 @@ function drawArc(range) {
 /** @param {KeyRange} range */
 function createRow({ prefix, condition, group }) {
   const details = group
-    ? [`${group.registered_count} of ${group.size}`, group.generation, group.epoch, formatAge(group.age_seconds), group.record_count]
+    ? [
+        `${group.registered_count} of ${group.size}`,
+        group.generation,
+        group.epoch,
+        formatAge(group.age_seconds),
+        group.record_count,
+      ]
     : [];
   const row = createElement("tr", "");
   row.className = condition;
@@ -95,14 +101,17 @@ function renderStatus(status) {
     ...status.groups.map((group) => ({ prefix: group.prefix, condition: classifyGroup(group), group })),
   ];
   ranges.sort(
-    (a, b) => CONDITIONS.indexOf(a.condition) - CONDITIONS.indexOf(b.condition) || (a.group?.age_seconds ?? 0) - (b.group?.age_seconds ?? 0),
+    (a, b) =>
+      CONDITIONS.indexOf(a.condition) - CONDITIONS.indexOf(b.condition) ||
+      (a.group?.age_seconds ?? 0) - (b.group?.age_seconds ?? 0),
   );
   getElement("network").textContent = `Network ${status.network_id}`;
   getElement("group-count").textContent = `${status.groups.length} ${status.groups.length === 1 ? "group" : "groups"}`;
   getElement("state").textContent = status.state.replace("_", " ");
   getElement("ring").replaceChildren(...ranges.map(drawArc).reverse());
   getElement("ranges").replaceChildren(...ranges.slice(0, MAX_ROW_COUNT).map(createRow));
-  getElement("omitted").textContent = ranges.length > MAX_ROW_COUNT ? `${ranges.length - MAX_ROW_COUNT} more are not listed.` : "";
+  getElement("omitted").textContent =
+    ranges.length > MAX_ROW_COUNT ? `${ranges.length - MAX_ROW_COUNT} more are not listed.` : "";
   renderCounters(status);
   getElement("content").hidden = false;
 }

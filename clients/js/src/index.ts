@@ -1,0 +1,10 @@
+export { PollenClient } from "./client.js";
+export type { ConnectOptions, PutOptions, Receipt, Result, SignOptions } from "./client.js";
+export type { RequestOptions } from "./connection.js";
+export { PollenError } from "./error.js";
+export type { ErrorCode } from "./error.js";
+export { OwnerKey } from "./key.js";
+export type { Draft } from "./key.js";
+export { MAX_NAME_SIZE, MAX_VALUE_SIZE, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "./record.js";
+export type { Kind, RecordJson, SignedRecord } from "./record.js";
+export type { PeerStatus } from "./status.js";

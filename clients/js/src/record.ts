@@ -1,0 +1,158 @@
+import { createHash, createPublicKey, verify } from "node:crypto";
+
+import { PollenError } from "./error.js";
+import { decodeOwner } from "./owner.js";
+
+/** The limits of a record, in bytes. */
+export const MAX_VALUE_SIZE = 4096;
+export const MAX_NAME_SIZE = 255;
+
+const FORMAT_VERSION = 1;
+const SIGNATURE_DOMAIN = Buffer.from("pollen record v1\0");
+const MAX_EXPIRES_AT = 253402300799;
+/** In the order of their codes. */
+const KINDS = ["value", "tombstone", "blob"] as const;
+
+export type Kind = (typeof KINDS)[number];
+
+/** One signed version of a value. docs/records.md defines the format. */
+export interface SignedRecord {
+  kind: Kind;
+  owner: string;
+  name: string;
+  sequence: bigint;
+  /** Unix time in seconds, or 0 for never. */
+  expiresAt: number;
+  /** Empty once the network has dropped an expired value. */
+  value: Buffer;
+  /** The SHA-256 of the value, in hexadecimal. */
+  valueHash: string;
+  signature: Buffer;
+}
+
+/** The JSON form of a SignedRecord. */
+export interface RecordJson {
+  kind: Kind;
+  owner: string;
+  name: string;
+  sequence: string;
+  expires_at: string;
+  value: string;
+  value_hash: string;
+  signature: string;
+}
+
+type Header = Omit<SignedRecord, "signature">;
+
+/** Returns the SHA-256 of data in hexadecimal. */
+export function computeHash(data: Uint8Array): string {
+  return createHash("sha256").update(data).digest("hex");
+}
+
+function decodeHash(field: string, text: string): Buffer {
+  requireValid(/^[0-9a-f]{64}$/i.test(text), `${field} ${JSON.stringify(text)} is not 64 hexadecimal digits`);
+  return Buffer.from(text, "hex");
+}
+
+function requireValid(condition: boolean, message: string): void {
+  if (!condition) throw new PollenError("invalid", message);
+}
+
+/** Throws unless name is 1 to MAX_NAME_SIZE bytes of UTF-8. */
+export function validateName(name: string): void {
+  const encoded = Buffer.from(name);
+  requireValid(
+    encoded.length > 0 && encoded.length <= MAX_NAME_SIZE,
+    `name is ${encoded.length} bytes, expected 1 to ${MAX_NAME_SIZE}`,
+  );
+  requireValid(encoded.toString() === name, `name ${JSON.stringify(name)} has an unpaired surrogate`);
+}
+
+/** Throws unless the fields of record are consistent. */
+export function validateFields(record: Header): void {
+  const { kind, sequence, expiresAt, value } = record;
+  if (value.length > MAX_VALUE_SIZE) {
+    throw new PollenError("too_large", `value is ${value.length} bytes, limit is ${MAX_VALUE_SIZE}`);
+  }
+  requireValid(KINDS.includes(kind), `kind is ${kind}, expected one of ${KINDS.join(", ")}`);
+  requireValid(sequence >= 1n && sequence < 1n << 64n, `sequence is ${sequence}, expected 1 to 2^64 - 1`);
+  requireValid(
+    Number.isInteger(expiresAt) && expiresAt >= 0 && expiresAt <= MAX_EXPIRES_AT,
+    `expiresAt is ${expiresAt}, expected seconds from 0 to ${MAX_EXPIRES_AT}`,
+  );
+  requireValid(
+    computeHash(value) === record.valueHash || (value.length === 0 && expiresAt !== 0),
+    "value does not match valueHash",
+  );
+  requireValid(kind !== "tombstone" || (value.length === 0 && expiresAt === 0), "a tombstone has no value and no expiry");
+  if (kind === "blob") {
+    requireValid(record.name === "" && sequence === 1n && expiresAt === 0, "a blob has no name, no expiry and sequence 1");
+  } else {
+    validateName(record.name);
+  }
+}
+
+function encodeHeader(record: Header): Buffer {
+  const integers = Buffer.alloc(16);
+  integers.writeBigUInt64BE(record.sequence, 0);
+  integers.writeBigUInt64BE(BigInt(record.expiresAt), 8);
+  const prefix = Buffer.of(FORMAT_VERSION, KINDS.indexOf(record.kind));
+  return Buffer.concat([
+    prefix,
+    decodeOwner(record.owner),
+    integers,
+    decodeHash("valueHash", record.valueHash),
+    Buffer.from(record.name),
+  ]);
+}
+
+/** Returns the bytes that the owner signs. */
+export function buildSignedMessage(networkId: string, record: Header): Buffer {
+  return Buffer.concat([SIGNATURE_DOMAIN, decodeHash("network id", networkId), encodeHeader(record)]);
+}
+
+/** Returns the digest that identifies a version, in hexadecimal. */
+export function hashRecord(record: SignedRecord): string {
+  return computeHash(encodeHeader(record));
+}
+
+/** Throws a PollenError unless record is valid and its owner signed it for this network. */
+export function verifyRecord(networkId: string, record: SignedRecord): void {
+  validateFields(record);
+  const key = createPublicKey({
+    format: "jwk",
+    key: { kty: "OKP", crv: "Ed25519", x: decodeOwner(record.owner).toString("base64url") },
+  });
+  requireValid(
+    verify(null, buildSignedMessage(networkId, record), key, record.signature),
+    `signature does not match owner ${record.owner} in this network`,
+  );
+}
+
+/** Returns the form of record that JSON.stringify accepts. */
+export function encodeRecord({ kind, owner, name, ...record }: SignedRecord): RecordJson {
+  return {
+    kind,
+    owner,
+    name,
+    sequence: String(record.sequence),
+    expires_at: String(record.expiresAt),
+    value: record.value.toString("base64"),
+    value_hash: record.valueHash,
+    signature: record.signature.toString("base64"),
+  };
+}
+
+/** The inverse of encodeRecord. It does not verify the record. */
+export function decodeRecord({ kind, owner, name, ...json }: RecordJson): SignedRecord {
+  return {
+    kind,
+    owner,
+    name,
+    sequence: BigInt(json.sequence),
+    expiresAt: Number(json.expires_at),
+    value: Buffer.from(json.value, "base64"),
+    valueHash: json.value_hash,
+    signature: Buffer.from(json.signature, "base64"),
+  };
+}

@@ -1,0 +1,25 @@
+/** The body of GET /v1/status. */
+export interface PeerStatus {
+  role: "peer";
+  network_id: string;
+  id: string;
+  /** The owner of the records that the peer signs. */
+  owner: string;
+  reachability: "public" | "relayed" | "unknown";
+  address?: string;
+  registered: boolean;
+  route_count: number;
+  slots: {
+    prefix: string;
+    generation: number;
+    epoch: number;
+    state: string;
+    size: number;
+    suspect_count: number;
+    stalled: boolean;
+  }[];
+  storage: { record_count: number; byte_count: number; error?: string };
+  upload: { byte_count: number; datagram_count: number; bytes_by_message: Record<string, number> };
+  handoff_count: number;
+  recovery_count: number;
+}

@@ -1,0 +1,49 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm, stat } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { OwnerKey, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "../dist/index.js";
+
+const vectors = JSON.parse(await readFile(new URL("../../../testdata/record_vectors.json", import.meta.url), "utf8"));
+const key = new OwnerKey(Buffer.from(vectors.seed, "hex"));
+
+for (const vector of vectors.valid) {
+  test(`signs and verifies: ${vector.description}`, () => {
+    const record = decodeRecord(vector.record);
+    verifyRecord(vectors.network_id, record);
+    assert.equal(hashRecord(record), vector.hash);
+    assert.deepEqual(encodeRecord(key.sign(vectors.network_id, record)), vector.record);
+  });
+}
+
+for (const vector of vectors.invalid) {
+  test(`rejects: ${vector.description}`, () => {
+    assert.throws(() => verifyRecord(vectors.network_id, decodeRecord(vector.record)), { code: "invalid" });
+  });
+}
+
+test("refuses to sign invalid drafts", () => {
+  const draft = { name: "a", sequence: 1n };
+  assert.throws(() => key.sign(vectors.network_id, { ...draft, value: Buffer.alloc(4097) }), { code: "too_large" });
+  for (const change of [
+    { name: "" },
+    { name: "é".repeat(128) },
+    { name: "\ud800" },
+    { sequence: 0n },
+    { expiresAt: Date.now() },
+  ]) {
+    assert.throws(() => key.sign(vectors.network_id, { ...draft, ...change }), { code: "invalid" });
+  }
+});
+
+test("saves a private key file once", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "pollen-js-"));
+  t.after(() => rm(directory, { recursive: true }));
+  const path = join(directory, "owner.key");
+  await key.save(path);
+  await assert.rejects(new OwnerKey().save(path), { code: "EEXIST" });
+  assert.equal((await OwnerKey.load(path)).owner, key.owner);
+  if (process.platform !== "win32") assert.equal((await stat(path)).mode & 0o777, 0o600);
+});

@@ -1,0 +1,247 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/pollentest"
+)
+
+// apiTest drives the API of the first peer of a network.
+type apiTest struct {
+	apiClient
+
+	network *pollentest.Network
+}
+
+func TestPeerAPI(t *testing.T) {
+	a := &apiTest{network: pollentest.New(t, pollentest.Options{})}
+	a.apiClient = apiClient{spec: loadSpecification(t), compiler: jsonschema.NewCompiler(), succeeded: map[string]bool{}}
+	a.URL, a.Token = a.network.Peers[0].API()
+
+	t.Run("access control", a.testAccessControl)
+	t.Run("record lifecycle", a.testRecordLifecycle)
+	t.Run("names", a.testNames)
+	t.Run("invalid input", a.testInvalidInput)
+	t.Run("conditional requests", a.testConditionalRequests)
+	t.Run("signed records", a.testSignedRecords)
+	t.Run("blobs", a.testBlobs)
+	t.Run("batch", a.testBatch)
+	t.Run("watch", a.testWatch)
+	t.Run("monitoring", a.testMonitoring)
+	t.Run("outage", a.testOutage)
+	t.Run("coverage", func(t *testing.T) {
+		for _, operations := range a.spec.Paths {
+			for _, operation := range operations {
+				require.True(t, a.succeeded[operation.OperationID], "no test of %s", operation.OperationID)
+			}
+		}
+	})
+}
+
+func newPut(target, value string, header ...string) call {
+	return call{"putOwnRecord", "/v1/records/self/" + target, value, header}
+}
+
+func newGet(target string, header ...string) call {
+	return call{"getRecord", "/v1/records/" + target, "", header}
+}
+
+func decodeJSON[T any](t *testing.T, text string) (value T) {
+	require.NoError(t, json.Unmarshal([]byte(text), &value))
+	return value
+}
+
+func encodeJSON(t *testing.T, value any) string {
+	data, err := json.Marshal(value)
+	require.NoError(t, err)
+	return string(data)
+}
+
+func encodeAddresses(t *testing.T, addresses ...string) string {
+	return encodeJSON(t, map[string][]string{"addresses": addresses})
+}
+
+func (a *apiTest) signJSON(t *testing.T, key *pollen.Key, draft pollen.Record) string {
+	signed, err := key.Sign(a.network.Network, draft)
+	require.NoError(t, err)
+	text := encodeJSON(t, signed)
+	a.validate(t, "#/components/schemas/Record", []byte(text))
+	return text
+}
+
+func (a *apiTest) testAccessControl(t *testing.T) {
+	for path, operations := range a.spec.Paths {
+		for _, operation := range operations {
+			for _, authorization := range []string{"", "Bearer ", "Bearer " + a.Token + "x", "Basic " + a.Token} {
+				a.expect(t, 401, call{operation.OperationID, path, "", []string{"Authorization", authorization}})
+			}
+			a.expect(t, 403, call{operation.OperationID, path, "", []string{"Origin", "http://localhost:3000"}})
+			a.expect(t, 403, call{operation.OperationID, path, "", []string{"Host", "127.0.0.1.rebound.example"}})
+		}
+	}
+	a.expect(t, 404, newGet("self/absent", "Host", "localhost:1", "Authorization", "bearer "+a.Token))
+	header, _ := a.open(t, "OPTIONS", newPut("a", "", "Origin", "null"), 403)
+	require.Empty(t, header.Get("Access-Control-Allow-Origin"))
+	header, _ = a.open(t, "POST", call{target: "/v1/status"}, 405)
+	require.Equal(t, "GET", header.Get("Allow"))
+	header, _ = a.open(t, "GET", call{target: "/v2"}, 404)
+	require.Equal(t, "application/problem+json", header.Get("Content-Type"))
+}
+
+func (a *apiTest) testRecordLifecycle(t *testing.T) {
+	for _, value := range []string{"", strings.Repeat("\x00\xff", pollen.MaxValueSize/2)} {
+		receipt := decodeJSON[pollen.Receipt](t, a.expect(t, 200, newPut("life", value)).body)
+		found := a.expect(t, 200, newGet(strings.ToUpper(receipt.Owner.String())+"/life"))
+		require.Equal(t, value, found.body)
+		require.Equal(t, fmt.Sprint(receipt.Sequence), found.header.Get("Pollen-Sequence"))
+		require.Equal(t, fmt.Sprintf("%q", receipt.Hash), found.header.Get("ETag"))
+	}
+	a.open(t, "HEAD", newGet("self/life"), 200)
+	a.expect(t, 200, call{operation: "deleteOwnRecord", target: "/v1/records/self/life"})
+	require.Contains(t, a.expect(t, 410, newGet("self/life")).body, `"deleted"`)
+	a.expect(t, 200, newPut("life?expires_in=3600", "x"))
+	require.NotEmpty(t, a.expect(t, 200, newGet("self/life")).header.Get("Pollen-Expires-At"))
+	a.expect(t, 200, newPut("life?expires_at=1000", "x"))
+	require.Contains(t, a.expect(t, 410, newGet("self/life")).body, `"expired"`)
+}
+
+func (a *apiTest) testNames(t *testing.T) {
+	for _, name := range []string{"a/b", "a//b", "/a", "a/", "a/../b", "..", ".", "%2F", "100%", "a b+c?d#e;f", "é🌼", "\x00\n"} {
+		escaped := url.PathEscape(name)
+		receipt := decodeJSON[pollen.Receipt](t, a.expect(t, 200, newPut(strings.ReplaceAll(escaped, "%2F", "/"), name)).body)
+		require.Equal(t, name, receipt.Name)
+		require.Equal(t, name, a.expect(t, 200, newGet("self/"+escaped)).body)
+	}
+}
+
+func (a *apiTest) testInvalidInput(t *testing.T) {
+	require.Contains(t, a.expect(t, 413, newPut("a", strings.Repeat("x", pollen.MaxValueSize+1))).body, "4096")
+	for _, target := range []string{
+		"", "%ff", strings.Repeat("n", 256), "a?expires_in=0", "a?expires_in=1h", "a?expires_at=1800000000000",
+		"a?expires_in=1&expires_at=1", "a?timeout=5", "a?timeout=1h",
+	} {
+		a.expect(t, 400, newPut(target, "x"))
+	}
+	require.Contains(t, a.expect(t, 400, newGet("nobody/a")).body, "nobody")
+}
+
+func (a *apiTest) testConditionalRequests(t *testing.T) {
+	a.expect(t, 412, newPut("conditional", "0", "If-Match", "*"))
+	first := a.expect(t, 200, newPut("conditional", "1", "If-None-Match", "*")).header.Get("ETag")
+	a.expect(t, 412, newPut("conditional", "2", "If-None-Match", "*"))
+	require.Empty(t, a.expect(t, 304, newGet("self/conditional", "If-None-Match", `"other", W/`+first)).body)
+	a.expect(t, 200, newPut("conditional", "3", "If-Match", first))
+	a.expect(t, 412, call{"deleteOwnRecord", "/v1/records/self/conditional", "", []string{"If-Match", first}})
+	require.Equal(t, "3", a.expect(t, 200, newGet("self/conditional", "If-None-Match", first)).body)
+}
+
+func (a *apiTest) testSignedRecords(t *testing.T) {
+	key := pollen.GenerateKey()
+	address := key.Owner().String() + "/signed"
+	publish := func(body string) call { return call{"putSignedRecord", "/v1/records/" + address, body, nil} }
+	signed := a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 5, Value: []byte("x")})
+	a.expect(t, 200, publish(signed))
+	a.expect(t, 200, publish(strings.Replace(signed, `"5"`, "5", 1)))
+	require.Equal(t, "x", a.expect(t, 200, newGet(address)).body)
+	require.JSONEq(t, `{"sequence": "6"}`, a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address}).body)
+
+	a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 4})))
+	require.Contains(t, a.expect(t, 400, publish(strings.Replace(signed, `"5"`, `"6"`, 1))).body, "signature")
+	require.Contains(t, a.expect(t, 400, publish(a.signJSON(t, key, pollen.Record{Name: "other", Sequence: 9}))).body, "signed for")
+	require.Contains(t, a.expect(t, 400, publish("raw value")).body, "/v1/records/self/")
+	a.expect(t, 200, publish(a.signJSON(t, key, pollen.Record{Kind: pollen.KindTombstone, Name: "signed", Sequence: 6})))
+	a.expect(t, 410, newGet(address))
+}
+
+func (a *apiTest) testBlobs(t *testing.T) {
+	key, valueHash := pollen.GenerateKey(), pollen.Hash(sha256.Sum256([]byte("blob")))
+	require.Contains(t, a.expect(t, 200, call{"postOwnBlob", "/v1/blobs/self", "blob", nil}).body, valueHash.String())
+	require.Equal(t, "blob", a.expect(t, 200, call{operation: "getBlob", target: "/v1/blobs/self/" + valueHash.String()}).body)
+	target := fmt.Sprintf("/v1/blobs/%s/%s", key.Owner(), valueHash)
+	a.expect(t, 404, call{operation: "getBlob", target: target})
+	a.expect(t, 400, call{"putSignedBlob", target, a.signJSON(t, key, pollen.Record{Name: "a", Sequence: 1, Value: []byte("blob")}), nil})
+	a.expect(t, 200, call{"putSignedBlob", target, a.signJSON(t, key, pollen.Record{Kind: pollen.KindBlob, Sequence: 1, Value: []byte("blob")}), nil})
+	require.Equal(t, "blob", a.expect(t, 200, call{operation: "getBlob", target: target}).body)
+}
+
+type resultBody struct {
+	Outcome string
+	Record  *pollen.Record
+}
+
+func (a *apiTest) testBatch(t *testing.T) {
+	lookUp := func(addresses ...string) call {
+		return call{"lookUpBatch", "/v1/lookup", encodeAddresses(t, addresses...), nil}
+	}
+	a.expect(t, 200, newPut("batch", "x"))
+	results := decodeJSON[map[string][]resultBody](t, a.expect(t, 200, lookUp("self/absent", "self/batch")).body)["results"]
+	require.Equal(t, resultBody{Outcome: "not_found"}, results[0])
+	require.Equal(t, "x", string(results[1].Record.Value))
+	require.NoError(t, results[1].Record.Verify(a.network.Network))
+	require.Contains(t, a.expect(t, 400, lookUp("self/a", "b")).body, "addresses[1]")
+	a.expect(t, 400, lookUp())
+	a.expect(t, 400, lookUp(slices.Repeat([]string{"self/a"}, 1001)...))
+}
+
+func (a *apiTest) testWatch(t *testing.T) {
+	for method, request := range map[string]call{
+		"GET":  {operation: "watchByQuery", target: "/v1/watch?timeout=1m&address=self/GET"},
+		"POST": {operation: "watchByBody", target: "/v1/watch?timeout=1m", body: encodeAddresses(t, "self/POST")},
+	} {
+		header, body := a.open(t, method, request, 200)
+		require.Equal(t, "text/event-stream", header.Get("Content-Type"))
+		lines := bufio.NewScanner(body)
+		readEvent := func() resultBody {
+			for !strings.HasPrefix(lines.Text(), "data: ") {
+				require.True(t, lines.Scan())
+			}
+			defer lines.Scan()
+			data := strings.TrimPrefix(lines.Text(), "data: ")
+			a.validate(t, "#/components/schemas/Result", []byte(data))
+			return decodeJSON[resultBody](t, data)
+		}
+		require.Equal(t, "not_found", readEvent().Outcome)
+		a.expect(t, 200, newPut(method, "online"))
+		require.Equal(t, "online", string(readEvent().Record.Value))
+	}
+	large := call{"watchByBody", "/v1/watch", encodeAddresses(t, slices.Repeat([]string{"self/a"}, pollen.MaxWatches/2)...), nil}
+	a.open(t, "POST", large, 200)
+	a.expect(t, 429, large)
+}
+
+func (a *apiTest) testMonitoring(t *testing.T) {
+	status := decodeJSON[pollen.Status](t, a.expect(t, 200, call{operation: "getStatus", target: "/v1/status"}).body)
+	require.Equal(t, "public", status.Reachability)
+	require.NotEmpty(t, status.Slots)
+	require.Positive(t, status.Upload.ByteCount)
+	a.expect(t, 200, call{operation: "getOpenAPIDocument", target: "/v1/openapi.json"})
+	a.expect(t, 200, call{operation: "checkReadiness", target: "/health/ready"})
+	metrics := a.expect(t, 200, call{operation: "getMetrics", target: "/metrics"}).body
+	require.Contains(t, metrics, "\npollen_registered 1\n")
+	require.Contains(t, metrics, `pollen_http_request_duration_seconds_count{method="GET",outcome="ok",path="/v1/status"} 1`)
+}
+
+func (a *apiTest) testOutage(t *testing.T) {
+	for _, p := range a.network.Peers[1:] {
+		go p.Close()
+	}
+	for _, p := range a.network.Peers[1:] {
+		<-p.Done()
+	}
+	require.NotEmpty(t, a.expect(t, 503, newGet("self/absent?timeout=200ms")).header.Get("Retry-After"))
+	a.expect(t, 503, newPut("a?timeout=200ms", "x"))
+	require.Contains(t, a.expect(t, 200, call{"lookUpBatch", "/v1/lookup?timeout=200ms", encodeAddresses(t, "self/a"), nil}).body, `"unavailable"`)
+	a.expect(t, 503, call{operation: "checkReadiness", target: "/health/ready?timeout=200ms"})
+	a.expect(t, 200, call{operation: "checkLiveness", target: "/health/live"})
+}
