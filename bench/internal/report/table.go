@@ -1,0 +1,60 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"pollen.example/pollen/bench/internal/workload"
+)
+
+// FormatTables returns a Markdown table of the conditions and one of the idle cost.
+func (r *Report) FormatTables() string {
+	var text strings.Builder
+	text.WriteString("| Condition | System | Lookup p50 / p99, ms | Correct lookups | Stale / missing / wrong " +
+		"| Write p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup |\n|---|---|--:|--:|--:|--:|--:|--:|--:|\n")
+	for index, condition := range workload.Conditions {
+		for _, system := range r.Systems {
+			lookups, writes := system.Conditions[index].Lookups, system.Conditions[index].Writes
+			count := float64(lookups.OperationCount())
+			fmt.Fprintf(&text, "| %s | %s | %s | %s | %d / %d / %d | %s | %s | %.1f | %.1f |\n",
+				condition.Name, system.Name, r.formatLatencies(lookups), formatCorrectShare(lookups),
+				lookups.StaleCount, lookups.MissingCount, lookups.WrongCount, r.formatLatencies(writes), formatCorrectShare(writes),
+				float64(lookups.Bytes)/1000/count, lookups.CPUSeconds*1000/count)
+		}
+	}
+	text.WriteString("\n| System | Idle bytes/s per node | Idle CPU per node | kB per lookup, less idle | CPU ms per lookup, less idle " +
+		"| Late datagrams |\n|---|--:|--:|--:|--:|--:|\n")
+	for _, system := range r.Systems {
+		idle, lookups := system.Idle, system.Conditions[0].Lookups
+		nodeSeconds, count := idle.Seconds*float64(r.Options.NodeCount), float64(lookups.OperationCount())
+		idleScale := lookups.Seconds / idle.Seconds
+		fmt.Fprintf(&text, "| %s | %.0f | %.3f%% | %.1f | %.1f | %.1f%% |\n", system.Name,
+			float64(idle.Bytes)/nodeSeconds, 100*idle.CPUSeconds/nodeSeconds,
+			(float64(lookups.Bytes)-float64(idle.Bytes)*idleScale)/1000/count, (lookups.CPUSeconds-idle.CPUSeconds*idleScale)*1000/count,
+			100*computeLateShare(system.Result))
+	}
+	return text.String()
+}
+
+func (r *Report) formatLatencies(phase workload.Phase) string {
+	formatLatency := func(milliseconds float64) string {
+		if milliseconds >= float64(r.Options.Timeout.Milliseconds()) {
+			return fmt.Sprintf("≥%.0f", milliseconds)
+		}
+		return fmt.Sprintf("%.0f", milliseconds)
+	}
+	return formatLatency(phase.P50Milliseconds) + " / " + formatLatency(phase.P99Milliseconds)
+}
+
+func formatCorrectShare(phase workload.Phase) string {
+	return fmt.Sprintf("%.1f%%", 100*float64(phase.CorrectCount)/float64(phase.OperationCount()))
+}
+
+func computeLateShare(result workload.Result) float64 {
+	var lateCount, totalCount uint64
+	for _, condition := range result.Conditions {
+		lateCount += condition.Writes.LateDatagrams + condition.Lookups.LateDatagrams
+		totalCount += condition.Writes.Datagrams + condition.Lookups.Datagrams
+	}
+	return float64(lateCount) / float64(max(totalCount, 1))
+}
