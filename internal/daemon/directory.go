@@ -77,7 +77,10 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		if err != nil {
 			return err
 		}
-		h.address, socket = connection.LocalAddr().(*net.UDPAddr).AddrPort(), connection
+		if socket, err = eventloop.NewSocket(connection); err != nil {
+			return errors.Join(err, connection.Close())
+		}
+		h.address = connection.LocalAddr().(*net.UDPAddr).AddrPort()
 		h.address = netip.AddrPortFrom(h.address.Addr().Unmap(), h.address.Port())
 	}
 	h.addRelease(func() error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/wire"
 )
@@ -34,6 +35,7 @@ func getSocketAddress(site link.Site, basePort uint16) netip.AddrPort {
 // then, so packets in flight survive the crash of their sender, and the delay needs no goroutine.
 type emulatedSocket struct {
 	connection *net.UDPConn
+	socket     eventloop.Socket
 	basePort   uint16
 	clock      networkClock
 
@@ -55,7 +57,8 @@ func listenEmulated(site link.Site, model *link.Link, basePort uint16, clock net
 		return nil, fmt.Errorf("%w (scenarios need all of 127.0.0.0/8 on the loopback interface, as on Linux)", err)
 	}
 	_ = connection.SetReadBuffer(receiveBufferBytes) // A smaller buffer only loses packets.
-	return &emulatedSocket{connection: connection, basePort: basePort, clock: clock, link: model, offlineUntil: clock.now()}, nil
+	socket, err := eventloop.NewSocket(connection)
+	return &emulatedSocket{connection: connection, socket: socket, basePort: basePort, clock: clock, link: model, offlineUntil: clock.now()}, err
 }
 
 // WriteToUDPAddrPort implements eventloop.Socket. A dropped datagram is not an error.
@@ -72,7 +75,7 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 	}
 	site, _ := link.FindSite(to)
 	s.sendBuffer = wire.Append(s.sendBuffer[:0], &envelope{packet, payload})
-	_, err := s.connection.WriteToUDPAddrPort(s.sendBuffer, getSocketAddress(site, s.basePort))
+	_, err := s.socket.WriteToUDPAddrPort(s.sendBuffer, getSocketAddress(site, s.basePort))
 	return len(payload), err
 }
 
@@ -103,7 +106,7 @@ func (s *emulatedSocket) readUntilNextArrival() error {
 	if err := s.updateDeadline(); err != nil {
 		return err
 	}
-	size, _, err := s.connection.ReadFromUDPAddrPort(s.readBuffer[:])
+	size, _, err := s.socket.ReadFromUDPAddrPort(s.readBuffer[:])
 	if err != nil {
 		return err
 	}
