@@ -45,7 +45,7 @@ type client struct {
 	probedAt    time.Duration
 	cancelCheck env.Cancel
 	backlog     []backlogEntry
-	pool        pool
+	pool        *pool
 }
 
 type backlogEntry struct {
@@ -56,7 +56,7 @@ type backlogEntry struct {
 
 func newClient(t *Tunnel) *client {
 	c := &client{Tunnel: t}
-	c.pool = pool{Tunnel: t, salt: t.Random().Uint64(), onOpen: c.handleOpen}
+	c.pool = newPool(t, c.handleOpen)
 	return c
 }
 

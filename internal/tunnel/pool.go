@@ -1,10 +1,11 @@
 package tunnel
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/ring"
@@ -31,6 +32,7 @@ type pool struct {
 	*Tunnel
 	salt    uint64
 	streams []*outgoingStream
+	pins    *simplelru.LRU[netip.AddrPort, pin]
 	onOpen  func(remote netip.AddrPort)
 }
 
@@ -47,6 +49,11 @@ type outgoingStream struct {
 	idle         idleTimer
 	// cancelTimeout is set while a connection or a frame is awaited.
 	cancelTimeout env.Cancel
+}
+
+func newPool(t *Tunnel, onOpen func(netip.AddrPort)) *pool {
+	pins, _ := simplelru.NewLRU[netip.AddrPort, pin](maxPins, nil) // The size is positive.
+	return &pool{Tunnel: t, salt: t.Random().Uint64(), pins: pins, onOpen: onOpen}
 }
 
 func (p *pool) findStream(remote netip.AddrPort) *outgoingStream {
@@ -83,43 +90,6 @@ func (p *pool) dialIfUseful(remote netip.AddrPort) {
 	s := &outgoingStream{pool: p, remote: remote, isShared: isBootstrap || p.isSupervisor(remote)}
 	s.stream, s.cancelTimeout = p.options.Streams.Dial(remote, s), p.After(dialTimeout, s.HandleClose)
 	p.streams = append(p.streams, s)
-}
-
-// send writes datagram to the stream to its destination, or else to a gateway. It returns false
-// if there is neither.
-func (p *pool) send(to netip.AddrPort, datagram []byte) bool {
-	if direct := p.findStream(to); direct != nil && direct.isOpen {
-		direct.write(datagram)
-		return true
-	}
-	gateway := p.selectGateway(to)
-	if gateway == nil || p.isSupervisor(to) {
-		return false
-	}
-	gateway.write((&packet{kind: kindAddressed, address: to, datagram: datagram}).encode())
-	return true
-}
-
-// selectGateway uses rendezvous hashing, so a destination sees a stable source address. Without
-// gateways it selects among the other streams to peers.
-func (p *pool) selectGateway(to netip.AddrPort) (best *outgoingStream) {
-	hasGateway, destination := p.countGateways() > 0, hashAddress(p.salt, to)
-	var bestScore uint64
-	for _, s := range p.streams {
-		isEligible := s.isGateway() || !hasGateway && s.isOpen && !p.isSupervisor(s.remote)
-		if score := hashAddress(destination, s.remote); isEligible && score >= bestScore {
-			best, bestScore = s, score
-		}
-	}
-	return best
-}
-
-func hashAddress(seed uint64, address netip.AddrPort) uint64 {
-	folded := uint64(address.Port())
-	for _, octet := range address.Addr().As16() {
-		folded = folded*257 + uint64(octet)
-	}
-	return rand.NewPCG(seed, folded).Uint64()
 }
 
 func (s *outgoingStream) isGateway() bool { return s.isOpen && s.Now() < s.gatewayUntil }

@@ -1,0 +1,173 @@
+package tunnel
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+func TestBlockedClientReachesPeersWithAndWithoutTCP(t *testing.T) {
+	for name, makeAddress := range map[string]func(int) netip.AddrPort{"IPv4": virtual.MakeAddress, "IPv6": makeIPv6Address} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(makeAddress)
+			peers, client := n.addPeers(30), n.addBlockedClient()
+			for index := 0; index < len(peers); index += 2 {
+				peers[index].accept = nil
+			}
+			assert.Len(t, client.ping(peers...), len(peers))
+			// In round trips: the handshake 1, the call through a gateway 2, an address challenge 2.
+			assert.LessOrEqual(t, n.Now(), firstAnswerTimeout+5*2*oneWayDelay)
+			assert.True(t, client.IsActive())
+			assert.Len(t, client.listGateways(), gatewayCount)
+			assert.LessOrEqual(t, n.dialCount, maxOutgoingStreams)
+		})
+	}
+}
+
+func TestWorkingUDPOpensNoStream(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(2), n.addProcess(RoleClient)
+	require.Len(t, client.ping(peers...), 2)
+	for range 100 {
+		client.transport.Send(peers[0].getContact(), &message.Heartbeat{})
+		n.RunFor(5 * time.Second)
+	}
+	assert.Zero(t, n.dialCount)
+}
+
+func TestClientFollowsABlockThatStartsAndEnds(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(8), n.addProcess(RoleClient)
+	require.Len(t, client.ping(peers...), len(peers))
+	client.isUDPBlocked = true
+	assert.Len(t, client.ping(peers...), len(peers))
+	assert.True(t, client.IsActive())
+
+	client.isUDPBlocked = false
+	n.RunFor(recoveryInterval)
+	assert.Len(t, client.ping(peers...), len(peers))
+	assert.False(t, client.IsActive())
+	assert.Equal(t, []netip.AddrPort{client.host.Address()}, client.ping(peers[7]))
+	n.RunFor(idleTimeout + 2*redialDelay)
+	assert.Empty(t, client.client.pool.streams)
+	for _, peer := range peers {
+		assert.Empty(t, peer.server.byCircuit)
+		assert.Empty(t, peer.server.sourceCounts)
+	}
+}
+
+func TestCrashedGatewaysAreReplaced(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(20), n.addBlockedClient()
+	require.Len(t, client.ping(peers[:gatewayCount]...), gatewayCount)
+	for _, gateway := range client.listGateways() {
+		gateway.host.Kill()
+	}
+	assert.Len(t, client.ping(peers[gatewayCount:]...), len(peers)-gatewayCount)
+	for _, gateway := range client.listGateways() {
+		assert.True(t, gateway.host.IsRunning())
+	}
+}
+
+func TestBootstrapPeerIsAGatewayOnlyUntilOthersConnect(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(10), n.addBlockedClient()
+	n.parameters.Bootstrap = []ring.Contact{peers[0].getContact()}
+	peers[1].accept = nil
+	require.Len(t, client.ping(peers[:2]...), 2)
+	for range 10 {
+		require.Len(t, client.ping(peers[1:]...), len(peers)-1)
+		n.RunFor(idleTimeout / 4)
+	}
+	assert.Empty(t, peers[0].server.byRemote)
+}
+
+func TestSupervisorSeesOnlyRealSourceAddresses(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(gatewayCount), n.addBlockedClient()
+	require.Len(t, client.ping(peers...), len(peers))
+	observed := client.ping(n.supervisor)
+	require.Len(t, observed, 1)
+	assert.Equal(t, client.host.Address().Addr(), observed[0].Addr())
+
+	n.RunFor(idleTimeout + 2*redialDelay)
+	n.parameters.Supervisor, n.supervisor.accept = ring.Contact{}, nil
+	require.Len(t, client.ping(peers...), len(peers))
+	assert.Empty(t, client.ping(n.supervisor), "a datagram through a gateway must be ignored")
+}
+
+func TestUnknownAliasIsDropped(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers := n.addPeers(2)
+	alias := peers[0].aliases.add(circuit{peers[1].host.Address(), 7})
+	assert.NotPanics(t, func() { peers[1].Send(alias, []byte{1}) })
+}
+
+func TestServerLimitsStreams(t *testing.T) {
+	peer := newTestNetwork(virtual.MakeAddress).addProcess(RolePeer)
+	countAccepted := func(makeRemote func(int) netip.AddrPort) (count int) {
+		for index := range 2 * maxPeerStreams {
+			if peer.accept(makeRemote(index), &testStream{}) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	oneHost := func(index int) netip.AddrPort { return netip.AddrPortFrom(makeIPv6Address(1).Addr(), uint16(index)) }
+	assert.Equal(t, maxSourceStreams, countAccepted(oneHost))
+	assert.Equal(t, maxPeerStreams-maxSourceStreams, countAccepted(virtual.MakeAddress))
+	peer.network.RunFor(2 * idleTimeout)
+	assert.Empty(t, peer.server.byRemote)
+}
+
+func TestGatewayLimitsTheRateOfOneClient(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers := n.addPeers(2)
+	peers[0].transport.SetUploadLimit(100 << 20)
+	handler := peers[0].accept(virtual.MakeAddress(9), &testStream{})
+	frame := (&packet{kind: kindAddressed, address: peers[1].host.Address(), datagram: make([]byte, 1000)}).encode()
+	for range 10_000 {
+		handler.HandleFrame(frame)
+	}
+	assert.InEpsilon(t, circuitBurst, peers[0].transport.Stats().TotalSent().Bytes, 0.1)
+}
+
+func TestGatewayForwardsOnlyWithinTheScopeOfItsClient(t *testing.T) {
+	public, private, loopback := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("127.0.0.1")
+	assert.True(t, isForwardable(public, public))
+	assert.True(t, isForwardable(private, private))
+	assert.True(t, isForwardable(loopback, loopback))
+	assert.False(t, isForwardable(loopback, public))
+	for _, destination := range []string{"10.0.0.1", "::ffff:10.0.0.1", "fd00::1", "127.0.0.1", "::1", "0.0.0.0", "224.0.0.1", "fe80::1"} {
+		assert.False(t, isForwardable(public, netip.MustParseAddr(destination)), destination)
+	}
+}
+
+func TestLargestDatagramFitsAFrame(t *testing.T) {
+	p := packet{kind: kindAddressed, address: makeIPv6Address(1), datagram: make([]byte, transport.MaxDatagramSize)}
+	assert.LessOrEqual(t, len(p.encode()), env.MaxFrameSize)
+}
+
+func FuzzPacket(f *testing.F) {
+	for kind := kindProbe; kind <= kindInbound; kind++ {
+		f.Add((&packet{kind: kind, address: virtual.MakeAddress(1), circuit: 7, datagram: []byte{0x10, 1}}).encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, isPacket := parsePacket(data); isPacket {
+			again, _ := parsePacket(p.encode())
+			assert.Equal(t, p, again)
+		}
+		peer := newTestNetwork(virtual.MakeAddress).addProcess(RolePeer)
+		peer.Receive(virtual.MakeAddress(0), data)
+		peer.accept(virtual.MakeAddress(9), &testStream{}).HandleFrame(data)
+	})
+}
