@@ -27,10 +27,13 @@ type Options struct {
 	// DataDirectory holds the peer's identity and records. It belongs to one network, and one
 	// peer at a time can open it.
 	DataDirectory string
-	// ListenAddress is the local UDP address. The default is a free port, kept across restarts.
+	// ListenAddress is the local UDP and TCP address. The default is a free port, kept across restarts.
 	ListenAddress string
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
+	// MapPort asks the home router, with NAT-PMP or UPnP, to forward the port. It has no effect
+	// unless the supervisor has a public address.
+	MapPort bool
 	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.
 	UploadLimit int
 	// APIAddress, if set, serves the HTTP API on that loopback address. With port 0, a free port
@@ -56,7 +59,7 @@ type Peer struct {
 func Start(network *pollen.Network, options Options) (*Peer, error) {
 	d, err := daemon.Start(daemon.Options{
 		Network: (*netfile.Resolved)(network).Network(), DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress,
-		PublicAddress: options.PublicAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
+		PublicAddress: options.PublicAddress, MapPort: options.MapPort, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start peer: %w", err)

@@ -83,6 +83,7 @@ type peerCommand struct {
 	daemonFlags
 
 	PublicAddress netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection." placeholder:"IP:PORT"`
+	MapPort       bool           `help:"Ask the home router to forward the port, with NAT-PMP or UPnP."`
 	Key           string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`
 }
 
@@ -93,7 +94,7 @@ func (c *peerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := peer.Options{
-		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress,
+		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress, MapPort: c.MapPort,
 		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: c.newLogger(),
 	}
 	if c.Key != "" {

@@ -41,6 +41,8 @@ type Options struct {
 	Clock         eventloop.Clock
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
+	// MapPort asks the home router to forward the port of a peer, if the network is public.
+	MapPort bool
 	// UploadLimit is in bytes per second. Zero selects the transport's default.
 	UploadLimit int
 	// Logger may be nil.
@@ -92,6 +94,9 @@ func (d *Daemon) start(options Options) (err error) {
 		d.addRelease(cache.maintain(d))
 	}
 	if !options.ClientOnly {
+		if options.MapPort {
+			d.startPortMapping()
+		}
 		d.addRelease(d.leave)
 	}
 	return nil

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
@@ -31,6 +32,7 @@ var (
 type testNetwork struct {
 	*virtual.Network
 	t              *testing.T
+	makeAddress    func(index int) netip.AddrPort
 	parameters     *ring.Network
 	supervisorHost *virtual.Host
 	supervisor     *supervise.Supervisor
@@ -52,12 +54,17 @@ const recordCount = 24
 
 func startNetwork(t *testing.T, peerCount, groupSize int, depth uint8, adjust ...func(*ring.Timing)) *testNetwork {
 	t.Helper()
+	return startNetworkAt(t, virtual.MakeAddress, peerCount, groupSize, depth, adjust...)
+}
+
+func startNetworkAt(t *testing.T, makeAddress func(int) netip.AddrPort, peerCount, groupSize int, depth uint8, adjust ...func(*ring.Timing)) *testNetwork {
+	t.Helper()
 	t.Parallel()
-	n := &testNetwork{Network: virtual.New(1), t: t, saved: map[string]string{}}
+	n := &testNetwork{Network: virtual.New(1), t: t, makeAddress: makeAddress, saved: map[string]string{}}
 	if os.Getenv("POLLEN_TEST_LOG") != "" {
 		n.SetLogOutput(os.Stdout, slog.LevelDebug)
 	}
-	n.supervisorHost = n.AddHost("supervisor", virtual.MakeAddress(0))
+	n.supervisorHost = n.AddHost("supervisor", n.makeAddress(0))
 	n.parameters = &ring.Network{
 		ID: [32]byte{9}, Supervisor: ring.Contact{ID: supervisorKey.ID(), Address: n.supervisorHost.Address()},
 		GroupSize: groupSize, GenesisPeers: peerCount, GenesisDepth: depth, Timing: ring.DefaultTiming(),
@@ -74,7 +81,7 @@ func startNetwork(t *testing.T, peerCount, groupSize int, depth uint8, adjust ..
 	n.addPeers(peerCount)
 	n.waitUntilHealthy(time.Minute)
 
-	clientHost := n.AddHost("client", virtual.MakeAddress(1))
+	clientHost := n.AddHost("client", n.makeAddress(1))
 	n.client, err = node.New(node.Options{Env: clientHost, Network: n.parameters, Key: identity.NewKey(identity.Seed{3})})
 	require.NoError(t, err)
 	clientHost.SetReceiver(n.client.Receive)
@@ -91,7 +98,7 @@ func (n *testNetwork) addPeers(count int) {
 }
 
 func (n *testNetwork) startPeer(peer *testPeer) {
-	peer.host = n.AddHost(fmt.Sprint("peer", peer.index), virtual.MakeAddress(2+peer.index))
+	peer.host = n.AddHost(fmt.Sprint("peer", peer.index), n.makeAddress(2+peer.index))
 	if peer.disk == nil {
 		peer.disk = store.NewMemoryDisk(peer.host)
 	}
@@ -181,7 +188,7 @@ func (n *testNetwork) put(name string) (err error) {
 
 // get reads name through a new client, which has no version of its own to fall back on.
 func (n *testNetwork) get(name string) (result lookup.GetResult) {
-	host, isDone := n.AddHost("reader", virtual.MakeAddress(10000)), false
+	host, isDone := n.AddHost("reader", n.makeAddress(10000)), false
 	defer host.Kill()
 	routes := n.client.Router.Routes()
 	reader, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{4}), Routes: routes})

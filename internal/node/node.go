@@ -155,6 +155,13 @@ func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
 // Receive handles one datagram.
 func (n *Node) Receive(from netip.AddrPort, datagram []byte) { n.tunnel.Receive(from, datagram) }
 
+// RecheckReachability repeats the NAT detection of a peer, for example after a port mapping.
+func (n *Node) RecheckReachability() {
+	if n.monitor != nil {
+		n.monitor.Recheck()
+	}
+}
+
 // Leave announces a graceful exit. The host stops the node afterwards.
 func (n *Node) Leave() {
 	if n.Groups != nil {

@@ -113,6 +113,7 @@ func (c *check) evaluateAddress(observations []observation) {
 		c.retryCheck(maxOfflineInterval)
 		return
 	}
+	observations = c.selectFamily(observations)
 	c.observations = observations
 	if c.options.IsTunnelled != nil && c.options.IsTunnelled() {
 		c.selectRelays(true)
@@ -126,6 +127,16 @@ func (c *check) evaluateAddress(observations []observation) {
 		}
 	}
 	c.selectRelays(len(observations) > conclusiveCount)
+}
+
+// selectFamily limits the check to IPv4, which more peers can reach, or to IPv6 if no IPv4
+// observer has answered. It returns the observations of that family.
+func (c *check) selectFamily(observations []observation) []observation {
+	isIPv4 := slices.ContainsFunc(observations, func(o observation) bool { return o.helper.Address.Addr().Is4() })
+	isOtherFamily := func(helper ring.Contact) bool { return helper.Address.Addr().Is4() != isIPv4 }
+	c.helpers = slices.DeleteFunc(c.helpers, isOtherFamily)
+	c.dialers = slices.DeleteFunc(c.dialers, func(d dialer) bool { return isOtherFamily(d.Contact) })
+	return slices.DeleteFunc(observations, func(o observation) bool { return isOtherFamily(o.helper) })
 }
 
 func (c *check) requestDialBacks(observers []observation) {

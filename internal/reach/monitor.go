@@ -91,6 +91,17 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 // Contact returns the contact to publish, and false until the first helper has answered.
 func (m *Monitor) Contact() (contact ring.Contact, determined bool) { return m.contact, m.determined }
 
+// Recheck repeats the check, because the router's behaviour has changed.
+func (m *Monitor) Recheck() {
+	switch {
+	case m.options.PublicAddress.IsValid():
+	case m.check != nil:
+		m.env.After(callTimeout, m.Recheck)
+	default:
+		m.requestCheck()
+	}
+}
+
 func (m *Monitor) scheduleCheck(delay time.Duration) {
 	m.stopTimer.Stop()
 	m.stopTimer = m.env.After(delay, m.startCheck)
