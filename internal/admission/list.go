@@ -3,7 +3,7 @@ package admission
 import "pollen.example/pollen/internal/ring"
 
 // reservePerSlot sets the depth of the reserve: 320 for 64 slots. In 12 hours at 15% hourly
-// churn, a group consumes about 6 candidates per slot, most of them offline by then.
+// churn, a group consumes about 6 of its 7 candidates per slot, most of them offline by then.
 const reservePerSlot = 5
 
 // CountListSamples returns the number of distinct samples in a full list for groupSize slots.

@@ -49,12 +49,12 @@ func makeKey(index int) *identity.Key {
 	return identity.NewKey(identity.Seed{byte(index), byte(index >> 8), 1})
 }
 
-// newCluster starts the supervisor of a brand-new network.
-func newCluster(t *testing.T, groupSize, genesisPeers int, genesisDepth uint8) *cluster {
+// newCluster starts the supervisor of a brand-new network with groups of 8.
+func newCluster(t *testing.T, genesisPeers int, genesisDepth uint8) *cluster {
 	c := &cluster{Network: virtual.New(1), t: t, key: makeKey(0), makeAddress: virtual.MakeAddress, lists: map[uint64]*ring.CandidateList{}}
 	c.network = &ring.Network{
 		ID: [32]byte{1}, Supervisor: ring.Contact{ID: c.key.ID(), Address: virtual.MakeAddress(0)},
-		GroupSize: groupSize, GenesisPeers: genesisPeers, GenesisDepth: genesisDepth,
+		GroupSize: 8, GenesisPeers: genesisPeers, GenesisDepth: genesisDepth,
 		Timing: ring.Timing{
 			ListInterval: 30 * time.Second, Lease: time.Minute, Probation: 2 * time.Second,
 			ResizeDelay: 20 * time.Second, Heartbeat: 4 * time.Second,

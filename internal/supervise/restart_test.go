@@ -16,7 +16,7 @@ import (
 func TestRestartRelearnsRingBeforeSigningLists(t *testing.T) {
 	for _, state := range []string{"intact", "old backup", "backup before genesis", "key alone"} {
 		t.Run(state, func(t *testing.T) {
-			c := newCluster(t, 8, 12, 0)
+			c := newCluster(t, 12, 0)
 			snapshots := map[string]store.Snapshot{"backup before genesis": c.disk.Snapshot()}
 			c.addPeers(12)
 			c.waitForRing(10*time.Second, 1, 8)
@@ -40,7 +40,7 @@ func TestRestartRelearnsRingBeforeSigningLists(t *testing.T) {
 }
 
 func TestEmptyStoreNeverCreatesRing(t *testing.T) {
-	c := newCluster(t, 8, 8, 0)
+	c := newCluster(t, 8, 0)
 	c.restartSupervisor(store.Snapshot{})
 	c.addPeers(10)
 	c.RunFor(5 * time.Minute)
@@ -49,7 +49,7 @@ func TestEmptyStoreNeverCreatesRing(t *testing.T) {
 }
 
 func TestGenesisIsDeliveredAfterCrash(t *testing.T) {
-	c := newCluster(t, 8, 10, 0)
+	c := newCluster(t, 10, 0)
 	c.addPeers(10)
 	require.True(t, c.RunUntil(10*time.Second, func() bool { return len(c.supervisor.Proofs()) > 0 }))
 	genesis := c.getFirstConfig()
@@ -69,7 +69,7 @@ func TestGenesisIsDeliveredAfterCrash(t *testing.T) {
 }
 
 func TestCutOffSupervisorDoesNotSampleTheRemainingPeers(t *testing.T) {
-	c := newCluster(t, 8, 40, 2)
+	c := newCluster(t, 40, 2)
 	c.addPeers(40)
 	c.waitForRing(10*time.Second, 4, 8)
 	isCutOff := true
@@ -110,7 +110,7 @@ func TestReplacedKeyCountersignsTheRing(t *testing.T) {
 }
 
 func TestNewRejectsForeignKey(t *testing.T) {
-	c := newCluster(t, 8, 8, 0)
+	c := newCluster(t, 8, 0)
 	_, err := supervise.New(supervise.Options{Env: c.host, Network: c.network, Key: makeKey(1)})
 	assert.ErrorContains(t, err, "network file names "+c.key.ID().String())
 }

@@ -22,7 +22,7 @@ import (
 
 // startRing returns a cluster with one active group of 8 among peerCount peers.
 func startRing(t *testing.T, peerCount int) *cluster {
-	c := newCluster(t, 8, peerCount, 0)
+	c := newCluster(t, peerCount, 0)
 	c.addPeers(peerCount)
 	c.waitForRing(10*time.Second, 1, 8)
 	return c
@@ -38,7 +38,7 @@ func (c *cluster) countListings(id identity.ID) (listCount int) {
 }
 
 func TestGenesisWaitsForEnoughPeers(t *testing.T) {
-	c := newCluster(t, 8, 30, 2)
+	c := newCluster(t, 30, 2)
 	c.addPeers(29)
 	c.RunFor(30 * time.Second)
 	require.Equal(t, supervise.StateAwaitingGenesis, c.supervisor.Status().State)
@@ -55,7 +55,7 @@ func TestGenesisWaitsForEnoughPeers(t *testing.T) {
 }
 
 func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
-	c := newCluster(t, 8, 1, 0)
+	c := newCluster(t, 1, 0)
 	c.makeAddress = func(index int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(5000+index))
 	}
@@ -179,7 +179,7 @@ func TestOperatorRecoversSingleGroup(t *testing.T) {
 }
 
 func TestOperatorReopensLostRange(t *testing.T) {
-	c := newCluster(t, 8, 24, 1)
+	c := newCluster(t, 24, 1)
 	c.addPeers(24)
 	c.waitForRing(10*time.Second, 2, 8)
 	lost := c.getFirstConfig()
