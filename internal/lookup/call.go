@@ -56,7 +56,7 @@ type call struct {
 
 	startedAt, nextRoundAt time.Duration
 	round, sentBytes       int
-	// isExhaustive makes the next dispatch ask all members that are missing.
+	// isExhaustive makes the call ask all missing members, even if enough queries are outstanding.
 	isExhaustive bool
 
 	wakeAt     time.Duration
@@ -71,7 +71,7 @@ type memberState struct {
 	dueAt time.Duration
 	// attemptCount counts all queries, and roundAttemptCount those of the current round.
 	attemptCount, roundAttemptCount uint8
-	// forwardCount counts the queries that the member was asked to forward.
+	// forwardCount counts the queries that the member was asked to forward, unless it delivered.
 	forwardCount uint8
 	hasAnswered  bool
 }

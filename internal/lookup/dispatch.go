@@ -19,7 +19,7 @@ const (
 	firstRoundAttempts = 2
 	// maxDirectCopies is the largest set of reachable members that is never left to forwarders.
 	maxDirectCopies = 4
-	// reusePenalty makes a hedge prefer other members and other forwarders.
+	// reusePenalty makes a hedge prefer other forwarders.
 	reusePenalty = 150 * time.Millisecond
 )
 
@@ -48,7 +48,7 @@ func (c *call) askMissingMembers(isWaiting bool) {
 			c.scheduleWake(availableAt + computeBackoff(c.env, 0))
 			return
 		}
-		c.dispatch(c.chooseMembers(askable, float64(quorum+1-useful.Count())-unmeasuredConfidence*float64(pending.Count())))
+		c.dispatch(c.chooseMembers(askable))
 		pending, askable = c.classifyMembers(useful)
 	}
 	spareCount := (useful | pending).Count() - quorum
@@ -90,13 +90,12 @@ func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
 	return dueTimes[min(max(spareCount, 1), len(dueTimes))-1]
 }
 
-// chooseMembers returns the best of askable that are expected to cast voteCount votes.
-func (c *call) chooseMembers(askable ring.Slots, voteCount float64) (chosen []int) {
+// chooseMembers returns the best of askable that are expected to form a quorum. Hedges are rare
+// and decide the tail latency, so they go to all of askable.
+func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
 	t := c.target
-	ranked := c.router.rankMembers(t.route, askable, func(slot int) time.Duration {
-		return time.Duration(c.members[slot].attemptCount) * reusePenalty
-	})
-	if c.isExhaustive || c.policy.isBroadcast {
+	ranked, voteCount := c.router.rankMembers(t.route, askable, nil), float64(t.config.Quorum()+1)
+	if c.sentBytes > 0 || c.policy.isBroadcast {
 		return ranked
 	}
 	for _, slot := range ranked {
@@ -107,7 +106,7 @@ func (c *call) chooseMembers(askable ring.Slots, voteCount float64) (chosen []in
 			confidence = measuredConfidence
 		}
 		chosen = append(chosen, slot)
-		if voteCount -= confidence / float64(1+t.stats[slot].failureCount+c.members[slot].attemptCount); voteCount <= 0 {
+		if voteCount -= confidence / float64(1+t.stats[slot].failureCount); voteCount <= 0 {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -31,10 +32,11 @@ type exchange struct {
 	assignment
 	requested *route
 	query     message.Query
-	// missing holds the members, the receiver among them, whose vote has not arrived.
-	missing       ring.Slots
-	sentAt, dueAt time.Duration
-	cancel        env.Cancel
+	// missing holds the members, the receiver among them, whose vote has not arrived, and
+	// forged those whose forwarded vote was not authentic.
+	missing, forged ring.Slots
+	sentAt, dueAt   time.Duration
+	cancel          env.Cancel
 }
 
 // send starts an exchange, and returns when its first reply becomes overdue.
@@ -113,6 +115,10 @@ func (x *exchange) addBatch(batch *message.BallotBatch) {
 			}
 		}
 	}
+	if x.round == 0 && x.slot < len(x.members) && x.hasForwarded() {
+		// A forwarder that works is the best choice for a hedge.
+		x.members[x.slot].forwardCount = 0
+	}
 	if batch.Record != nil && x.missing != missingBefore && !x.isDone {
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, batch.Record)
 	}
@@ -123,17 +129,25 @@ func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.Vot
 	if x.isDone {
 		return
 	}
-	voter := x.requested.config.Members[slot].ID
-	voteKey, hasKey := x.transport.DeriveVoteKey(voter)
-	if expected := vote.ComputeMAC(voteKey, voter, x.nonce, x.digest); hasKey && subtle.ConstantTimeCompare(expected[:], mac[:]) == 1 {
-		x.addVote(x.requested, slot, vote)
-		return
+	// The forwarder may have asked the holder of slot in the configuration of the vote.
+	for _, holder := range []*route{x.requested, x.router.table.findRef(vote.Ref)} {
+		if holder != nil && slot < holder.config.Size() && x.isAuthentic(holder.config.Members[slot].ID, vote, mac) {
+			x.addVote(holder, slot, vote)
+			return
+		}
 	}
-	// Either the member or the forwarder is faulty.
-	x.trace.emit(TraceRejected, voter, "forwarded vote has an invalid MAC")
-	countOutcome(&x.requested.stats[slot].failureCount, false)
-	countOutcome(&x.requested.stats[x.slot].forwardFailureCount, false)
 	x.moveDueTime(slot, 0)
+	x.trace.emit(TraceRejected, x.requested.config.Members[slot].ID, "forwarded vote in %s has an invalid MAC", vote.Ref)
+	if x.router.table.findRef(vote.Ref) != nil {
+		// Either the member or the forwarder is faulty.
+		x.forged = x.forged.With(slot)
+	}
+}
+
+func (x *exchange) isAuthentic(voter identity.ID, vote message.Vote, mac message.VoteMAC) bool {
+	voteKey, hasKey := x.transport.DeriveVoteKey(voter)
+	expected := vote.ComputeMAC(voteKey, voter, x.nonce, x.digest)
+	return hasKey && subtle.ConstantTimeCompare(expected[:], mac[:]) == 1
 }
 
 // setDueTime changes when the missing votes become overdue.
@@ -151,17 +165,21 @@ func (x *exchange) moveDueTime(slot int, dueAt time.Duration) {
 	}
 }
 
-// close ends the exchange and blames the missing votes on the members, or on the forwarder if it
-// delivered fewer than half.
+// hasForwarded reports whether at least half of the forwarded votes have arrived.
+func (x *exchange) hasForwarded() bool {
+	return 2*((x.missing|x.forged)&x.forward).Count() <= x.forward.Count()
+}
+
+// close ends the exchange and blames the missing votes on the members or on the forwarder.
 func (x *exchange) close(err error) {
 	x.cancel.Stop()
 	x.setDueTime(0)
 	if errors.Is(err, rpc.ErrOverloaded) {
 		return
 	}
-	blamed := x.missing
+	blamed := x.missing | x.forged
 	if x.forward != 0 {
-		hasForwarded := 2*(x.missing&x.forward).Count() <= x.forward.Count()
+		hasForwarded := x.hasForwarded()
 		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
 		if !hasForwarded {
 			blamed &^= x.forward

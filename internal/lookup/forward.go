@@ -62,7 +62,7 @@ func (c *call) deferMembers(slots ring.Slots) {
 // forwardDeferred gives an equal share of the deferred members to the member in slot, which has
 // just voted, if that is an anchor.
 func (c *call) forwardDeferred(slot int) {
-	if c.deferred == 0 || !c.target.anchors.Has(slot) || c.members[slot].forwardCount > 0 {
+	if c.deferred == 0 || !c.target.anchors.Has(slot) || c.members[slot].attemptCount > 1 {
 		return
 	}
 	a := assignment{slot: slot}

@@ -289,7 +289,8 @@ func UnpackBallot(m Message) (*Ballot, *record.Record) {
 // VoteSet is one vote that several members cast.
 type VoteSet struct {
 	Vote
-	// Voters are slots of the requested configuration, and MACs are in slot order.
+	// Voters are slots of the requested configuration, or of a later one if the forwarder has
+	// forgotten that. MACs are in slot order.
 	Voters ring.Slots
 	MACs   []VoteMAC
 }

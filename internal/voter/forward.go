@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -62,13 +63,17 @@ type collector struct {
 	cancelFlush env.Cancel
 }
 
-// forward passes query to the members that its header names.
-func (v *Voter) forward(request *rpc.Request, query message.Query) {
+// forward passes query, which concerns key, to the slots that its header names. For a client
+// with an outdated route it uses the current holders of those slots, which are mostly the same.
+func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.Key) {
 	header := query.Header()
 	if header.Forward == 0 {
 		return
 	}
 	config := v.authority.FindConfig(header.Ref)
+	if seat, found := v.authority.FindSeat(key, header.Ref); config == nil && found {
+		config = seat.Config
+	}
 	if config == nil || header.Forward&^config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address) {
 		request.Reply(&message.BallotBatch{})
 		return

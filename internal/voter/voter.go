@@ -63,7 +63,7 @@ func (v *Voter) SetLimits(limits Limits) { v.quota.limits = limits }
 func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
 	vote, stored := v.voteOnRead(read)
 	v.sendVote(request, read, vote, stored)
-	v.forward(request, read)
+	v.forward(request, read, read.Key)
 }
 
 // voteOnRead returns the vote on read, and the stored record if read asks for it.

@@ -138,7 +138,7 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 	f.voter.SetLimits(limits)
 	var demands []uint8
 	for sequence := range uint64(15) {
-		write := f.buildWrite(sequence+1)
+		write := f.buildWrite(sequence + 1)
 		vote := f.getVote(write)
 		if demands = append(demands, vote.WorkBits); vote.Status == message.VoteSaved {
 			continue

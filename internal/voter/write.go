@@ -15,7 +15,7 @@ func (v *Voter) handleWrite(request *rpc.Request, write *message.Write) {
 	} else {
 		v.sendVote(request, write, vote, conflict)
 	}
-	v.forward(request, write)
+	v.forward(request, write, write.Records[0].Key())
 }
 
 // voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
