@@ -1,15 +1,20 @@
 package tunnel
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 )
 
 const (
-	maxPeerStreams       = 64
+	maxPeerStreams       = 128
 	maxSupervisorStreams = 8192
+	// evictionIdleTime is the idle time after which a stream gives way to a new one at the limit.
+	evictionIdleTime = 10 * time.Second
 	// maxSourceStreams limits the streams from one IPv4 address or IPv6 /56.
 	maxSourceStreams = 16
 	// A gateway forwards circuitRate bytes per second for one client in each direction, with a
@@ -51,7 +56,7 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 		maxStreams = maxSupervisorStreams
 	}
 	isDuplicate := s.byRemote[remote] != nil || s.byCircuit[id] != nil
-	if isDuplicate || len(s.byRemote) >= maxStreams || s.sourceCounts[getSource(remote)] >= maxSourceStreams {
+	if isDuplicate || s.sourceCounts[getSource(remote)] >= maxSourceStreams || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
 		return nil
 	}
 	incoming := &incomingStream{server: s, stream: stream, remote: remote, circuit: id}
@@ -60,6 +65,18 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 	s.byRemote[remote], s.byCircuit[id] = incoming, incoming
 	s.sourceCounts[getSource(remote)]++
 	return incoming
+}
+
+// evictIdleStream closes the least recently used stream, if that has been idle for long enough.
+func (s *server) evictIdleStream() bool {
+	oldest := slices.MinFunc(slices.Collect(maps.Values(s.byRemote)), func(a, b *incomingStream) int {
+		return cmp.Or(cmp.Compare(a.idle.usedAt, b.idle.usedAt), a.remote.Compare(b.remote))
+	})
+	if s.Now()-oldest.idle.usedAt < evictionIdleTime {
+		return false
+	}
+	oldest.HandleClose()
+	return true
 }
 
 // forwardInbound passes a datagram from a destination to the client of its circuit.

@@ -125,6 +125,9 @@ func TestServerLimitsStreams(t *testing.T) {
 	oneHost := func(index int) netip.AddrPort { return netip.AddrPortFrom(makeIPv6Address(1).Addr(), uint16(index)) }
 	assert.Equal(t, maxSourceStreams, countAccepted(oneHost))
 	assert.Equal(t, maxPeerStreams-maxSourceStreams, countAccepted(virtual.MakeAddress))
+	peer.network.RunFor(evictionIdleTime)
+	assert.Equal(t, maxPeerStreams, countAccepted(func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }))
+	assert.Len(t, peer.server.byRemote, maxPeerStreams)
 	peer.network.RunFor(2 * idleTimeout)
 	assert.Empty(t, peer.server.byRemote)
 }
