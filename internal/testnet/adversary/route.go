@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math"
 	"slices"
 
 	"pollen.example/pollen/internal/message"
@@ -45,4 +46,17 @@ func forgeRoute(c *Colluder, request *rpc.Request, _ message.Message) bool {
 	choices := []*ring.Proof{ring.Countersign(c.key, &forged), genuine.Extend(ring.Step{Config: &forged, Certificate: certificate})}
 	request.Reply(routeRequest.BuildReply(pickRandom(c, choices)))
 	return true
+}
+
+// redirectClient votes in a configuration that does not exist or is outdated, so that the client
+// doubts its route and asks the colluder for another.
+func redirectClient(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	query, isQuery := request.Message.(message.Query)
+	ballot, _ := message.UnpackBallot(reply)
+	if !isQuery || ballot == nil || ballot.Status == message.VoteAbstain {
+		return false
+	}
+	vote := ballot.Vote
+	vote.Ref.Epoch = pickRandom(c, []uint64{vote.Ref.Epoch - 1, vote.Ref.Epoch + 1, math.MaxUint32})
+	return c.castVote(request, query, vote, nil)
 }

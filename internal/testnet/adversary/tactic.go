@@ -27,6 +27,7 @@ var allTactics = []*tactic{
 	{strategy: "delay", name: "delay_reply", onReply: delayReply},
 	{strategy: "selective_response", name: "ignore_client", onReply: ignoreClient},
 	{strategy: "misroute", name: "wrong_route", onReply: replyWrongRoute},
+	{strategy: "misroute", name: "false_redirect", onReply: redirectClient},
 	{strategy: "forge", name: "forged_vote", onReply: forgeVote},
 	{strategy: "forge", name: "forged_batch", onReply: forgeBatch},
 	{strategy: "forge", name: "forged_route", onReply: forgeRoute},

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -207,19 +208,33 @@ func (r *run) addFilter(added *filter) bool {
 // filterSteps drops or delays one or two protocol steps, at some or all endpoints.
 func (r *run) filterSteps() bool {
 	steps := pickRandom(r.random, messageSteps...)
+	steps |= pickRandom(r.random, messageSteps...)
 	return r.addFilter(&filter{
-		steps:     steps | pickRandom(r.random, messageSteps...),
+		matches:   func(m message.Message) bool { return classifyMessage(m)&steps != 0 },
 		receivers: pickRandom(r.random, allEndpoints, endpointSet(r.random.Uint64())),
 		delay:     pickRandom(r.random, 0, 0, r.drawDuration(2*heartbeat)),
 	})
 }
 
-// hideDecision lets only one peer see precommits, and nobody learn a decision from it. The others
-// go on to later rounds, in which their locks alone protect the decision.
+// hideDecision lets only one peer see the first precommits of each agreement, and nobody learn a
+// decision from it. The others go on to later rounds with a new candidate list, and so with
+// another value to propose: their locks alone protect the decision.
 func (r *run) hideDecision() bool {
-	return r.withHonest(func(m *machine) {
-		r.addFilter(&filter{steps: stepPrecommit | stepNews, receivers: allEndpoints.Without(m.index)})
-	})
+	hiddenRounds := map[message.Tag]uint64{}
+	isHidden := func(m message.Message) bool {
+		update, isUpdate := m.(*message.Update)
+		if !isUpdate {
+			return classifyMessage(m) == stepNews
+		}
+		return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
+			if statement.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
+				hiddenRounds[update.Tag] = statement.Round
+				clear(r.supervisor.lists)
+			}
+			return statement.Kind == ring.ClaimPrecommit && statement.Round <= hiddenRounds[update.Tag]
+		})
+	}
+	return r.withHonest(func(m *machine) { r.addFilter(&filter{matches: isHidden, receivers: allEndpoints.Without(m.index)}) })
 }
 
 func (r *run) stepClock() bool {

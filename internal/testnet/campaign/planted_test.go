@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,9 +23,11 @@ const (
 	lostWrite = "saved write lost|stale read"
 )
 
-// plantedBug replaces one piece of text in a product file, for one build only.
+// plantedBug changes one product file, for one build only.
 type plantedBug struct {
-	name, path, original, replacement string
+	name, path string
+	// replacements holds pairs of an original text and its replacement.
+	replacements []string
 	// expectedViolation is a regular expression.
 	expectedViolation string
 }
@@ -32,29 +35,29 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		"skipped_freeze", "internal/group/manager.go",
-		"Writable: best.isOpen()", "Writable: best.isActive()", lostWrite,
+		[]string{"Writable: best.isOpen()", "Writable: best.isActive()"}, lostWrite,
 	},
 	{
 		"acknowledgement_before_fsync", "internal/voter/write.go",
-		"v.store.Sync(func() { v.sendVote(request, write, vote, nil) })",
-		"v.store.Sync(func() {}); v.sendVote(request, write, vote, nil)", lostWrite,
+		[]string{"v.store.Sync(func() { v.sendVote(request, write, vote, nil) })", "v.store.Sync(func() {}); v.sendVote(request, write, vote, nil)"},
+		lostWrite,
 	},
 	{
 		"majority_as_quorum", "internal/ring/config.go",
-		"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1", lostWrite + "|two successors",
+		[]string{"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1"}, lostWrite + "|two successors",
 	},
 	{
 		"lock_ignored", "internal/group/agreement.go",
-		"m.lock == nil && m.proposal != nil", "m.proposal != nil", "two successors",
+		[]string{"m.lock == nil && m.proposal != nil", "m.proposal != nil", "if m.lock != nil {\n\t\tm.proposed =", "if false {\n\t\tm.proposed ="},
+		"two successors",
 	},
 	{
 		"no_catch_up_after_restart", "internal/group/state.go",
-		"m.activation, m.ready, m.retired = saved.activation,",
-		"m.caughtUp, m.activation, m.ready, m.retired = saved.ready, saved.activation,", lostWrite,
+		[]string{"m.activation, m.ready, m.retired = saved", "m.caughtUp = saved.ready; m.activation, m.ready, m.retired = saved"}, lostWrite,
 	},
 	{
 		"reads_after_retirement", "internal/group/membership.go",
-		"return m.caughtUp && !m.retired &&", "return m.caughtUp &&", lostWrite,
+		[]string{"return m.caughtUp && !m.retired &&", "return m.caughtUp &&"}, lostWrite,
 	},
 }
 
@@ -65,10 +68,12 @@ func writeOverlay(t *testing.T, bug plantedBug) string {
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), bug.original), "%s must contain %q once", bug.path, bug.original)
+	for pair := range slices.Chunk(bug.replacements, 2) {
+		require.Equal(t, 1, strings.Count(string(source), pair[0]), "%s must contain %q once", bug.path, pair[0])
+	}
 
 	patchedPath, overlayPath := filepath.Join(t.TempDir(), "patched.go"), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
+	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.NewReplacer(bug.replacements...).Replace(string(source))), 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))

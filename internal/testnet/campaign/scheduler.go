@@ -38,9 +38,9 @@ type scheduler struct {
 // partition drops the datagrams from senders to receivers.
 type partition struct{ senders, receivers endpointSet }
 
-// filter drops the steps that reach receivers, or holds them back if delay is positive.
+// filter drops the matching messages that reach receivers, or holds them back if delay is positive.
 type filter struct {
-	steps     step
+	matches   func(message.Message) bool
 	receivers endpointSet
 	delay     time.Duration
 }
@@ -99,12 +99,11 @@ type scheduledTransport struct {
 
 // schedule calls deliver now, later or never.
 func (t *scheduledTransport) schedule(m message.Message, deliver func()) (isDropped bool) {
-	steps := classifyMessage(m)
-	t.run.fireTriggers(steps)
+	t.run.fireTriggers(classifyMessage(m))
 	if write, isWrite := m.(*message.Write); isWrite && t.run.isMissedBy(write, t.Self()) {
 		return true
 	}
-	index := slices.IndexFunc(t.run.filters, func(f *filter) bool { return f.steps&steps != 0 && f.receivers.Has(t.index) })
+	index := slices.IndexFunc(t.run.filters, func(f *filter) bool { return f.receivers.Has(t.index) && f.matches(m) })
 	switch {
 	case index < 0:
 		deliver()
