@@ -74,7 +74,8 @@ func (d *detector) probe(contact ring.Contact) {
 		return
 	}
 	peer.probing = true
-	d.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: d.timing.probe}, func(_ message.Message, err error) {
+	// Only a new suspicion is worth retransmissions.
+	d.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: d.timing.probe, Once: peer.suspect}, func(_ message.Message, err error) {
 		peer.probing = false
 		d.setSuspect(peer, err != nil)
 	})

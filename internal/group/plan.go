@@ -18,7 +18,8 @@ type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
 	// ask for agreement on it. Both are zero without a change.
 	pendingSince, dueSince time.Duration
-	reportedAt             time.Duration
+	// reportDebt is when the reports sent so far are paid off at one per tick.
+	reportedAt, reportDebt time.Duration
 
 	candidates      candidateSet
 	lacksCandidates bool

@@ -7,6 +7,9 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
+// reportBurst is the number of reports that a member sends beyond one per tick.
+const reportBurst = 2
+
 // watchMembers runs failure detection for the other members.
 func (m *membership) watchMembers() {
 	anchors := m.config.Anchors()
@@ -80,10 +83,18 @@ func (m *membership) publishReport() {
 	if hash == previous.Report.Hash() {
 		return
 	}
+	// A report costs every member a datagram and a signature check. When suspicions flap because
+	// peers are overloaded, more reports would add to the load.
+	now := m.env.Now()
+	if wait := m.reportDebt - now - reportBurst*m.timing.tick; wait > 0 {
+		m.scheduleTick(wait)
+		return
+	}
 	if !m.isDue(&m.reportedAt, 2*m.timing.debounce) {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}
+	m.reportDebt = max(m.reportDebt, now) + m.timing.tick
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report
