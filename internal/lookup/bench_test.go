@@ -76,7 +76,7 @@ func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
 
 // startModelGroup starts 64 members. Each colluder drops queries, or votes but does not forward,
 // or votes for a version that does not exist.
-func (m *modelCluster) startModelGroup() ([]*testPeer, *ring.Proof) {
+func (m *modelCluster) startModelGroup(prefix string) ([]*testPeer, *ring.Proof) {
 	members := m.addMembers(64)
 	for _, p := range members {
 		isColluder := m.Random().Float64() < m.scenario.Attack.Share
@@ -93,8 +93,7 @@ func (m *modelCluster) startModelGroup() ([]*testPeer, *ring.Proof) {
 			})
 		}
 	}
-	proof := m.startGroup("*", 1, members)
-	m.RunFor(time.Minute)
+	proof := m.startGroup(prefix, 1, members)
 	for _, p := range members {
 		if m.Random().Float64() < deadMemberShare {
 			p.Kill()
@@ -129,7 +128,10 @@ func (m *modelCluster) measure(s *samples, clients []*testPeer, operate func(ind
 		s.latencies = append(s.latencies, m.Now()-start)
 		m.RunFor(2500 * time.Millisecond)
 	}
-	after := m.sumTraffic()
+	s.addTraffic(before, m.sumTraffic())
+}
+
+func (s *samples) addTraffic(before, after transport.Traffic) {
 	s.traffic.Bytes += after.Bytes - before.Bytes
 	s.traffic.Datagrams += after.Datagrams - before.Datagrams
 }
@@ -153,7 +155,7 @@ func BenchmarkCall(b *testing.B) {
 			var first, second, writes samples
 			for seed := range uint64(benchmarkGroupCount) {
 				m := newModelCluster(b, s, seed)
-				members, proof := m.startModelGroup()
+				members, proof := m.startModelGroup("*")
 				clients := make([]*testPeer, benchmarkClientCount)
 				for index := range clients {
 					clients[index] = m.addReader(proof)
@@ -174,4 +176,43 @@ func BenchmarkCall(b *testing.B) {
 			writes.report(b, "write")
 		})
 	}
+}
+
+// BenchmarkLogin reports the virtual latency of 100 simultaneous reads by a client that knows
+// only a bootstrap peer, in a ring of 32 groups. Run it with -benchtime 1x.
+func BenchmarkLogin(b *testing.B) {
+	const depth, readCount, clientCount = 5, 100, 40
+	s, err := scenario.Load("../../scenarios/reference.toml")
+	require.NoError(b, err)
+	m, logins := newModelCluster(b, s, 1), samples{}
+	var proofs []*ring.Proof
+	var groups [][]*testPeer
+	for index := range 1 << depth {
+		members, proof := m.startModelGroup(fmt.Sprintf("%0*b", depth, index))
+		proofs, groups = append(proofs, proof), append(groups, members)
+		m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: proof.Config().Contact(0).Address})
+	}
+	m.network.GenesisDepth = depth
+	m.network.Bootstrap = slices.DeleteFunc(m.network.Bootstrap, func(contact ring.Contact) bool { return !contact.IsReachable() })
+	for _, p := range slices.Concat(groups...) {
+		for _, proof := range proofs {
+			p.router.Add(proof)
+		}
+	}
+	before := m.sumTraffic()
+	for range clientCount {
+		p, start := m.addReader(), m.Now()
+		m.connect(p, false)
+		for index := range readCount {
+			saved := m.sign(record.Record{Name: fmt.Sprint(p.Name(), "/", index), Sequence: 1, Value: make([]byte, 700)})
+			m.storeRecord(saved, groups[saved.Key()[0]>>(8-depth)])
+			p.client.Get(saved.Key(), GetOptions{}, func(result GetResult) {
+				require.Equal(b, GetResult{Record: saved}, result)
+				logins.latencies = append(logins.latencies, m.Now()-start)
+			})
+		}
+		m.RunFor(DefaultTimeout + time.Second)
+	}
+	logins.addTraffic(before, m.sumTraffic())
+	logins.report(b, "login")
 }

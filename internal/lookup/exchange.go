@@ -35,7 +35,7 @@ type exchange struct {
 	// missing holds the members, the receiver among them, whose vote has not arrived, and
 	// forged those whose forwarded vote was not authentic.
 	missing, forged ring.Slots
-	sentAt, dueAt   time.Duration
+	dueAt           time.Duration
 	cancel          env.Cancel
 }
 
@@ -43,7 +43,7 @@ type exchange struct {
 func (c *call) send(a assignment) time.Duration {
 	receiver := &c.members[a.slot]
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(c.round+int(receiver.roundAttemptCount), maxTimeoutDoublings)
-	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
+	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), dueAt: c.env.Now() + timeout}
 	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
@@ -62,7 +62,7 @@ func (c *call) send(a assignment) time.Duration {
 		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxFailureCount), member.roundAttemptCount+1
 	}
 	c.sentBytes += c.policy.querySize
-	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, options, x.handleReply)
+	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, c.router.limitPadding(options), x.handleReply)
 	return x.dueAt
 }
 
@@ -87,11 +87,8 @@ func (x *exchange) addBallot(reply message.Message) bool {
 		return ballot != nil
 	}
 	x.missing = x.missing.Without(x.slot)
-	stats := &x.requested.stats[x.slot]
-	countOutcome(&stats.failureCount, ballot.Status != message.VoteAbstain)
-	if x.policy.latency == 0 {
-		stats.addRTT(x.env.Now() - x.sentAt)
-	}
+	countOutcome(&x.requested.stats[x.slot].failureCount, ballot.Status != message.VoteAbstain)
+	x.router.saveRTT(x.requested, x.slot)
 	if !x.isDone {
 		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency)
 		x.addVote(x.requested, x.slot, ballot.Vote)

@@ -85,10 +85,10 @@ func (c *call) locateConfigurations() time.Duration {
 			c.fetchConfiguration(source)
 		}
 	}
-	if !l.hasRefreshed && c.policy.latency == 0 && c.round == 0 {
-		c.scheduleWake(c.startedAt + staleRouteDelay)
-	}
-	isStarved := now >= c.startedAt+staleRouteDelay+c.policy.latency && c.target.voted.Count() < c.target.config.Size()/4
+	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
+	c.scheduleWake(staleAt)
+	// A member that votes in a known configuration shows that the route leads somewhere.
+	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum())
 	if !l.hasRefreshed && (isStarved || c.round > 0) {
 		l.isRefreshing, l.hasRefreshed = true, true
 		c.addCleanup(c.router.startSearch(c.key, searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}, func(*route, error) {

@@ -186,7 +186,7 @@ func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onD
 		held, options.ReplySize = cached.config, deltaReplySize
 		request.SetHeld(held, uint16(r.env.Random().Uint32()))
 	}
-	rpc.Call(r.transport, from, request, options, func(reply *message.RouteReply, err error) {
+	rpc.Call(r.transport, from, request, r.limitPadding(options), func(reply *message.RouteReply, err error) {
 		if err != nil {
 			onDone(nil, err)
 			return

@@ -164,7 +164,7 @@ func (s *search) countCommonBits(group *route) int {
 // startHop asks one member, or two if the timeout of the first is not based on a measurement.
 func (s *search) startHop() {
 	s.stalledCount = 0
-	if timeout := s.askNext(); timeout >= unknownTimeout && !s.isBackground {
+	if timeout := s.askNext(); timeout >= unknownTimeout && !s.isBackground && len(s.running) <= burstThreshold {
 		s.askNext()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -29,12 +30,19 @@ type memberStats struct {
 	failureCount, forwardFailureCount uint8
 }
 
-func (s *memberStats) addRTT(sample time.Duration) {
-	millis := uint16(min(sample, 10*time.Second).Milliseconds()) + 1
-	if s.rttMillis != 0 {
-		millis = (s.rttMillis + millis) / 2
+// saveRTT copies the transport's estimate for a member, because routes outlive links.
+func (r *Router) saveRTT(to *route, slot int) {
+	if rtt := r.transport.GetLink(to.config.Members[slot].ID).RTT; rtt != 0 {
+		to.stats[slot].rttMillis = uint16(min(rtt, time.Minute).Milliseconds()) + 1
 	}
-	s.rttMillis = millis
+}
+
+// getQueueDelay returns how long a new request waits in the transport, if that can tell.
+func (r *Router) getQueueDelay() time.Duration {
+	if queue, hasQueue := r.transport.(interface{ GetQueueDelay() time.Duration }); hasQueue {
+		return queue.GetQueueDelay()
+	}
+	return 0
 }
 
 // countOutcome raises count after a failure and halves it after a success.
@@ -44,6 +52,15 @@ func countOutcome(count *uint8, succeeded bool) {
 	} else {
 		*count = min(*count+1, maxFailureCount)
 	}
+}
+
+// limitPadding removes the padding from a request while the uplink is busy. The receiver then
+// needs one round trip to verify the local address, which is faster than a longer queue.
+func (r *Router) limitPadding(options rpc.CallOptions) rpc.CallOptions {
+	if r.getQueueDelay() > 0 {
+		options.ReplySize = 0
+	}
+	return options
 }
 
 // getRTT returns the round-trip time to a member, or zero if it is unknown.
@@ -56,10 +73,15 @@ func (r *Router) getRTT(to *route, slot int) time.Duration {
 
 // estimateTimeout returns the time after which a direct reply from a member is overdue.
 func (r *Router) estimateTimeout(to *route, slot int) time.Duration {
+	timeout := unknownTimeout
 	if rtt := r.getRTT(to, slot); rtt != 0 {
-		return rtt + rtt/4 + timeoutMargin
+		timeout = rtt + rtt/4 + timeoutMargin
 	}
-	return unknownTimeout
+	// Other traffic takes a share of the uplink, and a request without padding is challenged.
+	if delay := r.getQueueDelay(); delay > 0 {
+		return 2*timeout + delay + delay/2
+	}
+	return timeout
 }
 
 // rankMembers returns slots, the fastest and most reliable members first. A member behind NAT
