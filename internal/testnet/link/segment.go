@@ -16,8 +16,8 @@ const (
 )
 
 // Flow is the sending half of a TCP connection. TCP passes every NAT type outwards, and only a
-// Public link accepts connections. Loss and a full uplink queue delay a segment and those behind
-// it. A stall or a partition discards it. There is no congestion window.
+// Public link accepts connections. Loss delays a segment and those behind it. A full uplink queue,
+// a stall or a partition discards it. There is no congestion window.
 type Flow struct {
 	From, To netip.AddrPort
 	// arrivesAt is the arrival time of the latest segment.
@@ -44,6 +44,7 @@ func (l *Link) SendSegment(now time.Duration, flow *Flow, payloadBytes int) (pac
 	rtt := l.topology.RTT(l.profile.Site.Host, destination.Host)
 	var delay time.Duration
 	for transmissionCount := range maxTransmissions {
+		lossCount := l.stats.LossDrops
 		l.stats.SentPackets++
 		l.stats.SentBytes += uint64(payloadBytes + SegmentHeaderBytes)
 		packet = Packet{From: flow.From, To: flow.To, SenderRole: l.profile.Role}
@@ -52,7 +53,7 @@ func (l *Link) SendSegment(now time.Duration, flow *Flow, payloadBytes int) (pac
 			packet.ArrivesAt, packet.CopyCount = flow.arrivesAt, 1
 			return packet, true
 		}
-		if l.conditions.isStalled(now, Outbound) {
+		if l.stats.LossDrops == lossCount {
 			break
 		}
 		delay += (rtt + minRetransmissionTimeout) << transmissionCount
