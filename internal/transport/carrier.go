@@ -6,19 +6,19 @@ import (
 	"pollen.example/pollen/internal/message"
 )
 
-// classTunnel covers the traffic of the layer below the transport.
-var classTunnel = class{"tunnel", message.PriorityNormal}
+// tunnelClassName covers the traffic of the layer below the transport.
+const tunnelClassName = "tunnel"
 
-// QueueDatagram sends a datagram of the layer below within the upload limit, unless the queue is
-// full. It retains the slice.
-func (t *Endpoint) QueueDatagram(to netip.AddrPort, datagram []byte) {
-	t.uplink.sendIfRoom(packet{class: classTunnel, address: to, datagram: datagram})
+// QueueDatagram sends a datagram of the layer below within the upload limit, unless the queue of
+// priority is full. It retains the slice.
+func (t *Endpoint) QueueDatagram(to netip.AddrPort, datagram []byte, priority message.Priority) {
+	t.uplink.sendIfRoom(packet{class: class{tunnelClassName, priority}, address: to, datagram: datagram})
 }
 
 // ChargeOverhead counts bytes that the layer below has added against the upload limit.
 func (t *Endpoint) ChargeOverhead(byteCount int) {
-	traffic := t.stats.Sent[classTunnel.name]
+	traffic := t.stats.Sent[tunnelClassName]
 	traffic.Bytes += uint64(byteCount)
-	t.stats.Sent[classTunnel.name] = traffic
+	t.stats.Sent[tunnelClassName] = traffic
 	t.uplink.tokens -= float64(byteCount)
 }

@@ -17,10 +17,6 @@ const (
 	evictionIdleTime = 10 * time.Second
 	// maxSourceStreams limits the streams from one IPv4 address or IPv6 /56.
 	maxSourceStreams = 16
-	// A gateway forwards circuitRate bytes per second for one client in each direction, with a
-	// burst of circuitBurst bytes.
-	circuitRate  = 64 << 10
-	circuitBurst = 256 << 10
 	// idleTimeout closes a stream on which the dialling end has sent nothing.
 	idleTimeout = time.Minute
 )
@@ -40,7 +36,7 @@ type incomingStream struct {
 	remote            netip.AddrPort
 	circuit           circuitID
 	idle              idleTimer
-	outbound, inbound byteBucket
+	outbound, inbound meter
 }
 
 func newServer(t *Tunnel) *server {
@@ -81,8 +77,14 @@ func (s *server) evictIdleStream() bool {
 
 // forwardInbound passes a datagram from a destination to the client of its circuit.
 func (s *server) forwardInbound(from netip.AddrPort, p *packet) {
-	if incoming := s.byCircuit[p.circuit]; incoming != nil && incoming.inbound.take(s.Now(), len(p.datagram)) {
-		s.endpoint.QueueDatagram(incoming.remote, (&packet{kind: kindAddressed, address: from, datagram: p.datagram}).encode())
+	if incoming := s.byCircuit[p.circuit]; incoming != nil {
+		s.queuePacket(&incoming.inbound, incoming.remote, &packet{kind: kindAddressed, address: from, datagram: p.datagram})
+	}
+}
+
+func (s *server) queuePacket(m *meter, to netip.AddrPort, p *packet) {
+	if priority, isAdmitted := m.admit(s.Now(), len(p.datagram)); isAdmitted {
+		s.endpoint.QueueDatagram(to, p.encode(), priority)
 	}
 }
 
@@ -93,11 +95,10 @@ func (i *incomingStream) HandleFrame(frame []byte) {
 	switch p, isPacket := parsePacket(frame); {
 	case !isPacket:
 		i.endpoint.Receive(i.remote, frame)
-	case !i.outbound.take(i.Now(), len(frame)):
 	case p.kind == kindProbe:
-		i.writeFrame(i.stream, []byte{byte(kindEcho)})
+		i.queuePacket(&i.inbound, i.remote, &packet{kind: kindEcho})
 	case p.kind == kindAddressed && i.options.Role == RolePeer && isForwardable(i.remote.Addr(), p.address.Addr()):
-		i.endpoint.QueueDatagram(p.address, (&packet{kind: kindOutbound, circuit: i.circuit, datagram: p.datagram}).encode())
+		i.queuePacket(&i.outbound, p.address, &packet{kind: kindOutbound, circuit: i.circuit, datagram: p.datagram})
 	}
 }
 
@@ -118,17 +119,4 @@ func isForwardable(client, destination netip.Addr) bool {
 		return destination.IsLoopback()
 	}
 	return destination.IsGlobalUnicast() && (client.IsPrivate() || !destination.IsPrivate())
-}
-
-// byteBucket is a token bucket in one word: the time at which it is full again.
-type byteBucket time.Duration
-
-// take consumes the tokens for a frame of byteCount bytes, if the bucket holds them.
-func (b *byteBucket) take(now time.Duration, byteCount int) bool {
-	fullAt := max(time.Duration(*b), now) + time.Duration(byteCount+streamOverheadBytes)*time.Second/circuitRate
-	if fullAt-now > circuitBurst*time.Second/circuitRate {
-		return false
-	}
-	*b = byteBucket(fullAt)
-	return true
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -34,7 +35,7 @@ type Endpoint interface {
 	// Receive handles one datagram.
 	Receive(from netip.AddrPort, datagram []byte)
 	// QueueDatagram passes datagram to Tunnel.Send within the upload limit, or drops it.
-	QueueDatagram(to netip.AddrPort, datagram []byte)
+	QueueDatagram(to netip.AddrPort, datagram []byte, priority message.Priority)
 	// ChargeOverhead counts byteCount bytes against the upload limit.
 	ChargeOverhead(byteCount int)
 }
@@ -106,7 +107,7 @@ func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
 	case !isPacket:
 		t.endpoint.Receive(from, datagram)
 	case p.kind == kindProbe:
-		t.endpoint.QueueDatagram(from, []byte{byte(kindEcho)})
+		t.endpoint.QueueDatagram(from, []byte{byte(kindEcho)}, message.PriorityNormal)
 	case p.kind == kindOutbound && t.options.Role == RolePeer:
 		t.endpoint.Receive(t.aliases.add(circuit{from, p.circuit}), p.datagram)
 	case p.kind == kindInbound:
