@@ -11,6 +11,9 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+// stormSuspectCount is the number of recent failures that suggest more.
+const stormSuspectCount = 2
+
 // detector decides which members have failed. Anchors notice silence, because every member
 // sends them heartbeats; the others probe a member once enough reports accuse it. A member is
 // a suspect only after a local probe has failed, or after it announced its departure.
@@ -24,9 +27,10 @@ type detector struct {
 
 type health struct {
 	suspect, probing bool
-	// checkedAt is the end of the latest probe, or else the start of the watch.
-	checkedAt time.Duration
-	watchedAt time.Duration
+	// checkedAt is the end of the latest probe.
+	checkedAt, suspectedAt time.Duration
+	// The peer has been watched without a gap from watchedSince to watchedAt.
+	watchedSince, watchedAt time.Duration
 }
 
 func newDetector(e env.Env, transport rpc.Transport, timing timing, onChange func()) *detector {
@@ -44,9 +48,20 @@ func (d *detector) sendHeartbeats(config *ring.Config) {
 	}
 }
 
-// watch probes the member in slot if it is accused, is silent towards an anchor, or is a
+// isStorm reports whether several members of config have become suspects within a heartbeat.
+func (d *detector) isStorm(config *ring.Config) bool {
+	recentCount := 0
+	for slot := range d.listSuspects(config).All() {
+		if d.env.Now()-d.peers[config.Members[slot].ID].suspectedAt < d.timing.heartbeat {
+			recentCount++
+		}
+	}
+	return recentCount >= stormSuspectCount
+}
+
+// watch probes the member in slot if it is accused, has been silent for maxSilence, or is a
 // suspect that may have returned.
-func (d *detector) watch(config *ring.Config, slot int, isAnchor, isAccused bool) {
+func (d *detector) watch(config *ring.Config, slot int, maxSilence time.Duration, isAccused bool) {
 	now, id := d.env.Now(), config.Members[slot].ID
 	peer := d.peers[id]
 	if peer == nil {
@@ -55,14 +70,14 @@ func (d *detector) watch(config *ring.Config, slot int, isAnchor, isAccused bool
 	}
 	if peer.watchedAt == 0 || now-peer.watchedAt > d.timing.heartbeat {
 		// The watch starts, or resumes after the local process was suspended.
-		peer.checkedAt = now - d.timing.heartbeat
+		peer.watchedSince, peer.checkedAt = now, now-d.timing.heartbeat
 	}
 	peer.watchedAt = now
 	lastReceived := d.transport.GetLink(id).LastReceived
 	sinceCheck := now - peer.checkedAt
 	hasReturned := peer.suspect && lastReceived > peer.checkedAt && sinceCheck > d.timing.debounce
-	isSilent := isAnchor && now-lastReceived > d.timing.silence && sinceCheck > d.timing.silence
-	if hasReturned || isSilent || (peer.suspect || isAccused) && sinceCheck >= d.timing.heartbeat {
+	isSilent := now-max(lastReceived, peer.watchedSince) > maxSilence
+	if hasReturned || (isSilent || peer.suspect || isAccused) && sinceCheck >= d.timing.heartbeat {
 		d.probe(config.Contact(slot))
 	}
 }
@@ -84,7 +99,7 @@ func (d *detector) probe(contact ring.Contact) {
 func (d *detector) setSuspect(peer *health, suspect bool) {
 	peer.checkedAt = d.env.Now()
 	if peer.suspect != suspect {
-		peer.suspect = suspect
+		peer.suspect, peer.suspectedAt = suspect, d.env.Now()
 		d.onChange()
 	}
 }

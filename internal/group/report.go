@@ -2,6 +2,7 @@ package group
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"pollen.example/pollen/internal/ring"
@@ -22,8 +23,15 @@ func (m *membership) watchMembers() {
 			accused = m.config.AllSlots()
 		}
 	}
+	maxSilence := m.timing.silence
+	if !anchors.Has(m.slot) {
+		maxSilence = math.MaxInt64
+	} else if m.detector.isStorm(m.config) {
+		// One sweep finds the other failures sooner, and puts them in one report.
+		maxSilence = m.timing.repair
+	}
 	for slot := range m.config.AllSlots().Without(m.slot).All() {
-		m.detector.watch(m.config, slot, anchors.Has(m.slot), accused.Has(slot))
+		m.detector.watch(m.config, slot, maxSilence, accused.Has(slot))
 	}
 }
 
