@@ -6,7 +6,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 win
 BUILD := CGO_ENABLED=0 $(GO) build -trimpath
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
-.PHONY: build run test test-js test-browser test-readme lint release clean
+.PHONY: build run test test-js test-browser test-readme test-bench bench lint release clean
 
 # Write pollen and pollen-testnet to bin/.
 build:
@@ -31,6 +31,13 @@ test-browser:
 # Follow the README outside the checkout. Needs git and Node.js.
 test-readme:
 	scripts/check-readme
+
+test-bench:
+	cd bench && $(GO) test ./...
+
+# Compare Pollen with other DHTs on an in-memory network.
+bench:
+	cd bench && $(GO) run -buildvcs=true .
 
 lint: $(LINT)
 	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser ./...); done

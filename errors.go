@@ -20,6 +20,9 @@ var (
 	ErrExpired = fmt.Errorf("%w: expired", ErrNotFound)
 	// ErrUnavailable means that no quorum answered in time. A write may still take effect.
 	ErrUnavailable = lookup.ErrUnavailable
+	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
+	// after it had lost its records. Reads succeed again once the owner has written.
+	ErrReopened = lookup.ErrReopened
 	// ErrSuperseded means that the network holds a newer version than the record to publish.
 	ErrSuperseded = lookup.ErrSuperseded
 	// ErrQuota means that the group of the address is full or limits its write rate.
@@ -31,6 +34,11 @@ var (
 	// ErrClosed means that the Client was closed.
 	ErrClosed = daemon.ErrClosed
 )
+
+// isAnswered reports whether a quorum answered the read that returned err.
+func isAnswered(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrReopened)
+}
 
 // wrapError names the failed operation. A context deadline also counts as ErrUnavailable.
 func wrapError(operation string, subject any, err error) error {

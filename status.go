@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
 	"net/netip"
 
 	"pollen.example/pollen/internal/keyspace"
@@ -84,7 +83,7 @@ func (c *Client) Status() (status Status, err error) {
 func (c *Client) Ping(ctx context.Context) error {
 	var key keyspace.Key
 	_, _ = rand.Read(key[:]) // It never returns an error.
-	if _, err := c.read(ctx, key); !errors.Is(err, ErrNotFound) {
+	if _, err := c.read(ctx, key); !isAnswered(err) {
 		return wrapError("look up", "a random key", err)
 	}
 	return nil

@@ -2,7 +2,6 @@ package pollen
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +82,7 @@ func (c *Client) Publish(ctx context.Context, records ...*Record) error {
 // ErrSuperseded: get a new number and sign again.
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
 	current, err := c.Get(ctx, address)
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	if !isAnswered(err) {
 		return 0, err
 	}
 	var latest uint64

@@ -224,8 +224,9 @@ func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
 		return err == nil
 	}, waitTimeout, time.Second)
 	_, err := d.peers[0].Get(d.newContext(), lost.Address())
-	require.Error(t, err)
-	require.Error(t, d.peers[0].Publish(d.newContext(), lost))
+	require.ErrorIs(t, err, pollen.ErrReopened)
+	require.NoError(t, d.peers[0].Ping(d.newContext()))
+	require.ErrorIs(t, d.peers[0].Publish(d.newContext(), lost), pollen.ErrSuperseded)
 	sequence, err := d.peers[0].GetNextSequence(d.newContext(), lost.Address())
 	require.NoError(t, err)
 	signed, err := key.Sign(d.network, pollen.Record{Name: lost.Name, Sequence: sequence})

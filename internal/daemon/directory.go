@@ -28,6 +28,9 @@ const (
 	networkStateName = "daemon/network/v1"
 )
 
+// receiveBufferSize holds the votes of a few hundred concurrent lookups. The system may grant less.
+const receiveBufferSize = 4 << 20
+
 // ErrLocked means that another daemon uses the data directory.
 var ErrLocked = errors.New("in use by another daemon")
 
@@ -77,6 +80,7 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		if err != nil {
 			return err
 		}
+		_ = connection.SetReadBuffer(receiveBufferSize) // A smaller buffer only loses datagrams.
 		if socket, err = eventloop.NewSocket(connection); err != nil {
 			return errors.Join(err, connection.Close())
 		}
@@ -120,7 +124,7 @@ func Listen[S interface{ Close() error }](address, directory, name string, bind 
 		return socket, err
 	}
 	_, port, _ = net.SplitHostPort(bound.String())
-	if err := fileio.Replace(path, []byte(port), fileio.PrivateMode); err != nil {
+	if err := fileio.ReplaceCache(path, []byte(port)); err != nil {
 		return socket, errors.Join(fmt.Errorf("save port: %w", err), socket.Close())
 	}
 	return socket, nil

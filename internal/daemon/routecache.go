@@ -80,7 +80,7 @@ func (c *routeCache) save(d *Daemon) {
 	if len(routes) == 0 || hash == c.savedHash {
 		return
 	}
-	if err := fileio.Replace(c.path, data, fileio.PrivateMode); err != nil {
+	if err := fileio.ReplaceCache(c.path, data); err != nil {
 		c.logger.Warn("route cache not saved", "path", c.path, "error", err)
 		return
 	}

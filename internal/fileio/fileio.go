@@ -67,6 +67,23 @@ func DecodeTOML(data []byte, target any) error {
 
 // Replace atomically and durably sets the content of path, creating its directory if necessary.
 func Replace(path string, data []byte, mode os.FileMode) error {
+	err := replaceFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) })
+	if err == nil {
+		syncDirectory(filepath.Dir(path))
+	}
+	return err
+}
+
+// ReplaceCache is Replace for a private file that can be recomputed. It does not wait for the
+// disk, so a power loss may leave the file damaged.
+func ReplaceCache(path string, data []byte) error {
+	return replaceFile(path, PrivateMode, func(file *os.File) error {
+		_, err := file.Write(data)
+		return errors.Join(err, file.Close())
+	})
+}
+
+func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
 		return err
 	}
@@ -74,13 +91,12 @@ func Replace(path string, data []byte, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data)); err == nil {
+	if err = errors.Join(file.Chmod(mode), fillAndClose(file)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	syncDirectory(filepath.Dir(path))
 	return nil
 }
 

@@ -67,7 +67,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 		return nil, fmt.Errorf("start API: %w", err)
 	}
 	endpoint := Endpoint{URL: "http://" + listener.Addr().String(), Token: token}
-	if err := fileio.Replace(filepath.Join(dataDirectory, URLFileName), []byte(endpoint.URL+"\n"), fileio.PrivateMode); err != nil {
+	if err := fileio.ReplaceCache(filepath.Join(dataDirectory, URLFileName), []byte(endpoint.URL+"\n")); err != nil {
 		return nil, errors.Join(fmt.Errorf("save API URL: %w", err), listener.Close())
 	}
 	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))

@@ -22,10 +22,10 @@ import (
 const (
 	totalTimeout = 20 * time.Minute
 	// roundCount is how often the interfaces take turns in each workload.
-	roundCount = 5
+	roundCount = 3
 	// recordsPerTurn and minRepeatCount set the operations of one turn, after one for warm-up.
-	recordsPerTurn = 40
-	minRepeatCount = 2
+	recordsPerTurn = 100
+	minRepeatCount = 1
 )
 
 // workload is one row of the table.
