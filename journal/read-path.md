@@ -1,0 +1,71 @@
+# Read path: direct, forwarded or both
+
+## Problem
+
+A read needs 43 authenticated votes, about 40 of the 64 members are behind NAT, and colluders are reachable and
+have the best links. The targets are p99 400 ms and 12 kB per lookup without NAT, and p99 500 ms with it.
+
+All figures are simulated. `go test ./internal/lookup -run '^$' -bench . -benchtime 1x` runs the real client, voters
+and transport on the link models of `open_network.toml` and `reference.toml`, with 5% colluders, 1% dead members, no
+churn and the route cached. Each cell is p50 / p99 in ms and the bytes of the whole network, over 1,440 reads of a
+900-byte value. "First" is a client's first read of a group and "second" the next. Runs are seeded and were not repeated
+with other seeds, so p99 differences of about 30 ms mean little.
+
+## Paths
+
+| Path | Open, first | Open, second | NAT, first | NAT, second |
+|---|---|---|---|---|
+| **Direct if reachable, else forwarded (chosen)** | 178 / 271, 14.0 kB | 149 / 191, 12.6 kB | 277 / 530, 17.9 kB | 212 / 305, 17.0 kB |
+| All forwarded, 8 members per anchor | 315 / 531, 20.3 kB | 256 / 413, 19.7 kB | 372 / 652, 20.3 kB | 275 / 464, 19.6 kB |
+| All direct, through transport relays | as chosen | as chosen | 275 / 396, 41.1 kB | 260 / 406, 31.0 kB |
+
+The expectation was that forwarding saves bytes. It saves only the client's: each forwarded query also carries the
+client's ID and a nonce, and each vote a MAC. So it is used where the client has no choice (NAT) or where its uplink is
+the limit (writes and bursts). Relays have the best first-visit p99, because one colluder costs two or three votes
+instead of eight, but they double the traffic.
+
+The two other rows are one-line changes: `burstThreshold = 0` with `burstFanout = 8`, and always taking the
+no-anchor case in `dispatch`.
+
+## Changes, each against the state before it
+
+| Change | Effect | Kept |
+|---|---|---|
+| On a first visit, the anchors that answer first become the forwarders | NAT first: 333 / 721 to 278 / 603 | Yes |
+| Ask one member for the value instead of two | 1.4 kB less on a second read, same latency | Yes |
+| Hedge through a forwarder that has delivered, not a new one | NAT first p99: 603 to 566 | Yes |
+| Hedge to all missing members, not just enough | NAT first p99: 566 to 536, 0.5 kB more | Yes |
+| Ask about 3 members fewer | 0.3 to 0.9 kB less; p99 262 to 307 (open first), 603 to 895 (NAT first) | No |
+| 6 or 11 members per forwarder instead of 8 | NAT first p99 584 or 629 against 603, with 0.4 kB more or less | No |
+
+## What the benchmark missed
+
+It has no reconfigurations. In the full simulator (`reference.toml` cut to 500 peers, 100 s and 10 records per peer,
+without events or UDP-blocked peers), reads other than cold and login ones had a p99 of 814 ms. Traces showed
+anchors refusing to forward, because they had forgotten the configuration that the client named, and a chain of small
+hedges after that. Members keep their slots, so an anchor now forwards to the current holders. That, with the
+reuse of forwarders, gave 509 ms.
+
+The same traces showed logins hedging while their first queries still waited in the local upload queue. Timeouts now
+include the queue delay, and requests are not padded while there is a queue. For 100 simultaneous reads by a new
+client in a ring of 32 groups (`BenchmarkLogin`):
+
+| Variant | p50 / p99 | Bytes per read |
+|---|---|---|
+| Ignore the queue | 1,289 / 3,564 | 41.5 kB |
+| **Allow for the queue (chosen)** | 800 / 2,128 | 21.7 kB |
+| The same, at most 40 reads in flight | 870 / 2,843 | 20.6 kB |
+| The same, 3 forwarders instead of 4 | 750 / 2,192 | 22.7 kB |
+
+## Result
+
+| Simulator, 500 peers, 100 s | Lookups | Without cold and login | Login | Writes |
+|---|---|---|---|---|
+| `open_network.toml` | 151 / 216 | | | 218 / 406 |
+| `reference.toml`, cut as above | 229 / 672 | 228 / 478 | 626 / 1,081 | 256 / 1,000 |
+
+Two targets are missed. Logins are over 2% of the reads in that run and are limited by the uplink, so they set the p99
+with NAT. And 49 direct exchanges plus one value are already 12.6 kB; less needs shorter keys and versions in votes,
+or fewer spare members at the cost of p99.
+
+Not built: one query for several keys of a login, and one forwarded query for many readers of a hot key.
