@@ -134,7 +134,7 @@ func (b *batch) evaluate() time.Duration {
 	case t.includesHonestMember(t.filterStatus(message.VoteInvalid)):
 		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.config.Ref, t.config.Era))
 	default:
-		return b.reviewWork()
+		b.reviewWork()
 	}
 	return 0
 }
@@ -144,7 +144,7 @@ func (b *batch) listUseful(t *tally) ring.Slots { return t.filterStatus(message.
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 
 func (b *batch) finish(t *tally) {
-	t.confirmedAt = b.env.Now()
+	b.succeed(t)
 	b.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
 	for _, r := range b.write.Records {
 		b.cache.remember(r)

@@ -10,11 +10,12 @@ const (
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 2 * time.Second
 
-	// Retries may send retryRate bytes per second with a burst of retryBurst, plus one byte for
-	// every retryDivisor bytes of first attempts.
-	retryRate    = 16 << 10
-	retryBurst   = 64 << 10
-	retryDivisor = 2
+	// Hedges and retries may ask one member every retryInterval, which is the rate of a client's
+	// normal queries, with a burst of retryBurst members. A call that succeeds returns what it
+	// took, plus successBonus.
+	retryInterval = 125 * time.Millisecond
+	retryBurst    = 256
+	successBonus  = 2
 )
 
 // computeBackoff returns the jittered delay before retry number attempt, counted from zero.
@@ -27,21 +28,13 @@ type retryBudget struct {
 	emptyAt time.Duration
 }
 
-func convertToRetryTime(byteCount int) time.Duration {
-	return time.Duration(byteCount) * time.Second / retryRate
+func (b *retryBudget) isAvailable(now time.Duration) bool {
+	return b.emptyAt-now < retryBurst*retryInterval
 }
 
-// getAvailableAt returns the time from which retries are allowed.
-func (b *retryBudget) getAvailableAt() time.Duration {
-	return b.emptyAt - convertToRetryTime(retryBurst)
-}
-
-// charge accounts for byteCount sent bytes.
-func (b *retryBudget) charge(now time.Duration, byteCount int, isRetry bool) {
-	if !isRetry {
-		byteCount /= -retryDivisor
-	}
-	b.emptyAt = max(b.emptyAt, now) + convertToRetryTime(byteCount)
+// charge accounts for queryCount queries. A negative count is a refund.
+func (b *retryBudget) charge(now time.Duration, queryCount int) {
+	b.emptyAt = max(b.emptyAt, now) + time.Duration(queryCount)*retryInterval
 }
 
 // semaphore admits weighted operations in order of arrival.

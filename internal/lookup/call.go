@@ -35,7 +35,8 @@ type operation interface {
 // and timers add facts, and advance takes the next steps.
 //
 // A call works in rounds. Within a round it replaces overdue members by others. When nobody is
-// left to ask, it backs off and then asks every member whose vote is missing or of no use.
+// left to ask, it backs off and then probes a few members whose vote is missing or of no use. It
+// asks more only as those answer, so a call that cannot succeed stays cheap.
 type call struct {
 	*Client
 	operation operation
@@ -56,8 +57,13 @@ type call struct {
 
 	startedAt, nextRoundAt time.Duration
 	round, sentBytes       int
-	// isExhaustive makes the call ask all missing members, even if enough queries are outstanding.
-	isExhaustive bool
+	// window is the number of members that the call may still ask in this round. It grows when
+	// the useful votes of target exceed usefulCount.
+	window, usefulCount int
+	// retryCount is what the call has taken from the retry budget.
+	retryCount int
+	// isRoundStart makes the call ask members even if enough queries are outstanding.
+	isRoundStart bool
 
 	wakeAt     time.Duration
 	cancelWake env.Cancel
@@ -111,6 +117,19 @@ func (c *call) stop() {
 		cancel()
 	}
 	c.cleanups = nil
+}
+
+// succeed ends the call after a quorum in t.
+func (c *call) succeed(t *tally) {
+	t.confirmedAt, t.failedAt = c.env.Now(), 0
+	c.retryBudget.charge(c.env.Now(), -c.retryCount-successBonus)
+	c.stop()
+}
+
+// chargeRetries takes queryCount queries from the client's retry budget.
+func (c *call) chargeRetries(queryCount int) {
+	c.retryCount += queryCount
+	c.retryBudget.charge(c.env.Now(), queryCount)
 }
 
 // abort ends the call with ErrUnavailable.
@@ -177,14 +196,16 @@ func (c *call) scheduleWake(at time.Duration) {
 // startRound forgets the answers that are of no use. Rounds alternate between the newest
 // configuration and the one with the most votes, either of which can be unable to answer.
 func (c *call) startRound() {
-	c.round, c.nextRoundAt, c.isExhaustive = c.round+1, 0, true
-	c.locator.reset()
+	c.round, c.nextRoundAt, c.isRoundStart = c.round+1, 0, true
+	c.target.failedAt = c.env.Now()
+	c.locator.parked = nil
 	for _, t := range c.tallies {
 		t.voted, t.isAbandoned = c.operation.listUseful(t), false
 	}
 	for slot := range c.members {
 		c.members[slot].roundAttemptCount, c.members[slot].hasAnswered = 0, c.target.voted.Has(slot)
 	}
+	c.resetWindow()
 	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *tally) int {
 		if difference := a.voted.Count() - b.voted.Count(); c.round%2 == 0 && difference != 0 {
 			return difference
@@ -226,6 +247,10 @@ func (c *call) setTarget(next *tally) {
 	}
 	c.target, c.members = next, members
 	c.deferred &= next.config.AllSlots()
+	c.usefulCount = c.operation.listUseful(next).Count()
+	if !next.wasTarget {
+		next.wasTarget, c.window = true, firstRoundAttempts*next.config.Size()
+	}
 	c.trace.emit(TraceRoute, identity.ID{}, "use configuration %s of %d members", next.config.Ref, next.config.Size())
 	c.operation.acceptRoute(next.route)
 }

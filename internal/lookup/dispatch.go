@@ -17,9 +17,15 @@ const (
 	// firstRoundAttempts is the number of queries to one member in the first round. Later
 	// rounds send one.
 	firstRoundAttempts = 2
+	// A later round starts with probeCount members, or with windowStep if at most probeCount votes
+	// are missing. Each useful vote lets it ask windowStep more.
+	probeCount = 3
+	windowStep = 8
+	// failureMemory is how long a failed round keeps other calls to that group from hedging.
+	failureMemory = 30 * time.Second
 	// maxDirectCopies is the largest set of reachable members that is never left to forwarders.
 	maxDirectCopies = 4
-	// reusePenalty makes a hedge prefer other forwarders.
+	// reusePenalty makes a hedge prefer other members and other forwarders.
 	reusePenalty = 150 * time.Millisecond
 )
 
@@ -42,10 +48,12 @@ type policy struct {
 func (c *call) askMissingMembers(isWaiting bool) {
 	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
 	pending, askable := c.classifyMembers(useful)
+	c.window += windowStep * max(useful.Count()-c.usefulCount, 0) * min(c.round, 1)
+	c.usefulCount = max(c.usefulCount, useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
-	if askable != 0 && (isShort || c.isExhaustive) && c.sentBytes < c.policy.byteBudget {
-		if availableAt := c.retryBudget.getAvailableAt(); c.sentBytes > 0 && availableAt > c.env.Now() {
-			c.scheduleWake(availableAt + computeBackoff(c.env, 0))
+	if askable != 0 && c.window > 0 && (isShort || c.isRoundStart) && c.sentBytes < c.policy.byteBudget {
+		if c.sentBytes > 0 && !c.retryBudget.isAvailable(c.env.Now()) {
+			c.scheduleWake(c.env.Now() + computeBackoff(c.env, c.round+1))
 			return
 		}
 		c.dispatch(c.chooseMembers(askable))
@@ -55,10 +63,18 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	switch {
 	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
 		c.abort("byte budget exhausted")
-	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && askable == 0):
+	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && (askable == 0 || c.window <= 0)):
 		c.nextRoundAt = c.env.Now() + computeBackoff(c.env, c.round)
 	case pending != 0:
 		c.scheduleWake(c.findDueTime(pending, spareCount))
+	}
+}
+
+// resetWindow limits a new round to its probes.
+func (c *call) resetWindow() {
+	c.window, c.usefulCount = probeCount, c.target.voted.Count()
+	if c.target.config.Quorum()-c.usefulCount <= probeCount {
+		c.window = windowStep
 	}
 }
 
@@ -91,12 +107,14 @@ func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
 }
 
 // chooseMembers returns the best of askable that are expected to form a quorum. Hedges are rare
-// and decide the tail latency, so they go to all of askable.
+// and decide the tail latency, so they go to as many members as the window allows.
 func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
-	t := c.target
-	ranked, voteCount := c.router.rankMembers(t.route, askable, nil), float64(t.config.Quorum()+1)
+	t, voteCount := c.target, float64(c.target.config.Quorum()+1)
+	ranked := c.router.rankMembers(t.route, askable, func(slot int) time.Duration {
+		return time.Duration(c.members[slot].attemptCount) * reusePenalty
+	})
 	if c.sentBytes > 0 || c.policy.isBroadcast {
-		return ranked
+		return ranked[:min(len(ranked), c.window)]
 	}
 	for _, slot := range ranked {
 		confidence := unmeasuredConfidence
@@ -123,7 +141,8 @@ func (c *call) dispatch(chosen []int) {
 		}
 	}
 	var assignments []assignment
-	c.isExhaustive, c.deferred = false, 0
+	c.isRoundStart, c.deferred = false, 0
+	c.chargeWindow(len(chosen), isRetry)
 	switch {
 	case c.target.anchors == 0:
 		indirect = 0
@@ -145,8 +164,17 @@ func (c *call) dispatch(chosen []int) {
 		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.voted.Count(), c.round)
 	}
 	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members, %d of them through forwarders", len(chosen), indirect.Count())
-	c.retryBudget.charge(c.env.Now(), len(assignments)*c.policy.querySize, isRetry)
 	for _, a := range assignments {
 		c.send(a)
+	}
+}
+
+// chargeWindow accounts for asking memberCount members.
+func (c *call) chargeWindow(memberCount int, isRetry bool) {
+	c.window -= memberCount
+	if isRetry {
+		c.chargeRetries(memberCount)
+	} else if failedAt := c.target.failedAt; failedAt != 0 && c.env.Now()-failedAt < failureMemory {
+		c.window = 0
 	}
 }

@@ -20,6 +20,8 @@ const (
 	minExchangeTimeout = 2 * time.Second
 	// maxTimeoutDoublings limits the growth of a member's timeout within one call.
 	maxTimeoutDoublings = 3
+	// maxAttemptCount keeps memberState.attemptCount from overflowing.
+	maxAttemptCount = 100
 	// Expected reply sizes in bytes: a record, and the votes of a forwarder and of one member.
 	recordReplySize  = 1400
 	forwardReplySize = 250
@@ -59,7 +61,7 @@ func (c *call) send(a assignment) time.Duration {
 	}
 	for slot := range x.missing.All() {
 		member := &c.members[slot]
-		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxFailureCount), member.roundAttemptCount+1
+		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxAttemptCount), member.roundAttemptCount+1
 	}
 	c.sentBytes += c.policy.querySize
 	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, c.router.limitPadding(options), x.handleReply)

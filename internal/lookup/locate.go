@@ -9,8 +9,14 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// staleRouteDelay is the time after which a call with few votes suspects its route.
-const staleRouteDelay = 400 * time.Millisecond
+const (
+	// staleRouteDelay is the time after which a call with few votes suspects its route.
+	staleRouteDelay = 400 * time.Millisecond
+	// A call asks at most maxAbstainerFetches abstaining members for their route, and makes at
+	// most maxFetches such requests in all.
+	maxAbstainerFetches = 2
+	maxFetches          = ring.MaxGroupSize / 2
+)
 
 // parkedVote is an abstention, or a vote in a configuration whose proof the client lacks.
 type parkedVote struct {
@@ -26,9 +32,10 @@ type locator struct {
 	// parked holds at most one vote of each voter.
 	parked []parkedVote
 	// dueAt is when the latest request for a proof becomes overdue.
-	dueAt time.Duration
-	// isRefreshing is set while a search runs, and hasRefreshed for the rest of its round.
-	isRefreshing, hasRefreshed bool
+	dueAt      time.Duration
+	fetchCount int
+	// hasRefreshed is set once the call has searched for a newer route.
+	hasRefreshed bool
 }
 
 func (l *locator) park(vote parkedVote) {
@@ -41,12 +48,10 @@ func (l *locator) park(vote parkedVote) {
 	l.parked[index] = vote
 }
 
-func (l *locator) reset() { l.parked, l.hasRefreshed = nil, l.isRefreshing }
-
 // chooseSource returns a voter that was not asked yet, with the most common Ref and preferably
 // an address, or nil. Abstentions matter only if there are more than minAbstentions.
 func (l *locator) chooseSource(minAbstentions int) (source *parkedVote) {
-	counts, bestScore := map[ring.Ref]int{}, 0
+	counts, bestScore, usesAbstainers := map[ring.Ref]int{}, 0, l.fetchCount < maxAbstainerFetches
 	for _, vote := range l.parked {
 		counts[vote.Ref]++
 	}
@@ -55,7 +60,7 @@ func (l *locator) chooseSource(minAbstentions int) (source *parkedVote) {
 		if vote.requested.reachable.Has(vote.slot) {
 			score++
 		}
-		if !vote.isAsked && score > bestScore && (vote.Status != message.VoteAbstain || counts[vote.Ref] > minAbstentions) {
+		if !vote.isAsked && score > bestScore && (vote.Status != message.VoteAbstain || usesAbstainers && counts[vote.Ref] > minAbstentions) {
 			source, bestScore = &l.parked[index], score
 		}
 	}
@@ -77,10 +82,10 @@ func (c *call) replayParkedVotes() {
 }
 
 // locateConfigurations fetches the proofs that parked votes need, one at a time, and refreshes
-// a route that yields few votes. It returns the time at which the fetch becomes overdue.
+// the route once if it yields few votes. It returns the time at which the fetch becomes overdue.
 func (c *call) locateConfigurations() time.Duration {
 	l, now := &c.locator, c.env.Now()
-	if len(l.parked) > 0 && now >= l.dueAt {
+	if len(l.parked) > 0 && now >= l.dueAt && l.fetchCount < maxFetches {
 		if source := l.chooseSource(c.target.config.FaultLimit() / 3); source != nil {
 			c.fetchConfiguration(source)
 		}
@@ -89,12 +94,11 @@ func (c *call) locateConfigurations() time.Duration {
 	c.scheduleWake(staleAt)
 	// A member that votes in a known configuration shows that the route leads somewhere.
 	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum())
-	if !l.hasRefreshed && (isStarved || c.round > 0) {
-		l.isRefreshing, l.hasRefreshed = true, true
-		c.addCleanup(c.router.startSearch(c.key, searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}, func(*route, error) {
-			l.isRefreshing = false
-			c.adoptNewestRoute()
-		}))
+	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
+		l.hasRefreshed = true
+		c.chargeRetries(maxRefreshRequests)
+		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
+		c.addCleanup(c.router.startSearch(c.key, options, func(*route, error) { c.adoptNewestRoute() }))
 	}
 	return l.dueAt
 }
@@ -106,6 +110,7 @@ func (c *call) fetchConfiguration(source *parkedVote) {
 	}
 	voter, dueAt := source.voter, c.env.Now()+c.router.estimateTimeout(source.requested, source.slot)
 	source.isAsked, c.locator.dueAt = true, dueAt
+	c.locator.fetchCount++
 	c.trace.emit(TraceRoute, voter, "request the configuration in which it votes")
 	c.router.fetch(source.requested.config.Contact(source.slot), c.key, exact, func(_ *route, err error) {
 		if c.isDone {

@@ -172,6 +172,7 @@ func (r *read) decide(t *tally) bool {
 		}
 		r.trace.emit(TraceQuorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
 			agreeing.Count(), t.config.Size(), t.config.Ref, held.version.Sequence)
+		r.succeed(t)
 		r.reviewVoters(t, held.version)
 		if held.version.Sequence>>record.EraShift != uint64(t.config.Era) {
 			r.finish(GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)})
@@ -183,9 +184,8 @@ func (r *read) decide(t *tally) bool {
 	return false
 }
 
-// reviewVoters confirms the route and lowers the rank of members that voted for another version.
+// reviewVoters lowers the rank of members that voted for another version.
 func (r *read) reviewVoters(t *tally, decided record.Version) {
-	t.confirmedAt = r.env.Now()
 	for slot := range t.filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
 		countOutcome(&t.stats[slot].failureCount, false)
 		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.votes[slot].Version.Sequence)

@@ -303,3 +303,37 @@ func TestTraceShowsRejectedAnswers(t *testing.T) {
 	})
 	require.Subset(t, kinds, []TraceKind{TraceRoute, TraceQuery, TraceRejected, TraceRecord, TraceQuorum})
 }
+
+func countDatagrams(c *cluster) (count uint64) {
+	for _, p := range c.peers {
+		stats := p.endpoint.Stats()
+		count += stats.TotalSent().Datagrams - stats.Sent["heartbeat"].Datagrams
+	}
+	return count
+}
+
+func TestUnavailableReadCostsAtMostTwoReads(t *testing.T) {
+	faults := map[string]func(members []*testPeer, proof *ring.Proof){
+		"all dead":    func(members []*testPeer, _ *ring.Proof) { killPeers(members) },
+		"half dead":   func(members []*testPeer, _ *ring.Proof) { killPeers(slices.Concat(members[:12], members[44:])) },
+		"all abstain": func(members []*testPeer, proof *ring.Proof) { unseatMembers(proof, members) },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
+				key := c.signValue("presence", 1).Key()
+				measure := func(expectedErr error) uint64 {
+					before := countDatagrams(c)
+					require.ErrorIs(c.t, c.get(c.addReader(proof), key).Err, expectedErr)
+					c.RunFor(5 * time.Second)
+					return countDatagrams(c) - before
+				}
+				normal := measure(nil)
+				injectFault(members, proof)
+				failing := measure(ErrUnavailable)
+				c.t.Log("datagrams:", normal, failing)
+				require.LessOrEqual(c.t, failing, 2*normal)
+			})
+		})
+	}
+}

@@ -180,7 +180,8 @@ func (r *Router) chooseAnswer(m *message.RouteRequest) *route {
 // receives a verified route, which need not contain key.
 func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*route, error)) {
 	request := &message.RouteRequest{Target: key.Prefix(ring.MaxDepth), Exact: exact}
-	options := rpc.CallOptions{Timeout: routeTimeout, ReplySize: proofReplySize}
+	// With cached routes there are other peers to ask, which is better than retransmission.
+	options := rpc.CallOptions{Timeout: routeTimeout, ReplySize: proofReplySize, Once: len(r.table.routes) > 0}
 	var held *ring.Config
 	if cached := r.findRoute(key); cached != nil {
 		held, options.ReplySize = cached.config, deltaReplySize

@@ -16,8 +16,10 @@ import (
 const (
 	searchTimeout      = 6 * time.Second
 	maxRunningSearches = 32
-	// maxSearchRequests is the byte budget of one search.
-	maxSearchRequests = 32
+	// maxSearchRequests is the byte budget of one search, and maxRefreshRequests that of one
+	// that already has a route.
+	maxSearchRequests  = 32
+	maxRefreshRequests = 12
 	// bootstrapPeriod makes every n-th request without progress go to a bootstrap peer.
 	bootstrapPeriod = 4
 	// refreshConfirmations is the number of peers that must know nothing newer to end a refresh.
@@ -174,7 +176,7 @@ func (s *search) askNext() (timeout time.Duration) {
 	group := s.chooseGroup()
 	s.stalledCount++
 	switch {
-	case s.requestCount >= maxSearchRequests:
+	case s.requestCount >= maxSearchRequests || s.baseline != nil && s.requestCount >= maxRefreshRequests:
 	case len(s.bootstrapOrder) > 0 && (group == nil || s.stalledCount%bootstrapPeriod == 0):
 		timeout = unknownTimeout
 		s.askBootstrap()

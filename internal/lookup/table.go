@@ -22,6 +22,8 @@ type route struct {
 	// confirmedAt is when the route was last seen to be current, or zero.
 	confirmedAt time.Duration
 	usedAt      time.Duration
+	// failedAt is when a call last failed a round, or zero if one has succeeded since.
+	failedAt time.Duration
 }
 
 func newRoute(proof *ring.Proof) *route {

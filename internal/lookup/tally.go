@@ -16,6 +16,8 @@ type tally struct {
 	voted ring.Slots
 	// isAbandoned is set for the rest of a round once too many members declined to vote here.
 	isAbandoned bool
+	// wasTarget is set once the call has sent queries to this configuration.
+	wasTarget bool
 }
 
 // add counts the vote of voter if it is a member. An acknowledgement is final, and of two

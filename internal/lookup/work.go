@@ -12,6 +12,10 @@ const (
 	// workSliceSize is the number of hashes, about 2 ms, between two returns to the event loop.
 	workSliceSize  = 1 << 14
 	workSliceDelay = time.Millisecond
+	// A demand that may come from faulty members only is met up to minUnbackedBits plus one bit
+	// for each failed round, and never beyond maxUnbackedBits.
+	minUnbackedBits = 10
+	maxUnbackedBits = 16
 )
 
 // solver searches for the proof of work of one batch.
@@ -25,49 +29,51 @@ type solver struct {
 }
 
 // reviewWork runs one slice of the proof of work that a quorum needs, if any, and starts the next
-// round once it is solved. It returns the time of the next slice.
-func (b *batch) reviewWork() time.Duration {
+// round once it is solved. Rounds go on meanwhile.
+func (b *batch) reviewWork() {
 	s := &b.solver
 	if s.bits == 0 {
 		if s.bits = b.findDemandedBits(); s.bits == 0 {
-			return 0
+			return
 		}
-		s.challenge, b.nextRoundAt = message.DeriveWorkChallenge(b.target.config.Ref, b.digest), 0
+		s.challenge = message.DeriveWorkChallenge(b.target.config.Ref, b.digest)
 	}
-	if b.env.Now() < s.resumeAt {
-		return s.resumeAt
-	}
-	for range workSliceSize {
-		if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
-			b.write.Work, s.bits, b.nextRoundAt = s.candidate, 0, b.env.Now()
-			return 0
+	if b.env.Now() >= s.resumeAt {
+		for range workSliceSize {
+			if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
+				b.write.Work, s.bits = s.candidate, 0
+				b.startRound()
+				b.window = b.target.config.Size()
+				return
+			}
 		}
+		s.resumeAt = b.env.Now() + workSliceDelay
 	}
-	s.resumeAt = b.env.Now() + workSliceDelay
-	return s.resumeAt
+	b.scheduleWake(s.resumeAt)
 }
 
-// findDemandedBits returns the least work that completes a quorum, or zero if more work is of
-// no use. Demands that may all come from faulty members count only after a round has failed.
+// findDemandedBits returns the work that completes a quorum, as far as honest members can have
+// demanded it, or zero if more work is of no use.
 func (b *batch) findDemandedBits() uint8 {
 	t := b.target
-	demanding, saved := t.filterStatus(message.VoteNeedsWork), b.listUseful(t)
-	if !t.isQuorum(demanding|saved) || !t.includesHonestMember(demanding) && b.nextRoundAt == 0 {
+	demanding := t.filterStatus(message.VoteNeedsWork)
+	isBacked := t.includesHonestMember(demanding)
+	if demanding == 0 || !isBacked && b.round == 0 {
 		return 0
 	}
 	var demands []uint8
 	for slot := range demanding.All() {
-		demands = append(demands, t.votes[slot].WorkBits)
+		demands = append(demands, min(t.votes[slot].WorkBits, message.MaxWorkBits))
 	}
 	slices.Sort(demands)
-	// The highest demands may be false. One more bit allows for a demand that is still rising.
-	index := min(t.config.Quorum()-saved.Count()-1, len(demands)-1)
-	if b.nextRoundAt == 0 {
-		index = min(index, len(demands)-1-t.config.FaultLimit())
+	limit := uint8(min(minUnbackedBits+b.round, maxUnbackedBits))
+	if isBacked {
+		limit = max(limit, demands[len(demands)-1-t.config.FaultLimit()])
 	}
-	bits := min(demands[index], message.MaxWorkBits)
-	if bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.config.Ref, b.digest), b.write.Work) {
+	bits := min(limit, demands[min(t.config.Quorum()-b.listUseful(t).Count(), len(demands))-1])
+	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.config.Ref, b.digest), b.write.Work) {
 		return 0
 	}
+	// One more bit allows for a demand that is still rising.
 	return min(bits+1, message.MaxWorkBits)
 }

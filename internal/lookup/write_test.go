@@ -157,3 +157,17 @@ func TestWriteSolvesWorkAndStopsAtHardCap(t *testing.T) {
 	require.ErrorIs(t, c.write(writer, c.signValue("file5", 1)), ErrQuota)
 	require.NoError(t, c.write(writer, c.signValue("file0", 2)), "existing keys stay writable")
 }
+
+func TestUnbackedWorkDemandIsIgnoredDuringPause(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	proof := c.startGroup("*", 1, members)
+	seatMembers(proof, members[:2], false)
+	c.After(3*time.Second, func() { seatMembers(proof, members, true) })
+	corrupt(members[6:], func(query message.Query) (message.Vote, *record.Record) {
+		require.Zero(t, query.(*message.Write).Work)
+		return message.Vote{Status: message.VoteNeedsWork, Ref: proof.Config().Ref, WorkBits: message.MaxWorkBits}, nil
+	})
+	require.NoError(t, c.write(c.addReader(proof), c.signValue("presence", 1)))
+	require.Less(t, c.EventCount(), uint64(1000), "solver slices")
+}
