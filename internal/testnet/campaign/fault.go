@@ -14,9 +14,6 @@ const (
 	// maxFaultLength is above the time after which a group reports a stall.
 	maxFaultLength = 7 * heartbeat
 	maxClockOffset = 72 * time.Hour
-	// unconfirmedGrace is the time for which a member waits for running sources, before it counts
-	// sources that have not caught up.
-	unconfirmedGrace = heartbeat / 4
 )
 
 // fault is one kind of fault. inject reports whether it was possible.
@@ -144,9 +141,9 @@ func (r *run) eraseDisk(m *machine) {
 	m.disk.Restore(store.Snapshot{})
 }
 
-// restoreOldDisk restarts a peer from an earlier image of its disk. The disk counts against f
-// once a member could count it as a source without its having caught up. A run with f colluders
-// does this only near the end of its faults, because it then leaves the assumptions.
+// restoreOldDisk restarts a peer from an earlier image of its disk. The disk counts against f,
+// but only after a sweep: a peer that votes before it has caught up is never excused. A run with
+// f colluders does this only near the end of its faults, because it then leaves the assumptions.
 func (r *run) restoreOldDisk() bool {
 	m := r.pickHonest()
 	isWithinLimit := r.colluderSlots+r.oldDiskCount < r.getFaultLimit()
@@ -157,9 +154,8 @@ func (r *run) restoreOldDisk() bool {
 	m.disk.Restore(*m.oldImage)
 	r.start(m)
 	r.oldDiskCount++
-	id := m.peer.ID()
-	r.network.After(unconfirmedGrace, func() { r.monitor.MarkOldDisk(id) })
 	r.monitor.Sweep()
+	r.monitor.MarkOldDisk(m.id)
 	return true
 }
 

@@ -15,15 +15,16 @@ type operator struct {
 	orders   []*ring.Succession
 }
 
-// reviewStalls acts on the previous poll and starts the next.
+// reviewStalls acts on the previous poll, or else starts the next.
 func (s *supervisor) reviewStalls() {
 	routes := s.router.Routes()
-	if len(s.requests) >= len(routes) {
-		if request := s.requests[pickRandom(s.host.Random(), routes...).Config().Prefix]; request != nil {
-			s.orderRecovery(request)
-		}
-	}
+	request, areAllStalled := s.requests[pickRandom(s.host.Random(), routes...).Config().Prefix], len(s.requests) >= len(routes)
 	clear(s.requests)
+	if request != nil && areAllStalled {
+		// A poll now would miss that the recovered group can act as an arbiter again.
+		s.orderRecovery(request)
+		return
+	}
 	for _, proof := range routes {
 		config := proof.Config()
 		s.callMembers(config, config.AllSlots(), &message.RecoveryStatusRequest{Prefix: config.Prefix}, func(reply message.Message) {
