@@ -28,7 +28,7 @@ func TestBlockedClientReachesPeersWithAndWithoutTCP(t *testing.T) {
 			assert.LessOrEqual(t, n.Now(), firstAnswerTimeout+5*2*oneWayDelay)
 			assert.True(t, client.IsActive())
 			assert.Len(t, client.listGateways(), gatewayCount)
-			assert.LessOrEqual(t, n.dialCount, maxOutgoingStreams)
+			assert.LessOrEqual(t, n.dialCount, maxInitialStreams)
 		})
 	}
 }
@@ -76,6 +76,18 @@ func TestCrashedGatewaysAreReplaced(t *testing.T) {
 	for _, gateway := range client.listGateways() {
 		assert.True(t, gateway.host.IsRunning())
 	}
+}
+
+func TestCongestedGatewayIsReplaced(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(20), n.addBlockedClient()
+	require.Len(t, client.ping(peers[:gatewayCount]...), gatewayCount)
+	n.RunFor(2 * pinLifetime)
+	congested := client.listGateways()[0]
+	congested.transport.ChargeOverhead(transport.DefaultUploadLimit)
+	assert.Len(t, client.ping(peers...), len(peers))
+	assert.NotContains(t, client.listGateways(), congested)
+	assert.Len(t, client.listGateways(), gatewayCount)
 }
 
 func TestBootstrapPeerIsAGatewayOnlyUntilOthersConnect(t *testing.T) {

@@ -1,0 +1,97 @@
+package tunnel
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+)
+
+const (
+	// gatewayLifetime limits the time for which a faulty gateway can drop datagrams.
+	gatewayLifetime = 20 * time.Minute
+	// A stream in use is probed every probeInterval. It counts as congested if the echo takes
+	// maxQueueDelay longer than the handshake did, and as dead after echoTimeout more.
+	probeInterval = 2 * time.Second
+	maxQueueDelay = 250 * time.Millisecond
+	echoTimeout   = 2 * time.Second
+)
+
+// outgoingStream is a stream that the local process dialled. It implements env.StreamHandler.
+type outgoingStream struct {
+	*pool
+	stream                             env.Stream
+	remote                             netip.AddrPort
+	isOpen, isCongested                bool
+	dialledAt, probedAt, handshakeTime time.Duration
+	// isShared marks the supervisor and the bootstrap peers, which every blocked process dials.
+	isShared bool
+	// gatewayUntil is the time until which the stream is one of the gateways.
+	gatewayUntil time.Duration
+	idle         idleTimer
+	// cancelTimeout is set while the connection or an echo is awaited.
+	cancelTimeout env.Cancel
+}
+
+func (s *outgoingStream) isGateway() bool {
+	return s.isOpen && !s.isCongested && s.Now() < s.gatewayUntil
+}
+
+func (s *outgoingStream) write(frame []byte) {
+	s.idle.usedAt = s.Now()
+	if s.cancelTimeout == nil && (s.probedAt == 0 || s.Now()-s.probedAt > probeInterval) {
+		s.probedAt = s.Now()
+		s.writeFrame(s.stream, []byte{byte(kindProbe)})
+		s.cancelTimeout = s.After(s.handshakeTime+maxQueueDelay, func() {
+			s.isCongested = true
+			s.cancelTimeout = s.After(echoTimeout, s.HandleClose)
+		})
+	}
+	s.writeFrame(s.stream, frame)
+}
+
+func (s *outgoingStream) clearTimeout() {
+	s.cancelTimeout.Stop()
+	s.cancelTimeout = nil
+}
+
+func (s *outgoingStream) HandleOpen() {
+	if !s.isShared {
+		if s.countGateways() >= gatewayCount {
+			s.HandleClose()
+			return
+		}
+		s.gatewayUntil = s.Now() + env.AddJitter(s.Env, gatewayLifetime)
+	}
+	s.isOpen, s.handshakeTime = true, s.Now()-s.dialledAt
+	s.clearTimeout()
+	s.idle.start(s.Env, idleTimeout, s.HandleClose)
+	s.onOpen(s.remote)
+}
+
+func (s *outgoingStream) HandleFrame(frame []byte) {
+	switch p, isPacket := parsePacket(frame); {
+	case !isPacket:
+		s.deliverDatagram(s.remote, frame)
+	case p.kind == kindAddressed:
+		s.deliverDatagram(p.address, p.datagram)
+	case p.kind == kindEcho:
+		s.isCongested = s.Now()-s.probedAt > s.handshakeTime+maxQueueDelay
+		s.clearTimeout()
+	}
+}
+
+func (s *outgoingStream) deliverDatagram(from netip.AddrPort, datagram []byte) {
+	s.pinDestination(from)
+	s.endpoint.Receive(from, datagram)
+}
+
+func (s *outgoingStream) HandleClose() {
+	s.isOpen = false
+	s.stream.Close()
+	s.clearTimeout()
+	s.idle.cancel.Stop()
+	s.After(redialDelay, func() {
+		s.streams = slices.DeleteFunc(s.streams, func(other *outgoingStream) bool { return other == s })
+	})
+}
