@@ -25,13 +25,13 @@ type arguments struct {
 	Systems  []string      `default:"${systems}" enum:"${systems}" help:"Systems to run, in one process each, at the same time."`
 	Scenario string        `default:"../scenarios/open_network.toml" help:"Scenario that supplies rtt_ms and the median of loss_percent."`
 	Seed     uint64        `default:"1" help:"Seed of the topology and the workload."`
-	Nodes    int           `default:"512" help:"Nodes in each system."`
-	Keys     int           `default:"200" help:"Records, each updated once per condition."`
-	Lookups  int           `default:"800" help:"Lookups per condition."`
-	Rate     float64       `default:"20" help:"Operations started per second, in the whole network."`
+	Nodes    int           `default:"256" help:"Nodes in each system."`
+	Keys     int           `default:"150" help:"Records, each updated once per condition."`
+	Lookups  int           `default:"400" help:"Lookups per condition."`
+	Rate     float64       `default:"10" help:"Operations started per second, in the whole network."`
 	Timeout  time.Duration `default:"10s" help:"Timeout of one operation."`
 	Idle     time.Duration `default:"20s" help:"Duration of the idle measurement."`
-	Cores    int           `default:"4" help:"GOMAXPROCS of each process."`
+	Cores    int           `default:"6" help:"GOMAXPROCS of each process."`
 	Report   string        `default:"../reports/bench/comparison.json" help:"Path of the JSON report."`
 	Plot     string        `default:"../docs/comparison.svg" help:"Path of the latency plot."`
 	Worker   string        `hidden:"" help:"Run this system in this process and write its result to standard output."`

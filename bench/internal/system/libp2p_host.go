@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -38,8 +39,9 @@ func (t libp2pTuning) newHost(socket *memnet.Socket) (host.Host, error) {
 				return socket, nil
 			})),
 		libp2p.DisableRelay(), libp2p.ForceReachabilityPublic(), libp2p.MultiaddrResolver(disabledResolver{}),
-		// Accounting and limits would only cost the library CPU time here.
+		// Accounting and limits would only cost the library CPU time and repeated handshakes here.
 		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}),
+		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
 	}
 	if t.dialTimeout > 0 {
 		options = append(options, libp2p.SwarmOpts(swarm.WithDialTimeout(t.dialTimeout), swarm.WithDialTimeoutLocal(t.dialTimeout)))

@@ -17,7 +17,7 @@ const (
 	// bootstrapCount is the number of nodes, at the lowest indexes, that every node knows at first.
 	bootstrapCount = 4
 	// maxConcurrentJoins limits the Kademlia nodes that fill their routing tables at one time.
-	maxConcurrentJoins = 96
+	maxConcurrentJoins = 40
 	// joinInterval separates the starts of two nodes.
 	joinInterval = 10 * time.Millisecond
 	recordName   = "bench"

@@ -89,7 +89,8 @@ func (r *runner) measureCondition(ctx context.Context, condition Condition) (res
 		return result, err
 	}
 	r.logger.Info("condition finished", "condition", condition.Name, "saved_writes", result.Writes.CorrectCount,
-		"correct_lookups", result.Lookups.CorrectCount, "lookup_p50_ms", result.Lookups.P50Milliseconds)
+		"correct_lookups", result.Lookups.CorrectCount, "lookup_p50_ms", result.Lookups.P50Milliseconds,
+		"datagrams", result.Lookups.Datagrams, "late_datagrams", result.Lookups.LateDatagrams)
 	return result, nil
 }
 
