@@ -36,6 +36,17 @@ configuration instead, and a member's signed report updates its own in the next 
 **One store for all epochs.** A frozen snapshot per epoch is unnecessary. Records are owner-signed and a key is a
 max-register, so a source that serves something newer than its frozen state is still correct.
 
+## Wrong guesses, found by the random-fault campaign
+
+None of the three broke safety; each left a range stalled for good (3 deadlock causes in 851 seeds).
+
+- We kept the last four signed recovery plans. A slow arbiter and a flapping colluder pushed the ordered plan out before
+  the order arrived. Plans that a majority signed are now evicted last.
+- The arbiter of a lower half is its sibling, which cannot decide once it has yielded. The lower half now recovers the
+  parent range, whose arbiter is another group.
+- We ignored a second order of the same generation. The operator and the arbiter can each issue one, and the promises then
+  split. Members now remember both, and the next plan replaces both.
+
 ## Wrong guesses, caught while writing the code
 
 - Stall signatures first had their own counter so that a member could change its plan. Signatures with different

@@ -91,8 +91,11 @@ func (g *Manager) applyProven(v *view) {
 // join returns the local membership in v, and creates it if the peer holds a slot and has
 // never held it before. Otherwise it returns nil.
 func (g *Manager) join(v *view) *membership {
-	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isBelowFloor(v.config.Ref) || g.FindConfig(v.config.Ref) != nil {
+	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isBelowFloor(v.config.Ref) {
 		return v.member
+	}
+	if v.proof != nil && g.FindConfig(v.config.Ref) != nil {
+		return nil
 	}
 	// A configuration that a known one has replaced is joined only to be a source for it.
 	for _, other := range g.memberships {

@@ -130,7 +130,7 @@ func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bo
 // FindConfig implements voter.Authority.
 func (g *Manager) FindConfig(ref ring.Ref) *ring.Config {
 	for _, m := range g.memberships {
-		if m.config.Ref == ref {
+		if m.config.Ref == ref && m.proof != nil {
 			return m.config
 		}
 	}

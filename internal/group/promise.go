@@ -12,7 +12,8 @@ import (
 func (g *Manager) applyOrder(successor *view) {
 	for _, predecessor := range successor.predecessors {
 		m := g.join(predecessor)
-		if m == nil || m.ordered != nil && successor.config.Compare(m.ordered.config.Ref) <= 0 {
+		// An equally new order is the operator's rival to the arbiter's. The next plan must cover both.
+		if m == nil || successor == m.promised || successor == m.ordered || m.ordered != nil && m.ordered.config.Compare(successor.config.Ref) > 0 {
 			continue
 		}
 		m.ordered, m.orderedAt = successor, g.env.Now()
@@ -48,37 +49,48 @@ func buildPromiseClaim(successor *view) ring.Claim {
 	return ring.Claim{Kind: ring.ClaimPromise, Round: uint64(successor.config.Generation), Subject: successor.hash}
 }
 
-// advanceRecovery publishes the promise, and proves the successor once enough have promised.
+// listUnprovenRecoveries returns the ordered successors that still lack promises. There are two
+// if the member could not promise to the latest order.
+func (m *membership) listUnprovenRecoveries() []*view {
+	return slices.Compact(slices.DeleteFunc([]*view{m.promised, m.ordered}, func(v *view) bool { return v == nil || v.proof != nil }))
+}
+
+// advanceRecovery publishes the promise, and proves a successor once enough have promised.
 func (m *membership) advanceRecovery() {
 	if m.promised != nil {
 		m.publish(buildPromiseClaim(m.promised))
 	}
-	successor := m.ordered
-	if successor == nil || successor.proof != nil || m.proof == nil {
-		return
+	for _, successor := range m.listUnprovenRecoveries() {
+		if recoveryProof := buildRecoveryProof(successor); recoveryProof != nil && m.proof != nil && successor.proof == nil {
+			m.learn(&message.Description{
+				Succession: ring.Succession{Config: successor.config},
+				Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
+			})
+			m.notify(successor.config, successor.config.AllSlots(), successor)
+		}
 	}
+}
+
+// buildRecoveryProof returns nil while a predecessor of successor lacks promises.
+func buildRecoveryProof(successor *view) *ring.RecoveryProof {
 	recoveryProof := &ring.RecoveryProof{Order: *successor.order}
 	for _, predecessor := range successor.predecessors {
 		certificate := predecessor.pool.certify(buildPromiseClaim(successor), successor.order.Threshold(predecessor.config))
 		if certificate == nil {
-			return
+			return nil
 		}
 		recoveryProof.Promises = append(recoveryProof.Promises, ring.Promises{Config: predecessor.config, Certificate: certificate})
 	}
-	m.learn(&message.Description{
-		Succession: ring.Succession{Config: successor.config},
-		Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
-	})
-	m.notify(successor.config, successor.config.AllSlots(), successor)
+	return recoveryProof
 }
 
-// pullRecoveryFacts spreads an order and collects the promises to it.
+// pullRecoveryFacts spreads the orders and collects the promises to them.
 func (m *membership) pullRecoveryFacts() {
-	if m.ordered == nil || m.ordered.proof != nil {
-		return
-	}
-	for _, predecessor := range m.ordered.predecessors {
-		m.pull(predecessor, ring.ClaimPromise)
-		m.notifyOne(predecessor.config, predecessor.config.AllSlots()&^predecessor.pool.listSigners(buildPromiseClaim(m.ordered)), m.ordered)
+	for _, successor := range m.listUnprovenRecoveries() {
+		for _, predecessor := range successor.predecessors {
+			m.pull(predecessor, ring.ClaimPromise)
+			missing := predecessor.config.AllSlots() &^ predecessor.pool.listSigners(buildPromiseClaim(successor))
+			m.notifyOne(predecessor.config, missing, successor)
+		}
 	}
 }

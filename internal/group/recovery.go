@@ -9,12 +9,14 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/wire"
 )
 
 const (
-	// maxRecoveryPlans is the number of signed recovery plans that a member can still match
-	// with an order.
-	maxRecoveryPlans = 4
+	// maxRecoveryPlans is the number of signed plans that a member can still match with an
+	// order. Up to maxRequestedPlans of them are kept because a majority has signed them.
+	maxRecoveryPlans  = 8
+	maxRequestedPlans = 6
 	// requestsPerTick is the number of order requests that a whole group sends per tick.
 	requestsPerTick = 8
 )
@@ -27,7 +29,7 @@ type recovery struct {
 	// ordered is the newest known recovery of this configuration, and promised the one that the
 	// member has promised to. They and recoveryPlans are durable.
 	ordered, promised *view
-	recoveryPlans     []ring.Succession
+	recoveryPlans     []*recoveryPlan
 
 	stalled bool
 	// stall is the member's signature on its current plan.
@@ -35,6 +37,19 @@ type recovery struct {
 	// request is the latest plan that a majority has signed.
 	request                                                   *ring.RecoveryRequest
 	quorumLostAt, orderedAt, requestBuiltAt, requestedOrderAt time.Duration
+}
+
+// recoveryPlan is a successor that the member has signed.
+type recoveryPlan struct {
+	ring.Succession
+	// isRequested is set once a majority has signed it, so that the arbiter may order it.
+	isRequested bool
+}
+
+// Code implements wire.Value.
+func (p *recoveryPlan) Code(c *wire.Codec) {
+	p.Succession.Code(c)
+	c.Flags(&p.isRequested)
 }
 
 // detectStall reports whether the group cannot complete its work. Colluders answer probes, so
@@ -72,7 +87,7 @@ func (m *membership) reviewStall() {
 	}
 	m.collectStallReports()
 	// A plan with a majority is left unchanged for a while, so that the arbiter sees only one.
-	if m.request == nil || m.env.Now()-m.requestBuiltAt > m.timing.heartbeat || !m.coversKnownSuccessors(&m.request.Succession) {
+	if m.request == nil || m.env.Now()-m.requestBuiltAt > m.timing.stall || !m.coversKnownSuccessors(&m.request.Succession) {
 		m.signRecoveryPlan()
 	}
 	if m.request != nil && m.isDue(&m.requestedOrderAt, m.timing.tick/2) && m.env.Random().IntN(m.config.Size()) < requestsPerTick {
@@ -88,6 +103,10 @@ func (m *membership) listRecoveryPredecessors() []*view {
 		if v != nil && v.config.Origin != ring.OriginYield {
 			chain = append(append(chain, v.predecessors...), v)
 		}
+	}
+	if m.yielded != nil {
+		// The upper half is this group's arbiter and can no longer decide, so it is taken over too.
+		chain = append(chain, m.yielded.predecessors...)
 	}
 	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) })
 	slices.SortFunc(chain, func(a, b *view) int {
@@ -120,16 +139,29 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 			next.SplitEpochs = v.config.SplitEpochs
 		}
 	}
+	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
+		widenToParent(next)
+	}
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
 }
 
 func (m *membership) findRecoveryPlan(hash ring.Hash) *ring.Succession {
 	for _, plan := range m.recoveryPlans {
 		if plan.Config.Hash() == hash {
-			return &plan
+			return &plan.Succession
 		}
 	}
 	return nil
+}
+
+func (m *membership) addRecoveryPlan(plan *ring.Succession) {
+	if len(m.recoveryPlans) == maxRecoveryPlans {
+		requested := slices.DeleteFunc(slices.Clone(m.recoveryPlans), func(p *recoveryPlan) bool { return !p.isRequested })
+		evictsRequested := len(requested) > maxRequestedPlans
+		index := slices.IndexFunc(m.recoveryPlans, func(p *recoveryPlan) bool { return p.isRequested == evictsRequested })
+		m.recoveryPlans = slices.Delete(m.recoveryPlans, index, index+1)
+	}
+	m.recoveryPlans = append(m.recoveryPlans, &recoveryPlan{Succession: *plan})
 }
 
 func (m *membership) signRecoveryPlan() {
@@ -139,7 +171,7 @@ func (m *membership) signRecoveryPlan() {
 	}
 	hash := plan.Config.Hash()
 	if m.findRecoveryPlan(hash) == nil {
-		m.recoveryPlans = append(m.recoveryPlans[max(0, len(m.recoveryPlans)+1-maxRecoveryPlans):], *plan)
+		m.addRecoveryPlan(plan)
 	}
 	if m.stall == nil || m.stall.Subject != hash {
 		m.log("stall reported", "successor", plan.Config.Ref)
@@ -163,9 +195,10 @@ func (m *membership) collectStallReports() {
 			continue
 		}
 		if m.request == nil || m.request.Reports.Subject != claim.Subject {
-			m.requestBuiltAt = m.env.Now()
+			m.requestBuiltAt, plan.isRequested = m.env.Now(), true
+			m.save()
 		}
-		m.request = &ring.RecoveryRequest{Succession: plan, Stalled: m.proof, Reports: reports}
+		m.request = &ring.RecoveryRequest{Succession: plan.Succession, Stalled: m.proof, Reports: reports}
 		return
 	}
 }

@@ -91,6 +91,12 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 	}
 }
 
+// widenToParent makes the draft of a lower half hold both halves.
+func widenToParent(draft *ring.Config) {
+	draft.Prefix, draft.Absorbing = draft.Prefix.Parent(), false
+	draft.SplitEpochs = draft.SplitEpochs[:max(0, len(draft.SplitEpochs)-1)]
+}
+
 func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 	if !m.allowsResize(transition) {
 		return nil
@@ -106,9 +112,9 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		next.Origin = ring.OriginYield
 	default:
 		upper := m.yielded.config
-		next.Origin, next.Prefix, next.Absorbing = ring.OriginMerge, next.Prefix.Parent(), false
+		next.Origin = ring.OriginMerge
+		widenToParent(next)
 		next.Generation, next.Epoch = max(next.Generation, upper.Generation), max(next.Epoch, upper.Epoch+1)
-		next.SplitEpochs = next.SplitEpochs[:max(0, len(next.SplitEpochs)-1)]
 		next.Predecessors = append(next.Predecessors, upper.Predecessors[0])
 		next.ListNumber = max(next.ListNumber, upper.ListNumber)
 	}

@@ -31,7 +31,7 @@ type savedMembership struct {
 	round              uint64
 	prevote, precommit ring.Claim
 	lock               *message.Lock
-	recoveryPlans      []ring.Succession
+	recoveryPlans      []*recoveryPlan
 }
 
 // Code implements wire.Value.
@@ -46,7 +46,7 @@ func (s *savedMembership) Code(c *wire.Codec) {
 	s.prevote.Code(c)
 	s.precommit.Code(c)
 	wire.Optional(c, &s.lock)
-	wire.Slice(c, &s.recoveryPlans, maxRecoveryPlans)
+	wire.SliceFunc(c, &s.recoveryPlans, maxRecoveryPlans, wire.Ref[recoveryPlan])
 }
 
 func addFormatVersion(value wire.Value) wire.Value {
