@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// fixture drives one peer, which has no supervisor, from the goroutine of a test.
+// fixture drives a Backend from the goroutine of a test.
 type fixture struct {
 	*testing.T
 	backend  *Backend
@@ -142,8 +142,31 @@ func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 	assert.Positive(t, status.CPUTime)
 }
 
+func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
+	f := newFixture(t)
+	f.drive(func(b *Backend) {
+		b.Start(world.ProcessSpec{Kind: world.KindSupervisor, AllowGenesis: true})
+		b.Stop(world.SupervisorID)
+		b.DamageDisk(world.SupervisorID, world.DiskErased)
+		b.Start(world.ProcessSpec{Kind: world.KindSupervisor})
+		startPeer(b)
+	})
+	for isRegistered := false; !isRegistered; time.Sleep(50 * time.Millisecond) {
+		f.drive(requestStatus)
+		isRegistered = f.receiveStatus().Registered
+		require.Less(t, f.backend.Now(), time.Minute)
+	}
+}
+
 func TestStartFailureNamesItsCause(t *testing.T) {
 	f := newFixture(t)
-	f.drive(func(b *Backend) { b.Start(world.ProcessSpec{Kind: world.KindSupervisor}) })
-	assert.ErrorContains(t, <-f.failures, "supervisor.key")
+	f.drive(func(b *Backend) {
+		startPeer(b)
+		requestStatus(b)
+	})
+	f.receiveStatus()
+	f.drive(func(b *Backend) {
+		b.Start(world.ProcessSpec{ID: peerID + 1, Profile: link.Profile{Site: link.Site{Host: 1}}})
+	})
+	assert.ErrorContains(t, <-f.failures, "address already in use")
 }

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/agent"
@@ -100,15 +104,29 @@ func (c *child) start() (err error) {
 }
 
 func (c *child) startSupervisor() (err error) {
-	if c.Spec.AllowGenesis {
-		if err := daemon.InitNetwork(c.DataDirectory, c.Setup.Network.ID, identity.NewKey(c.Setup.SupervisorSeed)); err != nil {
-			return err
-		}
+	if err := c.prepareSupervisorDirectory(); err != nil {
+		return err
 	}
 	c.host, err = daemon.StartSupervisor(daemon.SupervisorOptions{
 		Network: c.Setup.Network, DataDirectory: c.DataDirectory, Socket: c.socket, Streams: c.streams, Clock: c.clock, Logger: c.logger,
 	})
 	return err
+}
+
+// prepareSupervisorDirectory creates the network, or restores the key to an erased disk, as an
+// operator would.
+func (c *child) prepareSupervisorDirectory() error {
+	key := identity.NewKey(c.Setup.SupervisorSeed)
+	if c.Spec.AllowGenesis {
+		return daemon.InitNetwork(c.DataDirectory, c.Setup.Network.ID, key)
+	}
+	if err := os.MkdirAll(c.DataDirectory, fileio.DirectoryMode); err != nil {
+		return err
+	}
+	if err := keyfile.Save(filepath.Join(c.DataDirectory, daemon.SupervisorKeyFileName), key); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 func (c *child) startDaemon() (err error) {
