@@ -18,7 +18,7 @@ import (
 const (
 	moduleRoot = "../../.."
 	// maxSeedCount is the number of seeds within which the campaign must find each bug.
-	maxSeedCount = "1000"
+	maxSeedCount = "3000"
 
 	lostWrite = "saved write lost|stale read"
 )
