@@ -53,7 +53,8 @@ func TestDataDirectory(t *testing.T) {
 		<-p.Done()
 		return []any{status.ID, status.Address, url, token}
 	}
-	require.Equal(t, describeRun(), describeRun(), "identity, ports and token survive a restart")
+	firstRun := describeRun()
+	require.Equal(t, firstRun, describeRun(), "identity, ports and token survive a restart")
 
 	_, err := peer.Start(pollentest.New(t, pollentest.Options{PeerCount: 1}).Network, options)
 	require.ErrorContains(t, err, "belongs to network "+network.ID())

@@ -114,28 +114,28 @@ func describeRef(ref ring.Ref) Configuration {
 // RecoverRange orders the recovery that a majority of the stalled group at prefix requests, and
 // returns the ordered successor. It is needed only where no neighbouring group can do so.
 func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, "recover", prefix, (*supervise.Supervisor).Recover)
+	return s.runAction(ctx, prefix, (*supervise.Supervisor).Recover)
 }
 
 // ReopenRange restarts a range that has lost its majority, with fresh members. It gives up the
 // records of the range: each is served again only after its owner has written it again.
 func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, "reopen", prefix, (*supervise.Supervisor).Reopen)
+	return s.runAction(ctx, prefix, (*supervise.Supervisor).Reopen)
 }
 
 type action func(state *supervise.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error))
 
-func (s *Supervisor) runAction(ctx context.Context, name, prefixText string, start action) (Configuration, error) {
+func (s *Supervisor) runAction(ctx context.Context, prefixText string, start action) (Configuration, error) {
 	prefix, err := keyspace.ParsePrefix(prefixText)
 	if err != nil {
-		return Configuration{}, fmt.Errorf("%s: %w: %w", name, ErrUnknownRange, err)
+		return Configuration{}, fmt.Errorf("%w: %w", ErrUnknownRange, err)
 	}
 	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *supervise.Supervisor, finish func(ring.Ref, error)) env.Cancel {
 		start(state, prefix, finish)
 		return nil
 	})
 	if err != nil {
-		return Configuration{}, fmt.Errorf("%s %s: %w", name, prefix, err)
+		return Configuration{}, err
 	}
 	return describeRef(ref), nil
 }

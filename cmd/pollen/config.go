@@ -121,7 +121,10 @@ func isConfigurable(flag *kong.Flag) bool { return len(flag.Envs) > 0 && flag.Na
 
 // resolveFlag returns the value from the innermost table, or nil.
 func (f *configFile) resolveFlag(command *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if !isConfigurable(flag) || os.Getenv(flag.Envs[0]) != "" {
+	if !isConfigurable(flag) {
+		return nil, nil
+	}
+	if _, isSet := os.LookupEnv(flag.Envs[0]); isSet {
 		return nil, nil
 	}
 	var tables []string

@@ -78,7 +78,7 @@ func (c *replaceKeyCommand) Run() error {
 		err, next = supervisor.PrepareKey(directory, c.Network), `Distribute it. When nearly all peers and clients have it, run the step "activate".`
 	case "activate":
 		err = addHint(supervisor.ActivateKey(directory, c.Network), fs.ErrNotExist, `run the step "prepare" first`)
-		next = `Back up the new key, restart the supervisor and distribute the file. When every group has reconfigured, run the step "retire".`
+		next = `Back up the new key, restart the supervisor and distribute the file. When every group has used a new list, run the step "retire".`
 	default:
 		err, next = supervisor.RetireKeys(c.Network), "Distribute it and restart the supervisor."
 	}

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 
+	"pollen.example/pollen/internal/httpapi"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/supervisor"
 )
@@ -63,6 +65,9 @@ func (c *ringRecoverCommand) runAction(ctx context.Context, action string) error
 	var ordered supervisor.Configuration
 	path := "/v1/ranges/" + c.Prefix.String() + "/" + action
 	if err := requestDaemon(ctx, c.directoryFlags, ringTimeout, supervisorRole, http.MethodPost, path, &ordered); err != nil {
+		if _, isRefusal := errors.AsType[*httpapi.ProblemError](err); isRefusal {
+			return &commandError{err, exitError, `check the range with "pollen ring status"; a group needs a minute or two to report a stall`}
+		}
 		return err
 	}
 	const text = "Ordered generation %d of range %s. Follow it with \"pollen ring status\".\n"

@@ -1,6 +1,6 @@
 // Command measure-apis times get and put through Go, HTTP, JavaScript and the command line, and
 // prints a Markdown table. It runs from the repository root, against a network that
-// "pollen-testnet up" started. docs/api-latency.md gives the commands.
+// "pollen-testnet up" started. reports/api-latency.md gives the commands.
 package main
 
 import (
