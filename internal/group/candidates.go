@@ -18,13 +18,13 @@ type candidateSet struct {
 }
 
 type candidateState struct {
-	invitedAt               time.Duration
-	pending, failed, copied bool
+	invitedAt                         time.Duration
+	pending, answered, failed, copied bool
 }
 
 // inviteCandidates invites the chosen candidates, and also those that come next if the locally
 // failed ones are skipped, so that learners start before a majority has reported. It reports
-// whether every chosen candidate has copied the range.
+// whether three quarters of the chosen have copied the range; the rest can catch up as members.
 func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) bool {
 	// With no candidate left, the failed ones get another chance after each batch interval.
 	if m.candidates.list != list || m.lacksCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
@@ -35,7 +35,12 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
 		m.invite(index)
 	}
-	return !slices.ContainsFunc(chosen, func(index uint16) bool { return !m.candidates.states[index].copied })
+	lagging := slices.DeleteFunc(slices.Clone(chosen), func(index uint16) bool {
+		return m.candidates.states[index].copied
+	})
+	// A candidate that has not answered yet may have failed, and would take its slot as a vacancy.
+	hasUnanswered := slices.ContainsFunc(lagging, func(index uint16) bool { return !m.candidates.states[index].answered })
+	return !hasUnanswered && 4*len(lagging) <= len(chosen)
 }
 
 func (m *membership) invite(index uint16) {
@@ -50,7 +55,8 @@ func (m *membership) invite(index uint16) {
 	state.pending = true
 	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.timing.probe}
 	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
-		state.pending, state.failed, state.copied = false, err != nil, err == nil && (status.Copied || state.copied)
+		state.pending, state.answered, state.failed = false, err == nil, err != nil
+		state.copied = err == nil && (status.Copied || state.copied)
 		m.scheduleTick(m.timing.debounce)
 	})
 }

@@ -33,7 +33,7 @@ type planning struct {
 }
 
 // reviewPlan invites the candidates of the next configuration, and starts the agreement once
-// they have copied the range and the change is worth an epoch.
+// they have copied the range.
 func (m *membership) reviewPlan() {
 	list, proposal := m.findList(), m.buildMemberProposal()
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
@@ -44,8 +44,8 @@ func (m *membership) reviewPlan() {
 	areCopied := m.inviteCandidates(list, proposal, uncapped.chosen)
 	next, now := uncapped.next, m.env.Now()
 	hasTransition := m.chooseTransition() != message.TransitionMembers
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() ||
-		len(uncapped.chosen) >= max(1, m.config.Size()/listsPerTerm)
+	// New addresses alone wait for the batch interval.
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
 		m.pendingSince, m.dueSince = 0, 0
 		return

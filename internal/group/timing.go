@@ -32,7 +32,7 @@ type timing struct {
 	repair time.Duration
 	// grace is the extra wait for running sources, and for the survivors of a recovery: 5 s.
 	grace time.Duration
-	// batch is the longest wait for more changes and for learners: 60 s.
+	// batch is the longest wait for learners, and the wait for a change of addresses only: 60 s.
 	batch time.Duration
 	// stall is the time after which an incomplete agreement or handoff is reported: 40 s.
 	stall time.Duration
