@@ -18,6 +18,8 @@ const (
 	// writeFanout is the number of members for each forwarder. The writer uploads 8 copies to a
 	// full group, and two forwarders can fail without a retry.
 	writeFanout = 8
+	// writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
+	writeBackoffStep = 2
 	// writeBudgetCopies is the byte budget of a batch, in copies of its query.
 	writeBudgetCopies = 192
 	// minWriteLatency covers a member's fsync, and assumedUploadRate, in bytes per second, a
@@ -88,7 +90,7 @@ func (b *batch) acceptRoute(target *route) {
 	}
 	b.policy = policy{
 		querySize: readQuerySize + size, byteBudget: writeBudgetCopies * (readQuerySize + size),
-		isBroadcast: true, savesUpload: true, fanout: writeFanout,
+		isBroadcast: true, savesUpload: true, fanout: writeFanout, maxBackoffStep: writeBackoffStep,
 		latency: minWriteLatency + time.Duration(size*writeFanout)*time.Second/assumedUploadRate + b.writeLatency/writeLatencyDivisor,
 	}
 	b.write.Records = nil

@@ -75,11 +75,14 @@ type call struct {
 type memberState struct {
 	// dueAt is when the outstanding query becomes overdue. It is in the past if there is none.
 	dueAt time.Duration
-	// attemptCount counts all queries, and roundAttemptCount those of the current round.
+	// attemptCount counts the queries since the latest answer, and roundAttemptCount all queries
+	// of the current round.
 	attemptCount, roundAttemptCount uint8
 	// forwardCount counts the queries that the member was asked to forward, unless it delivered.
 	forwardCount uint8
-	hasAnswered  bool
+	// hasAnswered covers the current round, and answerCount all rounds.
+	hasAnswered bool
+	answerCount uint8
 }
 
 // start runs the call once gate admits weight and a route is known, until deadline.
@@ -146,9 +149,10 @@ func (c *call) abort(reason string) {
 func (c *call) addVote(requested *route, slot int, vote message.Vote) {
 	voter := requested.config.Members[slot].ID
 	if index := c.target.config.FindSlot(voter); index >= 0 {
+		member := &c.members[index]
+		member.dueAt, member.attemptCount, member.answerCount = 0, 0, min(member.answerCount+1, maxAttemptCount)
 		// A member that was asked about another configuration may yet vote in the target.
-		c.members[index].dueAt = 0
-		c.members[index].hasAnswered = c.members[index].hasAnswered || requested == c.target.route || vote.Ref == c.target.config.Ref
+		member.hasAnswered = member.hasAnswered || requested == c.target.route || vote.Ref == c.target.config.Ref
 	}
 	if vote.Status != message.VoteAbstain {
 		if t := c.findTally(vote.Ref); t != nil {

@@ -27,6 +27,8 @@ const (
 	maxDirectCopies = 4
 	// reusePenalty makes a hedge prefer other members and other forwarders.
 	reusePenalty = 150 * time.Millisecond
+	// declinePenalty applies to a member whose answer was of no use.
+	declinePenalty = time.Second
 )
 
 // policy holds what differs between the dispatch of reads and of writes.
@@ -39,6 +41,8 @@ type policy struct {
 	savesUpload bool
 	// fanout is the number of members for each forwarder.
 	fanout int
+	// maxBackoffStep limits the doublings of the delay between rounds.
+	maxBackoffStep int
 	// latency is the time that a member needs besides the round trip.
 	latency time.Duration
 }
@@ -64,7 +68,7 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
 		c.abort("byte budget exhausted")
 	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && (askable == 0 || c.window <= 0)):
-		c.nextRoundAt = c.env.Now() + computeBackoff(c.env, c.round)
+		c.nextRoundAt = c.env.Now() + computeBackoff(c.env, min(c.round, c.policy.maxBackoffStep))
 	case pending != 0:
 		c.scheduleWake(c.findDueTime(pending, spareCount))
 	}
@@ -111,7 +115,8 @@ func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
 func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
 	t, voteCount := c.target, float64(c.target.config.Quorum()+1)
 	ranked := c.router.rankMembers(t.route, askable, func(slot int) time.Duration {
-		return time.Duration(c.members[slot].attemptCount) * reusePenalty
+		// A member that gave a useless answer is more likely to repeat it than a silent one.
+		return time.Duration(c.members[slot].attemptCount)*reusePenalty + time.Duration(c.members[slot].answerCount)*declinePenalty
 	})
 	if c.sentBytes > 0 || c.policy.isBroadcast {
 		return ranked[:min(len(ranked), c.window)]

@@ -20,7 +20,7 @@ const (
 	minExchangeTimeout = 2 * time.Second
 	// maxTimeoutDoublings limits the growth of a member's timeout within one call.
 	maxTimeoutDoublings = 3
-	// maxAttemptCount keeps memberState.attemptCount from overflowing.
+	// maxAttemptCount keeps the counters of memberState from overflowing.
 	maxAttemptCount = 100
 	// Expected reply sizes in bytes: a record, and the votes of a forwarder and of one member.
 	recordReplySize  = 1400
@@ -44,7 +44,7 @@ type exchange struct {
 // send starts an exchange, and returns when its first reply becomes overdue.
 func (c *call) send(a assignment) time.Duration {
 	receiver := &c.members[a.slot]
-	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(c.round+int(receiver.roundAttemptCount), maxTimeoutDoublings)
+	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), dueAt: c.env.Now() + timeout}
 	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
@@ -114,7 +114,7 @@ func (x *exchange) addBatch(batch *message.BallotBatch) {
 			}
 		}
 	}
-	if x.round == 0 && x.slot < len(x.members) && x.hasForwarded() {
+	if x.slot < len(x.members) && x.hasForwarded() {
 		// A forwarder that works is the best choice for a hedge.
 		x.members[x.slot].forwardCount = 0
 	}

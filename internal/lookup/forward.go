@@ -25,9 +25,13 @@ func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) 
 	if indirect == 0 {
 		return nil
 	}
-	t := c.target
+	t, useful := c.target, c.operation.listUseful(c.target)
 	anchors := c.router.rankMembers(t.route, t.anchors, func(slot int) time.Duration {
-		return time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
+		penalty := time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
+		if !useful.Has(slot) {
+			penalty += reusePenalty
+		}
+		return penalty
 	})
 	for _, slot := range anchors[:min(len(anchors), c.countForwarders(indirect))] {
 		assignments, indirect = append(assignments, assignment{slot: slot}), indirect.Without(slot)
@@ -62,7 +66,7 @@ func (c *call) deferMembers(slots ring.Slots) {
 // forwardDeferred gives an equal share of the deferred members to the member in slot, which has
 // just voted, if that is an anchor.
 func (c *call) forwardDeferred(slot int) {
-	if c.deferred == 0 || !c.target.anchors.Has(slot) || c.members[slot].attemptCount > 1 {
+	if c.deferred == 0 || !c.target.anchors.Has(slot) || c.members[slot].roundAttemptCount > 1 {
 		return
 	}
 	a := assignment{slot: slot}

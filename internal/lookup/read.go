@@ -18,6 +18,8 @@ const (
 	valueSourceCount = 2
 	readQuerySize    = 140
 	readByteBudget   = 128 << 10
+	// readBackoffStep lets the delay between rounds reach maxBackoff.
+	readBackoffStep = 5
 	// readFanout is the number of members for each forwarder.
 	readFanout = 8
 	// With more than burstThreshold reads in progress, a client sends each to a few forwarders
@@ -60,8 +62,10 @@ type read struct {
 
 	// valueQuota is the number of queries that have yet to ask for the value.
 	valueQuota int
-	// valueDueTimes holds when the outstanding requests for the value become overdue.
-	valueDueTimes map[message.Query]time.Duration
+	// valueRequests holds the outstanding requests for the value, and expectedVersion is the
+	// version of the next one.
+	valueRequests   map[message.Query]valueRequest
+	expectedVersion record.Version
 	// valueSources holds the members that were asked for the value alone, with that round plus 1.
 	valueSources map[identity.ID]int
 }
@@ -69,7 +73,7 @@ type read struct {
 // Get passes a version of key to onDone that is no older than the last saved write, nor than
 // any version that this client has returned or saved.
 func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
-	r := &read{onDone: onDone, valueQuota: 1, valueDueTimes: map[message.Query]time.Duration{}}
+	r := &read{onDone: onDone, valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
 	r.call = call{Client: c, operation: r, key: key, trace: newTracer(c.env, options.Trace)}
 	r.offer(c.cache.getRecord(key))
 	if r.hasBlob() {
@@ -80,7 +84,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 }
 
 func (r *read) acceptRoute(*route) {
-	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout}
+	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
 	if r.reads.getDemand() > burstThreshold {
 		r.policy.savesUpload, r.policy.fanout = true, burstFanout
 	}
@@ -90,13 +94,14 @@ func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) messa
 	query := &message.Read{QueryHeader: header, Key: r.key}
 	if r.valueQuota > 0 {
 		r.valueQuota--
-		query.WantValue, query.Known, r.valueDueTimes[query] = true, r.complete.version, dueAt
+		query.WantValue, query.Known = true, r.complete.version
+		r.valueRequests[query] = valueRequest{dueAt, r.expectedVersion}
 	}
 	return query
 }
 
 func (r *read) addRecord(from identity.ID, query message.Query, attachment *record.Record) {
-	delete(r.valueDueTimes, query)
+	delete(r.valueRequests, query)
 	if attachment == nil || attachment.Version().Compare(r.complete.version) <= 0 {
 		return
 	}

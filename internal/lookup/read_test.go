@@ -188,9 +188,11 @@ func TestGetIsMonotonic(t *testing.T) {
 	proof, old, unsaved := c.startGroup("*", 1, members), c.signValue("presence", 1), c.signValue("presence", 2)
 	c.storeRecord(old, members)
 	c.storeRecord(unsaved, members[:2])
-	members[0].delay, members[1].delay = 0, 0
 	reader := c.addReader(proof)
+	// Without this member, every quorum includes a holder of the unsaved record.
+	members[2].Pause()
 	c.requireRecord(reader, unsaved)
+	members[2].Resume()
 	killPeers(members[:2])
 	c.requireRecord(reader, unsaved)
 	c.requireRecord(c.addReader(proof), old)

@@ -26,18 +26,33 @@ func findCommonVersion(t *tally) (common record.Version) {
 	return common
 }
 
+// valueRequest is a query that asks for the value.
+type valueRequest struct {
+	dueAt time.Duration
+	// version is the receiver's vote, or zero if it had not voted.
+	version record.Version
+}
+
 // fetchValue asks members that voted for a newer version to produce it, unless they are so few
 // that a quorum is likely without them. It returns when the requests become overdue.
 func (r *read) fetchValue() (dueAt time.Duration) {
-	for _, requestDueAt := range r.valueDueTimes {
-		dueAt = max(dueAt, requestDueAt)
-	}
 	t := r.target
 	newer := t.filterStatus(message.VoteVersion) &^ listAtMost(t, r.complete.version)
-	if dueAt > r.env.Now() || newer == 0 || 4*newer.Count() <= t.voted.Count() && !t.isQuorum(t.voted) {
+	if newer == 0 || 4*newer.Count() <= t.voted.Count() && !t.isQuorum(t.voted) {
+		return 0
+	}
+	// A request for a rare version may have gone to a faulty member, and must not delay the others.
+	common := findCommonVersion(t)
+	isCommonHeld := common.Compare(r.complete.version) <= 0
+	for _, request := range r.valueRequests {
+		if isCommonHeld || request.version == common || request.version == (record.Version{}) {
+			dueAt = max(dueAt, request.dueAt)
+		}
+	}
+	if dueAt > r.env.Now() {
 		return dueAt
 	}
-	sources := r.rankValueSources(newer)
+	sources := r.rankValueSources(newer, common)
 	for _, slot := range sources[:min(len(sources), valueSourceCount)] {
 		dueAt = max(dueAt, r.requestValue(slot))
 	}
@@ -46,14 +61,13 @@ func (r *read) fetchValue() (dueAt time.Duration) {
 
 // rankValueSources returns the voters that were not asked in this round. Those of the most
 // common version come first, unless they can only repeat a pruned record.
-func (r *read) rankValueSources(voters ring.Slots) []int {
+func (r *read) rankValueSources(voters ring.Slots, common record.Version) []int {
 	t := r.target
 	for slot := range voters.All() {
 		if r.valueSources[t.config.Members[slot].ID] > r.round {
 			voters = voters.Without(slot)
 		}
 	}
-	common := findCommonVersion(t)
 	return r.router.rankMembers(t.route, voters, func(slot int) time.Duration {
 		if vote := t.votes[slot]; vote.Version != common || vote.Expired && vote.Version == r.pruned.version {
 			return time.Second
@@ -68,7 +82,7 @@ func (r *read) requestValue(slot int) time.Duration {
 	if r.valueSources == nil {
 		r.valueSources = map[identity.ID]int{}
 	}
-	r.valueSources[id], r.valueQuota = r.round+1, 1
+	r.valueSources[id], r.valueQuota, r.expectedVersion = r.round+1, 1, r.target.votes[slot].Version
 	r.sentBytes += recordReplySize
 	r.trace.emit(TraceQuery, id, "request sequence %d", r.target.votes[slot].Version.Sequence)
 	return r.send(assignment{slot: slot})
