@@ -20,5 +20,6 @@ func (t *Endpoint) ChargeOverhead(byteCount int) {
 	traffic := t.stats.Sent[tunnelClassName]
 	traffic.Bytes += uint64(byteCount)
 	t.stats.Sent[tunnelClassName] = traffic
+	t.uplink.refillTokens()
 	t.uplink.tokens -= float64(byteCount)
 }
