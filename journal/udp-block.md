@@ -29,7 +29,7 @@ charges every loss a full retransmission timeout and has no congestion window.
 ## Decision
 
 Gateways, because a cold client can reach every member after one handshake. For running peers the runs show no
-winner. The cold p99 of blocked clients is still above 2 s. Their slowest lookups mostly start from an outdated
+winner. The cold p99 of blocked clients is still above 2 s. Many of their slowest lookups start from an outdated
 route, which also delays clients with UDP. The slot counts vary too much to show whether the share is proportional.
 
 With the first version of the gateways, the unchanged reference scenario with 500 simulated peers had a lookup p99 of
