@@ -57,12 +57,31 @@ client in a ring of 32 groups (`BenchmarkLogin`):
 | The same, at most 40 reads in flight | 870 / 2,843 | 20.6 kB |
 | The same, 3 forwarders instead of 4 | 750 / 2,192 | 22.7 kB |
 
+## Failing calls
+
+Retry rounds first asked every missing member again and searched for a new route each time. With 640 real processes,
+a partition or a full restart then saturated the CPU, and the network did not recover. Rounds now probe 3 members and
+widen only on useful votes, a call refreshes its route once, and the retry budget is a client's normal query rate,
+refunded on success. A read that stays unavailable for 10 s costs 68 to 227 datagrams, against 112 to 138 for a normal
+one (`TestUnavailableReadCostsAtMostTwoReads`).
+
+The read figures of `BenchmarkCall` did not change. The p99 of `BenchmarkLogin` rose from 2,128 to 3,260 ms, with the
+same median. The first version ranked probes by attempts only, and could time out with exactly 21 colluders, because it
+kept asking the liars.
+
+A second wrong guess was that a demand for work is honest once a round has failed. One colluder could then cost a writer
+2^24 hashes after any handoff pause. Demands above 16 bits now need more than f members.
+
 ## Result
 
 | Simulator, 500 peers, 100 s | Lookups | Without cold and login | Login | Writes |
 |---|---|---|---|---|
 | `open_network.toml` | 151 / 216 | | | 218 / 406 |
 | `reference.toml`, cut as above | 229 / 672 | 228 / 478 | 626 / 1,081 | 256 / 1,000 |
+| The same after the retry changes | 231 / 826 | | | 263 / 2,494 |
+
+The first two rows precede the retry changes. Membership and transport code also changed before the last one, and each
+write p99 rests on three samples, so the cause of the difference is not isolated.
 
 Two targets are missed. Logins are over 2% of the reads in that run and are limited by the uplink, so they set the p99
 with NAT. And 49 direct exchanges plus one value are already 12.6 kB; less needs shorter keys and versions in votes,
