@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
@@ -28,7 +27,7 @@ type Agent struct {
 }
 
 // New returns the agent of n.
-func New(_ env.Env, n *node.Node, setup *world.Setup) *Agent {
+func New(n *node.Node, setup *world.Setup) *Agent {
 	return &Agent{node: n, setup: setup, ownerKeys: map[int]*identity.Key{}}
 }
 

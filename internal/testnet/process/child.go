@@ -146,7 +146,7 @@ func (c *child) startDaemon() (err error) {
 	}
 	c.host = c.daemon
 	c.daemon.Do(func(n *node.Node) {
-		c.agent = agent.New(c.daemon.Env(), n, c.Setup)
+		c.agent = agent.New(n, c.Setup)
 		if c.colluder != nil {
 			c.colluder.Attach(n)
 		}

@@ -89,7 +89,7 @@ func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	p.agent = agent.New(p.host, p.peer.Node, b.setup)
+	p.agent = agent.New(p.peer.Node, b.setup)
 	if m.hasOldDisk {
 		m.hasOldDisk = false
 		b.monitor.MarkOldDisk(p.peer.ID())
