@@ -1,0 +1,150 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+type outcome string
+
+const (
+	outcomeOK       outcome = "ok" // A write was saved, or a get returned a value or a tombstone.
+	outcomeNotFound outcome = "not_found"
+	// outcomeUnavailable is status 503 or exit code 4. Such a write may still take effect.
+	outcomeUnavailable outcome = "unavailable"
+	outcomeSuperseded  outcome = "superseded"
+	outcomeInvalid     outcome = "invalid"
+	// outcomeAborted is a connection error: the client's own daemon was down.
+	outcomeAborted outcome = "aborted"
+	// outcomeUnexpected is any other response.
+	outcomeUnexpected outcome = "unexpected"
+)
+
+// version orders the records of one key. The zero version is an absent key.
+type version struct {
+	Sequence uint64
+	Hash     string
+}
+
+func (v version) compare(other version) int {
+	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), cmp.Compare(v.Hash, other.Hash))
+}
+
+// operation is one request and its response. Times count from the start of the run.
+type operation struct {
+	// Client names one process: a restarted daemon is a new client.
+	Client, Name string
+	IsWrite      bool
+	// IsForged marks a write with an invalid signature, and IsAudit a get after the last fault.
+	IsForged, IsAudit bool
+	Start, End        time.Duration
+	Outcome           outcome
+	Detail            string
+	// Version, Value and IsTombstone describe the record that was sent or returned. Version is
+	// zero for a failed write that the server signed.
+	Version     version
+	Value       string
+	IsTombstone bool
+}
+
+func (o operation) isSaved() bool { return o.IsWrite && o.Outcome == outcomeOK }
+
+func (o operation) isAnswer() bool {
+	return !o.IsWrite && (o.Outcome == outcomeOK || o.Outcome == outcomeNotFound)
+}
+
+type interval struct{ Start, End time.Duration }
+
+// history is everything that a run recorded.
+type history struct {
+	Owner      []byte
+	Operations []operation
+	// NoQuorum holds the intervals in which fewer peers ran than a majority of one group.
+	NoQuorum []interval
+	// Outages holds the intervals from a loss of more than f members until every group had healed.
+	Outages []interval
+}
+
+// violation is an operation that breaks a promise.
+type violation struct{ Promise, Detail string }
+
+// checkHistory returns the violations in h.
+func checkHistory(h history) (violations []violation) {
+	operationsByName := map[string][]operation{}
+	for _, o := range h.Operations {
+		operationsByName[o.Name] = append(operationsByName[o.Name], o)
+	}
+	for _, o := range h.Operations {
+		report := func(promise, format string, arguments ...any) {
+			violations = append(violations, violation{promise, fmt.Sprintf("%+v: ", o) + fmt.Sprintf(format, arguments...)})
+		}
+		h.checkOutcome(o, report)
+		h.checkAuthenticity(o, operationsByName[o.Name], report)
+		checkOrder(o, operationsByName[o.Name], report)
+	}
+	return violations
+}
+
+type reportFunc func(promise, format string, arguments ...any)
+
+// checkOutcome checks that o succeeded only with a quorum, and that a get failed only without one.
+func (h history) checkOutcome(o operation, report reportFunc) {
+	hadNoQuorum := slices.ContainsFunc(h.NoQuorum, func(i interval) bool { return i.Start <= o.Start && o.End <= i.End })
+	overlapsOutage := slices.ContainsFunc(h.Outages, func(i interval) bool { return i.Start <= o.End && o.Start <= i.End })
+	switch {
+	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged:
+		report("API", "the response is not documented for this request")
+	case o.isSaved() && hadNoQuorum:
+		report("P1", "saved while less than a majority ran")
+	case o.isAnswer() && hadNoQuorum:
+		report("P4", "answered while less than a majority ran")
+	case o.IsAudit && !o.isAnswer():
+		report("P2", "the key is unreadable after the last fault")
+	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage:
+		report("P6", "unavailable with at most f faulty members")
+	}
+}
+
+// checkAuthenticity checks that the record of a successful operation is one that the owner sent.
+func (h history) checkAuthenticity(o operation, sameKey []operation, report reportFunc) {
+	if o.Outcome != outcomeOK {
+		return
+	}
+	if expected := hashHeader(encodeHeader(h.Owner, o)); o.Version.Hash != expected {
+		report("P3", "the record hash of the content is %s", expected)
+	}
+	if !slices.ContainsFunc(sameKey, func(write operation) bool {
+		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
+			// A put that the server signs may have had attempts with lower sequence numbers.
+			(write.Version == version{} || o.Version.compare(write.Version) <= 0)
+	}) {
+		report("P3", "the owner had not sent this record")
+	}
+}
+
+// checkOrder compares o with the other operations of its key.
+func checkOrder(o operation, sameKey []operation, report reportFunc) {
+	for _, other := range sameKey {
+		if o.isSaved() && other.isSaved() && o.Version.Sequence == other.Version.Sequence && o.Version != other.Version {
+			report("P1", "another record was saved with the same sequence: %+v", other)
+		}
+		if other.End >= o.Start || o.Version.compare(other.Version) >= 0 {
+			continue
+		}
+		switch {
+		case o.isSaved() && other.isSaved():
+			report("P1", "saved below the earlier write %+v", other)
+		case o.isAnswer() && other.isSaved() && o.IsAudit:
+			report("P2", "lost the write %+v", other)
+		case o.isAnswer() && other.isSaved():
+			report("P4", "older than the saved write %+v", other)
+		case o.isAnswer() && other.isAnswer() && o.Client == other.Client:
+			report("P7", "older than the earlier answer %+v", other)
+		default:
+			continue
+		}
+		return
+	}
+}

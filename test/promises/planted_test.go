@@ -1,0 +1,120 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The indexes of the operations of buildValidHistory.
+const (
+	earlyGet = iota
+	firstPut
+	secondPut
+	getOfSecond
+	unknownPut
+	getOfUnknown
+	otherClientGet
+	forgedPut
+	savedDelete
+	auditGet
+)
+
+// buildValidHistory returns sequential operations on one key, each 1 s long, 10 s apart.
+func buildValidHistory() history {
+	h := history{Owner: make([]byte, 32), Operations: []operation{
+		earlyGet:       {Client: "a", Outcome: outcomeNotFound},
+		firstPut:       {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 1}, Value: "one"},
+		secondPut:      {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 2}, Value: "two"},
+		getOfSecond:    {Client: "a", Outcome: outcomeOK, Version: version{Sequence: 2}, Value: "two"},
+		unknownPut:     {Client: "w", IsWrite: true, Outcome: outcomeUnavailable, Version: version{Sequence: 3}, Value: "three"},
+		getOfUnknown:   {Client: "a", Outcome: outcomeOK, Version: version{Sequence: 3}, Value: "three"},
+		otherClientGet: {Client: "b", Outcome: outcomeOK, Version: version{Sequence: 2}, Value: "two"},
+		forgedPut:      {Client: "w", IsWrite: true, IsForged: true, Outcome: outcomeInvalid, Version: version{Sequence: 9}, Value: "forged"},
+		savedDelete:    {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 4}, IsTombstone: true},
+		auditGet:       {Client: "c", IsAudit: true, Outcome: outcomeOK, Version: version{Sequence: 4}, IsTombstone: true},
+	}}
+	for index := range h.Operations {
+		o := &h.Operations[index]
+		o.Name, o.Start = "key", time.Duration(index)*10*time.Second
+		o.End = o.Start + time.Second
+		if o.Version.Sequence != 0 {
+			o.Version.Hash = hashHeader(encodeHeader(h.Owner, *o))
+		}
+	}
+	return h
+}
+
+// copyRecord makes the operation at index target carry the record of the one at index source.
+func (h *history) copyRecord(target, source int) {
+	to, from := &h.Operations[target], h.Operations[source]
+	to.Version, to.Value, to.IsTombstone = from.Version, from.Value, from.IsTombstone
+}
+
+func (h *history) setFailure(index int, result outcome) {
+	h.copyRecord(index, earlyGet)
+	h.Operations[index].Outcome = result
+}
+
+func (h *history) getIntervals(index int) []interval {
+	return []interval{{h.Operations[index].Start, h.Operations[index].End}}
+}
+
+func listPromises(violations []violation) (promises []string) {
+	for _, v := range violations {
+		promises = append(promises, v.Promise)
+	}
+	slices.Sort(promises)
+	return slices.Compact(promises)
+}
+
+func TestCheckerAcceptsValidHistories(t *testing.T) {
+	h := buildValidHistory()
+	assert.Empty(t, checkHistory(h))
+
+	h.copyRecord(getOfSecond, firstPut)
+	h.Operations[getOfSecond].Start = h.Operations[secondPut].Start
+	assert.Empty(t, checkHistory(h), "a get may miss a concurrent write")
+
+	h.setFailure(getOfSecond, outcomeUnavailable)
+	h.Outages = h.getIntervals(getOfSecond)
+	assert.Empty(t, checkHistory(h), "a get may fail during an outage")
+}
+
+func TestCheckerFindsPlantedViolations(t *testing.T) {
+	for _, test := range []struct {
+		promise, name string
+		plant         func(h *history)
+	}{
+		{"P1", "saved without a majority", func(h *history) { h.NoQuorum = h.getIntervals(secondPut) }},
+		{"P1", "replay saved", func(h *history) {
+			h.copyRecord(forgedPut, firstPut)
+			h.Operations[forgedPut].IsForged, h.Operations[forgedPut].Outcome = false, outcomeOK
+		}},
+		{"P1", "one sequence saved twice", func(h *history) {
+			twin := h.Operations[firstPut]
+			twin.Value = "twin"
+			twin.Version.Hash = hashHeader(encodeHeader(h.Owner, twin))
+			h.Operations = append(h.Operations, twin)
+		}},
+		{"P2", "tombstone lost", func(h *history) { h.copyRecord(auditGet, secondPut) }},
+		{"P2", "key unreadable", func(h *history) { h.setFailure(auditGet, outcomeUnavailable) }},
+		{"P3", "value altered", func(h *history) { h.Operations[getOfSecond].Value = "one" }},
+		{"P3", "forged record returned", func(h *history) { h.copyRecord(auditGet, forgedPut) }},
+		{"P3", "record returned before it was sent", func(h *history) { h.copyRecord(otherClientGet, savedDelete) }},
+		{"P4", "rollback", func(h *history) { h.copyRecord(getOfSecond, firstPut) }},
+		{"P4", "false not found", func(h *history) { h.setFailure(getOfSecond, outcomeNotFound) }},
+		{"P4", "answered without a majority", func(h *history) { h.NoQuorum = h.getIntervals(earlyGet) }},
+		{"P6", "unavailable with a quorum", func(h *history) { h.setFailure(getOfSecond, outcomeUnavailable) }},
+		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
+		{"API", "undocumented response", func(h *history) { h.setFailure(getOfSecond, outcomeUnexpected) }},
+	} {
+		t.Run(test.promise+" "+test.name, func(t *testing.T) {
+			h := buildValidHistory()
+			test.plant(&h)
+			assert.Equal(t, []string{test.promise}, listPromises(checkHistory(h)))
+		})
+	}
+}

@@ -1,0 +1,195 @@
+//go:build unix
+
+package promises
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	shortFault = 1500 * time.Millisecond
+	// longFault is longer than failure detection with the heartbeat of a local network.
+	longFault = 5 * time.Second
+	// maxRoundDuration bounds the load of one round.
+	maxRoundDuration     = 10 * time.Minute
+	maxPrintedViolations = 10
+)
+
+// run is one workload and the faults that are injected into it.
+type run struct {
+	*workload
+	history history
+	// backedUpPeers have a copy of an earlier disk.
+	backedUpPeers []*process
+	faultCount    int
+}
+
+// faults run in this order. Each starts from full groups, and all but killAllProcesses make at
+// most faultLimit members of a group faulty.
+var faults = []struct {
+	name   string
+	inject func(*run)
+}{
+	{"kill and restart", (*run).restartWithIntactDisks},
+	{"old disks, same epoch", (*run).restartWithOldDisks},
+	{"pause", (*run).pauseMembers},
+	{"supervisor down, members replaced", (*run).replaceMembersWithoutSupervisor},
+	{"supervisor from its key, empty disks", (*run).restartWithEmptyDisks},
+	{"old disks, earlier epoch", (*run).restartWithOldDisks},
+	{"all killed", (*run).killAllProcesses},
+}
+
+// chooseMembers returns faultLimit active members of one group. The groups take turns.
+func (r *run) chooseMembers() (members []*process) {
+	prefix := fmt.Sprintf("%d*", r.faultCount%groupCount)
+	r.waitUntil(func() error {
+		members = nil
+		for index := range r.peers {
+			p := r.peers[(index+r.faultCount*faultLimit)%len(r.peers)]
+			slots, err := p.fetchSlots()
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(slots, func(s slot) bool { return s.Prefix == prefix && s.State == "active" }) {
+				members = append(members, p)
+			}
+		}
+		if len(members) < faultLimit {
+			return fmt.Errorf("group %s has %d active members", prefix, len(members))
+		}
+		return nil
+	})
+	return members[:faultLimit]
+}
+
+func (r *run) restartWithIntactDisks() {
+	r.backedUpPeers = r.chooseMembers()
+	r.killProcesses(r.backedUpPeers...)
+	for _, p := range r.backedUpPeers {
+		r.backUpDisk(p)
+	}
+	time.Sleep(shortFault)
+	r.restartProcesses(r.backedUpPeers...)
+}
+
+func (r *run) restartWithOldDisks() {
+	r.killProcesses(r.backedUpPeers...)
+	for _, p := range r.backedUpPeers {
+		r.restoreDisk(p)
+	}
+	r.restartProcesses(r.backedUpPeers...)
+}
+
+func (r *run) pauseMembers() {
+	members := r.chooseMembers()
+	r.sendSignal(syscall.SIGSTOP, members...)
+	time.Sleep(longFault)
+	r.sendSignal(syscall.SIGCONT, members...)
+}
+
+func (r *run) replaceMembersWithoutSupervisor() {
+	members := r.chooseMembers()
+	r.killProcesses(r.supervisor)
+	r.killProcesses(members...)
+	r.waitUntilHealed()
+	r.restartProcesses(members...)
+}
+
+func (r *run) restartWithEmptyDisks() {
+	members := r.chooseMembers()
+	r.eraseDisk(r.supervisor, "supervisor.key")
+	r.restartProcesses(r.supervisor)
+	r.killProcesses(members...)
+	for _, p := range members {
+		r.eraseDisk(p)
+	}
+	r.restartProcesses(members...)
+}
+
+// killAllProcesses restarts less than a majority first, and the supervisor only after the ring has healed.
+func (r *run) killAllProcesses() {
+	outage := interval{Start: r.getTime()}
+	r.killProcesses(append([]*process{r.supervisor}, r.peers...)...)
+	noQuorum := interval{Start: r.getTime()}
+	r.restartProcesses(r.peers[:majority-1]...)
+	time.Sleep(2 * shortFault)
+	noQuorum.End = r.getTime()
+	r.restartProcesses(r.peers[majority-1:]...)
+	r.history.NoQuorum = append(r.history.NoQuorum, noQuorum)
+	defer func() {
+		outage.End = r.getTime()
+		r.history.Outages = append(r.history.Outages, outage)
+	}()
+	r.waitUntilHealed()
+	r.restartProcesses(r.supervisor)
+}
+
+// waitUntilProgress waits until new operations have saved and read each hot key, so that no fault
+// passes for lack of load.
+func (r *run) waitUntilProgress() {
+	start := r.getTime()
+	r.waitUntil(func() error {
+		operations := slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start })
+		for index := range hotKeyCount {
+			name := fmt.Sprintf("hot-%d", index)
+			if !slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isSaved() }) ||
+				!slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isAnswer() }) {
+				return fmt.Errorf("key %s has not been both saved and read since %s", name, start)
+			}
+		}
+		return nil
+	})
+}
+
+// checkRun saves the history in the network's directory and reports its violations.
+func (r *run) checkRun() {
+	r.history.Owner, r.history.Operations = r.getOwner(), r.listOperations()
+	encoded, err := json.Marshal(r.history)
+	require.NoError(r.t, err)
+	require.NoError(r.t, os.WriteFile(filepath.Join(r.directory, "promises.json"), encoded, 0o600))
+	counts := map[string]int{}
+	for _, o := range r.history.Operations {
+		counts[map[bool]string{false: "get", true: "write"}[o.IsWrite]+"/"+string(o.Outcome)]++
+	}
+	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)
+	violations := checkHistory(r.history)
+	assert.Empty(r.t, listPromises(violations), "%d violations", len(violations))
+	for _, v := range violations[:min(len(violations), maxPrintedViolations)] {
+		r.t.Logf("%s: %s", v.Promise, v.Detail)
+	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	roundCount, err := strconv.Atoi(cmp.Or(os.Getenv("POLLEN_PROMISE_ROUNDS"), "1"))
+	require.NoError(t, err, "POLLEN_PROMISE_ROUNDS")
+	n := startNetwork(t, cmp.Or(os.Getenv("POLLEN_PROMISE_DIR"), t.TempDir()))
+	n.waitUntilHealed()
+	r := &run{workload: &workload{network: n, startedAt: time.Now()}}
+	// The history is checked even if the ring fails to heal.
+	defer r.checkRun()
+	stopLoad := r.startLoad(time.Duration(roundCount) * maxRoundDuration)
+	defer stopLoad()
+	r.waitUntilProgress()
+	for ; r.faultCount < roundCount*len(faults); r.faultCount++ {
+		fault := faults[r.faultCount%len(faults)]
+		t.Logf("%6.1f s: %s", r.getTime().Seconds(), fault.name)
+		fault.inject(r)
+		r.waitUntilHealed()
+		r.waitUntilProgress()
+	}
+	stopLoad()
+	t.Logf("%6.1f s: audit", r.getTime().Seconds())
+	r.auditKeys()
+}

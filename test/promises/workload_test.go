@@ -1,0 +1,131 @@
+//go:build unix
+
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Every client writes the hot keys. A cold key is written once, so no later write hides its loss.
+	hotKeyCount = 6
+	// Each process of a command costs more than a request, so commands are rarer.
+	requestInterval, commandInterval = 20 * time.Millisecond, 250 * time.Millisecond
+	maxRequestsInFlight              = 512
+	maxCommandsInFlight              = 4
+	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
+	getTimeout = 30 * time.Second
+)
+
+// writeTimeouts includes values that interrupt a write, so that only some members hold it.
+var writeTimeouts = []time.Duration{time.Millisecond, 3 * time.Millisecond, time.Second, 5 * time.Second, 5 * time.Second}
+
+// workload sends operations to a network and records them.
+type workload struct {
+	*network
+	startedAt                    time.Time
+	operationCount, coldKeyCount atomic.Int64
+
+	mutex      sync.Mutex
+	operations []operation
+}
+
+func (w *workload) getTime() time.Duration { return time.Since(w.startedAt) }
+
+// recordOperation performs o through call. o is its own client unless call names one.
+func (w *workload) recordOperation(o operation, call func(*operation)) {
+	o.Client, o.Start = fmt.Sprintf("single-%d", w.operationCount.Add(1)), w.getTime()
+	call(&o)
+	o.End = w.getTime()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.operations = append(w.operations, o)
+}
+
+func (w *workload) listOperations() []operation {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Clone(w.operations)
+}
+
+// chooseOperation returns a get, put or delete, and its timeout.
+func (w *workload) chooseOperation(random *rand.Rand) (operation, time.Duration) {
+	o := operation{Name: fmt.Sprintf("hot-%d", random.IntN(hotKeyCount))}
+	switch percentile := random.IntN(100); {
+	case percentile < 40:
+		return o, getTimeout
+	case percentile < 60:
+		o.Name = fmt.Sprintf("cold-%d", random.Int64N(w.coldKeyCount.Load()+1))
+		return o, getTimeout
+	case percentile < 65:
+		o.IsTombstone = true
+	case percentile < 75:
+		o.Name = fmt.Sprintf("cold-%d", w.coldKeyCount.Add(1))
+	}
+	if o.IsWrite = true; !o.IsTombstone {
+		o.Value = fmt.Sprintf("%0*x", 16+random.IntN(2000), random.Uint64())
+	}
+	return o, writeTimeouts[random.IntN(len(writeTimeouts))]
+}
+
+// chooseRequest returns a random request to a random daemon, which may be down or paused.
+func (w *workload) chooseRequest(random *rand.Rand) func() {
+	o, timeout := w.chooseOperation(random)
+	if o.Value != "" && random.IntN(3) == 0 {
+		// The clock is up to 1 s off and has 100 ms steps, so sequence numbers collide and go back.
+		milliseconds := (time.Now().UnixMilli()/100 + random.Int64N(20) - 10) * 100
+		o.Version.Sequence, o.IsForged = uint64(milliseconds)<<8, random.IntN(10) == 0
+	}
+	peer := w.peers[random.IntN(len(w.peers))]
+	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
+}
+
+func (w *workload) chooseCommand(random *rand.Rand) func() {
+	o, timeout := w.chooseOperation(random)
+	return func() { w.recordOperation(o, func(o *operation) { w.callCommand(o, timeout) }) }
+}
+
+// generateLoad starts one operation per period, unless maxInFlight are running, until ctx ends.
+func generateLoad(ctx context.Context, period time.Duration, maxInFlight int, choose func(*rand.Rand) func()) {
+	random, permits := rand.New(rand.NewPCG(1, uint64(period))), make(chan struct{}, maxInFlight)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for ; ctx.Err() == nil; time.Sleep(period) {
+		permits <- struct{}{}
+		perform := choose(random)
+		running.Go(func() {
+			perform()
+			<-permits
+		})
+	}
+}
+
+// startLoad runs the workload for at most maxDuration. stopLoad waits for the operations in flight.
+func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), maxDuration)
+	var generators sync.WaitGroup
+	generators.Go(func() { generateLoad(ctx, requestInterval, maxRequestsInFlight, w.chooseRequest) })
+	generators.Go(func() { generateLoad(ctx, commandInterval, maxCommandsInFlight, w.chooseCommand) })
+	return func() {
+		cancel()
+		generators.Wait()
+	}
+}
+
+// auditKeys reads each key that the workload has used.
+func (w *workload) auditKeys() {
+	isAudited := map[string]bool{}
+	for index, o := range w.listOperations() {
+		if !isAudited[o.Name] {
+			isAudited[o.Name] = true
+			peer := w.peers[index%len(w.peers)]
+			w.recordOperation(operation{Name: o.Name, IsAudit: true}, func(o *operation) { w.callAPI(peer, o, getTimeout) })
+		}
+	}
+}
