@@ -11,27 +11,28 @@ import (
 func (r *Report) FormatTables() string {
 	var text strings.Builder
 	text.WriteString("| Condition | System | Lookup p50 / p99, ms | Correct lookups | Stale / missing / wrong " +
-		"| Write p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup |\n|---|---|--:|--:|--:|--:|--:|--:|--:|\n")
+		"| Write p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup | Late datagrams |\n" +
+		"|---|---|--:|--:|--:|--:|--:|--:|--:|--:|\n")
 	for index, condition := range workload.Conditions {
 		for _, system := range r.Systems {
 			lookups, writes := system.Conditions[index].Lookups, system.Conditions[index].Writes
 			count := float64(lookups.OperationCount())
-			fmt.Fprintf(&text, "| %s | %s | %s | %s | %d / %d / %d | %s | %s | %.1f | %.1f |\n",
+			fmt.Fprintf(&text, "| %s | %s | %s | %s | %d / %d / %d | %s | %s | %.1f | %.1f | %.1f%% |\n",
 				condition.Name, system.Name, r.formatLatencies(lookups), formatCorrectShare(lookups),
 				lookups.StaleCount, lookups.MissingCount, lookups.WrongCount, r.formatLatencies(writes), formatCorrectShare(writes),
-				float64(lookups.Bytes)/1000/count, lookups.CPUSeconds*1000/count)
+				float64(lookups.Bytes)/1000/count, lookups.CPUSeconds*1000/count,
+				100*float64(lookups.LateDatagrams+writes.LateDatagrams)/float64(lookups.Datagrams+writes.Datagrams))
 		}
 	}
 	text.WriteString("\n| System | Idle bytes/s per node | Idle CPU per node | kB per lookup, less idle | CPU ms per lookup, less idle " +
-		"| Late datagrams |\n|---|--:|--:|--:|--:|--:|\n")
+		"|\n|---|--:|--:|--:|--:|\n")
 	for _, system := range r.Systems {
 		idle, lookups := system.Idle, system.Conditions[0].Lookups
 		nodeSeconds, count := idle.Seconds*float64(r.Options.NodeCount), float64(lookups.OperationCount())
 		idleScale := lookups.Seconds / idle.Seconds
-		fmt.Fprintf(&text, "| %s | %.0f | %.3f%% | %.1f | %.1f | %.1f%% |\n", system.Name,
+		fmt.Fprintf(&text, "| %s | %.0f | %.3f%% | %.1f | %.1f |\n", system.Name,
 			float64(idle.Bytes)/nodeSeconds, 100*idle.CPUSeconds/nodeSeconds,
-			(float64(lookups.Bytes)-float64(idle.Bytes)*idleScale)/1000/count, (lookups.CPUSeconds-idle.CPUSeconds*idleScale)*1000/count,
-			100*computeLateShare(system.Result))
+			(float64(lookups.Bytes)-float64(idle.Bytes)*idleScale)/1000/count, (lookups.CPUSeconds-idle.CPUSeconds*idleScale)*1000/count)
 	}
 	return text.String()
 }
@@ -48,13 +49,4 @@ func (r *Report) formatLatencies(phase workload.Phase) string {
 
 func formatCorrectShare(phase workload.Phase) string {
 	return fmt.Sprintf("%.1f%%", 100*float64(phase.CorrectCount)/float64(phase.OperationCount()))
-}
-
-func computeLateShare(result workload.Result) float64 {
-	var lateCount, totalCount uint64
-	for _, condition := range result.Conditions {
-		lateCount += condition.Writes.LateDatagrams + condition.Lookups.LateDatagrams
-		totalCount += condition.Writes.Datagrams + condition.Lookups.Datagrams
-	}
-	return float64(lateCount) / float64(max(totalCount, 1))
 }
