@@ -202,7 +202,7 @@ func TestSettingPrecedence(t *testing.T) {
 func TestConfigurationErrorsNameTheKey(t *testing.T) {
 	s := newShell(t)
 	for content, expected := range map[string]string{
-		"net_file = 'a'":            `unknown key "net_file"`,
+		"net_file = 'a'":           `unknown key "net_file"`,
 		"[get]\nlisten = ':1'":     `unknown key "get.listen"`,
 		"[peers]":                  `unknown key "peers"`,
 		"discard_records = true":   `unknown key "discard_records"`,
