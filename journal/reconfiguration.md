@@ -59,3 +59,29 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
   a decided epoch, neither successor can complete. A second order is allowed if it replaces the first one's successor too.
 - A merge in which the upper half yields first leaves it frozen for ever if the lower half splits meanwhile. The lower
   half commits first.
+
+## Wrong guesses, found with real processes
+
+- **Routes were published at the decision.** A group of 25 that doubled needed minutes for its handoff. Members handed out
+  the new configuration at once, new clients knew nothing else, and success fell to 39% although the old members still
+  answered. A configuration is now a route only once a quorum is ready. The same growth then had no failed lookup in
+  simulation.
+- **We blamed the congestion window** for that slow handoff: learners fetched 310 MB where 140 MB would do. A larger minimum
+  window (321 MB) and one shared copy per prefix (356 MB) changed nothing. The cause was the supervisor: a small network got a
+  new list every few seconds, each named other candidates, and no learner ever finished. It now waits up to 3 minutes for a
+  list to be used. The group then reached 64 members and split within the 190 s run. We kept both other changes, but have
+  no measurement of their own gain.
+- **Batching single vacancies for 60 s** rarely found a second one (0.16 expected), and left a group short at the 3-minute
+  mark after a storm. Agreement now starts when three quarters of the learners are done.
+- **Retries fed on themselves.** With 640 processes on 8 cores, a full restart or a 50/50 partition took the CPU from 35% to
+  100%, and success stayed at 0% for minutes after the fault. Three changes went in together: cheap failing lookups, at most one
+  report per 5 s, and one probe instead of five for a known suspect. With 512 processes both then healed within 60 s.
+
+## Found by an independent review
+
+- One unauthenticated recovery request without predecessors crashed any member.
+- The proposer came from the configuration hash, which the previous proposer could grind through its own address. It now
+  comes from the epoch.
+- A recovery order replayed after its handoff had completed sealed a healthy group for 3 minutes.
+- Left open: a yield that only colluders have seen, shown to the lower half after the upper half was recovered and before the
+  lower half has heard of that, stalls the lower half's writes until an operator reopens the range.

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -31,11 +30,6 @@ type agreement struct {
 	proposed *ring.Config
 
 	cancelRound env.Cancel
-}
-
-// findProposer returns the slot that proposes in round. The first one changes every epoch.
-func (m *membership) findProposer(round uint64) int {
-	return int((uint64(binary.BigEndian.Uint32(m.hash[:])) + round) % uint64(m.config.Size()))
 }
 
 func (m *membership) getLockRound() uint64 {
@@ -105,7 +99,7 @@ func (m *membership) startRoundTimer() {
 		return
 	}
 	timeout := min(roundTimeout+roundTimeout/2*time.Duration(min(m.round-1, 64)), maxRoundTimeout)
-	if m.listVacantSlots().Has(m.findProposer(m.round)) {
+	if m.listVacantSlots().Has(m.config.FindProposer(m.round)) {
 		timeout = 0
 	}
 	m.cancelRound = m.env.After(timeout, func() {
@@ -117,7 +111,7 @@ func (m *membership) startRoundTimer() {
 }
 
 func (m *membership) propose() {
-	if m.findProposer(m.round) != m.slot || m.prevote.Round >= m.round {
+	if m.config.FindProposer(m.round) != m.slot || m.prevote.Round >= m.round {
 		return
 	}
 	if m.lock != nil {
@@ -133,7 +127,7 @@ func (m *membership) propose() {
 
 // findProposerVote returns the prevote of the current round's proposer, or nil.
 func (m *membership) findProposerVote() *ring.Statement {
-	if vote := m.pool.get(ring.ClaimPrevote, m.findProposer(m.round)); vote != nil && vote.Round == m.round {
+	if vote := m.pool.get(ring.ClaimPrevote, m.config.FindProposer(m.round)); vote != nil && vote.Round == m.round {
 		return vote
 	}
 	return nil

@@ -23,9 +23,9 @@ type candidateState struct {
 }
 
 // inviteCandidates invites the chosen candidates, and also those that come next if the locally
-// failed ones are skipped, so that learners start before a majority has reported. It reports
-// whether three quarters of the chosen have copied the range; the rest can catch up as members.
-func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) bool {
+// failed ones are skipped, so that learners start before a majority has reported. It returns
+// the number of chosen candidates that have not copied the range, and whether all have answered.
+func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) (laggingCount int, haveAnswered bool) {
 	// With no candidate left, the failed ones get another chance after each batch interval.
 	if m.candidates.list != list || m.lacksCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
@@ -35,12 +35,13 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
 		m.invite(index)
 	}
-	lagging := slices.DeleteFunc(slices.Clone(chosen), func(index uint16) bool {
-		return m.candidates.states[index].copied
-	})
-	// A candidate that has not answered yet may have failed, and would take its slot as a vacancy.
-	hasUnanswered := slices.ContainsFunc(lagging, func(index uint16) bool { return !m.candidates.states[index].answered })
-	return !hasUnanswered && 4*len(lagging) <= len(chosen)
+	haveAnswered = true
+	for _, index := range chosen {
+		if state := m.candidates.states[index]; !state.copied {
+			laggingCount, haveAnswered = laggingCount+1, haveAnswered && state.answered
+		}
+	}
+	return laggingCount, haveAnswered
 }
 
 func (m *membership) invite(index uint16) {

@@ -34,7 +34,7 @@ func (m *membership) push(statement *ring.Statement) {
 	update := &message.Update{Tag: m.tag, Statements: []*ring.Statement{statement}}
 	audience := []*view{m.view}
 	switch {
-	case statement.Kind == ring.ClaimPrevote && m.findProposer(statement.Round) == m.slot:
+	case statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot:
 		update.Proposal, update.Lock = m.proposal, m.lock
 	case statement.Kind == ring.ClaimReady:
 		audience = append(audience, m.predecessors...)

@@ -86,6 +86,7 @@ func (m *membership) isLingerOver() bool {
 func (m *membership) advanceHandoff() {
 	for _, v := range append(m.listReplacements(), m.view) {
 		v.updateActivation()
+		m.publishRoute(v)
 	}
 	if m.proof != nil && m.promised == nil {
 		m.acquireState()

@@ -60,6 +60,7 @@ type Manager struct {
 	views       map[message.Tag]*view
 	memberships []*membership
 	learners    []*learner
+	copies      map[keyspace.Prefix]*rangeCopy
 	lists       []*ring.CandidateList
 	// floors are the dropped memberships. The peer never again joins them or anything older,
 	// because it has forgotten what it signed there.
@@ -81,6 +82,7 @@ func New(options Options) (*Manager, error) {
 		store: options.Store, router: options.Router, getContact: options.Contact,
 		timing:     newTiming(options.Network.Timing.Heartbeat),
 		views:      map[message.Tag]*view{},
+		copies:     map[keyspace.Prefix]*rangeCopy{},
 		describing: map[message.Tag]identity.ID{},
 		releasedAt: options.Env.Now(),
 	}
@@ -117,7 +119,8 @@ func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bo
 		if !m.config.Prefix.Contains(key) || !m.answersReads() {
 			continue
 		}
-		if best == nil || m.config.Ref == preferred || best.config.Ref != preferred && m.config.Compare(best.config.Ref) > 0 {
+		// Of two that answer, the older one has not retired, so the newer one may lack a ready quorum.
+		if best == nil || m.config.Ref == preferred || best.config.Ref != preferred && m.config.Compare(best.config.Ref) < 0 {
 			best = m
 		}
 	}
@@ -137,10 +140,10 @@ func (g *Manager) FindConfig(ref ring.Ref) *ring.Config {
 	return nil
 }
 
-// Proofs returns the proofs of the memberships that no successor has replaced.
+// Proofs returns the proofs of the active memberships that no successor has replaced.
 func (g *Manager) Proofs() (proofs []*ring.Proof) {
 	for _, m := range g.memberships {
-		if m.proof != nil && !m.isReplaced() {
+		if m.proof != nil && m.isActive() && !m.isReplaced() {
 			proofs = append(proofs, m.proof)
 		}
 	}

@@ -132,7 +132,6 @@ func (m *membership) review() {
 		return
 	}
 	if m.shortenProof() {
-		m.router.Add(m.proof)
 		m.save()
 	}
 	m.watchMembers()

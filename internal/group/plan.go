@@ -41,7 +41,7 @@ func (m *membership) reviewPlan() {
 	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
-	areCopied := m.inviteCandidates(list, proposal, uncapped.chosen)
+	laggingCount, haveAnswered := m.inviteCandidates(list, proposal, uncapped.chosen)
 	next, now := uncapped.next, m.env.Now()
 	hasTransition := m.chooseTransition() != message.TransitionMembers
 	// New addresses alone wait for the batch interval.
@@ -53,7 +53,15 @@ func (m *membership) reviewPlan() {
 	if m.pendingSince == 0 {
 		m.pendingSince = now
 	}
-	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > m.timing.batch) {
+	// The last quarter of the learners can catch up as members. A candidate that has not answered
+	// may have failed, and would take its slot as a vacancy.
+	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
+	timeout := m.timing.batch
+	if next.Size() > m.config.Size() && laggingCount > next.FaultLimit() {
+		// Writes would pause until enough of the added members have finished their copy.
+		timeout = m.timing.retention
+	}
+	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
 		m.dueSince = now
 	}
 }

@@ -28,6 +28,10 @@ func (g *Manager) applyOrder(successor *view) {
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
+	// An order that arrives after the handoff that it was meant to rescue could never be proven.
+	if m.isActive() && slices.ContainsFunc(m.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(successor.config.Predecessors, hash) }) {
+		return false
+	}
 	isLeftOut := func(v *view) bool { return v != nil && v.config.Origin != ring.OriginYield && !successor.succeeds(v) }
 	return !slices.ContainsFunc(m.successors, isLeftOut) && !isLeftOut(m.promised)
 }

@@ -134,6 +134,7 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	for _, v := range chain {
 		next.Predecessors = append(next.Predecessors, v.hash)
 		next.Generation, next.Epoch = max(next.Generation, v.config.Generation+1), max(next.Epoch, v.config.Epoch+1)
+		next.ListNumber = max(next.ListNumber, v.config.ListNumber)
 		if v.config.Prefix.Covers(next.Prefix) {
 			next.Prefix, next.Absorbing, next.Order = v.config.Prefix, v.config.Absorbing, v.config.Order
 			next.SplitEpochs = v.config.SplitEpochs

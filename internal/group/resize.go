@@ -53,6 +53,9 @@ func (m *membership) prepareMerge() {
 		return
 	}
 	m.sibling = proof.Config()
+	if m.yielded != nil && !m.isYieldCurrent(m.yielded) {
+		m.yielded = nil
+	}
 	if m.awaitsMerge() {
 		m.notifyOne(m.sibling, m.sibling.AllSlots(), m.successors[0])
 	} else if !prefix.IsUpperHalf() {
@@ -62,10 +65,16 @@ func (m *membership) prepareMerge() {
 	}
 }
 
+// isYieldCurrent is false for a yield that colluders hid until the upper half had been recovered.
+func (m *membership) isYieldCurrent(yield *view) bool {
+	route := m.router.Find(yield.config.Prefix.FirstKey())
+	return route == nil || !route.Config().Supersedes(yield.config.Ref)
+}
+
 // acceptYield keeps v if it is the decision that this group waits for.
 func (m *membership) acceptYield(v *view) {
 	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
-	if isYield && m.yielded != v && m.config.Absorbing && m.isSibling(v.config) {
+	if isYield && m.yielded != v && m.config.Absorbing && m.isSibling(v.config) && m.isYieldCurrent(v) {
 		m.yielded = v
 		m.scheduleTick(m.timing.debounce)
 	}

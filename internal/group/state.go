@@ -135,9 +135,7 @@ func (g *Manager) restoreMembership(saved *savedMembership) {
 		m.promised = g.internDescription(saved.promised)
 	}
 	m.served = m.listServedViews()
-	if m.proof != nil {
-		g.router.Add(m.proof)
-	}
+	g.publishRoute(m.view)
 }
 
 func (g *Manager) codeFloors(c *wire.Codec) { wire.Slice(c, &g.floors, maxFloors) }

@@ -10,13 +10,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-const (
-	// copyPartBits cuts a range into 16 parts, which are copied from different members.
-	copyPartBits = 4
-	// copyPassCount is the number of members from which each part is copied. The second pass
-	// costs one digest, unless the first source withheld records.
-	copyPassCount = 2
-)
+// minSessionProgress is the number of new records per heartbeat that keep a session alive.
+const minSessionProgress = 32
 
 // transfer is a set of sessions and timers that are cancelled together.
 type transfer struct {
@@ -31,22 +26,28 @@ func (t *transfer) cancel() {
 	}
 }
 
-// pullWithDeadline runs one session, and fails it after a heartbeat. What it has fetched by then
-// is kept, so a slow source only delays.
+// pullWithDeadline runs one session, and fails it after a heartbeat with little progress. What
+// it has fetched by then is kept, so a slow source only delays.
 func (g *Manager) pullWithDeadline(session reconcile.Session, onDone func(reconcile.Result)) env.Cancel {
-	var cancelSession env.Cancel
-	cancelTimer := g.env.After(max(g.timing.heartbeat, 2*callTimeout), func() {
+	var cancelSession, cancelTimer env.Cancel
+	cancel := func() {
+		cancelTimer()
 		cancelSession()
-		onDone(reconcile.Result{Err: rpc.ErrTimeout})
+	}
+	previousCount, _ := g.store.Usage(session.Prefix)
+	cancelTimer = env.Repeat(g.env, max(g.timing.heartbeat, 2*callTimeout), func() {
+		recordCount, _ := g.store.Usage(session.Prefix)
+		if recordCount < previousCount+minSessionProgress {
+			cancel()
+			onDone(reconcile.Result{Err: rpc.ErrTimeout})
+		}
+		previousCount = recordCount
 	})
 	cancelSession = g.reconciler.Pull(session, func(result reconcile.Result) {
 		cancelTimer()
 		onDone(result)
 	})
-	return func() {
-		cancelTimer()
-		cancelSession()
-	}
+	return cancel
 }
 
 // retry runs attempt as worker after a backoff that grows with failureCount.
@@ -62,46 +63,6 @@ func (g *Manager) pullFromRandomMember(v *view, isRunning *bool) {
 		session := reconcile.Session{Source: member, Scope: buildCopyScope(v), Prefix: v.config.Prefix}
 		g.pullWithDeadline(session, func(reconcile.Result) { *isRunning = false })
 	}
-}
-
-// copyRange copies prefix from many members in parallel. It proves nothing; it makes the
-// sessions of a later mergeFromQuorum short.
-func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Config, reconcile.Scope), onDone func()) env.Cancel {
-	t := &transfer{Manager: g, running: make([]env.Cancel, 1<<copyPartBits)}
-	remainingCount := len(t.running)
-	// failed is shared by the workers, so that each unusable source costs one timeout at most.
-	var failed ring.Slots
-	var copyPart func(part, passCount, failureCount int)
-	copyPart = func(part, passCount, failureCount int) {
-		if passCount == copyPassCount {
-			if remainingCount--; remainingCount == 0 {
-				onDone()
-			}
-			return
-		}
-		config, scope := buildSource()
-		usable := config.AllSlots() &^ failed &^ g.detector.listSuspects(config)
-		if usable == 0 {
-			usable, failed = config.AllSlots(), 0
-		}
-		if direct := usable & config.Reachable(); direct.Count() >= len(t.running)/2 {
-			usable = direct
-		}
-		slot := g.pickSlot(usable)
-		session := reconcile.Session{Source: config.Contact(slot), Scope: scope, Prefix: prefix.Extend(uint64(part), copyPartBits)}
-		t.running[part] = g.pullWithDeadline(session, func(result reconcile.Result) {
-			if result.Err == nil {
-				copyPart(part, passCount+1, 0)
-				return
-			}
-			failed = failed.With(slot)
-			t.retry(part, failureCount, func() { copyPart(part, passCount, failureCount+1) })
-		})
-	}
-	for part := range t.running {
-		copyPart(part, 0, 0)
-	}
-	return t.cancel
 }
 
 // mergeRequest describes a merge of the state of enough members of one configuration.

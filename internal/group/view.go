@@ -16,6 +16,8 @@ type view struct {
 	// proof is nil if the configuration is known only by a hash link or a recovery order.
 	proof *ring.Proof
 	order *ring.OrderProof
+	// routedProof is the proof that the router has received.
+	routedProof *ring.Proof
 	// predecessors is empty until all of them are known.
 	predecessors []*view
 	pool         pool

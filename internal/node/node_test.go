@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -145,4 +146,15 @@ func TestRingSplitsAndMergesUnderLoad(t *testing.T) {
 	n.serveFor(4 * time.Minute)
 	n.waitUntilHealthy(2*time.Minute, hasGroupCount(1))
 	n.requireAllSaved()
+}
+
+func TestOrderRequestWithoutPredecessorsIsIgnored(t *testing.T) {
+	n := startNetwork(t, 20, 10, 1)
+	configs := n.waitUntilHealthy(time.Second)
+	successor := *configs[0]
+	successor.Epoch++
+	n.client.Transport.Send(configs[1].Contact(0), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{
+		Succession: ring.Succession{Config: &successor}, Stalled: &ring.Proof{Base: configs[1]}, Reports: &ring.Certificate{},
+	}})
+	n.serveFor(time.Second)
 }

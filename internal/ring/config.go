@@ -153,6 +153,12 @@ func (c *Config) StrictMajority() int { return max(c.Majority(), c.Size()*5/8) }
 // a group has drifted towards colluders, so it refuses writes and does not arbitrate.
 func (c *Config) IsListExhausted() bool { return int(c.ReplacementCount) > MaxGroupSize/2 }
 
+// FindProposer returns the slot that proposes the successor in an agreement round. The first
+// proposer changes every epoch, and depends on nothing that a proposal can influence.
+func (c *Config) FindProposer(round uint64) int {
+	return int((c.Prefix.Bits>>(keyspace.MaxPrefixLength-c.Prefix.Length) + c.Epoch + round) % uint64(c.Size()))
+}
+
 // AllSlots returns the set of all slots.
 func (c *Config) AllSlots() Slots { return ^Slots(0) >> (MaxGroupSize - c.Size()) }
 

@@ -75,6 +75,7 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 // Code implements wire.Value.
 func (r *RecoveryRequest) Code(c *wire.Codec) {
 	r.Succession.Code(c)
+	c.Require(len(r.Predecessors) > 0, "recovery without predecessors")
 	wire.Ref(c, &r.Stalled)
 	wire.Ref(c, &r.Reports)
 }

@@ -11,6 +11,9 @@ import (
 
 const (
 	maxPendingBuilds = 128
+	// unusedListHeartbeats is how long a group gets to use a list. A new one names other
+	// candidates, so lists that come faster than learners copy would stop all changes.
+	unusedListHeartbeats = 9
 	// earlyRenewalCount is the number of replacements from one list after which it is renewed
 	// early, before ring.Config.IsListExhausted stops writes. Colluders are too few to reach it.
 	earlyRenewalCount = ring.MaxGroupSize * 3 / 8
@@ -52,6 +55,8 @@ func (s *Supervisor) isListDue(g *group) bool {
 	age := now - g.builtAt
 	switch {
 	case g.builtAt != 0 && age < min(timing.Heartbeat, timing.ListInterval)/4:
+		return false
+	case g.list != nil && g.list.Resize == g.order && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
 		return false
 	case now >= g.nextListAt:
 		return true

@@ -9,8 +9,10 @@ import (
 )
 
 // The windows count calls, whose replies have up to about 16 KiB each.
+// The shared window stays above one call, because many learners that share the same busy sources
+// all see queueing delay although their own downlinks are idle.
 const (
-	minBulkWindow     = 1
+	minBulkWindow     = 3
 	initialBulkWindow = 4
 	maxBulkWindow     = 32
 	maxSourceWindow   = 4

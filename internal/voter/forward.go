@@ -31,16 +31,16 @@ const (
 // forwardingLoad counts the bytes of forwarded queries that await an answer.
 type forwardingLoad struct {
 	total    int
-	bySource map[netip.AddrPort]int
+	bySource map[netip.Addr]int
 }
 
-func (l *forwardingLoad) hasCapacity(source netip.AddrPort) bool {
-	return l.total < maxForwardingBytes && l.bySource[source] < maxSourceBytes
+func (l *forwardingLoad) hasCapacity(source netip.Addr, byteCount int) bool {
+	return l.total+byteCount <= maxForwardingBytes && l.bySource[source]+byteCount <= maxSourceBytes
 }
 
-func (l *forwardingLoad) add(source netip.AddrPort, byteCount int) {
+func (l *forwardingLoad) add(source netip.Addr, byteCount int) {
 	if l.bySource == nil {
-		l.bySource = map[netip.AddrPort]int{}
+		l.bySource = map[netip.Addr]int{}
 	}
 	l.total += byteCount
 	if l.bySource[source] += byteCount; l.bySource[source] == 0 {
@@ -74,24 +74,24 @@ func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.
 	if seat, found := v.authority.FindSeat(key, header.Ref); config == nil && found {
 		config = seat.Config
 	}
-	if config == nil || header.Forward&^config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address) {
-		request.Reply(&message.BallotBatch{})
-		return
-	}
 	forwarded := query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce})
 	options, size := rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, minQueryBytes
 	if write, isWrite := query.(*message.Write); isWrite {
 		options, size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(size, message.CountValueBytes(write.Records))
 	}
 	count := header.Forward.Count()
+	if config == nil || header.Forward&^config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), count*size) {
+		request.Reply(&message.BallotBatch{})
+		return
+	}
 	c := &collector{
 		Voter: v, request: request, startedAt: v.env.Now(), memberCount: count, remainingCount: count,
 		ballots: make(map[int]*message.Ballot, count),
 	}
 	for slot := range header.Forward.All() {
-		v.forwarding.add(request.Address, size)
+		v.forwarding.add(request.Address.Addr(), size)
 		v.transport.Call(config.Contact(slot), forwarded, options, func(reply message.Message, _ error) {
-			v.forwarding.add(request.Address, -size)
+			v.forwarding.add(request.Address.Addr(), -size)
 			c.addReply(slot, reply)
 		})
 	}

@@ -17,7 +17,7 @@ import (
 // Authority decides where the local peer may vote. group.Manager implements it.
 type Authority interface {
 	// FindSeat returns the configuration in which the local peer may vote on key now: preferred
-	// if it can, else the newest.
+	// if it can, else the one that most members can.
 	FindSeat(key keyspace.Key, preferred ring.Ref) (seat Seat, found bool)
 	// FindConfig returns a configuration of which the local peer is or recently was a member,
 	// for forwarding; else nil.

@@ -171,7 +171,7 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f.source = virtual.MakeAddress(100)
 	require.False(t, isRefused(others))
 	f.RunFor(2 * readForwardTimeout)
-	require.Equal(t, forwardingLoad{bySource: map[netip.AddrPort]int{}}, f.voter.forwarding)
+	require.Equal(t, forwardingLoad{bySource: map[netip.Addr]int{}}, f.voter.forwarding)
 
 	f.seat.Config.Members = f.seat.Config.Members[:4]
 	require.True(t, isRefused(others), "slots beyond the configuration")
