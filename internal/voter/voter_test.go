@@ -167,7 +167,7 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	for acceptedCount < 100 && !isRefused(others) {
 		acceptedCount++
 	}
-	require.Equal(t, maxSourceBytes/(63*minQueryBytes)+1, acceptedCount)
+	require.Equal(t, maxSourceBytes/(63*minQueryBytes), acceptedCount)
 	f.source = virtual.MakeAddress(100)
 	require.False(t, isRefused(others))
 	f.RunFor(2 * readForwardTimeout)
