@@ -49,28 +49,12 @@ func (s *savedMembership) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &s.recoveryPlans, maxRecoveryPlans, wire.Ref[recoveryPlan])
 }
 
-func addFormatVersion(value wire.Value) wire.Value {
-	return wire.Func(func(c *wire.Codec) {
-		version := uint8(stateFormatVersion)
-		wire.Uint(c, &version)
-		c.Require(version == stateFormatVersion, "state was written by a newer release")
-		value.Code(c)
-	})
-}
-
 func (g *Manager) writeState(name string, value wire.Value) {
-	g.store.SetState(name, wire.Encode(addFormatVersion(value)))
+	g.store.EncodeState(name, stateFormatVersion, value)
 }
 
 func (g *Manager) readState(name string, value wire.Value) error {
-	data := g.store.State(name)
-	if data == nil {
-		return nil
-	}
-	if err := wire.Decode(data, addFormatVersion(value)); err != nil {
-		return fmt.Errorf("read state %q: %w", name, err)
-	}
-	return nil
+	return g.store.DecodeState(name, stateFormatVersion, value)
 }
 
 func (m *membership) buildStateName() string {

@@ -22,29 +22,13 @@ const (
 // creates a ring, and it removes the mark as soon as a ring exists.
 func AllowGenesis(s *store.Store) { s.SetState(genesisStateName, []byte{stateFormatVersion}) }
 
-func addFormatVersion(value wire.Value) wire.Value {
-	return wire.Func(func(c *wire.Codec) {
-		version := uint8(stateFormatVersion)
-		wire.Uint(c, &version)
-		c.Require(version == stateFormatVersion, "state was written by a newer release")
-		value.Code(c)
-	})
-}
-
 func (s *Supervisor) writeState(name string, value wire.Value) {
-	s.store.SetState(name, wire.Encode(addFormatVersion(value)))
+	s.store.EncodeState(name, stateFormatVersion, value)
 }
 
 // readState leaves value unchanged if the entry is absent.
 func (s *Supervisor) readState(name string, value wire.Value) error {
-	data := s.store.State(name)
-	if data == nil {
-		return nil
-	}
-	if err := wire.Decode(data, addFormatVersion(value)); err != nil {
-		return fmt.Errorf("read state %q: %w", name, err)
-	}
-	return nil
+	return s.store.DecodeState(name, stateFormatVersion, value)
 }
 
 func (s *Supervisor) codeListNumber(c *wire.Codec) { wire.Uint(c, &s.lastListNumber) }
