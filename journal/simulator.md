@@ -45,3 +45,11 @@ All figures below are from simulation, on a shared machine under other load.
 
 All three were fixed in the group protocol. Seeds 1 to 936 then passed. Two of them left the assumptions and did not
 converge; in both, a configuration was left with less than a majority of honest members.
+
+## A handoff that only colluders completed
+
+Seed 751 at commit 9684122 did not converge. The old configuration had 3 honest members left of 7, below a majority. Its two
+colluders withheld their retirements, so they alone saw the successor become active. The campaign excuses a lost majority only in
+a current configuration, and took the colluders' view of which one was current. No rule can recover that case safely: honest
+members cannot tell three honest retirements from one honest and two false ones. The monitor now counts a configuration as replaced
+once an honest member has seen its successor active. Safety checks are unchanged.

@@ -12,6 +12,8 @@ type observedConfig struct {
 	*ring.Config
 	hash             ring.Hash
 	isActive, isHeld bool
+	// isKnownActive is set once an honest member has seen the activation.
+	isKnownActive bool
 	// activeCount is the number of honest members that were active and not frozen at the last sweep.
 	activeCount int
 }
@@ -48,6 +50,7 @@ func (m *Monitor) observePeer(p *peer) {
 			config.isActive = true
 			m.findings.ConfigCounts[config.Origin]++
 		}
+		config.isKnownActive = config.isKnownActive || status.Active && !m.colluders[p.node.Transport.Self()]
 		if status.State == "active" && !m.colluders[p.node.Transport.Self()] {
 			config.activeCount++
 		}
@@ -124,10 +127,11 @@ func CountMembers(config *ring.Config, matches func(identity.ID) bool) (memberCo
 	return memberCount
 }
 
-// ListCurrent returns the configurations of the last sweep that no active one supersedes.
+// ListCurrent returns the configurations of the last sweep that honest members still depend on:
+// colluders can complete a handoff among themselves and withhold the evidence.
 func (m *Monitor) ListCurrent() (configs []*ring.Config) {
 	for _, config := range m.held {
-		if !slices.ContainsFunc(m.held, func(other *observedConfig) bool { return other.isActive && other.Supersedes(config.Ref) }) {
+		if !slices.ContainsFunc(m.held, func(other *observedConfig) bool { return other.isKnownActive && other.Supersedes(config.Ref) }) {
 			configs = append(configs, config.Config)
 		}
 	}
