@@ -50,5 +50,5 @@ p99. The cost targets of 12 kB and 5 ms per lookup are missed, with 14.5 kB (11.
 
 The loss of 20% of the nodes is the weak case. Lookup p99 was 411, 411 and 481 ms in the three runs of 256 nodes, and
 write p99 was 1,224, 651 and 752 ms. In the short run of 128 nodes they were 1,227 and 2,901 ms, worse than the 848 and
-1,370 ms of BEP 44; all its operations started within 7 s of the failure. During the 40 s of lookups the published run
+1,370 ms of BEP 44; all its operations ran within about 9 s of the failure. During the 40 s of lookups the published run
 sent 46 MB instead of 5.8 MB, although the network holds only 150 records.
