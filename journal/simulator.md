@@ -41,7 +41,8 @@ All figures below are from simulation, on a shared machine under other load.
    ordered one, and no other plan could follow it.
 2. The upper half of a merge had yielded, and the lower half then stalled. Its arbiter was the frozen upper half.
 3. The operator and the arbiter ordered different successors of one generation, and the promises split. The campaign's
-   operator had acted on an outdated poll. It no longer does, so the campaign now rarely covers this case.
+   operator had acted on an outdated poll. It no longer does; in odd seeds it now races with the arbiter on purpose
+   (see [the promise check](promise-check.md)).
 
 All three were fixed in the group protocol. Seeds 1 to 936 then passed. Two of them left the assumptions and did not
 converge; in both, a configuration was left with less than a majority of honest members.

@@ -43,11 +43,11 @@ var faults = []struct {
 	inject func(*run)
 }{
 	{"kill and restart", (*run).restartWithIntactDisks},
-	{"old disks, same epoch", (*run).restartWithOldDisks},
+	{"old disks, from the last restart", (*run).restartWithOldDisks},
 	{"pause", (*run).pauseMembers},
 	{"supervisor down, members replaced", (*run).replaceMembersWithoutSupervisor},
 	{"supervisor from its key, empty disks", (*run).restartWithEmptyDisks},
-	{"old disks, earlier epoch", (*run).restartWithOldDisks},
+	{"old disks, from before the replacements", (*run).restartWithOldDisks},
 	{"all killed", (*run).killAllProcesses},
 }
 
