@@ -54,7 +54,7 @@ which gives a wrong answer. I reproduced only the first; the others are argument
 | A recovery of both halves kept the older list time, and so rejected pruned records | Fixed |
 | A hidden yield, revealed after a recovery, freezes the lower half | Narrowed; see `docs/guarantees.md` |
 | A source can inject any number of its own records | Open; see `docs/guarantees.md` |
-| An order that nobody fetched before a slow handoff ended blocks the next epoch's recovery | Reported after that commit |
+| An order that nobody fetched before a slow handoff ended blocks the next epoch's recovery | Fixed after that commit |
 
 ## Review of three test changes that followed failures
 

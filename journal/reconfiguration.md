@@ -76,6 +76,9 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
 - **Retries fed on themselves.** With 640 processes on 8 cores, a full restart or a 50/50 partition took the CPU from 35% to
   100%, and success stayed at 0% for minutes after the fault. Three changes went in together: cheap failing lookups, at most one
   report per 5 s, and one probe instead of five for a known suspect. With 512 processes both then healed within 60 s.
+- **Stale reports outlived a partition.** After a one-way 50/50 partition of 500 processes healed, groups agreed at once and
+  evicted live members on the reports from before: 329 MB of copies, a saturated machine, and 14 lookups that got no reply in
+  time. A proposer that sees a quorum and more than f vacancies now proposes no evictions.
 
 ## Found by an independent review
 
@@ -83,5 +86,6 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
 - The proposer came from the configuration hash, which the previous proposer could grind through its own address. It now
   comes from the epoch.
 - A recovery order replayed after its handoff had completed sealed a healthy group for 3 minutes.
+- An order that nobody fetched before a slow handoff ended blocked the next epoch's recovery. Members now inherit such plans.
 - Left open: a yield that only colluders have seen, shown to the lower half after the upper half was recovered and before the
   lower half has heard of that, stalls the lower half's writes until an operator reopens the range.

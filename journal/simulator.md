@@ -53,4 +53,5 @@ Seed 751 at commit 9684122 did not converge. The old configuration had 3 honest 
 colluders withheld their retirements, so they alone saw the successor become active. The campaign excuses a lost majority only in
 a current configuration, and took the colluders' view of which one was current. No rule can recover that case safely: honest
 members cannot tell three honest retirements from one honest and two false ones. The monitor now counts a configuration as replaced
-once an honest member has seen its successor active. Safety checks are unchanged.
+once an honest member holds the activation of its successor. A first version accepted any honest member that had ever seen it;
+seed 3552 at e7d3b90 showed the same loss of a majority where that one member had then lost its disk. Safety checks are unchanged.

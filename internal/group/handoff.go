@@ -94,6 +94,7 @@ func (m *membership) advanceHandoff() {
 	}
 	if m.isActive() && !m.reportedActive {
 		m.reportedActive = true
+		m.inheritRecoveryPlans()
 		m.save()
 		m.counters.count(m.config.Origin)
 		m.log("active")

@@ -93,7 +93,13 @@ func (m *membership) buildProposal() *message.Proposal {
 	if transition := m.chooseTransition(); transition != message.TransitionMembers {
 		return &message.Proposal{Transition: transition}
 	}
-	return m.buildMemberProposal()
+	proposal := m.buildMemberProposal()
+	if proposal.Vacant.Count() > m.config.FaultLimit() {
+		// A quorum is in this round, so the reports date from a partition that has healed. An epoch
+		// without evictions discards them.
+		proposal.Vacant = 0
+	}
+	return proposal
 }
 
 // chooseTransition returns the transition that precedes member changes, if there is one.

@@ -155,14 +155,29 @@ func (m *membership) findRecoveryPlan(hash ring.Hash) *ring.Succession {
 	return nil
 }
 
-func (m *membership) addRecoveryPlan(plan *ring.Succession) {
+func (m *membership) addRecoveryPlan(plan *recoveryPlan) {
 	if len(m.recoveryPlans) == maxRecoveryPlans {
 		requested := slices.DeleteFunc(slices.Clone(m.recoveryPlans), func(p *recoveryPlan) bool { return !p.isRequested })
 		evictsRequested := len(requested) > maxRequestedPlans
 		index := slices.IndexFunc(m.recoveryPlans, func(p *recoveryPlan) bool { return p.isRequested == evictsRequested })
 		m.recoveryPlans = slices.Delete(m.recoveryPlans, index, index+1)
 	}
-	m.recoveryPlans = append(m.recoveryPlans, &recoveryPlan{Succession: *plan})
+	m.recoveryPlans = append(m.recoveryPlans, plan)
+}
+
+// inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may
+// have ordered one, and then accepts a recovery of this epoch only if it covers that one.
+func (m *membership) inheritRecoveryPlans() {
+	for _, predecessor := range m.predecessors {
+		if predecessor.member == nil {
+			continue
+		}
+		for _, plan := range predecessor.member.recoveryPlans {
+			if plan.isRequested && slices.Contains(plan.Config.Predecessors, m.hash) {
+				m.addRecoveryPlan(plan)
+			}
+		}
+	}
 }
 
 func (m *membership) signRecoveryPlan() {
@@ -172,7 +187,7 @@ func (m *membership) signRecoveryPlan() {
 	}
 	hash := plan.Config.Hash()
 	if m.findRecoveryPlan(hash) == nil {
-		m.addRecoveryPlan(plan)
+		m.addRecoveryPlan(&recoveryPlan{Succession: *plan})
 	}
 	if m.stall == nil || m.stall.Subject != hash {
 		m.log("stall reported", "successor", plan.Config.Ref)

@@ -74,7 +74,9 @@ func (m *membership) isYieldCurrent(yield *view) bool {
 // acceptYield keeps v if it is the decision that this group waits for.
 func (m *membership) acceptYield(v *view) {
 	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
-	if isYield && m.yielded != v && m.config.Absorbing && m.isSibling(v.config) && m.isYieldCurrent(v) {
+	// The commitment may be in a successor whose handoff has stalled.
+	isAbsorbing := m.config.Absorbing || slices.ContainsFunc(m.successors, func(successor *view) bool { return successor.config.Absorbing })
+	if isYield && m.yielded != v && isAbsorbing && m.isSibling(v.config) && m.isYieldCurrent(v) {
 		m.yielded = v
 		m.scheduleTick(m.timing.debounce)
 	}

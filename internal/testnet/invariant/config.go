@@ -12,7 +12,7 @@ type observedConfig struct {
 	*ring.Config
 	hash             ring.Hash
 	isActive, isHeld bool
-	// isKnownActive is set once an honest member has seen the activation.
+	// isKnownActive is set if an honest member held the activation at the last sweep.
 	isKnownActive bool
 	// activeCount is the number of honest members that were active and not frozen at the last sweep.
 	activeCount int
@@ -20,7 +20,7 @@ type observedConfig struct {
 
 func (m *Monitor) observePeers() {
 	for _, config := range m.held {
-		config.isHeld, config.activeCount = false, 0
+		config.isHeld, config.isKnownActive, config.activeCount = false, false, 0
 	}
 	m.held = m.held[:0]
 	for _, p := range m.peers {
