@@ -88,7 +88,7 @@ func (u *uplink) admit(priority message.Priority, hop *link) bool {
 	return true
 }
 
-// GetQueueDelay returns about how long a new request would wait under the upload limit.
+// GetQueueDelay implements rpc.Transport.
 func (t *Endpoint) GetQueueDelay() time.Duration {
 	byteCount := t.uplink.queues[message.PriorityControl].byteCount + t.uplink.queues[message.PriorityNormal].byteCount
 	return time.Duration(float64(byteCount) / t.uplink.rate * float64(time.Second))
