@@ -75,6 +75,8 @@ func countFitting(entries []entry, prefix keyspace.Prefix) (count, size int) {
 	return count, size
 }
 
+func (b *batch) awaitTurn(_ *route, onReady func()) { onReady() }
+
 func (b *batch) acceptRoute(target *route) {
 	count, size := countFitting(b.entries, target.config.Prefix)
 	if count < len(b.entries) {

@@ -178,41 +178,64 @@ func BenchmarkCall(b *testing.B) {
 	}
 }
 
-// BenchmarkLogin reports the virtual latency of 100 simultaneous reads by a client that knows
-// only a bootstrap peer, in a ring of 32 groups. Run it with -benchtime 1x.
-func BenchmarkLogin(b *testing.B) {
-	const depth, readCount, clientCount = 5, 100, 40
-	s, err := scenario.Load("../../scenarios/reference.toml")
-	require.NoError(b, err)
-	m, logins := newModelCluster(b, s, 1), samples{}
+// startModelRing starts 2^depth groups whose members know all routes.
+func (m *modelCluster) startModelRing(depth uint8) (groups [][]*testPeer) {
 	var proofs []*ring.Proof
-	var groups [][]*testPeer
 	for index := range 1 << depth {
 		members, proof := m.startModelGroup(fmt.Sprintf("%0*b", depth, index))
 		proofs, groups = append(proofs, proof), append(groups, members)
-		m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: proof.Config().Contact(0).Address})
+		if contact := proof.Config().Contact(0); contact.IsReachable() {
+			m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: contact.Address})
+		}
 	}
 	m.network.GenesisDepth = depth
-	m.network.Bootstrap = slices.DeleteFunc(m.network.Bootstrap, func(contact ring.Contact) bool { return !contact.IsReachable() })
 	for _, p := range slices.Concat(groups...) {
 		for _, proof := range proofs {
 			p.router.Add(proof)
 		}
 	}
-	before := m.sumTraffic()
-	for range clientCount {
-		p, start := m.addReader(), m.Now()
-		m.connect(p, false)
-		for index := range readCount {
-			saved := m.sign(record.Record{Name: fmt.Sprint(p.Name(), "/", index), Sequence: 1, Value: make([]byte, 700)})
-			m.storeRecord(saved, groups[saved.Key()[0]>>(8-depth)])
-			p.client.Get(saved.Key(), GetOptions{}, func(result GetResult) {
-				require.Equal(b, GetResult{Record: saved}, result)
-				logins.latencies = append(logins.latencies, m.Now()-start)
-			})
-		}
-		m.RunFor(DefaultTimeout + time.Second)
+	return groups
+}
+
+// measureLogin adds readCount simultaneous reads of a new client to s, and returns when the last ended.
+func (m *modelCluster) measureLogin(s *samples, groups [][]*testPeer, readCount int) time.Duration {
+	p, start, before, expectedCount := m.addReader(), m.Now(), m.sumTraffic(), len(s.latencies)+readCount
+	m.connect(p, false)
+	for index := range readCount {
+		saved := m.sign(record.Record{Name: fmt.Sprint(p.Name(), "/", index), Sequence: 1, Value: make([]byte, 900)})
+		m.storeRecord(saved, groups[int(saved.Key()[0])*len(groups)>>8])
+		p.client.Get(saved.Key(), GetOptions{Timeout: time.Minute}, func(result GetResult) {
+			require.Equal(m.t, GetResult{Record: saved}, result)
+			s.latencies = append(s.latencies, m.Now()-start)
+		})
 	}
-	logins.addTraffic(before, m.sumTraffic())
-	logins.report(b, "login")
+	m.RunUntil(testTimeout, func() bool { return len(s.latencies) == expectedCount })
+	duration := m.Now() - start
+	m.RunFor(500 * time.Millisecond)
+	s.addTraffic(before, m.sumTraffic())
+	return duration
+}
+
+// BenchmarkLogin reports the virtual latency of simultaneous reads by a client that knows only
+// the bootstrap addresses, and the longest login. Run it with -benchtime 1x.
+func BenchmarkLogin(b *testing.B) {
+	for _, c := range []struct {
+		scenario               string
+		depth                  uint8
+		readCount, clientCount int
+	}{{"login", 5, 200, 12}, {"reference", 4, 40, 60}, {"reference", 4, 1, 600}} {
+		b.Run(fmt.Sprintf("%s/groups=%d/reads=%d", c.scenario, 1<<c.depth, c.readCount), func(b *testing.B) {
+			s, err := scenario.Load("../../scenarios/" + c.scenario + ".toml")
+			require.NoError(b, err)
+			m := newModelCluster(b, s, 1)
+			groups := m.startModelRing(c.depth)
+			var reads samples
+			var longest time.Duration
+			for range c.clientCount {
+				longest = max(longest, m.measureLogin(&reads, groups, c.readCount))
+			}
+			reads.report(b, "read")
+			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+		})
+	}
 }

@@ -16,6 +16,8 @@ const (
 	retryInterval = 125 * time.Millisecond
 	retryBurst    = 256
 	successBonus  = 2
+	// recentSuccessAge is how long a successful call shows that the network or a route works.
+	recentSuccessAge = time.Second
 )
 
 // computeBackoff returns the jittered delay before retry number attempt, counted from zero.
@@ -26,6 +28,8 @@ func computeBackoff(e env.Env, attempt int) time.Duration {
 // retryBudget is a leaky bucket that keeps a client's hedges and retries from feeding an overload.
 type retryBudget struct {
 	emptyAt time.Duration
+	// succeededAt is when the client's latest call succeeded, or zero.
+	succeededAt time.Duration
 }
 
 func (b *retryBudget) isAvailable(now time.Duration) bool {

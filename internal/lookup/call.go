@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -16,6 +17,8 @@ import (
 
 // operation is a read or a write batch: the part of a call that gives votes a meaning.
 type operation interface {
+	// awaitTurn runs onReady, at once or later, when the call may send its first queries.
+	awaitTurn(target *route, onReady func())
 	// acceptRoute runs before the call sends queries to a configuration. It may end the call.
 	acceptRoute(target *route)
 	// buildQuery returns the query for one member, whose reply is overdue at dueAt.
@@ -101,9 +104,12 @@ func (c *call) addCleanup(cancel env.Cancel) { c.cleanups = append(c.cleanups, c
 
 func (c *call) findRoute() {
 	begin := func(found *route) {
-		c.startedAt = c.env.Now()
-		c.setTarget(c.addTally(found))
-		c.advance()
+		c.operation.awaitTurn(found, func() {
+			// The leader may have found a newer route.
+			c.startedAt = c.env.Now()
+			c.setTarget(c.addTally(cmp.Or(c.router.findRoute(c.key), found)))
+			c.advance()
+		})
 	}
 	if cached := c.router.findRoute(c.key); cached != nil {
 		begin(cached)
@@ -124,12 +130,13 @@ func (c *call) stop() {
 
 // succeed ends the call after a quorum in t.
 func (c *call) succeed(t *tally) {
-	t.confirmedAt, t.failedAt = c.env.Now(), 0
-	c.retryBudget.charge(c.env.Now(), -c.retryCount-successBonus)
+	now := c.env.Now()
+	t.confirmedAt, t.succeededAt, t.failedAt, c.retryBudget.succeededAt = now, now, 0, now
+	c.retryBudget.charge(now, -c.retryCount-successBonus)
 	c.stop()
 }
 
-// chargeRetries takes queryCount queries from the client's retry budget.
+// chargeRetries takes queryCount queries from the client's retry budget. A negative count is a refund.
 func (c *call) chargeRetries(queryCount int) {
 	c.retryCount += queryCount
 	c.retryBudget.charge(c.env.Now(), queryCount)

@@ -25,7 +25,7 @@ const (
 	failureMemory = 30 * time.Second
 	// maxDirectCopies is the largest set of reachable members that is never left to forwarders.
 	maxDirectCopies = 4
-	// reusePenalty makes a hedge prefer other members and other forwarders.
+	// reusePenalty makes a hedge prefer other members, and forwarders that have voted.
 	reusePenalty = 150 * time.Millisecond
 	// declinePenalty applies to a member whose answer was of no use.
 	declinePenalty = time.Second
@@ -52,11 +52,10 @@ type policy struct {
 func (c *call) askMissingMembers(isWaiting bool) {
 	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
 	pending, askable := c.classifyMembers(useful)
-	c.window += windowStep * max(useful.Count()-c.usefulCount, 0) * min(c.round, 1)
-	c.usefulCount = max(c.usefulCount, useful.Count())
+	c.creditProgress(useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
 	if askable != 0 && c.window > 0 && (isShort || c.isRoundStart) && c.sentBytes < c.policy.byteBudget {
-		if c.sentBytes > 0 && !c.retryBudget.isAvailable(c.env.Now()) {
+		if c.isRetryCharged() && !c.retryBudget.isAvailable(c.env.Now()) {
 			c.scheduleWake(c.env.Now() + computeBackoff(c.env, c.round+1))
 			return
 		}
@@ -72,6 +71,14 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	case pending != 0:
 		c.scheduleWake(c.findDueTime(pending, spareCount))
 	}
+}
+
+// creditProgress widens the window of a later round for each new useful vote, and refunds its query.
+func (c *call) creditProgress(usefulCount int) {
+	gainedCount := max(usefulCount-c.usefulCount, 0)
+	c.usefulCount += gainedCount
+	c.window += windowStep * gainedCount * min(c.round, 1)
+	c.chargeRetries(-min(gainedCount, c.retryCount))
 }
 
 // resetWindow limits a new round to its probes.
@@ -174,12 +181,18 @@ func (c *call) dispatch(chosen []int) {
 	}
 }
 
+// isRetryCharged reports whether the next queries need the retry budget. The hedges of the first
+// round do not while other calls succeed, or else a burst of reads would exhaust the budget.
+func (c *call) isRetryCharged() bool {
+	return c.sentBytes > 0 && (c.round > 0 || !isRecent(c.retryBudget.succeededAt, c.env.Now(), recentSuccessAge))
+}
+
 // chargeWindow accounts for asking memberCount members.
 func (c *call) chargeWindow(memberCount int, isRetry bool) {
 	c.window -= memberCount
-	if isRetry {
+	if c.isRetryCharged() {
 		c.chargeRetries(memberCount)
-	} else if failedAt := c.target.failedAt; failedAt != 0 && c.env.Now()-failedAt < failureMemory {
+	} else if !isRetry && isRecent(c.target.failedAt, c.env.Now(), failureMemory) {
 		c.window = 0
 	}
 }

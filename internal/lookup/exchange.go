@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// forwardDelay is the time that a forwarder needs to collect and return most votes.
+	// forwardDelay is the time that a forwarder needs to collect and return most of
+	// readFanout votes. Each further member adds its query and its vote, at forwardCost each.
 	forwardDelay = 240 * time.Millisecond
 	// minExchangeTimeout is how long replies are accepted, even overdue ones.
 	minExchangeTimeout = 2 * time.Second
@@ -43,14 +44,16 @@ type exchange struct {
 
 // send starts an exchange, and returns when its first reply becomes overdue.
 func (c *call) send(a assignment) time.Duration {
-	receiver := &c.members[a.slot]
+	receiver, stats := &c.members[a.slot], &c.target.stats[a.slot]
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
+	timeout += stats.getBacklog(c.env.Now())
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), dueAt: c.env.Now() + timeout}
 	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
 		receiver.forwardCount++
+		stats.busyUntil = max(stats.busyUntil, c.env.Now()) + time.Duration(a.forward.Count())*forwardCost
 	}
 	x.query = c.operation.buildQuery(header, x.dueAt)
 	if c.digest == (ring.Hash{}) {
@@ -92,7 +95,8 @@ func (x *exchange) addBallot(reply message.Message) bool {
 	countOutcome(&x.requested.stats[x.slot].failureCount, ballot.Status != message.VoteAbstain)
 	x.router.saveRTT(x.requested, x.slot)
 	if !x.isDone {
-		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency)
+		extraCount := max(x.forward.Count()-readFanout, 0)
+		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency + 2*time.Duration(extraCount)*forwardCost)
 		x.addVote(x.requested, x.slot, ballot.Vote)
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
 	}
@@ -115,8 +119,8 @@ func (x *exchange) addBatch(batch *message.BallotBatch) {
 		}
 	}
 	if x.slot < len(x.members) && x.hasForwarded() {
-		// A forwarder that works is the best choice for a hedge.
-		x.members[x.slot].forwardCount = 0
+		// A forwarder that works is the best choice for a hedge, and for other calls.
+		x.members[x.slot].forwardCount, x.requested.stats[x.slot].hasForwarded = 0, true
 	}
 	if batch.Record != nil && x.missing != missingBefore && !x.isDone {
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, batch.Record)
@@ -179,6 +183,7 @@ func (x *exchange) close(err error) {
 	blamed := x.missing | x.forged
 	if x.forward != 0 {
 		hasForwarded := x.hasForwarded()
+		x.requested.stats[x.slot].hasForwarded = hasForwarded
 		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
 		if !hasForwarded {
 			blamed &^= x.forward

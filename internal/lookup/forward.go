@@ -7,8 +7,16 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// maxDeferral is how long members behind NAT wait for an anchor to answer.
-const maxDeferral = 200 * time.Millisecond
+const (
+	// maxDeferral is how long members behind NAT wait for an anchor to answer.
+	maxDeferral = 200 * time.Millisecond
+	// untestedPenalty applies to an anchor that has not delivered votes to this process, and
+	// undeliveredPenalty for each query of this call whose votes it still owes.
+	untestedPenalty    = 400 * time.Millisecond
+	undeliveredPenalty = 650 * time.Millisecond
+	// forwardCost is the share of a forwarder's uplink time that one forwarded query takes.
+	forwardCost = 2 * time.Millisecond
+)
 
 // assignment is one query: its receiver, and the members to which that one forwards it.
 type assignment struct {
@@ -27,7 +35,12 @@ func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) 
 	}
 	t, useful := c.target, c.operation.listUseful(c.target)
 	anchors := c.router.rankMembers(t.route, t.anchors, func(slot int) time.Duration {
-		penalty := time.Duration(c.members[slot].forwardCount)*reusePenalty + 2*time.Duration(t.stats[slot].forwardFailureCount)*failurePenalty
+		stats := &t.stats[slot]
+		penalty := stats.getBacklog(c.env.Now()) + time.Duration(c.members[slot].forwardCount)*undeliveredPenalty +
+			2*time.Duration(stats.forwardFailureCount)*failurePenalty
+		if !stats.hasForwarded {
+			penalty += untestedPenalty
+		}
 		if !useful.Has(slot) {
 			penalty += reusePenalty
 		}

@@ -90,10 +90,15 @@ func (c *call) locateConfigurations() time.Duration {
 			c.fetchConfiguration(source)
 		}
 	}
-	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
+	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.transport.GetQueueDelay()
+	if c.policy.savesUpload {
+		staleAt += forwardDelay
+	}
 	c.scheduleWake(staleAt)
-	// A member that votes in a known configuration shows that the route leads somewhere.
-	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum())
+	// A member that votes in a known configuration shows that the route leads somewhere, and so
+	// does another call that succeeds there.
+	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum()) &&
+		!isRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
 	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
 		l.hasRefreshed = true
 		c.chargeRetries(maxRefreshRequests)

@@ -20,12 +20,6 @@ const (
 	readByteBudget   = 128 << 10
 	// readBackoffStep lets the delay between rounds reach maxBackoff.
 	readBackoffStep = 5
-	// readFanout is the number of members for each forwarder.
-	readFanout = 8
-	// With more than burstThreshold reads in progress, a client sends each to a few forwarders
-	// only, with burstFanout members each. That spares its uplink and its NAT table.
-	burstThreshold = 4
-	burstFanout    = 16
 )
 
 // GetOptions control one read.
@@ -83,10 +77,11 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	return r.stop
 }
 
-func (r *read) acceptRoute(*route) {
-	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
-	if r.reads.getDemand() > burstThreshold {
-		r.policy.savesUpload, r.policy.fanout = true, burstFanout
+func (r *read) acceptRoute(target *route) {
+	fanout := r.chooseFanout(target)
+	r.policy = policy{
+		querySize: readQuerySize, byteBudget: readByteBudget,
+		savesUpload: fanout > readFanout, fanout: fanout, maxBackoffStep: readBackoffStep,
 	}
 }
 

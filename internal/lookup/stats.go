@@ -28,7 +28,14 @@ type memberStats struct {
 	// failureCount counts recent missing or wrong answers, and forwardFailureCount recent
 	// queries that the member did not forward.
 	failureCount, forwardFailureCount uint8
+	// hasForwarded is set if the member delivered the votes of its latest forwarded query.
+	hasForwarded bool
+	// busyUntil estimates when the member will have forwarded the queries of this process.
+	busyUntil time.Duration
 }
+
+// getBacklog returns how long a new query waits behind the earlier ones that the member forwards.
+func (s *memberStats) getBacklog(now time.Duration) time.Duration { return max(s.busyUntil-now, 0) }
 
 // saveRTT copies the transport's estimate for a member, because routes outlive links.
 func (r *Router) saveRTT(to *route, slot int) {
@@ -37,13 +44,8 @@ func (r *Router) saveRTT(to *route, slot int) {
 	}
 }
 
-// getQueueDelay returns how long a new request waits in the transport, if that can tell.
-func (r *Router) getQueueDelay() time.Duration {
-	if queue, hasQueue := r.transport.(interface{ GetQueueDelay() time.Duration }); hasQueue {
-		return queue.GetQueueDelay()
-	}
-	return 0
-}
+// isRecent reports whether at, which is zero for never, is less than maxAge before now.
+func isRecent(at, now, maxAge time.Duration) bool { return at != 0 && now-at < maxAge }
 
 // countOutcome raises count after a failure and halves it after a success.
 func countOutcome(count *uint8, succeeded bool) {
@@ -57,7 +59,7 @@ func countOutcome(count *uint8, succeeded bool) {
 // limitPadding removes the padding from a request while the uplink is busy. The receiver then
 // needs one round trip to verify the local address, which is faster than a longer queue.
 func (r *Router) limitPadding(options rpc.CallOptions) rpc.CallOptions {
-	if r.getQueueDelay() > 0 {
+	if r.transport.GetQueueDelay() > 0 {
 		options.ReplySize = 0
 	}
 	return options
@@ -78,7 +80,7 @@ func (r *Router) estimateTimeout(to *route, slot int) time.Duration {
 		timeout = rtt + rtt/4 + timeoutMargin
 	}
 	// Other traffic takes a share of the uplink, and a request without padding is challenged.
-	if delay := r.getQueueDelay(); delay > 0 {
+	if delay := r.transport.GetQueueDelay(); delay > 0 {
 		return 2*timeout + delay + delay/2
 	}
 	return timeout

@@ -24,6 +24,12 @@ type route struct {
 	usedAt      time.Duration
 	// failedAt is when a call last failed a round, or zero if one has succeeded since.
 	failedAt time.Duration
+	// succeededAt is when a call last had a quorum here, or zero.
+	succeededAt time.Duration
+	// leader is the read for which the other reads of a burst wait, or nil.
+	leader *call
+	// pacedUntil is when the latest paced read of a burst starts.
+	pacedUntil time.Duration
 }
 
 func newRoute(proof *ring.Proof) *route {
