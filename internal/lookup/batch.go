@@ -60,7 +60,8 @@ func (j *writeJob) startBatch(entries []entry) {
 		prefix = cached.config.Prefix
 	}
 	_, size := countFitting(entries, prefix)
-	b.start(&j.writes, size, j.deadline)
+	b.start(&j.writes, size)
+	b.addCleanup(j.env.After(j.deadline-j.env.Now(), func() { b.abort("timeout") }))
 }
 
 // countFitting returns how many leading entries lie in prefix and fit into one query, and their size.

@@ -38,9 +38,9 @@ func (r *read) chooseFanout(target *route) int {
 	return readFanout
 }
 
-// awaitTurn makes the reads of a large burst wait for the first one in their group. They use
+// awaitBurstTurn makes the reads of a large burst wait for the first one in their group. They use
 // the configuration and the forwarders that this leader finds, but never its votes.
-func (r *read) awaitTurn(target *route, onReady func()) {
+func (r *read) awaitBurstTurn(target *route, onReady func()) {
 	switch {
 	case r.reads.getDemand() <= largeBurstThreshold:
 		onReady()
@@ -51,21 +51,9 @@ func (r *read) awaitTurn(target *route, onReady func()) {
 		r.addCleanup(func() { target.leader = nil })
 		onReady()
 	default:
-		r.followLeader(target.leader, func() { r.startPaced(target, onReady) })
+		dueAt := target.leader.startedAt + maxLeaderWait + r.transport.GetQueueDelay()
+		r.awaitCall(target.leader, dueAt, func() { r.startPaced(target, onReady) })
 	}
-}
-
-// followLeader runs onResume once, when leader ends or has run for maxLeaderWait.
-func (r *read) followLeader(leader *call, onResume func()) {
-	hasResumed := false
-	resume := func() {
-		if !hasResumed && !r.isDone {
-			hasResumed = true
-			onResume()
-		}
-	}
-	r.addCleanup(r.env.After(max(leader.startedAt+maxLeaderWait+r.transport.GetQueueDelay()-r.env.Now(), 0), resume))
-	leader.addCleanup(resume)
 }
 
 // startPaced runs onReady later, at the rate at which the anchors of target can forward reads.

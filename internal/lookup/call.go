@@ -88,8 +88,8 @@ type memberState struct {
 	answerCount uint8
 }
 
-// start runs the call once gate admits weight and a route is known, until deadline.
-func (c *call) start(gate *semaphore, weight int, deadline time.Duration) {
+// start runs the call once gate admits weight and a route is known.
+func (c *call) start(gate *semaphore, weight int) {
 	binary.LittleEndian.PutUint64(c.nonce[:], c.env.Random().Uint64())
 	release := gate.acquire(weight, c.findRoute)
 	if release == nil {
@@ -97,10 +97,12 @@ func (c *call) start(gate *semaphore, weight int, deadline time.Duration) {
 		return
 	}
 	c.addCleanup(release)
-	c.addCleanup(c.env.After(deadline-c.env.Now(), func() { c.abort("timeout") }))
 }
 
 func (c *call) addCleanup(cancel env.Cancel) { c.cleanups = append(c.cleanups, cancel) }
+
+// hasBegun reports whether the call may have sent a query.
+func (c *call) hasBegun() bool { return c.target != nil }
 
 func (c *call) findRoute() {
 	begin := func(found *route) {
@@ -144,12 +146,20 @@ func (c *call) chargeRetries(queryCount int) {
 
 // abort ends the call with ErrUnavailable.
 func (c *call) abort(reason string) {
+	c.stop()
+	c.operation.fail(c.buildError(reason))
+}
+
+// buildError returns ErrUnavailable with reason and the progress of the call.
+func (c *call) buildError(reason string) error {
 	progress := "no route"
+	if c.router.findRoute(c.key) != nil {
+		progress = "no query sent"
+	}
 	if t := c.target; t != nil {
 		progress = fmt.Sprintf("%d usable votes in %s, quorum is %d", c.operation.listUseful(t).Count(), t.config.Ref, t.config.Quorum())
 	}
-	c.stop()
-	c.operation.fail(fmt.Errorf("%w: key %.8s: %s with %s", ErrUnavailable, c.key, reason, progress))
+	return fmt.Errorf("%w: key %.8s: %s with %s", ErrUnavailable, c.key, reason, progress)
 }
 
 // addVote handles an authenticated vote of a slot of the configuration that was requested.

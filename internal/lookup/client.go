@@ -53,6 +53,8 @@ type Client struct {
 	retryBudget   retryBudget
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
+	// latestReads holds the newest unfinished read of each key, except traced ones.
+	latestReads map[keyspace.Key]*read
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts       map[keyspace.Key][]*put
 	watchCount int
@@ -64,16 +66,21 @@ func NewClient(e env.Env, t rpc.Transport, _ *rpc.Mux, network *ring.Network, ro
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(),
 		reads:  semaphore{env: e, capacity: maxRunningReads},
 		writes: semaphore{env: e, capacity: maxRunningWriteBytes},
-		puts:   map[keyspace.Key][]*put{},
+		puts:   map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
+}
+
+// resolveTimeout returns the timeout that the given option selects.
+func resolveTimeout(option time.Duration) time.Duration {
+	if option <= 0 {
+		return DefaultTimeout
+	}
+	return option
 }
 
 // computeDeadline returns the time at which an operation with the given option ends.
 func (c *Client) computeDeadline(timeout time.Duration) time.Duration {
-	if timeout <= 0 {
-		timeout = DefaultTimeout
-	}
-	return c.env.Now() + timeout
+	return c.env.Now() + resolveTimeout(timeout)
 }
 
 // awaitRoute passes the route of key to onFound, and repeats failed searches until cancelled.

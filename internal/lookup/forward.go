@@ -14,6 +14,8 @@ const (
 	// undeliveredPenalty for each query of this call whose votes it still owes.
 	untestedPenalty    = 400 * time.Millisecond
 	undeliveredPenalty = 650 * time.Millisecond
+	// maxHedgeFanout keeps a hedge from depending on one forwarder.
+	maxHedgeFanout = 24
 	// forwardCost is the share of a forwarder's uplink time that one forwarded query takes.
 	forwardCost = 2 * time.Millisecond
 )
@@ -25,7 +27,11 @@ type assignment struct {
 }
 
 func (c *call) countForwarders(indirect ring.Slots) int {
-	return (indirect.Count() + c.policy.fanout - 1) / c.policy.fanout
+	fanout := c.policy.fanout
+	if c.sentBytes > 0 {
+		fanout = min(fanout, maxHedgeFanout)
+	}
+	return (indirect.Count() + fanout - 1) / fanout
 }
 
 // assignForwarders splits indirect over the best anchors. A forwarder casts its own vote too.

@@ -26,7 +26,7 @@ const (
 type GetOptions struct {
 	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
 	Timeout time.Duration
-	// Trace, if set, receives each step.
+	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(TraceEvent)
 }
 
@@ -50,7 +50,11 @@ type candidate struct {
 // read is the operation of Get.
 type read struct {
 	call
-	onDone func(GetResult)
+	waiters []*waiter
+	// previous, unless it is nil, is the read of the same key that delays this one until previousDueAt.
+	previous      *call
+	previousDueAt time.Duration
+
 	// complete is the newest record with a value, and pruned the newest without one.
 	complete, pruned candidate
 
@@ -67,17 +71,26 @@ type read struct {
 // Get passes a version of key to onDone that is no older than the last saved write, nor than
 // any version that this client has returned or saved.
 func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
-	r := &read{onDone: onDone, valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
-	r.call = call{Client: c, operation: r, key: key, trace: newTracer(c.env, options.Trace)}
-	r.offer(c.cache.getRecord(key))
-	if r.hasBlob() {
-		return c.env.After(0, func() { onDone(GetResult{Record: r.complete.record}) })
+	if cached := c.cache.getRecord(key); cached != nil && cached.Kind == record.KindBlob {
+		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
-	r.start(&c.reads, 1, c.computeDeadline(options.Timeout))
-	return r.stop
+	timeout := resolveTimeout(options.Timeout)
+	if options.Trace != nil {
+		return c.startRead(key, newTracer(c.env, options.Trace)).addWaiter(timeout, onDone)
+	}
+	return c.findSharedRead(key, timeout).addWaiter(timeout, onDone)
+}
+
+// startRead returns a read of key that runs until it ends or its last waiter is removed.
+func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
+	r := &read{valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
+	r.call = call{Client: c, operation: r, key: key, trace: trace}
+	r.start(&c.reads, 1)
+	return r
 }
 
 func (r *read) acceptRoute(target *route) {
+	r.offer(r.cache.getRecord(r.key))
 	fanout := r.chooseFanout(target)
 	r.policy = policy{
 		querySize: readQuerySize, byteBudget: readByteBudget,
@@ -198,12 +211,12 @@ func (r *read) listUseful(t *tally) ring.Slots {
 	return listAtMost(t, r.complete.version) | listAtMost(t, findCommonVersion(t))
 }
 
-func (r *read) fail(err error) { r.onDone(GetResult{Err: err}) }
+func (r *read) fail(err error) { r.notifyWaiters(GetResult{Err: err}) }
 
 func (r *read) finish(result GetResult) {
 	r.stop()
 	if result.Record != nil {
 		r.cache.remember(result.Record)
 	}
-	r.onDone(result)
+	r.notifyWaiters(result)
 }
