@@ -79,6 +79,16 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
 - **Stale reports outlived a partition.** After a one-way 50/50 partition of 500 processes healed, groups agreed at once and
   evicted live members on the reports from before: 329 MB of copies, a saturated machine, and 14 lookups that got no reply in
   time. A proposer that sees a quorum and more than f vacancies now proposes no evictions.
+  That alone left 3 such lookups: stalled members still reported every 5 s as they walked through the candidate list. With an
+  interval that grows to 20 s there were none, and mean upload fell from 10,140 to 7,278 bytes/s (one run each).
+- **Waiting for learners under heavy churn.** The growth scenario, scaled to 25, 500 and 125 processes, ends with 43% of the peers
+  leaving per minute. Three of four groups lost their quorum and did not recover; 942 keys stayed unreadable. Groups now decide at once
+  when half of their slack is gone, and invite the next candidate after 1 s of silence instead of 5 s. On the last 200 s of that
+  ramp alone, the old build still failed 26% of lookups a minute after the ramp (one run), and the new one none (three runs).
+  All four runs passed 2 s at p99 in some minute. We did not measure the two changes separately.
+- **A saturated machine does not recover.** Two networks of 2,000 processes in a storm, and a linter, shared 32 cores. Latency passed the
+  probe timeouts, success fell to 0% and stayed there for 5 minutes, until we stopped the runs. The same happens with 2,000 processes on 8
+  cores. Peers have no signal for their own lack of CPU, so they suspect each other and add load. This is open.
 
 ## Found by an independent review
 

@@ -23,7 +23,7 @@ type candidateState struct {
 }
 
 // inviteCandidates invites the chosen candidates, and also those that come next if the locally
-// failed ones are skipped, so that learners start before a majority has reported. It returns
+// overdue ones are skipped, so that a run of failed candidates is found at once. It returns
 // the number of chosen candidates that have not copied the range, and whether all have answered.
 func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) (laggingCount int, haveAnswered bool) {
 	// With no candidate left, the failed ones get another chance after each batch interval.
@@ -31,7 +31,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
 	}
 	local := *proposal
-	local.Skipped = slices.Concat(proposal.Skipped, m.listUnresponsiveCandidates())
+	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
 	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
 		m.invite(index)
 	}
@@ -54,6 +54,7 @@ func (m *membership) invite(index uint16) {
 		return
 	}
 	state.pending = true
+	m.scheduleTick(overdueInvitation + m.timing.debounce)
 	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.timing.probe}
 	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
 		state.pending, state.answered, state.failed = false, err == nil, err != nil
@@ -62,13 +63,20 @@ func (m *membership) invite(index uint16) {
 	})
 }
 
-// listUnresponsiveCandidates returns the candidates of the current list that did not answer.
-func (m *membership) listUnresponsiveCandidates() (indexes []uint16) {
+func (s *candidateState) hasFailed() bool { return s.failed }
+
+// isOverdue reports whether a candidate has failed, or will probably not answer its first invitation.
+func (m *membership) isOverdue(state *candidateState) bool {
+	return state.failed || !state.answered && m.env.Now()-state.invitedAt > overdueInvitation
+}
+
+// listCandidates returns the invited candidates of the current list that satisfy condition.
+func (m *membership) listCandidates(condition func(*candidateState) bool) (indexes []uint16) {
 	if m.candidates.list != m.findList() {
 		return nil
 	}
 	for _, index := range slices.Sorted(maps.Keys(m.candidates.states)) {
-		if m.candidates.states[index].failed {
+		if condition(m.candidates.states[index]) {
 			indexes = append(indexes, index)
 		}
 	}

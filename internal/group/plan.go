@@ -18,8 +18,9 @@ type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
 	// ask for agreement on it. Both are zero without a change.
 	pendingSince, dueSince time.Duration
-	// reportDebt is when the reports sent so far are paid off at one per tick.
+	// reportDebt is when the reports sent so far are paid off.
 	reportedAt, reportDebt time.Duration
+	reportCount            int
 
 	candidates      candidateSet
 	lacksCandidates bool
@@ -62,7 +63,10 @@ func (m *membership) reviewPlan() {
 	// may have failed, and would take its slot as a vacancy.
 	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
 	timeout := m.timing.batch
-	if next.Size() > m.config.Size() && laggingCount > next.FaultLimit() {
+	if 2*proposal.Vacant.Count() > m.config.FaultLimit() && len(uncapped.chosen) > 0 {
+		// Half of the slack is gone. The learners copy no faster for waiting, while the quorum erodes.
+		areCopied, timeout = haveAnswered, m.timing.repair
+	} else if next.Size() > m.config.Size() && laggingCount > next.FaultLimit() {
 		// Writes would pause until enough of the added members have finished their copy.
 		timeout = m.timing.retention
 	}

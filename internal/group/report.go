@@ -4,12 +4,17 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/ring"
 )
 
-// reportBurst is the number of reports that a member sends beyond one per tick.
-const reportBurst = 2
+// A member sends one report per tick, plus reportBurst. After each reportsPerStep reports in one
+// epoch the interval grows by a tick, up to a heartbeat.
+const (
+	reportBurst    = 2
+	reportsPerStep = 3
+)
 
 // watchMembers runs failure detection for the other members.
 func (m *membership) watchMembers() {
@@ -83,7 +88,7 @@ func (m *membership) publishReport() {
 	report := &ring.Report{
 		Suspects:         m.detector.listSuspects(m.config),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
-		FailedCandidates: m.listUnresponsiveCandidates(),
+		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Address:          address,
 		Stall:            m.stall,
 	}
@@ -102,7 +107,8 @@ func (m *membership) publishReport() {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}
-	m.reportDebt = max(m.reportDebt, now) + m.timing.tick
+	m.reportDebt = max(m.reportDebt, now) + min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat)
+	m.reportCount++
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report

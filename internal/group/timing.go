@@ -12,6 +12,8 @@ const (
 	firstRetryDelay = 80 * time.Millisecond
 	// roundTimeout is the duration of the first agreement round. Each round adds half of it.
 	roundTimeout = 2 * time.Second
+	// overdueInvitation is the silence after which the next candidate is invited as well.
+	overdueInvitation = time.Second
 	// callTimeout is the deadline of a small request.
 	callTimeout = 4 * time.Second
 )
