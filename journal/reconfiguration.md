@@ -59,6 +59,8 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
   a decided epoch, neither successor can complete. A second order is allowed if it replaces the first one's successor too.
 - A merge in which the upper half yields first leaves it frozen for ever if the lower half splits meanwhile. The lower
   half commits first.
+- A fourth, in 1 of 10,000 seeds: the arbiter compared the stalled lower half's epoch with its earlier order for the upper half, and
+  so refused to recover the parent. It now compares with the upper half's configuration.
 
 ## Wrong guesses, found with real processes
 

@@ -139,6 +139,20 @@ func TestSecondOrderMustReplaceTheFirstSuccessor(t *testing.T) {
 	require.True(t, canFollow(buildConfig(lowerHalf, 5, ring.OriginChange)), "the first order was a false alarm")
 }
 
+func TestOrderForTheAbsorbedSiblingIsJudgedByThatSibling(t *testing.T) {
+	upperHalf := lowerHalf.Sibling()
+	previous := &ring.Order{Successor: ring.Ref{Prefix: upperHalf, Generation: 1, Epoch: 6}, Newest: ring.Ref{Prefix: upperHalf, Epoch: 5}}
+	canFollow := func(lowerEpoch, upperEpoch uint64) bool {
+		lower, upper := buildConfig(lowerHalf, lowerEpoch, ring.OriginChange), buildConfig(upperHalf, upperEpoch, ring.OriginChange)
+		parent := buildConfig(keyspace.Prefix{}, 20, ring.OriginRecovery, lower, upper)
+		parent.Generation = 1
+		succession := ring.Succession{Config: parent, Predecessors: []*ring.Config{lower, upper}}
+		return (&ring.RecoveryRequest{Succession: succession, Stalled: ring.Countersign(supervisorKey, lower)}).CanFollow(previous)
+	}
+	require.True(t, canFollow(3, 8))
+	require.False(t, canFollow(8, 5))
+}
+
 func TestConfigWithADuplicateMemberIsMalformed(t *testing.T) {
 	config := buildConfig(lowerHalf, 1, ring.OriginGenesis)
 	config.Members[9] = config.Members[3]

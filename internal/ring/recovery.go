@@ -10,7 +10,8 @@ import (
 // Succession is a configuration together with the configurations that it takes over from.
 type Succession struct {
 	Config *Config
-	// Predecessors match Config.Predecessors, or are empty if the sender lacks them.
+	// Predecessors match Config.Predecessors, or are empty if the sender lacks them. Those of a
+	// recovery are in ascending order.
 	Predecessors []*Config
 }
 
@@ -68,8 +69,15 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 	if previous == nil || !previous.Successor.Prefix.Overlaps(r.Config.Prefix) {
 		return true
 	}
+	// Epochs compare only within a range. If previous concerns the sibling that r absorbs, its
+	// oldest predecessor there has decided to yield, and so was active.
+	active := r.Stalled.Config()
+	isConcerned := func(config *Config) bool { return config.Prefix.Overlaps(previous.Successor.Prefix) }
+	if index := slices.IndexFunc(r.Predecessors, isConcerned); index >= 0 && !isConcerned(active) {
+		active = r.Predecessors[index]
+	}
 	return r.Config.Compare(previous.Successor) > 0 &&
-		(r.Stalled.Config().Compare(previous.Newest) > 0 || slices.Contains(r.Config.Predecessors, previous.SuccessorHash))
+		(active.Compare(previous.Newest) > 0 || slices.Contains(r.Config.Predecessors, previous.SuccessorHash))
 }
 
 // Code implements wire.Value.
