@@ -88,6 +88,9 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
   when half of their slack is gone, and invite the next candidate after 1 s of silence instead of 5 s. On the last 200 s of that
   ramp alone, the old build still failed 26% of lookups a minute after the ramp (one run), and the new one none (three runs).
   All four runs passed 2 s at p99 in some minute. We did not measure the two changes separately.
+- **Address changes always waited 60 s.** A new network's first groups list many peers behind NAT as reachable, because they register
+  before NAT detection ends. In a simulated minute after genesis with 256 peers, 93.5% of lookups succeeded. With an immediate epoch for
+  more than n/8 new addresses, all did.
 - **A saturated machine does not recover.** Two networks of 2,000 processes in a storm, and a linter, shared 32 cores. Latency passed the
   probe timeouts, success fell to 0% and stayed there for 5 minutes, until we stopped the runs. The same happens with 2,000 processes on 8
   cores. Peers have no signal for their own lack of CPU, so they suspect each other and add load. This is open.

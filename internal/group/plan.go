@@ -45,13 +45,14 @@ func (m *membership) reviewPlan() {
 	laggingCount, haveAnswered := m.inviteCandidates(list, proposal, uncapped.chosen)
 	next, now := uncapped.next, m.env.Now()
 	hasTransition := m.chooseTransition() != message.TransitionMembers
-	// New addresses alone wait for the batch interval. So do a few failures in a new epoch, because
+	// A few new addresses wait for the batch interval. So do a few failures in a new epoch, because
 	// an epoch costs each member about 90 kB and a storm brings more.
 	batchSize := 1
 	if now-m.createdAt < m.timing.batch {
 		batchSize = max(1, m.config.Size()/listsPerTerm)
 	}
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize ||
+		len(proposal.Moves) > m.config.Size()/8
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
 		m.pendingSince, m.dueSince = 0, 0
 		return
