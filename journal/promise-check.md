@@ -31,6 +31,7 @@ Real processes: 20 peers in two groups of 10, pinned to two cores of a shared ma
 | Working tree after 6aed05b | 1 | 67 s | 2,900 | 1,678 | 529 | 0 |
 | Working tree at 6efe220 | 6 | 387 s | 21,224 | 12,633 | 3,400 | 0 |
 | 9684122, with the fixes below | 2 | 147 s | 7,938 | 4,722 | 1,434 | 0 |
+| 3495125 | 4 | 318 s | 16,967 | 10,080 | 2,780 | 0 |
 | Planted bug: the client's quorum is 2 | 1 | 88 s | 3,670 | 2,114 | 622 | 28, all P4 |
 
 Two writes in five have a timeout of 1 or 3 ms, to leave partial writes behind, which explains most unsaved ones. In the
@@ -68,3 +69,31 @@ which gives a wrong answer. I reproduced only the first; the others are argument
   now use that operator.
 - **A configuration is current until an honest member sees its successor active.** Accepted. It affects only liveness,
   and excuses a run only if such a configuration has less than a majority of honest members, which is P2's own limit.
+
+## Final review, 9684122 to 6116cce
+
+A second model that wrote none of the code read these changes and made the run at 3495125 above, once. It found no wrong
+answer and no lost write.
+
+- **Shared reads are fresh.** A `Get` joins a read only while that has no target, and no query is sent without one. Each
+  read has its own nonce and tallies, and the version floor is read at the decision. The cost is latency: a `Get` with a
+  1 s timeout can join a read that waits up to 4 s for its predecessor, and time out without a query (by reading).
+- **Discarding stale reports let colluders stop evictions.** Reproduced on virtual time at 3495125, with one seed. Four
+  members of 16 (f = 5) leave. Two colluders announce their exit too, ignore pings and reads, and keep voting. With six
+  vacancies every proposer evicts nobody, the suspicions carry over, and each new epoch restarts the stall timer. The
+  campaign cannot find this: the transport answers pings below the colluders' decorator. My first three attempts
+  missed it for the same reason.
+
+  | Time until the four are replaced | One group | Four groups |
+  |---|---|---|
+  | 3495125 | Not in 10 minutes and 400 epochs; reads unavailable | 327 s |
+  | Without the rule | 13 s | 10 s |
+  | Rule skipped if the predecessor has the same member IDs | 13 s | 8 s |
+
+- **Addresses are self-reported.** Since 6116cce, more than n/8 colluders that keep changing theirs can start one epoch
+  after another, and each pauses writes. That is 9 of 64, below f. This is an argument from the code.
+- **Test change in 1cd896a: an activation counts only while a running honest member holds it.** Accepted. Knowledge on an
+  erased disk helps nobody. The flag feeds no safety check, all peers run again when it excuses a run, and the excuse
+  still needs a configuration without an honest majority. It also makes `erased_disk` spare a few more peers. The
+  promise is narrower than P2 first read, so `docs/guarantees.md` now requires an honest majority in both configurations
+  of a handoff. One leniency predates the change: the excusing configuration need not overlap the range that failed.
