@@ -92,6 +92,8 @@ answer and no lost write.
 
 - **Addresses are self-reported.** Since 6116cce, more than n/8 colluders that keep changing theirs can start one epoch
   after another, and each pauses writes. That is 9 of 64, below f. This is an argument from the code.
+  Both were fixed after this review: the rule is skipped when the predecessor has the same members, and the n/8 threshold applies
+  to the first four epochs only.
 - **Test change in 1cd896a: an activation counts only while a running honest member holds it.** Accepted. Knowledge on an
   erased disk helps nobody. The flag feeds no safety check, all peers run again when it excuses a run, and the excuse
   still needs a configuration without an honest majority. It also makes `erased_disk` spare a few more peers. The

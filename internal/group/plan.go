@@ -13,6 +13,9 @@ import (
 // for a countersignature, because a longer proof would not fit a message.
 const maxProofSize = 56 << 10
 
+// initialEpochCount is the number of epochs after genesis in which wrong addresses are common.
+const initialEpochCount = 4
+
 // planning is the state from which a member decides that a new configuration is due.
 type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
@@ -51,8 +54,7 @@ func (m *membership) reviewPlan() {
 	if now-m.createdAt < m.timing.batch {
 		batchSize = max(1, m.config.Size()/listsPerTerm)
 	}
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize ||
-		len(proposal.Moves) > m.config.Size()/8
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize || m.hasManyMoves(proposal)
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
 		m.pendingSince, m.dueSince = 0, 0
 		return
@@ -74,6 +76,13 @@ func (m *membership) reviewPlan() {
 	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
 		m.dueSince = now
 	}
+}
+
+// hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members
+// report their own, so only the first epochs, which predate NAT detection, accept fewer than
+// colluders could report.
+func (m *membership) hasManyMoves(proposal *message.Proposal) bool {
+	return len(proposal.Moves) > m.config.FaultLimit() || m.config.Epoch <= initialEpochCount && len(proposal.Moves) > m.config.Size()/8
 }
 
 func (m *membership) isProofFull() bool {
@@ -99,12 +108,18 @@ func (m *membership) buildProposal() *message.Proposal {
 		return &message.Proposal{Transition: transition}
 	}
 	proposal := m.buildMemberProposal()
-	if proposal.Vacant.Count() > m.config.FaultLimit() {
-		// A quorum is in this round, so the reports date from a partition that has healed. An epoch
-		// without evictions discards them.
+	if proposal.Vacant.Count() > m.config.FaultLimit() && !m.hasKeptMembers() {
+		// A quorum is in this round, so the reports probably date from a partition that has healed.
+		// One epoch without evictions discards them.
 		proposal.Vacant = 0
 	}
 	return proposal
+}
+
+// hasKeptMembers reports whether this epoch has the members of the previous one.
+func (m *membership) hasKeptMembers() bool {
+	return m.config.Origin == ring.OriginChange && len(m.predecessors) == 1 &&
+		slices.EqualFunc(m.predecessors[0].config.Members, m.config.Members, func(a, b ring.Member) bool { return a.ID == b.ID })
 }
 
 // chooseTransition returns the transition that precedes member changes, if there is one.

@@ -158,3 +158,26 @@ func TestOrderRequestWithoutPredecessorsIsIgnored(t *testing.T) {
 	}})
 	n.serveFor(time.Second)
 }
+
+func TestMembersThatFeignDepartureDoNotPreventEvictions(t *testing.T) {
+	n := startNetwork(t, 40, 16, 0, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	leavers, colluders, observer := members[:4], members[4:6], members[15]
+	for _, peer := range leavers {
+		peer.Groups.Leave()
+	}
+	n.RunFor(time.Millisecond)
+	crashPeers(leavers)
+	// Together with the leavers, the colluders exceed the fault limit, and they keep voting.
+	for range 600 {
+		for _, peer := range colluders {
+			peer.Groups.Leave()
+		}
+		n.RunFor(100 * time.Millisecond)
+	}
+	for _, proof := range observer.Groups.Proofs() {
+		require.Negative(t, proof.Config().FindSlot(leavers[0].Transport.Self()))
+	}
+	n.requireAllSaved()
+}
