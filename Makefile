@@ -17,8 +17,9 @@ run: build
 	bin/pollen-testnet demo
 
 # Needs only Go. Packages run two at a time, because many tests start whole networks.
+# Some tests build the programs, which the test cache does not track.
 test:
-	$(GO) test -p 2 -timeout 20m ./...
+	$(GO) test -count=1 -p 2 -timeout 20m ./...
 
 # Needs Node.js 20 or later.
 test-js: build
@@ -37,7 +38,7 @@ test-bench:
 
 # Check that the random-fault campaign finds each planted protocol bug.
 test-planted:
-	$(GO) test -tags planted -run Planted -timeout 60m ./internal/testnet/campaign
+	$(GO) test -count=1 -tags planted -run Planted -timeout 60m ./internal/testnet/campaign
 
 # Compare Pollen with other DHTs on an in-memory network.
 bench:

@@ -99,3 +99,9 @@ answer and no lost write.
   still needs a configuration without an honest majority. It also makes `erased_disk` spare a few more peers. The
   promise is narrower than P2 first read, so `docs/guarantees.md` now requires an honest majority in both configurations
   of a handoff. One leniency predates the change: the excusing configuration need not overlap the range that failed.
+
+## An open availability failure
+
+A two-round run at c14ed74, on two cores while the whole test suite ran on others, **failed P6**. From 86 s into the run, at least two daemons got
+"unavailable" after their full 30 s timeout while at most f members were faulty. Only the end of the output was kept, so the group and the
+fault are unknown, and so is whether it listed other violations. The one-round run of the same commit passed. The cause is not found.
