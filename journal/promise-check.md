@@ -104,4 +104,9 @@ answer and no lost write.
 
 A two-round run at c14ed74, on two cores while the whole test suite ran on others, **failed P6**. From 86 s into the run, at least two daemons got
 "unavailable" after their full 30 s timeout while at most f members were faulty. Only the end of the output was kept, so the group and the
-fault are unknown, and so is whether it listed other violations. The one-round run of the same commit passed. The cause is not found.
+fault are unknown, and so is whether it listed other violations. The one-round run of the same commit passed.
+
+We made four more two-round runs to diagnose it, and one failed in the same way, with 17 violations, all P6. Both failures began 83 to 86 s in. In the
+second, that was the fault that kills f members with the supervisor down, directly after the pause. The group then had 6 usable votes of 10, with a quorum
+of 7, for over 30 s, and healed afterwards. So a fourth member was not voting. An unverified explanation: a handoff that the pause caused was still running, and
+its new member could not become ready with only 6 sources left. The cause is not established, and neither the code nor the test was changed.
