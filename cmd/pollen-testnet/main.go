@@ -1,4 +1,4 @@
-// Command pollen-testnet starts and checks test networks of Pollen peers on one machine.
+// Command pollen-testnet starts and checks test networks of Pollen peers.
 package main
 
 import (

@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"pollen.example/pollen/internal/testnet/process"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/shard"
 	"pollen.example/pollen/internal/testnet/world"
 )
 
@@ -28,29 +31,60 @@ func (a *scenarioArguments) loadScenario() (*scenario.Scenario, error) {
 	return loaded, loaded.Override(a.Peers, a.Seed)
 }
 
-type runCommand struct{ scenarioArguments }
+// maxStartDelay rejects a start time in the wrong zone or unit.
+const maxStartDelay = 30 * time.Minute
+
+type runCommand struct {
+	scenarioArguments
+	Hosts      string        `and:"machines" group:"Several machines" placeholder:"FILE" help:"List of machines, one HOST:PORT on each line. The first runs the supervisor."`
+	Index      *int          `and:"machines" group:"Several machines" placeholder:"I" help:"Index of this machine in the list, from 0."`
+	Start      time.Time     `and:"machines" group:"Several machines" placeholder:"TIME" help:"Start time of all machines, such as 2030-01-02T15:04:05Z."`
+	ClockError time.Duration `default:"100ms" group:"Several machines" help:"Largest difference between the clocks of two machines."`
+}
+
+func (c *runCommand) loadShard(ctx context.Context) (shard.Shard, error) {
+	if c.Index == nil {
+		return shard.Shard{}, nil
+	}
+	hosts, err := shard.LoadHosts(ctx, c.Hosts)
+	switch {
+	case err != nil:
+	case *c.Index < 0 || *c.Index >= len(hosts):
+		err = fmt.Errorf("--index is %d, expected 0 to %d", *c.Index, len(hosts)-1)
+	case time.Until(c.Start).Abs() > maxStartDelay:
+		err = fmt.Errorf("--start is %v, expected a time within %v of now", c.Start, maxStartDelay)
+	case c.ClockError < 0:
+		err = fmt.Errorf("--clock-error is %v, expected at least 0", c.ClockError)
+	}
+	return shard.Shard{Hosts: hosts, Index: *c.Index, Start: c.Start}, err
+}
 
 func (c *runCommand) Run(ctx context.Context) error {
 	loaded, err := c.loadScenario()
 	if err != nil {
 		return err
 	}
-	return runProcesses(ctx, loaded, c.Directory, c.LogLevel)
+	machine, err := c.loadShard(ctx)
+	if err != nil {
+		return err
+	}
+	return runProcesses(ctx, loaded, world.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError}, c.LogLevel)
 }
 
-func runProcesses(ctx context.Context, s *scenario.Scenario, directory string, logLevel slog.Level) error {
+func runProcesses(ctx context.Context, s *scenario.Scenario, options world.Options, logLevel slog.Level) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	backend := process.New(process.Options{Command: []string{executable, "child"}, Directory: directory, LogLevel: logLevel})
-	return runScenario(ctx, s, backend, directory)
+	backend := process.New(process.Options{Command: []string{executable, "child"}, Directory: options.Directory, LogLevel: logLevel})
+	return runScenario(ctx, s, backend, options)
 }
 
 // runScenario prints progress and a summary, and fails unless every expectation holds.
-func runScenario(ctx context.Context, s *scenario.Scenario, backend world.Backend, directory string) error {
-	report, err := world.Run(ctx, s, backend, world.Options{Directory: directory, Progress: os.Stderr})
-	if err != nil {
+func runScenario(ctx context.Context, s *scenario.Scenario, backend world.Backend, options world.Options) error {
+	options.Progress = os.Stderr
+	report, err := world.Run(ctx, s, backend, options)
+	if err != nil || report == nil {
 		return err
 	}
 	report.WriteSummary(os.Stdout)

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/world"
 )
 
 type simulateCommand struct{ scenarioArguments }
@@ -17,7 +18,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel})
-	err = runScenario(ctx, loaded, backend, c.Directory)
+	err = runScenario(ctx, loaded, backend, world.Options{Directory: c.Directory})
 	findings := backend.Findings()
 	if findings.BrokenAssumption != "" {
 		fmt.Println("The run left the protocol's assumptions", findings.BrokenAssumption)

@@ -1,10 +1,11 @@
 // Package process runs a scenario with one operating system process for each peer, client and
 // supervisor. The runner starts copies of its own executable, which call RunChild. A child runs
-// the product's daemon with an emulated link around its loopback socket and an adjustable clock,
+// the product's daemon with an emulated link around its socket and an adjustable clock,
 // and takes commands from a pipe. It needs Linux.
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,10 +90,10 @@ func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Li
 	defer func() { err = errors.Join(err, b.logFile.Close(), os.RemoveAll(b.diskDirectory)) }()
 	defer b.killAll()
 
-	b.listener, b.clock = listener, networkClock{origin: time.Now()}
+	b.listener, b.clock = listener, newNetworkClock(cmp.Or(setup.Shard.Start, time.Now()))
 	basePort := reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	b.template = launch{Setup: setup, Origin: b.clock.origin, BasePort: basePort, LogLevel: b.options.LogLevel}
-	listener.OnStart()
+	b.After(-b.Now(), listener.OnStart)
 	for !b.isFinished {
 		select {
 		case event := <-b.events:

@@ -83,7 +83,7 @@ func (c *child) start() (err error) {
 	c.logger = newLogger(os.Stderr, c.LogLevel, network).With("process", c.Spec.ID)
 	model := link.New(c.Setup.NewTopology(), c.Spec.Profile, uint64(network.now()))
 	model.SetConditions(c.Spec.Conditions)
-	if c.socket, err = listenEmulated(c.Spec.Profile.Site, model, c.BasePort, network); err != nil {
+	if c.socket, err = listenEmulated(c.Spec.Profile.Site, model, socketPlan{c.Setup.Shard, c.BasePort}, network); err != nil {
 		return err
 	}
 	c.streams.Dial = c.socket.dialStream

@@ -12,6 +12,7 @@ import (
 
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/shard"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -24,10 +25,19 @@ const (
 	instancesPerPort = 16
 )
 
-// getSocketAddress returns the loopback address of the real socket of site. Networks that run at
-// the same time differ in basePort.
-func getSocketAddress(site link.Site, basePort uint16) netip.AddrPort {
-	return netip.AddrPortFrom(site.Address(site.Instance).Addr(), basePort+uint16(site.Instance/instancesPerPort))
+// socketPlan maps sites to real sockets.
+type socketPlan struct {
+	shard shard.Shard
+	// basePort separates the networks that run on one machine at the same time.
+	basePort uint16
+}
+
+// findSocket returns the real address of site: on a machine of the host list, or else on loopback.
+func (p socketPlan) findSocket(site link.Site) netip.AddrPort {
+	if p.shard.IsPartial() {
+		return p.shard.FindProcess(site.Host, site.Instance)
+	}
+	return netip.AddrPortFrom(site.Address(site.Instance).Addr(), p.basePort+uint16(site.Instance/instancesPerPort))
 }
 
 // emulatedSocket is a UDP socket behind a link.Link. The sender transmits at once and prefixes an
@@ -36,7 +46,7 @@ func getSocketAddress(site link.Site, basePort uint16) netip.AddrPort {
 type emulatedSocket struct {
 	connection *net.UDPConn
 	socket     eventloop.Socket
-	basePort   uint16
+	plan       socketPlan
 	clock      networkClock
 
 	// These fields belong to the goroutine that reads.
@@ -51,14 +61,14 @@ type emulatedSocket struct {
 	offlineUntil time.Duration
 }
 
-func listenEmulated(site link.Site, model *link.Link, basePort uint16, clock networkClock) (*emulatedSocket, error) {
-	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getSocketAddress(site, basePort)))
+func listenEmulated(site link.Site, model *link.Link, plan socketPlan, clock networkClock) (*emulatedSocket, error) {
+	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(plan.findSocket(site)))
 	if err != nil {
-		return nil, fmt.Errorf("%w (scenarios need all of 127.0.0.0/8 on the loopback interface, as on Linux)", err)
+		return nil, fmt.Errorf("open the socket of host %d: %w", site.Host, err)
 	}
 	_ = connection.SetReadBuffer(receiveBufferBytes) // A smaller buffer only loses packets.
 	socket, err := eventloop.NewSocket(connection)
-	return &emulatedSocket{connection: connection, socket: socket, basePort: basePort, clock: clock, link: model, offlineUntil: clock.now()}, err
+	return &emulatedSocket{connection: connection, socket: socket, plan: plan, clock: clock, link: model, offlineUntil: clock.now()}, err
 }
 
 // WriteToUDPAddrPort implements eventloop.Socket. A dropped datagram is not an error.
@@ -75,7 +85,7 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 	}
 	site, _ := link.FindSite(to)
 	s.sendBuffer = wire.Append(s.sendBuffer[:0], &envelope{packet, payload})
-	_, err := s.socket.WriteToUDPAddrPort(s.sendBuffer, getSocketAddress(site, s.basePort))
+	_, err := s.socket.WriteToUDPAddrPort(s.sendBuffer, s.plan.findSocket(site))
 	return len(payload), err
 }
 

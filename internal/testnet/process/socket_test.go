@@ -27,7 +27,7 @@ func openSockets(t *testing.T, profiles ...link.Profile) (sockets []*emulatedSoc
 	clock := networkClock{origin: time.Now()}
 	for host, profile := range profiles {
 		profile.Site.Host = host
-		socket, err := listenEmulated(profile.Site, link.New(topology, profile, 0), reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port(), clock)
+		socket, err := listenEmulated(profile.Site, link.New(topology, profile, 0), socketPlan{basePort: reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port()}, clock)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
 		sockets = append(sockets, socket)

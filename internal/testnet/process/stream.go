@@ -21,7 +21,7 @@ type segment struct {
 	Payload []byte
 }
 
-// emulatedStream is a loopback TCP connection behind the link of an emulatedSocket. As there, the
+// emulatedStream is a real TCP connection behind the link of an emulatedSocket. As there, the
 // sender transmits at once and the receiver waits for the arrival time.
 type emulatedStream struct {
 	net.Conn
@@ -40,7 +40,7 @@ func (s *emulatedSocket) newStream(connection net.Conn) *emulatedStream {
 // drops the handshake.
 func (s *emulatedSocket) dialStream(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 	if site, isRoutable := link.FindSite(address); isRoutable {
-		if connection, err := new(net.Dialer).DialContext(ctx, "tcp4", getSocketAddress(site, s.basePort).String()); err == nil {
+		if connection, err := new(net.Dialer).DialContext(ctx, "tcp4", s.plan.findSocket(site).String()); err == nil {
 			context.AfterFunc(ctx, func() { _ = connection.Close() })
 			stream := s.newStream(connection)
 			s.accessLink(func(l *link.Link) { stream.flow = l.NewFlow(address) })

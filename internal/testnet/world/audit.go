@@ -6,7 +6,7 @@ import (
 )
 
 // The audit keeps one lookup outstanding for each peersPerAuditLookup peers, and at least
-// minAuditLookups.
+// minAuditLookups in the network.
 const (
 	peersPerAuditLookup = 16
 	minAuditLookups     = 16
@@ -17,14 +17,19 @@ const (
 func (d *driver) auditKeys(onDone func()) {
 	var keys []*key
 	for _, k := range d.keys {
-		if k.isSaved && (k.isWritten || d.drawChance(d.scenario.Expect.AuditSampleShare)) {
+		if k.isSaved && k.isWritten {
+			keys = append(keys, k)
+		}
+	}
+	for _, k := range d.loadedKeys {
+		if !k.isWritten && d.drawChance(d.scenario.Expect.AuditSampleShare) {
 			keys = append(keys, k)
 		}
 	}
 	d.measured.AuditedKeys = len(keys)
 	d.logProgress("auditing %d keys", len(keys))
 	deadline := d.backend.Now() + d.scenario.Expect.AuditTimeout
-	runWorkers(len(keys), max(minAuditLookups, len(d.clients)/peersPerAuditLookup), func(index int, next func()) {
+	runWorkers(len(keys), max(1, minAuditLookups/d.shard.WorkerCount(), len(d.clients)/peersPerAuditLookup), func(index int, next func()) {
 		d.auditKey(keys[index], deadline, next)
 	}, onDone)
 }

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/shard"
 )
 
 // Backend runs the processes of a test network.
@@ -29,7 +30,7 @@ type Backend interface {
 	Run(ctx context.Context, setup *Setup, listener Listener) error
 	// Finish makes Run return.
 	Finish()
-	// Now returns the time since the start of Run, on the clock of the links.
+	// Now returns the time since the start of Run, or since Shard.Start if that is set, on the clock of the links.
 	Now() time.Duration
 	// After runs callback once, after delay.
 	After(delay time.Duration, callback func()) env.Cancel
@@ -82,6 +83,8 @@ type Setup struct {
 	SupervisorSeed identity.Seed
 	// TargetKeys are the keys whose groups the colluders attack.
 	TargetKeys []keyspace.Key
+	// Shard is this machine's part of the network.
+	Shard shard.Shard
 }
 
 // NewTopology returns the topology of the run. Regions are indexed in the order of their names.

@@ -2,7 +2,6 @@ package world
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -28,6 +27,8 @@ type colluderState struct {
 func (d *driver) allocateColluderSite() link.Site {
 	if d.nextColluderSite.Instance%d.scenario.Attack.IdentitiesPerAddress == 0 {
 		d.nextColluderSite = d.allocateSite("")
+		// On several machines, the further instances use the real ports of the following hosts.
+		d.hostCount += d.scenario.Attack.IdentitiesPerAddress - 1
 	}
 	site := d.nextColluderSite
 	d.nextColluderSite.Instance++
@@ -46,7 +47,7 @@ func (d *driver) addColluder() *process {
 func (d *driver) balanceColluders() {
 	attack, expectedCount := d.scenario.Attack, d.initialColluderCount
 	if attack.ShareBasis == scenario.BasisOnline {
-		expectedCount = int(math.Round(attack.Share / (1 - attack.Share) * float64(d.honestCount)))
+		expectedCount = d.shard.Round(attack.Share / (1 - attack.Share) * float64(d.honestCount))
 	}
 	expectedCount = max(0, expectedCount-d.withheldCount)
 	d.colluders = slices.DeleteFunc(d.colluders, func(p *process) bool { return !p.isRunning })
@@ -146,6 +147,6 @@ func (d *driver) startRequestFlood(event *scenario.Event) {
 	})
 	d.repeatForColluders(event.At, d.getEnd(event), event.ColluderWriteRate, func(p *process) {
 		name := fmt.Sprintf("flood/%x", d.random.Uint64())
-		send(p, Request{Action: ActionPut, Drafts: []Draft{{Owner: int(p.spec.ID), Name: name, ValueSize: floodValueSize}}})
+		send(p, Request{Action: ActionPut, Drafts: []Draft{{Owner: p.number, Name: name, ValueSize: floodValueSize}}})
 	})
 }

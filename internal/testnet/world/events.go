@@ -2,7 +2,6 @@ package world
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -75,14 +74,14 @@ func (d *driver) listCandidates(event *scenario.Event) []*process {
 	return candidates
 }
 
-func countSelected(event *scenario.Event, candidateCount int) int {
-	return min(candidateCount, cmp.Or(event.MemberCount, int(math.Round(event.Share*float64(candidateCount)))))
+func (d *driver) countSelected(event *scenario.Event, candidateCount int) int {
+	return min(candidateCount, cmp.Or(event.MemberCount, d.shard.Round(event.Share*float64(candidateCount))))
 }
 
 // selectPeers returns the peers to which an event applies, and marks them as affected until end.
 func (d *driver) selectPeers(event *scenario.Event, end time.Duration) []*process {
 	candidates := d.listCandidates(event)
-	selected := candidates[:countSelected(event, len(candidates))]
+	selected := candidates[:d.countSelected(event, len(candidates))]
 	d.markAffected(end, selected...)
 	return selected
 }
@@ -96,7 +95,7 @@ func (d *driver) markAffected(end time.Duration, peers ...*process) {
 // spreadSteps runs stepCount steps at equal intervals over the duration of event.
 func (d *driver) spreadSteps(event *scenario.Event, stepCount int, step func(index int)) {
 	for index := range stepCount {
-		d.scheduleAt(event.At+scaleDuration(event.Duration, (float64(index)+0.5)/float64(stepCount)), func() { step(index) })
+		d.scheduleAt(event.At+scaleDuration(event.Duration, (float64(index)+d.shard.Dither())/float64(stepCount)), func() { step(index) })
 	}
 }
 
@@ -116,7 +115,7 @@ func (d *driver) spreadDepartures(event *scenario.Event, candidates []*process, 
 
 func (d *driver) startStorm(event *scenario.Event) {
 	candidates := d.listCandidates(event)
-	d.spreadDepartures(event, candidates, countSelected(event, len(candidates)), func(p *process) {
+	d.spreadDepartures(event, candidates, d.countSelected(event, len(candidates)), func(p *process) {
 		willReturn := d.departPeer(p, d.drawChance(event.CrashShare), event.ReturnShare)
 		returnAt := event.End()
 		if willReturn {
@@ -151,11 +150,12 @@ func (d *driver) combineDiskFaults(event *scenario.Event) scenario.Departure {
 // startPopulationRamp changes the number of honest peers linearly. Peers that it removes keep
 // their disks, and a later ramp may bring them back.
 func (d *driver) startPopulationRamp(event *scenario.Event) {
-	targetCount := event.TargetShare*float64(d.scenario.PeerCount()) - float64(d.initialColluderCount)
+	peerCount := float64(d.shard.CountItems(d.scenario.PeerCount()))
+	targetCount := event.TargetShare*peerCount - float64(d.initialColluderCount)
 	if d.scenario.Attack.ShareBasis == scenario.BasisOnline {
-		targetCount = event.TargetShare * float64(d.scenario.PeerCount()) * (1 - d.scenario.Attack.Share)
+		targetCount = event.TargetShare * peerCount * (1 - d.scenario.Attack.Share)
 	}
-	change := int(math.Round(targetCount)) - d.honestCount
+	change := d.shard.Round(targetCount) - d.honestCount
 	if change < 0 {
 		candidates := slices.DeleteFunc(d.listCandidates(event), func(p *process) bool { return p.isBootstrap })
 		d.spreadDepartures(event, candidates, min(-change, len(candidates)), func(p *process) {

@@ -46,6 +46,9 @@ func (d *driver) scheduleImage(event *scenario.Event, choose func() []*process) 
 }
 
 func (d *driver) prepareSupervisorOutage(event *scenario.Event) func(*scenario.Event) {
+	if d.shard.Index != 0 {
+		return func(*scenario.Event) {}
+	}
 	supervisor, image := d.processes[SupervisorID], 0
 	if event.State == scenario.StateBackup {
 		image = d.scheduleImage(event, func() []*process { return []*process{supervisor} })
@@ -66,7 +69,7 @@ func (d *driver) prepareStateRestore(event *scenario.Event) func(*scenario.Event
 	var selected []*process
 	image := d.scheduleImage(event, func() []*process {
 		candidates := d.listCandidates(event)
-		selected = candidates[:countSelected(event, len(candidates))]
+		selected = candidates[:d.countSelected(event, len(candidates))]
 		return selected
 	})
 	return func(*scenario.Event) {
@@ -83,7 +86,7 @@ func (d *driver) prepareStateRestore(event *scenario.Event) func(*scenario.Event
 
 func (d *driver) startBootstrapOutage(event *scenario.Event) {
 	peers := d.filterProcesses(func(p *process) bool { return p.isBootstrap && p.isRunning })
-	for _, p := range peers[:countSelected(event, len(peers))] {
+	for _, p := range peers[:d.countSelected(event, len(peers))] {
 		d.markAffected(d.getEnd(event), p)
 		d.stopProcess(p, true)
 		d.scheduleAt(d.getEnd(event), func() { d.startProcess(p) })

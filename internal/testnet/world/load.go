@@ -64,7 +64,7 @@ func (d *driver) getClientTags(p *process) report.Tag {
 
 func (d *driver) getKeyTags(k *key) report.Tag {
 	return report.TagFlashCrowd.If(k.isFlashCrowd) | report.TagAttackTarget.If(k.isTarget) |
-		report.TagOwnerOffline.If(!k.owner.isOnline()) |
+		report.TagOwnerOffline.If(k.owner.home != nil && !k.owner.home.isOnline()) |
 		report.TagTargetGroup.If(d.setup.TargetKeys[0].Prefix(d.setup.Network.GenesisDepth).Contains(k.position))
 }
 
@@ -133,7 +133,7 @@ func (d *driver) sendWrite(o *operation) {
 		}
 		onDone(reply)
 	}
-	draft := Draft{Owner: int(k.owner.spec.ID), Name: k.name, ValueSize: d.drawValueSize(k)}
+	draft := Draft{Owner: k.owner.index, Name: k.name, ValueSize: d.drawValueSize(k)}
 	d.sendRequest(o, Request{Action: ActionPut, Drafts: []Draft{draft}, Timeout: writeTimeout})
 }
 
@@ -201,7 +201,7 @@ func (d *driver) measureJoin(p *process) {
 func (d *driver) startFlashCrowd(event *scenario.Event) {
 	keys, end := d.chooseFlashCrowdKeys(event), d.getEnd(event)
 	write := func(k *key, at time.Duration) {
-		writer := k.owner
+		writer := k.owner.home
 		if !writer.isOnline() || writer.isColluder() {
 			writer = d.chooseClient(nil)
 		}
@@ -212,6 +212,9 @@ func (d *driver) startFlashCrowd(event *scenario.Event) {
 	createAt := event.At + event.CreateAfter
 	for _, k := range keys {
 		k.isFlashCrowd = true
+		if k.owner.home == nil {
+			continue
+		}
 		if !k.isSaved {
 			d.scheduleAt(createAt, func() { write(k, createAt) })
 		}
@@ -231,11 +234,11 @@ func (d *driver) chooseFlashCrowdKeys(event *scenario.Event) (keys []*key) {
 		return d.targets[:min(event.KeyCount, len(d.targets))]
 	}
 	keyCount := max(1, event.KeyCount)
-	if existing := d.popular[kind].keys; event.CreateAfter == 0 {
-		keys = append(keys, existing[:min(keyCount, len(existing))]...)
+	for rank := 0; event.CreateAfter == 0 && rank < min(keyCount, d.catalogs[kind].size()); rank++ {
+		keys = append(keys, d.getKey(kind, rank))
 	}
-	for len(keys) < keyCount {
-		keys = append(keys, d.addKey(d.processes[1+d.random.IntN(d.scenario.PeerCount()-d.initialColluderCount)], kind))
+	for honestCount, _ := d.countInitialPeers(d.shard); len(keys) < keyCount && honestCount > 0; {
+		keys = append(keys, d.addKey(d.processes[1+d.random.IntN(honestCount)], kind))
 	}
 	return keys
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/shard"
 )
 
 const (
@@ -40,19 +41,21 @@ func runWorkers(taskCount, workerCount int, run func(index int, next func()), on
 
 // preloadRecords saves the initial records through the write path. Each loader is a client that
 // owns a contiguous range of keys, so its batches go to few groups.
-func (d *driver) preloadRecords(onDone func()) {
-	keys := slices.SortedFunc(slices.Values(d.keys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
-	loaderCount := min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)
+func (d *driver) preloadRecords(onDone func(at time.Duration)) {
+	keys := slices.SortedFunc(slices.Values(d.loadedKeys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
+	loaderCount := max(1, min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)/d.shard.WorkerCount())
 	setup, start := &d.measured.Setup, d.backend.Now()
 	setup.IsEmulationBypassed = d.backend.SetPreloading(true)
 	d.logProgress("preloading %d records through %d clients", len(keys), loaderCount)
 	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
 		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], next)
 	}, func() {
-		d.backend.SetPreloading(false)
-		setup.PreloadSeconds = (d.backend.Now() - start).Seconds()
-		d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)
-		onDone()
+		d.finishPhase(shard.PhasePreload, func(at time.Duration) {
+			d.backend.SetPreloading(false)
+			setup.PreloadSeconds = (at - start).Seconds()
+			d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)
+			onDone(at)
+		})
 	})
 }
 
@@ -74,14 +77,11 @@ func (d *driver) runLoader(keys []*key, onDone func()) {
 func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onSaved func()) {
 	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout}
 	for _, k := range keys {
-		request.Drafts = append(request.Drafts, Draft{Owner: int(k.owner.spec.ID), Name: k.name, ValueSize: k.preloadSize, Sequence: sequence})
+		request.Drafts = append(request.Drafts, Draft{Owner: k.owner.index, Name: k.name, ValueSize: k.preloadSize, Sequence: sequence})
 	}
 	d.sendRequest(&operation{client: loader, keys: keys, start: d.backend.Now(), onDone: func(reply *Reply) {
 		switch {
 		case reply.isOK():
-			for _, k := range keys {
-				k.isSaved = true
-			}
 			d.measured.Setup.PreloadedVersions += len(keys)
 			d.logPeriodically("preloaded %d versions", d.measured.Setup.PreloadedVersions)
 			onSaved()

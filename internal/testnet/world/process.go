@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/link"
 )
@@ -14,6 +13,8 @@ import (
 // process is one peer, client or supervisor, across its restarts.
 type process struct {
 	spec ProcessSpec
+	// number is unique among all machines, unlike the ProcessID. It is also the index of an owner.
+	number int
 	// runCount is the number of starts so far.
 	runCount            int
 	isRunning, isPaused bool
@@ -36,10 +37,9 @@ type process struct {
 	// baselineCPU is the CPU time at baselineAt: the start of the measurement or of this run.
 	baselineCPU, baselineAt time.Duration
 
-	// Each peer is the home of one owner, whose index is the ProcessID.
-	ownerID       identity.ID
 	isMultiDevice bool
-	ownedKeys     [][]*key
+	// ownedKeys holds the keys of the owner whose home this is, by kind.
+	ownedKeys map[int][]*key
 }
 
 func (p *process) isColluder() bool { return p.spec.Profile.Role == link.Colluder }
@@ -51,9 +51,9 @@ func (p *process) isHonestPeer() bool { return p.spec.Kind == KindPeer && !p.isC
 // getClientName names the current run, because a client forgets its reads when it restarts.
 func (p *process) getClientName() string {
 	if p.runCount == 1 {
-		return fmt.Sprintf("p%d", p.spec.ID)
+		return fmt.Sprintf("p%d", p.number)
 	}
-	return fmt.Sprintf("p%d.%d", p.spec.ID, p.runCount)
+	return fmt.Sprintf("p%d.%d", p.number, p.runCount)
 }
 
 // population holds the processes of a run.
@@ -71,7 +71,7 @@ type population struct {
 
 func (d *driver) addProcess(spec ProcessSpec) *process {
 	spec.ID = ProcessID(len(d.processes))
-	p := &process{spec: spec}
+	p := &process{spec: spec, number: d.shard.Globalize(len(d.processes))}
 	d.processes = append(d.processes, p)
 	return p
 }

@@ -2,11 +2,13 @@ package world
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/shard"
 )
 
 const (
@@ -18,8 +20,12 @@ const (
 // allocateSite returns an unused host, in region unless region is empty.
 func (d *driver) allocateSite(region string) link.Site {
 	for {
-		site := link.Site{Host: d.hostCount % link.MaxHosts}
+		site := link.Site{Host: d.shard.Globalize(d.hostCount)}
 		d.hostCount++
+		if site.Host >= link.MaxHosts || (d.shard.IsPartial() && d.hostCount > shard.ProcessPortCount) {
+			d.finish(fmt.Errorf("the run needs more than %d addresses on this machine", d.hostCount-1))
+			return link.Site{}
+		}
 		if d.scenario.Network.Regions[region] == 0 || d.getRegion(site) == region {
 			return site
 		}
@@ -87,13 +93,13 @@ func (d *driver) measureDistributions() {
 			produced.Regions[region]++
 		}
 	}
-	for range rttSampleCount {
+	for range d.shard.CountItems(rttSampleCount) {
 		if first, second := peers[d.random.IntN(len(peers))], peers[d.random.IntN(len(peers))]; first != second {
 			rtt := d.topology.RTT(first.spec.Profile.Site.Host, second.spec.Profile.Site.Host)
 			values["rtt_ms"] = append(values["rtt_ms"], rtt.Seconds()*1000)
 		}
 	}
-	for _, k := range d.keys {
+	for _, k := range d.loadedKeys {
 		values["size_bytes"] = append(values["size_bytes"], float64(k.preloadSize))
 	}
 	produced.Quantiles = map[string]report.Quantiles{}

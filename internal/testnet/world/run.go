@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/shard"
 )
 
 // The output files of a run.
@@ -29,11 +30,21 @@ type Options struct {
 	Directory string
 	// Progress, if not nil, receives a line for each phase, each event and each half minute.
 	Progress io.Writer
+	// Shard is this machine's part of the network. ClockError bounds the difference of two machines' clocks.
+	Shard      shard.Shard
+	ClockError time.Duration
 }
 
 // Run runs a scenario and checks its history. An error means that the run did not complete; a
 // failed expectation is in the report.
 func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if options.Shard.IsPartial() {
+		if err := errors.Join(checkShardable(s, options.Shard.WorkerCount()), options.Shard.ServeBarriers(ctx)); err != nil {
+			return nil, err
+		}
+	}
 	historyPath, reportPath := filepath.Join(options.Directory, HistoryFile), filepath.Join(options.Directory, ReportFile)
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return nil, fmt.Errorf("create output directory: %w", err)
@@ -45,7 +56,7 @@ func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Opt
 	if err != nil {
 		return nil, fmt.Errorf("create history: %w", err)
 	}
-	d := newDriver(s, backend, history.NewWriter(file), options.Progress)
+	d := newDriver(s, backend, history.NewWriter(file), options)
 	if err := errors.Join(d.run(ctx), d.history.Flush(), file.Close()); err != nil {
 		return nil, err
 	}
@@ -67,6 +78,9 @@ type driver struct {
 	history  *history.Writer
 	progress io.Writer
 	measured report.Measurements
+	shard    shard.Shard
+	// waitForPhase blocks, so it runs on a goroutine of its own.
+	waitForPhase func(shard.Phase) (time.Duration, error)
 
 	// nextProgressAt and loggedCount are the time and the first operation of the next progress line.
 	nextProgressAt time.Duration
@@ -86,11 +100,11 @@ type driver struct {
 	faultState
 }
 
-func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, progress io.Writer) *driver {
+func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, options Options) *driver {
 	d := &driver{
-		scenario: s, backend: backend, history: writer, progress: progress, phase: history.PhasePreload,
-		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, 0))),
-		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0)},
+		scenario: s, backend: backend, history: writer, progress: options.Progress, shard: options.Shard, phase: history.PhasePreload,
+		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, uint64(options.Shard.Index)))), //nolint:gosec // It is not negative.
+		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0), Shard: options.Shard},
 	}
 	d.measured = report.Measurements{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
 	d.operations, d.loadFactor = map[uint64]*operation{}, 1
@@ -103,6 +117,7 @@ func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, pr
 }
 
 func (d *driver) run(ctx context.Context) error {
+	d.waitForPhase = func(phase shard.Phase) (time.Duration, error) { return d.shard.WaitForPhase(ctx, phase) }
 	if err := errors.Join(d.backend.Run(ctx, d.setup, d), d.err); err != nil || d.isFinished {
 		return err
 	}
@@ -113,14 +128,16 @@ func (d *driver) run(ctx context.Context) error {
 func (d *driver) OnStart() {
 	d.startNetwork(func() {
 		d.seedTargetGroup(func() {
-			d.measured.Setup.GenesisSeconds = d.backend.Now().Seconds()
-			d.preloadRecords(d.startWarmup)
+			d.finishPhase(shard.PhaseGenesis, func(at time.Duration) {
+				d.measured.Setup.GenesisSeconds = at.Seconds()
+				d.preloadRecords(d.startWarmup)
+			})
 		})
 	})
 }
 
-func (d *driver) startWarmup() {
-	d.phase, d.origin = history.PhaseWarmup, d.backend.Now()+d.scenario.Warmup
+func (d *driver) startWarmup(at time.Duration) {
+	d.phase, d.origin = history.PhaseWarmup, at+d.scenario.Warmup
 	d.logProgress("warm-up for %v", d.scenario.Warmup)
 	d.scheduleAt(0, d.startMeasurement)
 	d.scheduleAt(d.scenario.Duration, d.endMeasurement)
@@ -141,7 +158,7 @@ func (d *driver) startMeasurement() {
 func (d *driver) endMeasurement() {
 	d.phase = history.PhaseAudit
 	d.backend.After(max(d.scenario.Load.LookupTimeout, writeTimeout, d.getPollInterval()), func() {
-		d.auditKeys(func() { d.finish(nil) })
+		d.auditKeys(func() { d.finishPhase(shard.PhaseAudit, func(time.Duration) { d.finish(nil) }) })
 	})
 }
 

@@ -134,14 +134,14 @@ func TestSessionsHaveTheConfiguredRateAndStartStationary(t *testing.T) {
 	}
 }
 
-func TestZipfTablePrefersLowRanks(t *testing.T) {
-	var table zipfTable
-	for _, name := range []string{"first", "second", "third"} {
-		table.add(&key{name: name}, 1)
+func TestCatalogPrefersLowRanks(t *testing.T) {
+	var c catalog
+	for range 3 {
+		c.addRank(1)
 	}
 	// The weights are 6/11, 3/11 and 2/11.
-	for uniform, expected := range map[float64]string{0: "first", 0.54: "first", 0.55: "second", 0.81: "second", 0.82: "third"} {
-		assert.Equal(t, expected, table.choose(uniform).name)
+	for uniform, expected := range map[float64]int{0: 0, 0.54: 0, 0.55: 1, 0.81: 1, 0.82: 2} {
+		assert.Equal(t, expected, c.chooseRank(uniform))
 	}
 }
 
