@@ -31,6 +31,8 @@ type fakeBackend struct {
 	versions   map[keyspace.Key][]Version
 	callCounts map[string]int
 	isFinished bool
+	// seeded holds the members of the only group that were started as colluders.
+	seeded map[ProcessID]bool
 	// alterLookup, if set, changes the reply to a lookup. It returns false to drop the reply.
 	alterLookup func(versions []Version, reply *Reply) bool
 }
@@ -38,7 +40,7 @@ type fakeBackend struct {
 func newFakeBackend(t *testing.T) *fakeBackend {
 	return &fakeBackend{
 		t: t, clock: virtual.New(1), running: map[ProcessID]ProcessSpec{}, isPaused: map[ProcessID]bool{},
-		images: map[[2]int]bool{}, versions: map[keyspace.Key][]Version{}, callCounts: map[string]int{},
+		images: map[[2]int]bool{}, versions: map[keyspace.Key][]Version{}, callCounts: map[string]int{}, seeded: map[ProcessID]bool{},
 	}
 }
 
@@ -70,6 +72,9 @@ func (b *fakeBackend) Start(spec ProcessSpec) {
 		require.NotEqual(b.t, other.Profile.Site, spec.Profile.Site, "two processes share a site")
 	}
 	b.running[spec.ID] = spec
+	if spec.Profile.Role == link.Colluder && int(spec.ID) <= b.setup.Network.GroupSize {
+		b.seeded[spec.ID] = true
+	}
 }
 
 func (b *fakeBackend) Kill(id ProcessID) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/testnet/check"
+	"pollen.example/pollen/internal/testnet/gather"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
@@ -24,6 +25,9 @@ const (
 	ReportFile  = "report.json"
 )
 
+// gatherTimeout is how long the machines wait for the results of one that is late.
+const gatherTimeout = 90 * time.Second
+
 // Options configure Run.
 type Options struct {
 	// Directory receives HistoryFile and ReportFile. Run creates it.
@@ -36,7 +40,7 @@ type Options struct {
 }
 
 // Run runs a scenario and checks its history. An error means that the run did not complete; a
-// failed expectation is in the report.
+// failed expectation is in the report. Of several machines, only machine 0 returns a report.
 func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -59,6 +63,12 @@ func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Opt
 	d := newDriver(s, backend, history.NewWriter(file), options)
 	if err := errors.Join(d.run(ctx), d.history.Flush(), file.Close()); err != nil {
 		return nil, err
+	}
+	if machine := options.Shard; machine.IsPartial() {
+		return gather.Run(ctx, gather.Options{
+			Hosts: machine.Hosts, Index: machine.Index, Directory: options.Directory,
+			ClockError: options.ClockError, Timeout: gatherTimeout, Progress: options.Progress,
+		}, s, &d.measured)
 	}
 	result, err := check.File(historyPath)
 	if err != nil {

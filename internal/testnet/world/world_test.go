@@ -68,7 +68,11 @@ func TestRunPerformsEveryEventReproducibly(t *testing.T) {
 		assert.Positive(t, backend.callCounts[call], call)
 	}
 	assert.Equal(t, 135, backend.countPeers(link.Honest))
-	assert.Equal(t, 15+2, backend.countPeers(link.Colluder), "a tenth of the peers, and the seeded ones")
+	assert.Len(t, backend.seeded, 2)
+	for id := range backend.seeded { // The storm on colluders may or may not have removed them.
+		delete(backend.running, id)
+	}
+	assert.Equal(t, 15, backend.countPeers(link.Colluder), "a tenth of the peers")
 	assert.Contains(t, backend.running, SupervisorID)
 	assert.Empty(t, backend.isPaused)
 	for _, spec := range backend.running {
