@@ -67,13 +67,13 @@ type Loop struct {
 	posted  postQueue
 
 	// mutex is held while a callback runs. It guards the fields below.
-	mutex                sync.Mutex
-	isStarted, isStopped bool
-	timers               timerHeap
-	timerCount           uint64
-	// wakeTimer is the only runtime timer. wakeAt is its deadline, or zero if it is not armed.
-	wakeTimer *time.Timer
-	wakeAt    time.Duration
+	mutex      sync.Mutex
+	isStopped  bool
+	timers     timerHeap
+	timerCount uint64
+	// alarm is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
+	alarm  Alarm
+	wakeAt time.Duration
 }
 
 // New returns a Loop that owns socket. Timers and posted callbacks wait until Run starts.
@@ -86,10 +86,7 @@ func New(socket Socket, options Options) *Loop {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
-	l := &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed))}
-	l.wakeTimer = time.AfterFunc(time.Hour, l.wake)
-	l.wakeTimer.Stop()
-	return l
+	return &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed))}
 }
 
 // Run passes datagrams to receive, which must not retain them, until ctx ends or the socket
@@ -98,7 +95,14 @@ func New(socket Socket, options Options) *Loop {
 func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagram []byte)) error {
 	defer l.stop()
 	defer context.AfterFunc(ctx, func() { _ = l.socket.Close() })()
-	_ = l.Do(func() { l.isStarted = true })
+	alarm := NewAlarm()
+	defer alarm.Close()
+	_ = l.Do(func() { l.alarm = alarm })
+	go func() {
+		for alarm.Wait() {
+			_ = l.Do(func() { l.wakeAt = 0 })
+		}
+	}()
 	err := l.readDatagrams(receive)
 	switch {
 	case ctx.Err() != nil:
@@ -126,7 +130,6 @@ func (l *Loop) stop() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isStopped = true
-	l.wakeTimer.Stop()
 	_ = l.socket.Close()
 }
 
@@ -140,7 +143,7 @@ func (l *Loop) Do(callback func()) error {
 	}
 	l.posted.beginTurn()
 	callback()
-	if l.isStarted {
+	if l.alarm != nil {
 		l.finishTurn()
 	}
 	return nil
@@ -154,14 +157,14 @@ func (l *Loop) finishTurn() {
 			break
 		}
 	}
-	l.armWakeTimer()
+	l.setAlarm()
 	if l.posted.endTurn() {
 		go l.wake()
 	}
 }
 
 // wake runs an empty turn.
-func (l *Loop) wake() { _ = l.Do(func() { l.wakeAt = 0 }) }
+func (l *Loop) wake() { _ = l.Do(func() {}) }
 
 // Now implements env.Env.
 func (l *Loop) Now() time.Duration { return l.options.Clock.Now() }

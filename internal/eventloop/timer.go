@@ -44,15 +44,12 @@ func (l *Loop) runDueTimer() bool {
 	return true
 }
 
-// armWakeTimer follows the earliest deadline, so a cancelled timer causes no wake-up.
-func (l *Loop) armWakeTimer() {
-	switch {
-	case len(l.timers) == 0:
-		l.wakeAt = 0
-		l.wakeTimer.Stop()
-	case l.timers[0].deadline != l.wakeAt:
+// setAlarm follows the earliest deadline, so a cancelled timer causes no wake-up unless it was
+// the only one.
+func (l *Loop) setAlarm() {
+	if len(l.timers) > 0 && l.timers[0].deadline != l.wakeAt {
 		l.wakeAt = l.timers[0].deadline
-		l.wakeTimer.Reset(l.wakeAt - l.Now())
+		l.alarm.Set(l.wakeAt - l.Now())
 	}
 }
 

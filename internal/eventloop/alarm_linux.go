@@ -1,0 +1,47 @@
+package eventloop
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// kernelAlarm is an Alarm on a timerfd, whose expiry costs one wake-up. A timer of the Go runtime
+// costs up to four: the poller rounds its timeout down to milliseconds and then sleeps again, and
+// the monitor thread wakes too. journal/wake-ups.md has the figures.
+type kernelAlarm struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// NewAlarm returns an Alarm that is not set.
+func NewAlarm() Alarm {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return newRuntimeAlarm()
+	}
+	file := os.NewFile(uintptr(descriptor), "timerfd")
+	raw, _ := file.SyscallConn() // It fails only for a nil file.
+	return &kernelAlarm{file, raw}
+}
+
+func (a *kernelAlarm) Set(delay time.Duration) {
+	// The kernel takes zero as a request to disarm the timer.
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
+	_ = a.raw.Control(func(descriptor uintptr) { // It fails only after Close.
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	})
+}
+
+func (a *kernelAlarm) Wait() (isOpen bool) { return a.raw.Read(consumeExpiry) == nil }
+
+func consumeExpiry(descriptor uintptr) (hasExpired bool) {
+	var expiryCount uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+	return errno == 0
+}
+
+func (a *kernelAlarm) Close() { _ = a.file.Close() }
