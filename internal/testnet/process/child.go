@@ -191,6 +191,12 @@ func (c *child) handleRequest(request world.Request) {
 	if request.MeasureResources {
 		memoryBytes, cpuTime = measureResources()
 	}
+	if c.daemon == nil { // The supervisor answers only status requests.
+		status := &world.Status{MemoryBytes: memoryBytes, CPUTime: cpuTime}
+		c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
+		c.report(report{Reply: &world.Reply{ID: request.ID, Status: status}})
+		return
+	}
 	c.daemon.Do(func(*node.Node) {
 		c.agent.Handle(request, func(reply world.Reply) {
 			if status := reply.Status; status != nil {
