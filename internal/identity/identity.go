@@ -2,13 +2,11 @@
 package identity
 
 import (
-	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"pollen.example/pollen/internal/wire"
 )
@@ -40,27 +38,6 @@ func (k *Key) Seed() Seed { return Seed(k.private.Seed()) }
 
 // Sign signs message. The message must start with a domain string that names its format.
 func (k *Key) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.private, message)) }
-
-// verified holds the digests of recent valid (key, signature, message) triples.
-var verified, _ = lru.New[[sha256.Size]byte, struct{}](512)
-
-// SetVerifyCacheSize sets how many valid signatures the process remembers. A process that hosts
-// many peers raises it, so that each signature is verified once.
-func SetVerifyCacheSize(entryCount int) { verified.Resize(entryCount) }
-
-// Verify reports whether signature is the signature of id over message.
-func (id ID) Verify(message []byte, signature Signature) bool {
-	input := make([]byte, 0, 512)
-	digest := sha256.Sum256(append(append(append(input, id[:]...), signature[:]...), message...))
-	if verified.Contains(digest) {
-		return true
-	}
-	if !ed25519.Verify(id[:], message, signature[:]) {
-		return false
-	}
-	verified.Add(digest, struct{}{})
-	return true
-}
 
 // ParseID parses the text form of an ID.
 func ParseID(text string) (ID, error) {

@@ -128,6 +128,21 @@ func (r *Record) Verify(networkID [32]byte) error {
 	return nil
 }
 
+// VerifyAll is like Verify for each of records, but faster.
+func VerifyAll(records []*Record, networkID [32]byte) error {
+	var batch identity.Batch
+	for _, r := range records {
+		if err := r.validateFields(); err != nil {
+			return err
+		}
+		batch.Add(r.Owner, r.buildSignedMessage(networkID), r.Signature)
+	}
+	if !batch.Verify() {
+		return fmt.Errorf("%w: the signature of one of %d records does not match its owner in this network", ErrInvalid, len(records))
+	}
+	return nil
+}
+
 func (r *Record) validateFields() error {
 	switch {
 	case len(r.Value) > MaxValueSize:

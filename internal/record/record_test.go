@@ -79,3 +79,15 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestVerifyAllChecksFieldsAndSignatures(t *testing.T) {
+	var records []*record.Record
+	for sequence := range uint64(4) {
+		records = append(records, signRecord(t, record.Record{Name: "batch", Sequence: sequence + 1}))
+	}
+	forged, altered := *records[0], *records[0]
+	forged.Sequence, altered.Value = 9, []byte("other")
+	require.ErrorIs(t, record.VerifyAll(append(records, &forged), networkID), record.ErrInvalid)
+	require.ErrorIs(t, record.VerifyAll(append(records, &altered), networkID), record.ErrInvalid)
+	require.NoError(t, record.VerifyAll(records, networkID))
+}

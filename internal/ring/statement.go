@@ -151,12 +151,14 @@ func (t *Certificate) Verify(config *Config, kind ClaimKind, subject Hash, thres
 		return fmt.Errorf("%w: certificate of %s has %d signatures, expected %d distinct members",
 			ErrUnproven, config.Ref, len(t.Signatures), threshold)
 	}
+	var batch identity.Batch
 	message, index := t.buildSignedMessage(config.Hash()), 0
 	for slot := range t.Signers.All() {
-		if !config.Members[slot].ID.Verify(message, t.Signatures[index]) {
-			return fmt.Errorf("%w: invalid signature of slot %d in %s", ErrUnproven, slot, config.Ref)
-		}
+		batch.Add(config.Members[slot].ID, message, t.Signatures[index])
 		index++
+	}
+	if !batch.Verify() {
+		return fmt.Errorf("%w: certificate of %s has an invalid signature", ErrUnproven, config.Ref)
 	}
 	return nil
 }

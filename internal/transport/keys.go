@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 
-	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated for not being post-quantum; a KEM needs a handshake.
+	conversion "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"pollen.example/pollen/internal/identity"
 )
@@ -42,12 +42,12 @@ func newKeyDeriver(key *identity.Key, networkID [32]byte) *keyDeriver {
 
 // deriveKeys returns false if peer is not a curve point or has low order.
 func (d *keyDeriver) deriveKeys(peer identity.ID) (pairKeys, bool) {
-	point, err := new(edwards25519.Point).SetBytes(peer[:])
-	if err != nil {
+	point, isPoint := conversion.EdPublicKeyToX25519(peer[:])
+	if !isPoint {
 		return pairKeys{}, false
 	}
 	var shared x25519.Key
-	if !x25519.Shared(&shared, &d.secret, (*x25519.Key)(point.BytesMontgomery())) {
+	if !x25519.Shared(&shared, &d.secret, (*x25519.Key)(point)) {
 		return pairKeys{}, false
 	}
 	lower, higher := d.self, peer
