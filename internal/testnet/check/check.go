@@ -10,6 +10,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/testnet/history"
 )
@@ -34,13 +36,51 @@ type Result struct {
 	// Unanswered counts lookups without a result within the timeout.
 	Unanswered int `json:"unanswered"`
 	// NonMonotonic counts lookups that returned less than their own client had already returned.
-	NonMonotonic int      `json:"non_monotonic"`
-	Examples     []string `json:"examples,omitempty"`
+	NonMonotonic int `json:"non_monotonic"`
+	// WithinClockError counts the further violations if all clocks are taken to be exact.
+	WithinClockError int `json:"within_clock_error,omitempty"`
+	// Unverified counts lookups that returned a record whose put may be in a missing history.
+	Unverified int      `json:"unverified,omitempty"`
+	Examples   []string `json:"examples,omitempty"`
 }
 
 // Passed reports whether the history has no violation.
-func (r *Result) Passed() bool {
-	return r.Forged+r.RolledBack+r.FalseNotFound+r.ConflictingAcks+r.LostWrites+r.Unanswered+r.NonMonotonic == 0
+func (r *Result) Passed() bool { return r.countViolations() == 0 }
+
+func (r *Result) countViolations() int {
+	return r.Forged + r.RolledBack + r.FalseNotFound + r.ConflictingAcks + r.LostWrites + r.Unanswered + r.NonMonotonic
+}
+
+// Merge adds the result for other keys.
+func (r *Result) Merge(other *Result) {
+	r.Operations += other.Operations
+	r.Keys += other.Keys
+	r.Forged += other.Forged
+	r.RolledBack += other.RolledBack
+	r.FalseNotFound += other.FalseNotFound
+	r.ConflictingAcks += other.ConflictingAcks
+	r.LostWrites += other.LostWrites
+	r.Unanswered += other.Unanswered
+	r.NonMonotonic += other.NonMonotonic
+	r.WithinClockError += other.WithinClockError
+	r.Unverified += other.Unverified
+	for _, example := range other.Examples {
+		kind, _, _ := strings.Cut(example, ":")
+		r.addExample(kind, example)
+	}
+}
+
+// addExample keeps at most maxExamples examples that start with kind.
+func (r *Result) addExample(kind, example string) {
+	count := 0
+	for _, known := range r.Examples {
+		if strings.HasPrefix(known, kind) {
+			count++
+		}
+	}
+	if count < maxExamples {
+		r.Examples = append(r.Examples, example)
+	}
 }
 
 // WriteSummary prints the counts, the examples and the verdict.
@@ -48,6 +88,9 @@ func (r *Result) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "History: %d operations on %d keys\n", r.Operations, r.Keys)
 	fmt.Fprintf(output, "  forged %d, rolled back %d, false not-found %d, conflicting acks %d, lost %d, unanswered %d, non-monotonic %d\n",
 		r.Forged, r.RolledBack, r.FalseNotFound, r.ConflictingAcks, r.LostWrites, r.Unanswered, r.NonMonotonic)
+	if r.WithinClockError+r.Unverified > 0 {
+		fmt.Fprintf(output, "  not counted: %d within the clock error, %d unverified\n", r.WithinClockError, r.Unverified)
+	}
 	for _, example := range r.Examples {
 		fmt.Fprintf(output, "  %s\n", example)
 	}
@@ -74,23 +117,57 @@ func File(path string) (*Result, error) {
 
 // Stream checks a history whose lines may be in any order. An empty history is an error.
 func Stream(input io.Reader) (*Result, error) {
-	result := new(Result)
-	byKey := map[string][]operation{}
-	err := history.Read(input, func(line int, entry *history.Entry) {
-		result.Operations++
-		byKey[entry.Key] = append(byKey[entry.Key], newOperation(line, entry))
-	})
-	if err != nil {
+	var c Checker
+	if err := history.Read(input, func(line int, entry *history.Entry) { c.Add(Origin{Line: line}, entry) }); err != nil {
 		return nil, err
 	}
-	if result.Operations == 0 {
+	if len(c.byKey) == 0 {
 		return nil, errors.New("no operations")
 	}
-	result.Keys = len(byKey)
-	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		operations := byKey[key]
-		slices.SortStableFunc(operations, func(a, b operation) int { return cmp.Compare(a.end, b.end) })
-		checkKey(result, key, operations)
+	return c.Check(Options{}), nil
+}
+
+// Origin locates an entry. The entries of one machine share a clock.
+type Origin struct{ Machine, Line int }
+
+func (o Origin) String() string {
+	if o.Machine == 0 {
+		return fmt.Sprintf("line %d", o.Line)
 	}
-	return result, nil
+	return fmt.Sprintf("line %d of machine %d", o.Line, o.Machine)
+}
+
+// Options describe histories from several machines.
+type Options struct {
+	// ClockError is the largest difference between the clocks of two machines.
+	ClockError time.Duration
+	// IsIncomplete means that the history of a machine is missing.
+	IsIncomplete bool
+}
+
+// Checker collects entries in any order. It needs all entries of a key or none.
+type Checker struct{ byKey map[string][]operation }
+
+// Add collects one entry.
+func (c *Checker) Add(origin Origin, entry *history.Entry) {
+	if c.byKey == nil {
+		c.byKey = map[string][]operation{}
+	}
+	c.byKey[entry.Key] = append(c.byKey[entry.Key], newOperation(origin, entry))
+}
+
+// Check verifies the collected entries.
+func (c *Checker) Check(options Options) *Result {
+	result, exact := &Result{Keys: len(c.byKey)}, new(Result)
+	for _, key := range slices.Sorted(maps.Keys(c.byKey)) {
+		operations := c.byKey[key]
+		result.Operations += len(operations)
+		slices.SortStableFunc(operations, func(a, b operation) int { return cmp.Compare(a.end, b.end) })
+		checkKey(result, options, key, operations)
+		if options.ClockError > 0 {
+			checkKey(exact, Options{IsIncomplete: options.IsIncomplete}, key, operations)
+		}
+	}
+	result.WithinClockError = max(0, exact.countViolations()-result.countViolations())
+	return result
 }

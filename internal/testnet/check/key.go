@@ -31,14 +31,14 @@ type operation struct {
 	version
 	client, outcome              unique.Handle[string]
 	start, end                   int64
-	line                         int
+	origin                       Origin
 	isPut, isAudit, isUnanswered bool
 }
 
-func newOperation(line int, entry *history.Entry) operation {
+func newOperation(origin Origin, entry *history.Entry) operation {
 	return operation{
 		version: version{entry.Sequence, entry.Hash}, client: unique.Make(entry.Client), outcome: unique.Make(entry.Outcome),
-		start: entry.Start, end: entry.End, line: line,
+		start: entry.Start, end: entry.End, origin: origin,
 		isPut: entry.Op == history.OpPut, isAudit: entry.Phase == history.PhaseAudit, isUnanswered: entry.Unanswered,
 	}
 }
@@ -59,10 +59,21 @@ func (w watermark) add(o *operation) watermark {
 	return w
 }
 
-// findNewer returns the newest operation that ended before lookup began, if it is newer than
-// the answer of lookup.
-func (w watermark) findNewer(lookup *operation) *operation {
+// precedes reports whether first certainly ended before second began.
+func (o Options) precedes(first, second *operation) bool {
+	if first.origin.Machine == second.origin.Machine {
+		return first.end < second.start
+	}
+	return first.end+int64(o.ClockError) < second.start
+}
+
+// findNewer returns the newest operation of w that precedes lookup, if it is newer than the answer
+// of lookup.
+func (o Options) findNewer(w watermark, lookup *operation) *operation {
 	count := sort.Search(len(w), func(index int) bool { return w[index].end >= lookup.start })
+	for count > 0 && !o.precedes(w[count-1], lookup) {
+		count--
+	}
 	if count > 0 && lookup.isOlderThan(w[count-1].version) {
 		return w[count-1]
 	}
@@ -71,18 +82,19 @@ func (w watermark) findNewer(lookup *operation) *operation {
 
 // keyChecker checks the operations on one key.
 type keyChecker struct {
+	Options
 	result *Result
 	key    string
-	// sentAt holds the earliest start of a put of each version. Any put may take effect, a
+	// firstPuts holds the earliest put of each version. Any put may take effect, a
 	// refused one too, because a member may have stored it before the others refused.
-	sentAt   map[version]int64
-	saved    watermark
-	returned map[unique.Handle[string]]watermark
+	firstPuts map[version]*operation
+	saved     watermark
+	returned  map[unique.Handle[string]]watermark
 }
 
 // checkKey takes operations in order of their end.
-func checkKey(result *Result, key string, operations []operation) {
-	c := keyChecker{result: result, key: key, sentAt: map[version]int64{}, returned: map[unique.Handle[string]]watermark{}}
+func checkKey(result *Result, options Options, key string, operations []operation) {
+	c := keyChecker{Options: options, result: result, key: key, firstPuts: map[version]*operation{}, returned: map[unique.Handle[string]]watermark{}}
 	c.checkPuts(operations)
 	for index := range operations {
 		if o := &operations[index]; o.isUnanswered {
@@ -95,24 +107,23 @@ func checkKey(result *Result, key string, operations []operation) {
 }
 
 func (c *keyChecker) addViolation(counter *int, o *operation, kind, detail string) {
-	if *counter++; *counter <= maxExamples {
-		c.result.Examples = append(c.result.Examples, fmt.Sprintf("%s: line %d, key %s: %s", kind, o.line, c.key, detail))
-	}
+	*counter++
+	c.result.addExample(kind, fmt.Sprintf("%s: %v, key %s: %s", kind, o.origin, c.key, detail))
 }
 
 func (c *keyChecker) checkPuts(operations []operation) {
 	firstSaved, isSaved := map[uint64]*operation{}, map[version]bool{}
 	for index := range operations {
 		put := &operations[index]
-		if start, isSent := c.sentAt[put.version]; put.isPut && (!isSent || put.start < start) {
-			c.sentAt[put.version] = put.start
+		if first := c.firstPuts[put.version]; put.isPut && (first == nil || put.start < first.start) {
+			c.firstPuts[put.version] = put
 		}
 		if put.outcome.Value() != history.Saved || isSaved[put.version] {
 			continue
 		}
 		isSaved[put.version], c.saved = true, c.saved.add(put)
 		if first := firstSaved[put.sequence]; first != nil {
-			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but line %d saved %v", put.version, first.line, first.version))
+			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but %v saved %v", put.version, first.origin, first.version))
 		} else {
 			firstSaved[put.sequence] = put
 		}
@@ -120,8 +131,13 @@ func (c *keyChecker) checkPuts(operations []operation) {
 }
 
 func (c *keyChecker) isForged(lookup *operation) bool {
-	start, isSent := c.sentAt[lookup.version]
-	return lookup.version != version{} && (!isSent || start > lookup.end)
+	if lookup.version == (version{}) {
+		return false
+	}
+	if put := c.firstPuts[lookup.version]; put != nil {
+		return c.precedes(lookup, put)
+	}
+	return !c.IsIncomplete
 }
 
 func (c *keyChecker) checkAnswer(lookup *operation) {
@@ -129,10 +145,13 @@ func (c *keyChecker) checkAnswer(lookup *operation) {
 		c.addViolation(&c.result.Forged, lookup, "forged", fmt.Sprintf("returned %v, which no put had sent", lookup.version))
 		return
 	}
-	describe := func(earlier *operation, verb string) string {
-		return fmt.Sprintf("returned %v after line %d %s %v", lookup.version, earlier.line, verb, earlier.version)
+	if lookup.version != (version{}) && c.firstPuts[lookup.version] == nil {
+		c.result.Unverified++
 	}
-	saved, returned := c.saved.findNewer(lookup), c.returned[lookup.client].findNewer(lookup)
+	describe := func(earlier *operation, verb string) string {
+		return fmt.Sprintf("returned %v after %v %s %v", lookup.version, earlier.origin, verb, earlier.version)
+	}
+	saved, returned := c.findNewer(c.saved, lookup), c.findNewer(c.returned[lookup.client], lookup)
 	switch {
 	case saved != nil && lookup.outcome.Value() == history.NotFound:
 		c.addViolation(&c.result.FalseNotFound, lookup, "false not-found", describe(saved, "saved"))
@@ -150,7 +169,7 @@ func (c *keyChecker) checkAudit(operations []operation) {
 	var failed *operation
 	for index := range operations {
 		if lookup := &operations[index]; lookup.isAudit && !lookup.isPut && lookup.outcome.Value() != history.Aborted {
-			if lookup.isAnswer() && !c.isForged(lookup) && c.saved.findNewer(lookup) == nil {
+			if lookup.isAnswer() && !c.isForged(lookup) && c.findNewer(c.saved, lookup) == nil {
 				return
 			}
 			failed = lookup
@@ -158,6 +177,6 @@ func (c *keyChecker) checkAudit(operations []operation) {
 	}
 	if failed != nil && len(c.saved) > 0 {
 		newest := c.saved[len(c.saved)-1]
-		c.addViolation(&c.result.LostWrites, failed, "lost", fmt.Sprintf("no audit lookup returned %v, which line %d saved", newest.version, newest.line))
+		c.addViolation(&c.result.LostWrites, failed, "lost", fmt.Sprintf("no audit lookup returned %v, which %v saved", newest.version, newest.origin))
 	}
 }

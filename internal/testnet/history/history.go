@@ -12,6 +12,9 @@ import (
 	"strings"
 )
 
+// FileName is the name of the history in an output directory.
+const FileName = "history.jsonl"
+
 // maxLineBytes limits one line of a history.
 const maxLineBytes = 1 << 20
 

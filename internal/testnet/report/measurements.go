@@ -6,46 +6,56 @@ import (
 	"time"
 )
 
-// maxErrorKinds limits the distinct error messages in a report.
-const maxErrorKinds = 12
+// The limits on the distinct error messages and notes in a report.
+const (
+	maxErrorKinds = 12
+	maxNotes      = 20
+)
 
 // errorDetails matches the words of an error that vary: keys, counts and configurations.
 var errorDetails = regexp.MustCompile(`[\w*/.]*\d[\w*/.]*|\b[a-f]{8}\b`)
 
-// Measurements are the raw results of a run. Times are relative to the start of the measurement.
+// Measurements are the raw results of one machine. Times are relative to the start of the
+// measurement.
 type Measurements struct {
-	Backend    string
-	Setup      Setup
-	Produced   Produced
-	Population Population
-
+	Counters
 	Operations []Operation
 	// Joins last from the start of a process to its first saved write and successful lookup.
 	Joins     []*Operation
 	Uploads   []Upload
-	Health    []Health
+	Polls     []Poll
 	Resources []Resources
+	Machine   []Usage
+}
+
+// Counters are the measurements that need no condensing.
+type Counters struct {
+	Backend    string
+	Setup      Setup
+	Produced   Produced
+	Population Population
+	Ring       RingParameters
 
 	Messages        map[string]Traffic
 	AttackActions   map[string]uint64
 	Errors          map[string]int
-	Transitions     Transitions
 	PeakNATMappings int
 	AuditedKeys     int
+	Supervisor      []Usage
 	ProcessFailures []string
 	Notes           []string
 }
 
 // CountError counts the cause of a failed operation.
-func (m *Measurements) CountError(isWrite bool, cause string) {
-	if m.Errors == nil {
-		m.Errors = map[string]int{}
-	}
-	cause = map[bool]string{false: "lookup: ", true: "write: "}[isWrite] + errorDetails.ReplaceAllString(cause, "N")
-	if m.Errors[cause] == 0 && len(m.Errors) >= maxErrorKinds {
+func (c *Counters) CountError(isWrite bool, cause string) {
+	c.addErrors(map[bool]string{false: "lookup: ", true: "write: "}[isWrite]+errorDetails.ReplaceAllString(cause, "N"), 1)
+}
+
+func (c *Counters) addErrors(cause string, count int) {
+	if c.Errors[cause] == 0 && len(c.Errors) >= maxErrorKinds {
 		cause = "other"
 	}
-	m.Errors[cause]++
+	c.Errors = addCounts(c.Errors, map[string]int{cause: count})
 }
 
 // Tag is a set of properties of an operation's client and key.
@@ -89,6 +99,10 @@ type Traffic struct {
 	Datagrams uint64 `json:"datagrams"`
 }
 
+func (t *Traffic) add(other Traffic) {
+	t.Bytes, t.Datagrams = t.Bytes+other.Bytes, t.Datagrams+other.Datagrams
+}
+
 // Upload is what one honest peer sent between two polls.
 type Upload struct {
 	Traffic
@@ -99,33 +113,12 @@ type Upload struct {
 	UplinkRate float64
 }
 
-// Health describes the groups at one poll.
-type Health struct {
-	Time                            time.Duration
-	Peers, Groups, WithQuorum, Full int
-	// NotRefilled counts the groups that were not full since the last departure caused by an event.
-	NotRefilled                   int
-	MaxColluders, TargetColluders int
-	MaxColluderShare              float64
-	// SlotsByNAT counts the slots of honest peers.
-	SlotsByNAT map[string]int
-}
-
 // Resources describes one honest peer process at the end of the measurement.
 type Resources struct {
 	SlotCount   int
 	MemoryBytes uint64
 	// CPUShare is the mean share of one core.
 	CPUShare float64
-}
-
-// Transitions counts the configurations that became active.
-type Transitions struct {
-	// Reconfigurations includes the other kinds.
-	Reconfigurations int `json:"reconfigurations"`
-	Splits           int `json:"splits"`
-	Merges           int `json:"merges"`
-	Recoveries       int `json:"recoveries"`
 }
 
 // Setup describes the phases before the warm-up.
@@ -137,7 +130,8 @@ type Setup struct {
 	IsEmulationBypassed bool `json:"preload_bypassed_emulation"`
 }
 
-// Produced describes the initial honest peers and the preloaded records.
+// Produced describes the initial honest peers and the preloaded records. With several machines,
+// Quantiles covers one of them.
 type Produced struct {
 	Quantiles map[string]Quantiles `json:"quantiles"`
 	NAT       map[string]int       `json:"nat"`

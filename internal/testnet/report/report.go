@@ -6,21 +6,20 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
-	"time"
 
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 
 const (
-	formatVersion = 1
-	// maxTimelineRows makes the rows of a long scenario span several minutes.
-	maxTimelineRows    = 60
+	formatVersion      = 1
 	maxProcessFailures = 10
 	bytesPerMB         = 1e6
 )
+
+// FileName is the name of the report in an output directory.
+const FileName = "report.json"
 
 // Report is the content of report.json.
 type Report struct {
@@ -36,6 +35,8 @@ type Report struct {
 	Brief   Verdicts      `json:"brief"`
 	Product Verdicts      `json:"product"`
 	Check   *check.Result `json:"check"`
+	// MissingMachines lists the machines whose measurements or history are absent or unchecked.
+	MissingMachines []int `json:"missing_machines,omitempty"`
 
 	// Lookups covers running clients and existing keys.
 	Lookups       Latency        `json:"lookups"`
@@ -52,7 +53,9 @@ type Report struct {
 	Groups          Groups             `json:"groups"`
 	AttackActions   map[string]uint64  `json:"attack_actions"`
 	Population      Population         `json:"population"`
-	// Processes is nil if the backend does not measure memory and CPU time.
+	Supervisor      *Load              `json:"supervisor,omitempty"`
+	// Machines and Processes are nil if the backend does not measure memory and CPU time.
+	Machines        *Machines  `json:"machines,omitempty"`
 	Processes       *Processes `json:"processes,omitempty"`
 	ProcessFailures []string   `json:"process_failures,omitempty"`
 	Setup           Setup      `json:"setup"`
@@ -61,7 +64,7 @@ type Report struct {
 	Timeline        []Row      `json:"timeline"`
 }
 
-// Hardware describes the machine of the run.
+// Hardware describes the machine that built the report.
 type Hardware struct {
 	System string `json:"system"`
 	Cores  int    `json:"cores"`
@@ -93,39 +96,38 @@ type Processes struct {
 	CPUPercent      Quantiles `json:"cpu_percent"`
 }
 
-// Row describes one minute, or several in a long scenario.
-type Row struct {
-	FromSeconds     float64 `json:"from_s"`
-	Peers           int     `json:"peers"`
-	Groups          int     `json:"groups"`
-	GroupsFull      int     `json:"groups_full"`
-	Lookups         int     `json:"lookups"`
-	LookupSuccess   Number  `json:"lookup_success_share"`
-	LookupP50       Number  `json:"lookup_p50_ms"`
-	LookupP99       Number  `json:"lookup_p99_ms"`
-	WriteSuccess    Number  `json:"write_success_share"`
-	WriteP99        Number  `json:"write_p99_ms"`
-	UploadMeanBytes Number  `json:"upload_mean_bytes_s"`
+// Build returns the report of a run on one machine.
+func Build(s *scenario.Scenario, m *Measurements, result *check.Result) *Report {
+	return NewDigest(s, m, 0).BuildReport(s, result, nil)
 }
 
-// Build evaluates the expectations of s.
-func Build(s *scenario.Scenario, m *Measurements, result *check.Result) *Report {
-	all := selection{to: s.Duration}
+func selectRun(s *scenario.Scenario) (all, absent, cold selection) {
+	return selection{To: s.Duration}, selection{To: s.Duration, Keys: scenario.KeysAbsent}, selection{To: s.Duration, Clients: scenario.ClientsCold}
+}
+
+// BuildReport evaluates the expectations of s.
+func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missingMachines []int) *Report {
+	all, absent, cold := selectRun(s)
+	run := d.Intervals[all]
+	series, transitions := d.replayPolls()
 	r := &Report{
-		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: m.Backend, Hardware: describeHardware(),
-		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result,
-		Lookups: m.summarize(all, false), Writes: m.summarize(all, true), Joins: m.summarizeJoins(all),
-		AbsentLookups: m.summarize(selection{to: s.Duration, keys: scenario.KeysAbsent}, false),
-		ColdLookups:   m.summarize(selection{to: s.Duration, clients: scenario.ClientsCold}, false),
-		Errors:        m.Errors, AuditedKeys: m.AuditedKeys,
-		Upload: m.summarizeUploads(all), Messages: m.Messages, PeakNATMappings: m.PeakNATMappings,
-		Groups: m.summarizeGroups(), AttackActions: m.AttackActions, Population: m.Population, Processes: m.summarizeProcesses(),
-		ProcessFailures: m.ProcessFailures[:min(len(m.ProcessFailures), maxProcessFailures)],
-		Setup:           m.Setup, Produced: m.Produced, Notes: m.Notes, Timeline: m.buildTimeline(s.Duration),
+		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: d.Backend, Hardware: describeHardware(),
+		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result, MissingMachines: missingMachines,
+		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
+		AbsentLookups: NewLatency(d.Intervals[absent].Lookups), ColdLookups: NewLatency(d.Intervals[cold].Lookups),
+		Errors: d.Errors, AuditedKeys: d.AuditedKeys,
+		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
+		Groups: summarizeGroups(series, transitions), AttackActions: d.AttackActions, Population: d.Population,
+		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
+		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],
+		Setup:           d.Setup, Produced: d.Produced, Notes: d.Notes, Timeline: d.buildTimeline(s, series),
 	}
-	r.judgeRun(s, m)
+	if len(d.Memory) > 0 {
+		r.Processes = &Processes{d.Memory.Quantiles(), d.OneSlotMemory.Quantiles(), d.CPU.Quantiles()}
+	}
+	r.judgeRun(s, d)
 	for index := range s.Expect.Windows {
-		r.judgeWindow(s, m, &s.Expect.Windows[index])
+		r.judgeWindow(s, d, &s.Expect.Windows[index])
 	}
 	r.Passed = r.Brief.Passed && r.Product.Passed
 	return r
@@ -143,9 +145,9 @@ func (r *Report) Save(path string) error {
 	return nil
 }
 
-func (m *Measurements) summarizeGroups() Groups {
-	groups := Groups{Transitions: m.Transitions, RefilledSeconds: Number(math.Inf(1))}
-	for _, health := range m.Health {
+func summarizeGroups(series []Health, transitions Transitions) Groups {
+	groups := Groups{Transitions: transitions, RefilledSeconds: Number(math.Inf(1))}
+	for _, health := range series {
 		groups.Count, groups.WithQuorum, groups.Full, groups.SlotsByNAT = health.Groups, health.WithQuorum, health.Full, health.SlotsByNAT
 		groups.MaxColluders = max(groups.MaxColluders, health.MaxColluders)
 		groups.MaxColluderShare = max(groups.MaxColluderShare, Number(health.MaxColluderShare))
@@ -156,38 +158,6 @@ func (m *Measurements) summarizeGroups() Groups {
 		}
 	}
 	return groups
-}
-
-func (m *Measurements) summarizeProcesses() *Processes {
-	if len(m.Resources) == 0 {
-		return nil
-	}
-	var memory, oneSlotMemory, cpu []float64
-	for _, resources := range m.Resources {
-		memory, cpu = append(memory, float64(resources.MemoryBytes)/bytesPerMB), append(cpu, resources.CPUShare*100)
-		if resources.SlotCount == 1 {
-			oneSlotMemory = append(oneSlotMemory, float64(resources.MemoryBytes)/bytesPerMB)
-		}
-	}
-	return &Processes{NewQuantiles(memory), NewQuantiles(oneSlotMemory), NewQuantiles(cpu)}
-}
-
-func (m *Measurements) buildTimeline(duration time.Duration) (rows []Row) {
-	step := time.Duration(math.Ceil(duration.Minutes()/maxTimelineRows)) * time.Minute
-	for from := time.Duration(0); from < duration; from += step {
-		interval := selection{from: from, to: min(from+step, duration)}
-		lookups, writes := m.summarize(interval, false), m.summarize(interval, true)
-		row := Row{
-			FromSeconds: from.Seconds(), Lookups: lookups.Count, LookupSuccess: lookups.SuccessShare,
-			LookupP50: lookups.Milliseconds.P50, LookupP99: lookups.Milliseconds.P99,
-			WriteSuccess: writes.SuccessShare, WriteP99: writes.Milliseconds.P99, UploadMeanBytes: m.summarizeUploads(interval).MeanBytes,
-		}
-		if index := slices.IndexFunc(m.Health, func(health Health) bool { return health.Time >= interval.to }); index >= 0 {
-			row.Peers, row.Groups, row.GroupsFull = m.Health[index].Peers, m.Health[index].Groups, m.Health[index].Full
-		}
-		rows = append(rows, row)
-	}
-	return rows
 }
 
 func describeHardware() Hardware {

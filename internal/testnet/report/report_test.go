@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -76,20 +78,26 @@ func TestUploadPercentilesUseMeansPerPeerAndMinute(t *testing.T) {
 
 func TestRunExpectations(t *testing.T) {
 	const attack = "[attack]\nshare = 0.1\nstrategies = ['drop', 'forge']\n"
-	refill := []Health{{Time: 0}, {Time: 10 * time.Second, NotRefilled: 1}, {Time: 20 * time.Second}, {Time: 30 * time.Second}}
+	refill := Measurements{Counters: Counters{Ring: RingParameters{FullSize: 4}}}
+	for index, activeCount := range []int{4, 3, 4, 4} {
+		refill.Polls = append(refill.Polls, Poll{
+			Time: time.Duration(index) * 10 * time.Second, Peers: 10, FollowsDeparture: index == 1,
+			Configs: map[ring.Ref]Members{{}: {Size: 4, Active: activeCount}},
+		})
+	}
 	for name, test := range map[string]struct {
 		text     string
 		measured Measurements
 		result   check.Result
 		isPassed bool
 	}{
-		"all strategies fired":   {attack, Measurements{AttackActions: map[string]uint64{"drop": 1, "forge": 1}}, check.Result{}, true},
-		"a strategy never fired": {attack, Measurements{AttackActions: map[string]uint64{"drop": 1}}, check.Result{}, false},
+		"all strategies fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "forge": 1}}}, check.Result{}, true},
+		"a strategy never fired": {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1}}}, check.Result{}, false},
 		"a rollback":             {"[expect]\nmax_rolled_back = 0", Measurements{}, check.Result{RolledBack: 1}, false},
-		"a process failed":       {"", Measurements{ProcessFailures: []string{"panic"}}, check.Result{}, false},
+		"a process failed":       {"", Measurements{Counters: Counters{ProcessFailures: []string{"panic"}}}, check.Result{}, false},
 		"no split":               {"[expect]\nmin_splits = 1", Measurements{}, check.Result{}, false},
-		"refilled in time":       {"[expect]\ngroups_full_by_s = 20", Measurements{Health: refill}, check.Result{}, true},
-		"refilled late":          {"[expect]\ngroups_full_by_s = 19", Measurements{Health: refill}, check.Result{}, false},
+		"refilled in time":       {"[expect]\ngroups_full_by_s = 20", refill, check.Result{}, true},
+		"refilled late":          {"[expect]\ngroups_full_by_s = 19", refill, check.Result{}, false},
 	} {
 		assert.Equal(t, test.isPassed, buildReport(t, test.text, &test.measured, test.result).Passed, name)
 	}
@@ -100,4 +108,29 @@ func TestCountErrorGroupsCausesThatDifferInDetails(t *testing.T) {
 	m.CountError(false, "key 136dd9b0: 4 votes in 0*/0.1, quorum is 43")
 	m.CountError(false, "key abcdefab: 30 votes in 10*/1.7, quorum is 43")
 	assert.Equal(t, map[string]int{"lookup: key N: N votes in N, quorum is N": 2}, m.Errors)
+}
+
+func TestRingCountsTransitions(t *testing.T) {
+	var r Ring
+	observe := func(prefixText string, generation uint32, epoch uint64) Health {
+		prefix, err := keyspace.ParsePrefix(prefixText)
+		require.NoError(t, err)
+		return r.Observe(Poll{Configs: map[ring.Ref]Members{{Prefix: prefix, Generation: generation, Epoch: epoch}: {Size: 1, Active: 1}}})
+	}
+	observe("*", 0, 1)
+	observe("0*", 0, 3)
+	observe("*", 0, 2)
+	observe("1*", 0, 3)
+	assert.Equal(t, 2, observe("1*", 1, 4).Groups)
+	observe("*", 1, 5)
+	assert.True(t, r.IsCovered())
+	assert.Equal(t, Transitions{Reconfigurations: 4, Splits: 1, Merges: 1, Recoveries: 1}, r.Transitions)
+}
+
+func TestHistogramRoundsUpToThreeDigits(t *testing.T) {
+	for sample, expected := range map[float64]Number{0: 0, 0.07: 0.07, 0.5001: 0.501, 500: 500, 999.2: 1000, 1000: 1000, 2000.001: 2010} {
+		h := Histogram{}
+		h.Add(sample)
+		assert.Equal(t, expected, h.Quantiles().P99, sample)
+	}
 }

@@ -1,9 +1,9 @@
 package report
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -32,26 +32,10 @@ func (n Number) MarshalJSON() ([]byte, error) {
 	return []byte(n.String()), nil
 }
 
-// Quantiles describes samples by the nearest-rank method.
-type Quantiles struct {
-	Min Number `json:"min"`
-	P10 Number `json:"p10"`
-	P50 Number `json:"p50"`
-	P90 Number `json:"p90"`
-	P99 Number `json:"p99"`
-	Max Number `json:"max"`
-}
-
-// NewQuantiles sorts samples and describes them.
-func NewQuantiles(samples []float64) Quantiles {
-	slices.Sort(samples)
-	find := func(percent int) Number {
-		if len(samples) == 0 {
-			return Number(math.NaN())
-		}
-		return Number(samples[max(1, (len(samples)*percent+99)/100)-1])
-	}
-	return Quantiles{find(0), find(10), find(50), find(90), find(99), find(100)}
+// UnmarshalJSON implements json.Unmarshaler. It decodes null as NaN.
+func (n *Number) UnmarshalJSON(data []byte) error {
+	*n = Number(math.NaN())
+	return json.Unmarshal(data, (*float64)(n))
 }
 
 // Latency describes operations. A failed operation has infinite latency.
@@ -66,25 +50,31 @@ func (l Latency) String() string {
 		l.Count, l.SuccessShare*100, l.Milliseconds.P50, l.Milliseconds.P99)
 }
 
-func summarizeOperations(operations []Operation, accept func(*Operation) bool) Latency {
-	var samples []float64
-	successCount := 0.0
-	for index := range operations {
-		switch o := &operations[index]; {
-		case o.IsAborted || !accept(o):
-		case o.Succeeded:
-			successCount++
-			samples = append(samples, float64(max(0, o.Latency))/float64(time.Millisecond))
-		default:
-			samples = append(samples, math.Inf(1))
-		}
+// NewLatency describes a histogram of milliseconds.
+func NewLatency(milliseconds Histogram) Latency {
+	count := milliseconds.Count()
+	return Latency{count, Number(count-milliseconds[math.Inf(1)]) / Number(count), milliseconds.Quantiles()}
+}
+
+func (o *Operation) addTo(milliseconds Histogram) {
+	switch {
+	case o.IsAborted:
+	case o.Succeeded:
+		milliseconds.Add(float64(max(0, o.Latency)) / float64(time.Millisecond))
+	default:
+		milliseconds.Add(math.Inf(1))
 	}
-	return Latency{len(samples), Number(successCount / float64(len(samples))), NewQuantiles(samples)}
 }
 
 // SummarizeLookups describes all lookups among operations.
 func SummarizeLookups(operations []Operation) Latency {
-	return summarizeOperations(operations, func(o *Operation) bool { return !o.IsWrite })
+	milliseconds := Histogram{}
+	for _, o := range operations {
+		if !o.IsWrite {
+			o.addTo(milliseconds)
+		}
+	}
+	return NewLatency(milliseconds)
 }
 
 // tagFilter accepts the tag sets that have all required and no excluded tags.
@@ -114,27 +104,63 @@ var keyFilters = map[string]tagFilter{
 
 // selection is a time range with filters on clients and keys.
 type selection struct {
-	from, to      time.Duration
-	clients, keys string
+	From, To      time.Duration
+	Clients, Keys string
 }
+
+func (s selection) contains(at time.Duration) bool { return at >= s.From && at < s.To }
 
 func (s selection) acceptClient(at time.Duration, tags Tag) bool {
-	return at >= s.from && at < s.to && clientFilters[s.clients].accept(tags)
+	return s.contains(at) && clientFilters[s.Clients].accept(tags)
 }
 
-func (m *Measurements) summarize(s selection, isWrite bool) Latency {
-	keyFilter := keyFilters[s.keys]
-	return summarizeOperations(m.Operations, func(o *Operation) bool {
-		return o.IsWrite == isWrite && s.acceptClient(o.Start, o.Tags) && keyFilter.accept(o.Tags)
-	})
-}
-
-func (m *Measurements) summarizeJoins(s selection) Latency {
-	joins := make([]Operation, len(m.Joins))
-	for index, join := range m.Joins {
-		joins[index] = *join
+func (s selection) split(step time.Duration) (parts []selection) {
+	for from := s.From; from < s.To; from += step {
+		parts = append(parts, selection{from, min(from+step, s.To), s.Clients, s.Keys})
 	}
-	return summarizeOperations(joins, func(o *Operation) bool { return s.acceptClient(o.Start, o.Tags) })
+	return parts
+}
+
+// Interval holds the samples of one selection.
+type Interval struct {
+	// The latencies are in milliseconds.
+	Lookups, Writes, Joins Histogram
+	// Sent and PeerSeconds are sums over the honest peers.
+	Sent        Traffic
+	PeerSeconds float64
+	// UploadRates and Utilizations hold the means for each peer and uploadPeriod.
+	UploadRates, Utilizations Histogram
+}
+
+func (i *Interval) merge(other Interval) {
+	addCounts(i.Lookups, other.Lookups)
+	addCounts(i.Writes, other.Writes)
+	addCounts(i.Joins, other.Joins)
+	addCounts(i.UploadRates, other.UploadRates)
+	addCounts(i.Utilizations, other.Utilizations)
+	i.Sent.add(other.Sent)
+	i.PeerSeconds += other.PeerSeconds
+}
+
+func (m *Measurements) measureInterval(s selection) Interval {
+	interval := Interval{Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, UploadRates: Histogram{}, Utilizations: Histogram{}}
+	keyFilter := keyFilters[s.Keys]
+	for _, o := range m.Operations {
+		switch {
+		case !s.acceptClient(o.Start, o.Tags) || !keyFilter.accept(o.Tags):
+		case o.IsWrite:
+			o.addTo(interval.Writes)
+		default:
+			o.addTo(interval.Lookups)
+		}
+	}
+	for _, join := range m.Joins {
+		if s.acceptClient(join.Start, join.Tags) {
+			join.addTo(interval.Joins)
+		}
+	}
+	interval.addUploads(s, m.Uploads)
+	return interval
 }
 
 // UploadRates describes the upload of honest peers, per peer and second.
@@ -147,38 +173,35 @@ type UploadRates struct {
 	UtilizationP99 Number `json:"uplink_utilization_p99"`
 }
 
-func (u *Upload) add(other *Upload) {
-	u.Bytes, u.Datagrams, u.Elapsed = u.Bytes+other.Bytes, u.Datagrams+other.Datagrams, u.Elapsed+other.Elapsed
-	u.UplinkRate = other.UplinkRate
-}
-
-// summarizeUploads leaves periods out of the percentiles if a peer was online for less than half
-// of them.
-func (m *Measurements) summarizeUploads(s selection) UploadRates {
-	var total Upload
+// addUploads leaves periods out of the histograms if a peer was online for less than half of them.
+func (i *Interval) addUploads(s selection, uploads []Upload) {
 	periods := map[[2]int]Upload{}
-	for index := range m.Uploads {
-		if upload := &m.Uploads[index]; s.acceptClient(upload.Midpoint, upload.Tags) {
-			key := [2]int{upload.Peer, int((upload.Midpoint - s.from) / uploadPeriod)}
-			period := periods[key]
-			period.add(upload)
-			total.add(upload)
-			periods[key] = period
+	for _, upload := range uploads {
+		if s.acceptClient(upload.Midpoint, upload.Tags) {
+			i.Sent.add(upload.Traffic)
+			i.PeerSeconds += upload.Elapsed.Seconds()
+			key := [2]int{upload.Peer, int((upload.Midpoint - s.From) / uploadPeriod)}
+			upload.add(periods[key].Traffic)
+			upload.Elapsed += periods[key].Elapsed
+			periods[key] = upload
 		}
 	}
-	var rates, utilizations []float64
 	for _, period := range periods {
-		if period.Elapsed >= min(uploadPeriod, s.to-s.from)/2 {
+		if period.Elapsed >= min(uploadPeriod, s.To-s.From)/2 {
 			rate, utilization := float64(period.Bytes)/period.Elapsed.Seconds(), 0.0
 			if period.UplinkRate > 0 {
 				utilization = rate / period.UplinkRate
 			}
-			rates, utilizations = append(rates, rate), append(utilizations, utilization)
+			i.UploadRates.Add(rate)
+			i.Utilizations.Add(utilization)
 		}
 	}
-	quantiles, seconds := NewQuantiles(rates), total.Elapsed.Seconds()
+}
+
+func (i Interval) summarizeUploads() UploadRates {
+	rates := i.UploadRates.Quantiles()
 	return UploadRates{
-		MeanBytes: Number(float64(total.Bytes) / seconds), MeanDatagrams: Number(float64(total.Datagrams) / seconds),
-		P99Bytes: quantiles.P99, PeakBytes: quantiles.Max, UtilizationP99: NewQuantiles(utilizations).P99,
+		MeanBytes: Number(float64(i.Sent.Bytes) / i.PeerSeconds), MeanDatagrams: Number(float64(i.Sent.Datagrams) / i.PeerSeconds),
+		P99Bytes: rates.P99, PeakBytes: rates.Max, UtilizationP99: i.Utilizations.Quantiles().P99,
 	}
 }

@@ -32,6 +32,16 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printLine("Peer process", "one slot: p50 %.1f MB, max %.1f MB; CPU p50 %.2f%% of a core",
 			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)
 	}
+	if m := r.Machines; m != nil {
+		printLine("Machines", "%d: CPU p50 %.0f%%, max %.0f%% (machine %d); memory p50 %.0f MB, max %.0f MB",
+			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
+	}
+	if len(r.MissingMachines) > 0 {
+		printLine("Missing", "machines %v", r.MissingMachines)
+	}
+	if load := r.Supervisor; load != nil {
+		printLine("Supervisor", "upload %.0f bytes/s, CPU %.1f%% of a core, memory %.0f MB", load.UploadBytes, load.CPUPercent, load.PeakMemoryMB)
+	}
 	for _, note := range slices.Concat(r.ProcessFailures, r.Notes) {
 		printLine("Note", "%s", note)
 	}

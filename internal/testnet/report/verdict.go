@@ -1,11 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -41,7 +41,7 @@ func (v *Verdicts) add(name, window string, limit *float64, value Number) {
 }
 
 // judgeRun adds the expectations on the whole run, all of which are promises.
-func (r *Report) judgeRun(s *scenario.Scenario, m *Measurements) {
+func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	expect := &s.Expect
 	for _, count := range []struct {
 		name  string
@@ -55,18 +55,21 @@ func (r *Report) judgeRun(s *scenario.Scenario, m *Measurements) {
 		{"max_conflicting_acks", expect.MaxConflictingAcks, r.Check.ConflictingAcks},
 		{"max_unanswered", expect.MaxUnanswered, r.Check.Unanswered},
 		{"max_non_monotonic", expect.MaxNonMonotonic, r.Check.NonMonotonic},
-		{"max_process_failures", new(0.0), len(m.ProcessFailures)},
-		{"min_reconfigurations", expect.MinReconfigurations, m.Transitions.Reconfigurations},
-		{"min_splits", expect.MinSplits, m.Transitions.Splits},
-		{"max_splits", expect.MaxSplits, m.Transitions.Splits},
-		{"min_merges", expect.MinMerges, m.Transitions.Merges},
-		{"max_merges", expect.MaxMerges, m.Transitions.Merges},
-		{"min_recoveries", expect.MinRecoveries, m.Transitions.Recoveries},
-		{"max_recoveries", expect.MaxRecoveries, m.Transitions.Recoveries},
+		{"max_process_failures", new(0.0), len(d.ProcessFailures)},
+		{"min_reconfigurations", expect.MinReconfigurations, r.Groups.Reconfigurations},
+		{"min_splits", expect.MinSplits, r.Groups.Splits},
+		{"max_splits", expect.MaxSplits, r.Groups.Splits},
+		{"min_merges", expect.MinMerges, r.Groups.Merges},
+		{"max_merges", expect.MaxMerges, r.Groups.Merges},
+		{"min_recoveries", expect.MinRecoveries, r.Groups.Recoveries},
+		{"max_recoveries", expect.MaxRecoveries, r.Groups.Recoveries},
 		{"max_group_colluders", expect.MaxGroupColluders, r.Groups.MaxColluders},
-		{"max_nat_mappings", expect.MaxNATMappings, m.PeakNATMappings},
+		{"max_nat_mappings", expect.MaxNATMappings, d.PeakNATMappings},
 	} {
 		r.Brief.add(count.name, "", count.limit, Number(count.value))
+	}
+	if len(r.MissingMachines) > 0 {
+		r.Brief.add("max_missing_machines", "", new(0.0), Number(len(r.MissingMachines)))
 	}
 	if expect.GroupsFullBy != nil {
 		r.Brief.add("groups_full_by_s", "", new(expect.GroupsFullBy.Seconds()), r.Groups.RefilledSeconds)
@@ -81,30 +84,30 @@ func (r *Report) judgeRun(s *scenario.Scenario, m *Measurements) {
 		strategies = append(strategies, scenario.EventRequestFlood)
 	}
 	for _, strategy := range strategies {
-		r.Brief.add("min_actions_"+strategy, "", new(1.0), Number(m.AttackActions[strategy]))
+		r.Brief.add("min_actions_"+strategy, "", new(1.0), Number(d.AttackActions[strategy]))
 	}
 }
 
 func (s selection) String() string {
-	text := fmt.Sprintf("%v-%v s", s.from.Seconds(), s.to.Seconds())
-	if s.clients != "" {
-		text += ", clients " + s.clients
+	text := fmt.Sprintf("%v-%v s", s.From.Seconds(), s.To.Seconds())
+	if s.Clients != "" {
+		text += ", clients " + s.Clients
 	}
-	if s.keys != "" {
-		text += ", keys " + s.keys
+	if s.Keys != "" {
+		text += ", keys " + s.Keys
 	}
 	return text
 }
 
+func splitWindow(window *scenario.Window) []selection {
+	return selection{window.From, window.To, window.Clients, window.Keys}.split(cmp.Or(window.Every, window.To-window.From))
+}
+
 // judgeWindow adds one verdict for each limit of window: that of its worst interval.
-func (r *Report) judgeWindow(s *scenario.Scenario, m *Measurements, window *scenario.Window) {
-	step := window.To - window.From
-	if window.Every > 0 {
-		step = window.Every
-	}
+func (r *Report) judgeWindow(s *scenario.Scenario, d *Digest, window *scenario.Window) {
 	var worst []Verdict
-	for from := window.From; from < window.To; from += step {
-		verdicts := judgeInterval(s, m, window, selection{from, min(from+step, window.To), window.Clients, window.Keys})
+	for _, selected := range splitWindow(window) {
+		verdicts := judgeInterval(s, d, window, selected)
 		if worst == nil {
 			worst = verdicts
 		}
@@ -130,9 +133,10 @@ func (v Verdict) isWorseThan(other Verdict) bool {
 	return math.IsNaN(float64(v.Value)) || v.Value > other.Value
 }
 
-func judgeInterval(s *scenario.Scenario, m *Measurements, window *scenario.Window, interval selection) []Verdict {
-	lookups, writes, joins := m.summarize(interval, false), m.summarize(interval, true), m.summarizeJoins(interval)
-	uploads, name := m.summarizeUploads(interval), interval.String()
+func judgeInterval(s *scenario.Scenario, d *Digest, window *scenario.Window, selected selection) []Verdict {
+	interval, name := d.Intervals[selected], selected.String()
+	lookups, writes, joins := NewLatency(interval.Lookups), NewLatency(interval.Writes), NewLatency(interval.Joins)
+	uploads := interval.summarizeUploads()
 	var v Verdicts
 	v.add("max_lookup_p99_ms", name, window.MaxLookupP99Milliseconds, lookups.Milliseconds.P99)
 	v.add("min_lookup_success_share", name, window.MinLookupSuccessShare, lookups.SuccessShare)
@@ -145,7 +149,7 @@ func judgeInterval(s *scenario.Scenario, m *Measurements, window *scenario.Windo
 	v.add("max_upload_peak_bytes_s", name, window.MaxUploadPeak, uploads.PeakBytes)
 	v.add("max_uplink_utilization_p99", name, window.MaxUplinkUtilizationP99, uploads.UtilizationP99)
 	if window.MaxUploadRatio != nil {
-		baseline := m.summarizeUploads(selection{to: findFirstEvent(s), clients: window.Clients})
+		baseline := d.Intervals[selectBaseline(s, window)].summarizeUploads()
 		v.add("max_upload_ratio", name, window.MaxUploadRatio, uploads.MeanBytes/baseline.MeanBytes)
 	}
 	if len(v.Expectations) == 0 {
@@ -154,13 +158,13 @@ func judgeInterval(s *scenario.Scenario, m *Measurements, window *scenario.Windo
 	return v.Expectations
 }
 
-// findFirstEvent returns the time of the first event after time 0.
-func findFirstEvent(s *scenario.Scenario) time.Duration {
+// selectBaseline selects the clients of window until the first event after time 0.
+func selectBaseline(s *scenario.Scenario, window *scenario.Window) selection {
 	first := s.Duration
 	for _, event := range s.Events {
 		if event.At > 0 {
 			first = min(first, event.At)
 		}
 	}
-	return first
+	return selection{To: first, Clients: window.Clients}
 }

@@ -11,6 +11,11 @@ func (b *Backend) Send(id world.ProcessID, request world.Request) {
 	b.withProcess(id, func(p *process) {
 		observe := b.observeRequest(request)
 		p.host.After(0, func() {
+			if p.agent == nil { // The supervisor answers only status requests.
+				reply := world.Reply{ID: request.ID, Status: &world.Status{Link: p.link.Stats()}}
+				b.After(0, func() { b.listener.OnReply(id, reply) })
+				return
+			}
 			p.agent.Handle(request, func(reply world.Reply) {
 				observe(reply)
 				if reply.Status != nil {

@@ -30,13 +30,15 @@ func (d *driver) getPollInterval() time.Duration {
 // measurement include them.
 func (d *driver) startMonitor() {
 	interval, duration := d.getPollInterval(), d.scenario.Duration
+	// The statuses from before the warm-up are the baseline of the transitions.
+	d.recordPoll(-d.scenario.Warmup - interval)
 	for next := -d.scenario.Warmup.Truncate(interval); next < duration+interval; next += interval {
 		at := min(next, duration)
 		d.scheduleAt(at, func() {
+			d.measureMachine()
+			d.pollSupervisor()
 			d.pollPeers(interval, at == 0 || at == duration, func() {
-				if health := d.observeRing(); at >= 0 {
-					health.Time = at
-					d.measured.Health = append(d.measured.Health, health)
+				if health := d.recordPoll(at); at >= 0 {
 					d.logMeasurement(health)
 				}
 			})
@@ -47,20 +49,55 @@ func (d *driver) startMonitor() {
 // pollPeers spreads status requests over the first quarter of interval, so that they do not delay
 // lookups, and calls onPolled after half of it.
 func (d *driver) pollPeers(interval time.Duration, measureResources bool, onPolled func()) {
-	peers := d.filterProcesses(func(p *process) bool { return p.spec.Kind == KindPeer && p.isOnline() })
+	peers := d.filterProcesses((*process).isOnlinePeer)
 	for index, p := range peers {
 		d.backend.After(scaleDuration(interval/4, float64(index)/float64(len(peers))), func() {
-			if !p.isOnline() {
-				return
-			}
-			d.sendRequest(&operation{client: p, start: d.backend.Now(), onDone: func(reply *Reply) {
-				if reply.isOK() {
-					d.recordStatus(p, reply.Status)
-				}
-			}}, Request{Action: ActionStatus, Timeout: statusTimeout, MeasureResources: measureResources})
+			d.requestStatus(p, measureResources, d.recordStatus)
 		})
 	}
 	d.backend.After(interval/2, onPolled)
+}
+
+func (d *driver) requestStatus(p *process, measureResources bool, record func(*process, *Status)) {
+	if !p.isOnline() {
+		return
+	}
+	d.sendRequest(&operation{client: p, start: d.backend.Now(), onDone: func(reply *Reply) {
+		if reply.isOK() {
+			record(p, reply.Status)
+		}
+	}}, Request{Action: ActionStatus, Timeout: statusTimeout, MeasureResources: measureResources})
+}
+
+// MachineMeter is implemented by a Backend whose processes load a real machine.
+type MachineMeter interface {
+	// MeasureMachine returns the busy share of all cores since its previous call, and the memory
+	// that is not available.
+	MeasureMachine() (cpuShare float64, memoryBytes uint64)
+}
+
+func (d *driver) measureMachine() {
+	if meter, isReal := d.backend.(MachineMeter); isReal {
+		// The first sample ends before the measurement starts, so it is never reported.
+		elapsed := d.backend.Now() - d.machineMeasuredAt
+		d.machineMeasuredAt = d.backend.Now()
+		usage := report.Usage{Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed}
+		usage.CPUShare, usage.MemoryBytes = meter.MeasureMachine()
+		d.measured.Machine = append(d.measured.Machine, usage)
+	}
+}
+
+func (d *driver) pollSupervisor() {
+	for _, supervisor := range d.filterProcesses(func(p *process) bool { return p.spec.Kind == KindSupervisor }) {
+		d.requestStatus(supervisor, true, func(p *process, status *Status) {
+			elapsed := max(1, d.backend.Now()-p.statusAt)
+			d.measured.Supervisor = append(d.measured.Supervisor, report.Usage{
+				Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed, CPUShare: float64(status.CPUTime-p.status.CPUTime) / float64(elapsed),
+				MemoryBytes: status.MemoryBytes, SentBytes: status.Link.SentBytes - p.status.Link.SentBytes,
+			})
+			p.status, p.statusAt = *status, d.backend.Now()
+		})
+	}
 }
 
 // recordStatus accounts for what p did since its previous status.
@@ -113,7 +150,7 @@ func (d *driver) logMeasurement(health report.Health) {
 	lookups := report.SummarizeLookups(d.measured.Operations[d.loggedCount:])
 	d.loggedCount = len(d.measured.Operations)
 	d.logPeriodically("t=%v: %d peers; %v; %d groups, %d with a quorum, %d full; %d reconfigurations",
-		health.Time, health.Peers, lookups, health.Groups, health.WithQuorum, health.Full, d.measured.Transitions.Reconfigurations)
+		health.Time, health.Peers, lookups, health.Groups, health.WithQuorum, health.Full, d.ring.Transitions.Reconfigurations)
 }
 
 // logPeriodically logs at most one line in each progressInterval, or about 100 in a long scenario.

@@ -21,8 +21,8 @@ import (
 
 // The output files of a run.
 const (
-	HistoryFile = "history.jsonl"
-	ReportFile  = "report.json"
+	HistoryFile = history.FileName
+	ReportFile  = report.FileName
 )
 
 // gatherTimeout is how long the machines wait for the results of one that is late.
@@ -116,7 +116,7 @@ func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, op
 		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, uint64(options.Shard.Index)))), //nolint:gosec // It is not negative.
 		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0), Shard: options.Shard},
 	}
-	d.measured = report.Measurements{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
+	d.measured.Counters = report.Counters{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
 	d.operations, d.loadFactor = map[uint64]*operation{}, 1
 	d.topology = d.setup.NewTopology()
 	d.createPopulation()

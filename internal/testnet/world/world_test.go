@@ -10,10 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/check"
-	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
@@ -147,22 +144,4 @@ func TestCatalogPrefersLowRanks(t *testing.T) {
 	for uniform, expected := range map[float64]int{0: 0, 0.54: 0, 0.55: 1, 0.81: 1, 0.82: 2} {
 		assert.Equal(t, expected, c.chooseRank(uniform))
 	}
-}
-
-func TestAdoptGroupCountsTransitions(t *testing.T) {
-	d := &driver{phase: history.PhaseMeasure}
-	adopt := func(prefixText string, generation uint32, epoch uint64) {
-		prefix, err := keyspace.ParsePrefix(prefixText)
-		require.NoError(t, err)
-		d.adoptGroup(&group{ref: ring.Ref{Prefix: prefix, Generation: generation, Epoch: epoch}})
-	}
-	adopt("*", 0, 1)
-	adopt("0*", 0, 3)
-	adopt("*", 0, 2)
-	adopt("1*", 0, 3)
-	adopt("1*", 1, 4)
-	assert.Len(t, d.groups, 2)
-	adopt("*", 1, 5)
-	assert.True(t, d.isRingCovered())
-	assert.Equal(t, report.Transitions{Reconfigurations: 4, Splits: 1, Merges: 1, Recoveries: 1}, d.measured.Transitions)
 }

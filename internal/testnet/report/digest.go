@@ -1,0 +1,126 @@
+package report
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// Digest is the mergeable form of the Measurements of one or more machines. Its size does not
+// grow with the number of operations.
+type Digest struct {
+	Counters
+	// Intervals has an entry for each selection that the report of the scenario reads.
+	Intervals map[selection]Interval
+	Polls     map[time.Duration]Poll
+	// Machines has the samples of each machine, by index.
+	Machines map[int][]Usage
+	// The process histograms are in MB and in percent of a core.
+	Memory, OneSlotMemory, CPU Histogram
+}
+
+// NewDigest condenses m.
+func NewDigest(s *scenario.Scenario, m *Measurements, machineIndex int) *Digest {
+	d := &Digest{
+		Counters: m.Counters, Intervals: map[selection]Interval{}, Polls: map[time.Duration]Poll{},
+		Machines: map[int][]Usage{machineIndex: m.Machine}, Memory: Histogram{}, OneSlotMemory: Histogram{}, CPU: Histogram{},
+	}
+	for _, selected := range listSelections(s) {
+		d.Intervals[selected] = m.measureInterval(selected)
+	}
+	for _, poll := range m.Polls {
+		d.Polls[poll.Time] = poll
+	}
+	for _, resources := range m.Resources {
+		d.Memory.Add(float64(resources.MemoryBytes) / bytesPerMB)
+		d.CPU.Add(resources.CPUShare * 100)
+		if resources.SlotCount == 1 {
+			d.OneSlotMemory.Add(float64(resources.MemoryBytes) / bytesPerMB)
+		}
+	}
+	return d
+}
+
+func listSelections(s *scenario.Scenario) []selection {
+	all, absent, cold := selectRun(s)
+	selections := append(splitTimeline(s), all, absent, cold)
+	for index := range s.Expect.Windows {
+		window := &s.Expect.Windows[index]
+		selections = append(append(selections, splitWindow(window)...), selectBaseline(s, window))
+	}
+	return selections
+}
+
+// Merge adds the digest of other machines. Both must come from one scenario, and d from NewDigest.
+func (d *Digest) Merge(other *Digest) {
+	d.merge(&other.Counters)
+	for selected, interval := range d.Intervals {
+		interval.merge(other.Intervals[selected])
+		d.Intervals[selected] = interval
+	}
+	for at, poll := range other.Polls {
+		merged := d.Polls[at]
+		merged.merge(poll)
+		d.Polls[at] = merged
+	}
+	maps.Copy(d.Machines, other.Machines)
+	addCounts(d.Memory, other.Memory)
+	addCounts(d.OneSlotMemory, other.OneSlotMemory)
+	addCounts(d.CPU, other.CPU)
+}
+
+// merge keeps the receiver's Backend and Ring.
+func (c *Counters) merge(other *Counters) {
+	c.Setup.GenesisSeconds = max(c.Setup.GenesisSeconds, other.Setup.GenesisSeconds)
+	c.Setup.PreloadSeconds = max(c.Setup.PreloadSeconds, other.Setup.PreloadSeconds)
+	c.Setup.PreloadedVersions += other.Setup.PreloadedVersions
+	if len(c.Produced.NAT) == 0 {
+		c.Produced.Quantiles = other.Produced.Quantiles
+	}
+	c.Produced.NAT = addCounts(c.Produced.NAT, other.Produced.NAT)
+	c.Produced.Regions = addCounts(c.Produced.Regions, other.Produced.Regions)
+	c.Population.add(other.Population)
+	if c.Messages == nil {
+		c.Messages = map[string]Traffic{}
+	}
+	for name, traffic := range other.Messages {
+		total := c.Messages[name]
+		total.add(traffic)
+		c.Messages[name] = total
+	}
+	c.AttackActions = addCounts(c.AttackActions, other.AttackActions)
+	for _, cause := range slices.Sorted(maps.Keys(other.Errors)) {
+		c.addErrors(cause, other.Errors[cause])
+	}
+	c.PeakNATMappings = max(c.PeakNATMappings, other.PeakNATMappings)
+	c.AuditedKeys += other.AuditedKeys
+	c.Supervisor = append(c.Supervisor, other.Supervisor...)
+	c.ProcessFailures = append(c.ProcessFailures, other.ProcessFailures...)
+	for _, note := range other.Notes {
+		if len(c.Notes) < maxNotes && !slices.Contains(c.Notes, note) {
+			c.Notes = append(c.Notes, note)
+		}
+	}
+}
+
+func (p *Population) add(other Population) {
+	p.Departures += other.Departures
+	p.NewPeers += other.NewPeers
+	p.Returns += other.Returns
+	p.AddressChanges += other.AddressChanges
+	p.DiskFaults += other.DiskFaults
+	p.DiskFaultExits += other.DiskFaultExits
+}
+
+// replayPolls returns the health at each poll of the measurement, and the transitions.
+func (d *Digest) replayPolls() (series []Health, transitions Transitions) {
+	r := Ring{RingParameters: d.Ring}
+	for _, at := range slices.Sorted(maps.Keys(d.Polls)) {
+		if health := r.Observe(d.Polls[at]); at >= 0 {
+			series = append(series, health)
+		}
+	}
+	return series, r.Transitions
+}

@@ -1,0 +1,72 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// maxBusiestMachines limits the machines that a report names.
+const maxBusiestMachines = 5
+
+// Usage is the use of resources between two polls.
+type Usage struct {
+	Midpoint, Elapsed time.Duration
+	// CPUShare is relative to all cores for a machine, and to one core for a process.
+	CPUShare    float64
+	MemoryBytes uint64
+	// SentBytes is measured only for the supervisor.
+	SentBytes uint64
+}
+
+// Load describes a machine or the supervisor over a time range.
+type Load struct {
+	CPUPercent   Number `json:"cpu_percent"`
+	PeakMemoryMB Number `json:"peak_memory_mb"`
+	UploadBytes  Number `json:"upload_bytes_s"`
+}
+
+// summarizeLoad returns nil if no sample is in the range.
+func summarizeLoad(samples []Usage, interval selection) *Load {
+	var load Load
+	var seconds Number
+	for _, sample := range samples {
+		if interval.contains(sample.Midpoint) {
+			seconds += Number(sample.Elapsed.Seconds())
+			load.CPUPercent += Number(sample.CPUShare * 100 * sample.Elapsed.Seconds())
+			load.PeakMemoryMB = max(load.PeakMemoryMB, Number(sample.MemoryBytes)/bytesPerMB)
+			load.UploadBytes += Number(sample.SentBytes)
+		}
+	}
+	if seconds == 0 {
+		return nil
+	}
+	return &Load{load.CPUPercent / seconds, load.PeakMemoryMB, load.UploadBytes / seconds}
+}
+
+// Machines describes the distribution of Load over the machines.
+type Machines struct {
+	Count        int       `json:"count"`
+	CPUPercent   Quantiles `json:"cpu_percent"`
+	PeakMemoryMB Quantiles `json:"peak_memory_mb"`
+	// Busiest lists the indexes of the machines with the highest CPU use.
+	Busiest []int `json:"busiest"`
+}
+
+// summarizeMachines returns nil if no machine has a sample in the range.
+func (d *Digest) summarizeMachines(interval selection) *Machines {
+	var indexes []int
+	var cpu, memory []float64
+	cpuByIndex := map[int]Number{}
+	for index, samples := range d.Machines {
+		if load := summarizeLoad(samples, interval); load != nil {
+			indexes, cpuByIndex[index] = append(indexes, index), load.CPUPercent
+			cpu, memory = append(cpu, float64(load.CPUPercent)), append(memory, float64(load.PeakMemoryMB))
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(cpuByIndex[b], cpuByIndex[a]), a-b) })
+	return &Machines{len(indexes), NewQuantiles(cpu), NewQuantiles(memory), indexes[:min(len(indexes), maxBusiestMachines)]}
+}
