@@ -55,10 +55,11 @@ byte read_floor, old_stale_votes, new_stale_votes;
 #define ACCEPTS_OLD_WRITES (!HAS(frozen[0], _pid))
 #endif
 
+/* A late member merges f + 1 ready members: the colluder and an honest one. */
 #ifdef WEAK_LATE_MEMBER_TRUSTS_ONE
 #define HAS_CAUGHT_UP (ready[0] != 0)
 #else
-#define HAS_CAUGHT_UP IS_QUORUM(ready_sources)
+#define HAS_CAUGHT_UP (ready_sources != 0)
 #endif
 
 inline acknowledge(stored, acks) {

@@ -21,8 +21,8 @@ type handoff struct {
 	served         []*view
 	reportedActive bool
 
-	createdAt, frozenAt, replacedAt time.Duration
-	cancelTakeover, cancelCatchUp   env.Cancel
+	createdAt, frozenAt, replacedAt                   time.Duration
+	cancelTakeover, cancelLateTakeover, cancelCatchUp env.Cancel
 }
 
 // freeze stops writes in this configuration, because successor is decided.
@@ -132,9 +132,10 @@ func (m *membership) acquireState() {
 	if !m.ready && m.cancelTakeover == nil && m.isComplete() {
 		m.startTakeover()
 	}
-	// A late member cannot count on the predecessors, which are dropped after a while.
-	isLate := m.isActive() || m.env.Now()-m.createdAt > m.timing.grace
-	if m.cancelCatchUp == nil && (m.ready || isLate) {
+	if !m.ready && m.cancelLateTakeover == nil && (m.isActive() || m.env.Now()-m.createdAt > m.timing.grace) {
+		m.startLateTakeover()
+	}
+	if m.ready && m.cancelCatchUp == nil {
 		m.cancelCatchUp = m.mergeFromQuorum(mergeRequest{
 			sources: m.config, buildScope: m.buildCatchUpScope, prefix: m.config.Prefix, threshold: m.config.Quorum(),
 		}, m.finishCatchUp)
@@ -183,6 +184,19 @@ func (m *membership) startTakeover() {
 	}
 }
 
+// startLateTakeover merges the state of one honest ready member, which includes that of the
+// predecessors. Those are dropped after a while. An active configuration has enough such sources
+// even if FaultLimit members have failed.
+func (m *membership) startLateTakeover() {
+	m.cancelLateTakeover = m.mergeFromQuorum(mergeRequest{
+		sources: m.config, buildScope: func() reconcile.Scope { return buildCopyScope(m.view) },
+		prefix: m.config.Prefix, threshold: m.config.FaultLimit() + 1,
+	}, func() {
+		m.finishTakeover()
+		m.Manager.advance()
+	})
+}
+
 // finishTakeover makes the member ready. A restarted process may have acknowledged writes in
 // this configuration that its disk has lost, so it also catches up, unless a predecessor that
 // was current in this process shows that the configuration is new to it.
@@ -190,14 +204,12 @@ func (m *membership) finishTakeover() {
 	m.ready = true
 	m.log("ready")
 	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.caughtUp })
-	if m.store.IsNew() || isContinuing {
-		m.caughtUp = true
-		m.stopTransfers()
-	}
+	m.caughtUp = m.store.IsNew() || isContinuing
+	m.stopTransfers()
 }
 
 func (m *membership) finishCatchUp() {
-	m.ready, m.caughtUp = true, true
+	m.caughtUp = true
 	m.log("caught up")
 	m.stopTransfers()
 	m.Manager.advance()
@@ -205,6 +217,7 @@ func (m *membership) finishCatchUp() {
 
 func (m *membership) stopTransfers() {
 	m.cancelTakeover.Stop()
+	m.cancelLateTakeover.Stop()
 	m.cancelCatchUp.Stop()
 }
 
@@ -224,8 +237,17 @@ func (m *membership) pullHandoffFacts() {
 		if replacement.member == nil {
 			m.pull(replacement, ring.ClaimReady)
 		}
-		m.notifyOne(replacement.config, replacement.config.AllSlots()&^replacement.pool.present[ring.ClaimReady], replacement)
+		m.notifyUnreadyMember(replacement)
 	}
+	// The predecessors stop at the activation, which needs only a quorum.
+	if m.isActive() && len(m.predecessors) > 0 && m.env.Now()-m.createdAt < m.timing.batch {
+		m.notifyUnreadyMember(m.view)
+	}
+}
+
+// notifyUnreadyMember tells one member of v that has not announced ready about its slot.
+func (m *membership) notifyUnreadyMember(v *view) {
+	m.notifyOne(v.config, v.config.AllSlots()&^v.pool.present[ring.ClaimReady], v)
 }
 
 // repair runs anti-entropy with a random member.

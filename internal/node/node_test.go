@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -179,5 +180,26 @@ func TestMembersThatFeignDepartureDoNotPreventEvictions(t *testing.T) {
 	for _, proof := range observer.Groups.Proofs() {
 		require.Negative(t, proof.Config().FindSlot(leavers[0].Transport.Self()))
 	}
+	n.requireAllSaved()
+}
+
+func TestLateMemberCompletesTheQuorumAfterFaultLimitCrashes(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	spares := slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) })
+	members[0].Leave()
+	n.RunFor(time.Millisecond)
+	crashPeers(members[:1])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return members[1].Groups.Statuses()[0].Frozen }))
+	for _, spare := range spares {
+		spare.host.Suspend()
+	}
+	n.RunFor(3 * time.Second)
+	crashPeers(members[1:4])
+	for _, spare := range spares {
+		spare.host.Resume()
+	}
+	n.RunFor(20 * time.Second)
 	n.requireAllSaved()
 }
