@@ -128,9 +128,9 @@ func TestRingCountsTransitions(t *testing.T) {
 }
 
 func TestHistogramRoundsUpToThreeDigits(t *testing.T) {
-	for sample, expected := range map[float64]Number{0: 0, 0.07: 0.07, 0.5001: 0.501, 500: 500, 999.2: 1000, 1000: 1000, 2000.001: 2010} {
+	for sample, expected := range map[float64]float64{0: 0, 0.07: 0.07, 0.5001: 0.501, 500: 500, 999.2: 1000, 1000: 1000, 2000.001: 2010} {
 		h := Histogram{}
 		h.Add(sample)
-		assert.Equal(t, expected, h.Quantiles().P99, sample)
+		assert.Equal(t, Histogram{expected: 1}, h, sample)
 	}
 }
