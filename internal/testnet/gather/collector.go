@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -14,57 +15,52 @@ import (
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 
-// inbox merges at most one message from each of several senders.
-type inbox[Message any] struct {
-	merge      func(*Message)
-	mutex      sync.Mutex
-	isReceived []bool
-	isClosed   bool
-	// complete is closed when every sender has delivered.
-	complete chan struct{}
+// inbox keeps one encoded message from each of several senders. Decoding waits until it is closed,
+// so that a slow machine 0 makes no sender late.
+type inbox struct {
+	mutex sync.Mutex
+	// messages has nil for a sender that has not delivered.
+	messages     [][]byte
+	missingCount int
+	isClosed     bool
+	complete     chan struct{}
 }
 
-func newInbox[Message any](senderCount int, merge func(*Message)) *inbox[Message] {
-	return &inbox[Message]{merge: merge, isReceived: make([]bool, senderCount), complete: make(chan struct{})}
+func newInbox(senderCount int) *inbox {
+	return &inbox{messages: make([][]byte, senderCount), missingCount: senderCount, complete: make(chan struct{})}
 }
 
-// deliver ignores a repeated message. It calls decode under the lock, so that one decoded message
-// exists at a time.
-func (b *inbox[Message]) deliver(index int, decode func(*Message) error) error {
+// deliver ignores a repeated message.
+func (b *inbox) deliver(index int, data []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isReceived[index] {
+	if b.messages[index] != nil {
 		return nil
 	}
 	if b.isClosed {
 		return fmt.Errorf("message %d arrived after the timeout", index)
 	}
-	message := new(Message)
-	if err := decode(message); err != nil {
-		return err
-	}
-	b.merge(message)
-	if b.isReceived[index] = true; !slices.Contains(b.isReceived, false) {
+	b.messages[index] = data
+	if b.missingCount--; b.missingCount == 0 {
 		close(b.complete)
 	}
 	return nil
 }
 
-func (b *inbox[Message]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	index, isValid := parseIndex(w, r, len(b.isReceived))
+func (b *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	index, isValid := parseIndex(w, r, len(b.messages))
 	if !isValid {
 		return
 	}
-	data, err := readMessage(r.Body)
-	if err != nil {
+	if data, err := readMessage(r.Body); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	} else if err := b.deliver(index, func(message *Message) error { return decodeMessage(data, message) }); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if err := b.deliver(index, data); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
 	}
 }
 
 // waitAndClose returns the senders that did and did not deliver within timeout.
-func (b *inbox[Message]) waitAndClose(ctx context.Context, timeout time.Duration) (received, missing []int) {
+func (b *inbox) waitAndClose(ctx context.Context, timeout time.Duration) (received, missing []int) {
 	select {
 	case <-b.complete:
 	case <-ctx.Done():
@@ -73,14 +69,26 @@ func (b *inbox[Message]) waitAndClose(ctx context.Context, timeout time.Duration
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isClosed = true
-	for index, isReceived := range b.isReceived {
-		if isReceived {
+	for index, data := range b.messages {
+		if data != nil {
 			received = append(received, index)
 		} else {
 			missing = append(missing, index)
 		}
 	}
 	return received, missing
+}
+
+// decodeEach passes the message of each sender of a closed inbox to visit.
+func decodeEach[Message any](b *inbox, senders []int, visit func(*Message)) error {
+	for _, index := range senders {
+		message := new(Message)
+		if err := decodeMessage(b.messages[index], message); err != nil {
+			return fmt.Errorf("message %d: %w", index, err)
+		}
+		visit(message)
+	}
+	return nil
 }
 
 // announcement holds requests until it is published.
@@ -107,23 +115,14 @@ func (a *announcement) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // collector is the part of index 0.
 type collector struct {
 	*machine
-	digests     *inbox[report.Digest]
-	verdicts    *inbox[verdict]
-	roster, end announcement
-
-	digest      *report.Digest
-	result      check.Result
-	unreachable []int
+	digests, verdicts *inbox
+	roster, end       announcement
 }
 
-func newCollector(m *machine, digest *report.Digest, routes *http.ServeMux) *collector {
-	c := &collector{machine: m, digest: digest, digests: newInbox(len(m.Hosts), digest.Merge)}
-	c.verdicts = newInbox(len(m.partitions), func(v *verdict) {
-		c.result.Merge(&v.Result)
-		c.unreachable = append(c.unreachable, v.Unreachable...)
-	})
+func newCollector(m *machine, routes *http.ServeMux) *collector {
+	c := &collector{machine: m, digests: newInbox(len(m.Hosts)), verdicts: newInbox(len(m.partitions))}
 	// The local digest is the target of the merges, so an empty message stands for it.
-	_ = c.digests.deliver(0, func(*report.Digest) error { return nil })
+	_ = c.digests.deliver(0, []byte{})
 	c.roster.published, c.end.published = make(chan struct{}), make(chan struct{})
 	routes.Handle("POST /digest/{index}", c.digests)
 	routes.Handle("POST /verdict/{index}", c.verdicts)
@@ -132,33 +131,44 @@ func newCollector(m *machine, digest *report.Digest, routes *http.ServeMux) *col
 	return c
 }
 
-func (c *collector) collectReport(ctx context.Context, s *scenario.Scenario) (*report.Report, error) {
-	defer c.end.publish(nil)
+func (c *collector) collectReport(ctx context.Context, s *scenario.Scenario, digest *report.Digest) (*report.Report, error) {
 	members, missing := c.digests.waitAndClose(ctx, c.Timeout)
 	c.logProgress("%d of %d machines reported", len(members), len(c.Hosts))
-	data, err := encodeMessage(members)
-	if err != nil {
+	if err := c.runChecks(ctx, members); err != nil {
 		return nil, err
 	}
-	c.roster.publish(data)
-	start := time.Now()
-	err = c.checkPartitions(ctx, members, func(partition int, result *verdict) error {
-		return c.verdicts.deliver(partition, func(message *verdict) error { *message = *result; return nil })
-	})
+	checked, unchecked := c.verdicts.waitAndClose(ctx, 0)
+	var result check.Result
+	err := errors.Join(context.Cause(ctx), decodeEach(c.digests, members[1:], digest.Merge), decodeEach(c.verdicts, checked, func(v *verdict) {
+		result.Merge(&v.Result)
+		missing = append(missing, v.Unreachable...)
+	}))
 	if err != nil {
 		return nil, err
-	}
-	_, unchecked := c.verdicts.waitAndClose(ctx, c.getCheckTimeout()-time.Since(start))
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
 	}
 	for _, partition := range unchecked {
 		missing = append(missing, roster(members).getChecker(partition))
 	}
 	if len(unchecked) > 0 {
-		c.digest.Notes = append(c.digest.Notes, fmt.Sprintf("%d of %d history partitions were not checked", len(unchecked), len(c.partitions)))
+		digest.Notes = append(digest.Notes, fmt.Sprintf("%d of %d history partitions were not checked", len(unchecked), len(c.partitions)))
 	}
-	missing = slices.Compact(slices.Sorted(slices.Values(append(missing, c.unreachable...))))
-	r := c.digest.BuildReport(s, &c.result, missing)
+	r := digest.BuildReport(s, &result, slices.Compact(slices.Sorted(slices.Values(missing))))
 	return r, r.Save(filepath.Join(c.Directory, report.FileName))
+}
+
+// runChecks publishes members, and releases them when the verdicts are in or overdue.
+func (c *collector) runChecks(ctx context.Context, members roster) error {
+	defer c.end.publish(nil)
+	data, err := encodeMessage(members)
+	if err != nil {
+		return err
+	}
+	c.roster.publish(data)
+	start := time.Now()
+	err = c.checkPartitions(ctx, members, func(partition int, result *verdict) error {
+		data, err := encodeMessage(result)
+		return errors.Join(err, c.verdicts.deliver(partition, data))
+	})
+	c.verdicts.waitAndClose(ctx, c.getCheckTimeout()-time.Since(start))
+	return err
 }

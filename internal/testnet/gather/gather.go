@@ -46,8 +46,8 @@ type machine struct {
 	partitions [][]byte
 }
 
-// Run returns the saved report on index 0, and nil elsewhere. It returns when index 0 has the
-// report. Missing machines are a failed expectation and not an error.
+// Run returns the saved report on index 0, and nil elsewhere. It returns when index 0 has all
+// results. Missing machines are a failed expectation and not an error.
 func Run(ctx context.Context, options Options, s *scenario.Scenario, measured *report.Measurements) (*report.Report, error) {
 	if options.Index < 0 || options.Index >= len(options.Hosts) || options.Timeout <= 0 {
 		return nil, fmt.Errorf("gather: index is %d and timeout is %v, expected an index below %d and a positive timeout",
@@ -62,7 +62,7 @@ func Run(ctx context.Context, options Options, s *scenario.Scenario, measured *r
 	routes.HandleFunc("GET /history/{index}", m.servePartition)
 	var c *collector
 	if m.Index == 0 {
-		c = newCollector(m, digest, routes)
+		c = newCollector(m, routes)
 	}
 	stop, err := m.startServer(ctx, routes)
 	if err != nil {
@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options, s *scenario.Scenario, measured *r
 	}
 	defer stop()
 	if c != nil {
-		return c.collectReport(ctx, s)
+		return c.collectReport(ctx, s, digest)
 	}
 	if err := m.contribute(ctx, digest); err != nil {
 		return nil, fmt.Errorf("gather: %w", err)

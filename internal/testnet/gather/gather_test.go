@@ -70,8 +70,8 @@ func makeMeasurements(index int) *report.Measurements {
 	}
 	m.Ring.FullSize = machineCount
 	for epoch, at := range []time.Duration{-time.Second, time.Minute} {
-		m.Polls = append(m.Polls, report.Poll{Time: at, Peers: 1, Configs: map[ring.Ref]report.Members{
-			{Epoch: uint64(epoch)}: {Size: machineCount, Active: 1, ReadyColluders: index % 2},
+		m.Polls = append(m.Polls, report.Poll{Time: at, Peers: 1, Slots: []report.Slot{
+			{Ref: ring.Ref{Epoch: uint64(epoch)}, GroupSize: machineCount, IsActive: true, IsReadyColluder: index%2 == 1},
 		}})
 	}
 	return m
@@ -89,7 +89,7 @@ func (f *fixture) makeOptions(index int, timeout time.Duration) Options {
 	return options
 }
 
-// runMachines returns the report of index 0, which starts last.
+// runMachines returns the report of index 0.
 func (f *fixture) runMachines(timeout time.Duration, others ...int) *report.Report {
 	var machines sync.WaitGroup
 	defer machines.Wait()

@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,7 +83,7 @@ func TestRunExpectations(t *testing.T) {
 	for index, activeCount := range []int{4, 3, 4, 4} {
 		refill.Polls = append(refill.Polls, Poll{
 			Time: time.Duration(index) * 10 * time.Second, Peers: 10, FollowsDeparture: index == 1,
-			Configs: map[ring.Ref]Members{{}: {Size: 4, Active: activeCount}},
+			Slots: slices.Repeat([]Slot{{GroupSize: 4, IsActive: true}}, activeCount),
 		})
 	}
 	for name, test := range map[string]struct {
@@ -115,7 +116,7 @@ func TestRingCountsTransitions(t *testing.T) {
 	observe := func(prefixText string, generation uint32, epoch uint64) Health {
 		prefix, err := keyspace.ParsePrefix(prefixText)
 		require.NoError(t, err)
-		return r.Observe(Poll{Configs: map[ring.Ref]Members{{Prefix: prefix, Generation: generation, Epoch: epoch}: {Size: 1, Active: 1}}})
+		return r.Observe(Poll{Slots: []Slot{{Ref: ring.Ref{Prefix: prefix, Generation: generation, Epoch: epoch}, GroupSize: 1, IsActive: true}}})
 	}
 	observe("*", 0, 1)
 	observe("0*", 0, 3)

@@ -13,33 +13,46 @@ import (
 
 // Poll is what the online peers of one or more machines reported about their slots.
 type Poll struct {
-	Time    time.Duration
-	Peers   int
-	Configs map[ring.Ref]Members
+	Time  time.Duration
+	Peers int
+	Slots []Slot
 	// SlotsByNAT counts the active slots of honest peers.
 	SlotsByNAT map[string]int
 	// FollowsDeparture is set if an event caused a departure since the previous poll.
 	FollowsDeparture bool
 }
 
-// Members counts the members of one configuration.
-type Members struct{ Size, Active, ReadyColluders int }
+// Slot is one membership of one peer.
+type Slot struct {
+	Ref                       ring.Ref
+	GroupSize                 uint8
+	IsActive, IsReadyColluder bool
+}
 
-// Add returns the counts of two disjoint sets of peers together.
-func (m Members) Add(other Members) Members {
-	return Members{max(m.Size, other.Size), m.Active + other.Active, m.ReadyColluders + other.ReadyColluders}
+// memberCounts describes one configuration.
+type memberCounts struct{ size, active, readyColluders int }
+
+func (p *Poll) countMembers() map[ring.Ref]memberCounts {
+	configs := map[ring.Ref]memberCounts{}
+	for _, slot := range p.Slots {
+		counts := configs[slot.Ref]
+		counts.size = int(slot.GroupSize)
+		if slot.IsActive {
+			counts.active++
+		}
+		if slot.IsReadyColluder {
+			counts.readyColluders++
+		}
+		configs[slot.Ref] = counts
+	}
+	return configs
 }
 
 func (p *Poll) merge(other Poll) {
 	p.Time, p.Peers = other.Time, p.Peers+other.Peers
 	p.FollowsDeparture = p.FollowsDeparture || other.FollowsDeparture
 	p.SlotsByNAT = addCounts(p.SlotsByNAT, other.SlotsByNAT)
-	if p.Configs == nil {
-		p.Configs = map[ring.Ref]Members{}
-	}
-	for ref, members := range other.Configs {
-		p.Configs[ref] = p.Configs[ref].Add(members)
-	}
+	p.Slots = append(p.Slots, other.Slots...)
 }
 
 // Health describes the groups at one poll.
@@ -87,7 +100,8 @@ type group struct {
 
 // Observe updates the groups and assesses them.
 func (r *Ring) Observe(poll Poll) Health {
-	added := maps.Clone(poll.Configs)
+	configs := poll.countMembers()
+	added := maps.Clone(configs)
 	for _, g := range r.groups {
 		g.isRefilled = g.isRefilled && !poll.FollowsDeparture
 		delete(added, g.ref)
@@ -96,11 +110,11 @@ func (r *Ring) Observe(poll Poll) Health {
 	for _, ref := range slices.SortedFunc(maps.Keys(added), func(a, b ring.Ref) int {
 		return cmp.Or(a.Compare(b), cmp.Compare(a.Prefix.Bits, b.Prefix.Bits), cmp.Compare(a.Prefix.Length, b.Prefix.Length))
 	}) {
-		if members := added[ref]; members.Active > 0 {
-			r.adoptGroup(&group{ref: ref, size: members.Size}, poll.Time >= 0)
+		if members := added[ref]; members.active > 0 {
+			r.adoptGroup(&group{ref: ref, size: members.size}, poll.Time >= 0)
 		}
 	}
-	return r.assessHealth(poll)
+	return r.assessHealth(poll, configs)
 }
 
 // adoptGroup replaces the groups that g supersedes, and counts the transitions that led to g. The
@@ -132,24 +146,24 @@ func (r *Ring) adoptGroup(g *group, isMeasured bool) {
 	r.Transitions.Recoveries += int(g.ref.Generation - replaced.ref.Generation)
 }
 
-func (r *Ring) assessHealth(poll Poll) Health {
+func (r *Ring) assessHealth(poll Poll, configs map[ring.Ref]memberCounts) Health {
 	health := Health{Time: poll.Time, Peers: poll.Peers, Groups: len(r.groups), SlotsByNAT: poll.SlotsByNAT}
 	for _, g := range r.groups {
-		members := poll.Configs[g.ref]
-		if 3*members.Active > 2*g.size {
+		members := configs[g.ref]
+		if 3*members.active > 2*g.size {
 			health.WithQuorum++
 		}
-		if members.Active >= g.size && g.size >= min(r.FullSize, poll.Peers) {
+		if members.active >= g.size && g.size >= min(r.FullSize, poll.Peers) {
 			health.Full++
 			g.isRefilled = true
 		}
 		if !g.isRefilled {
 			health.NotRefilled++
 		}
-		health.MaxColluders = max(health.MaxColluders, members.ReadyColluders)
-		health.MaxColluderShare = max(health.MaxColluderShare, float64(members.ReadyColluders)/float64(g.size))
+		health.MaxColluders = max(health.MaxColluders, members.readyColluders)
+		health.MaxColluderShare = max(health.MaxColluderShare, float64(members.readyColluders)/float64(g.size))
 		if g.ref.Prefix.Contains(r.TargetKey) {
-			health.TargetColluders = members.ReadyColluders
+			health.TargetColluders = members.readyColluders
 		}
 	}
 	return health

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/report"
 )
 
@@ -31,21 +30,18 @@ func (p *process) isOnlinePeer() bool { return p.spec.Kind == KindPeer && p.isOn
 func (d *driver) collectPoll(at time.Duration) report.Poll {
 	peers := d.filterProcesses((*process).isOnlinePeer)
 	poll := report.Poll{
-		Time: at, Peers: len(peers), Configs: map[ring.Ref]report.Members{}, SlotsByNAT: map[string]int{}, FollowsDeparture: d.followsDeparture,
+		Time: at, Peers: len(peers), SlotsByNAT: map[string]int{}, FollowsDeparture: d.followsDeparture,
 	}
 	d.followsDeparture = false
 	for _, p := range peers {
 		for _, membership := range p.status.Memberships {
-			members := report.Members{Size: membership.GroupSize}
-			if membership.Active && !membership.Retired {
-				members.Active = 1
+			isActive := membership.Active && !membership.Retired
+			poll.Slots = append(poll.Slots, report.Slot{
+				Ref: membership.Ref, GroupSize: uint8(membership.GroupSize), IsActive: isActive, IsReadyColluder: membership.Ready && p.isColluder(),
+			})
+			if isActive && !p.isColluder() {
+				poll.SlotsByNAT[p.getNATName()]++
 			}
-			if !p.isColluder() {
-				poll.SlotsByNAT[p.getNATName()] += members.Active
-			} else if membership.Ready {
-				members.ReadyColluders = 1
-			}
-			poll.Configs[membership.Ref] = poll.Configs[membership.Ref].Add(members)
 		}
 	}
 	return poll

@@ -25,7 +25,7 @@ const (
 	ReportFile  = report.FileName
 )
 
-// gatherTimeout is how long the machines wait for one that is late, in addition to its audit.
+// gatherTimeout is how long the machines wait for the results of one that is late.
 const gatherTimeout = 90 * time.Second
 
 // Options configure Run.
@@ -67,7 +67,7 @@ func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Opt
 	if machine := options.Shard; machine.IsPartial() {
 		return gather.Run(ctx, gather.Options{
 			Hosts: machine.Hosts, Index: machine.Index, Directory: options.Directory,
-			ClockError: options.ClockError, Timeout: s.Expect.AuditTimeout + gatherTimeout, Progress: options.Progress,
+			ClockError: options.ClockError, Timeout: gatherTimeout, Progress: options.Progress,
 		}, s, &d.measured)
 	}
 	result, err := check.File(historyPath)
