@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,17 +40,13 @@ func (p socketPlan) findSocket(site link.Site) netip.AddrPort {
 
 // emulatedSocket is a UDP socket behind a link.Link. The sender transmits at once and prefixes an
 // envelope with the emulated addresses and the arrival time. The receiver holds the datagram until
-// then, so packets in flight survive the crash of their sender, and the delay needs no goroutine.
+// then, so packets in flight survive the crash of their sender.
 type emulatedSocket struct {
 	connection *net.UDPConn
 	socket     eventloop.Socket
 	plan       socketPlan
 	clock      networkClock
-
-	// These fields belong to the goroutine that reads.
-	delayed    []envelope // sorted by arrival time
-	deadline   time.Duration
-	readBuffer [maxDatagramBytes]byte
+	delayed    *delayQueue
 
 	mutex      sync.Mutex
 	link       *link.Link
@@ -68,7 +62,14 @@ func listenEmulated(site link.Site, model *link.Link, plan socketPlan, clock net
 	}
 	_ = connection.SetReadBuffer(receiveBufferBytes) // A smaller buffer only loses packets.
 	socket, err := eventloop.NewSocket(connection)
-	return &emulatedSocket{connection: connection, socket: socket, plan: plan, clock: clock, link: model, offlineUntil: clock.now()}, err
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	s := &emulatedSocket{
+		connection: connection, socket: socket, plan: plan, clock: clock, delayed: newDelayQueue(clock), link: model, offlineUntil: clock.now(),
+	}
+	go s.queueDatagrams()
+	return s, nil
 }
 
 // WriteToUDPAddrPort implements eventloop.Socket. A dropped datagram is not an error.
@@ -92,15 +93,12 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 // ReadFromUDPAddrPort implements eventloop.Socket.
 func (s *emulatedSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error) {
 	for {
-		for len(s.delayed) > 0 && s.delayed[0].ArrivesAt <= s.clock.now() {
-			next := s.delayed[0]
-			s.delayed = slices.Delete(s.delayed, 0, 1)
-			if s.acceptPacket(next.Packet) {
-				return copy(buffer, next.payload), next.From, nil
-			}
+		next, isOpen := s.delayed.pop()
+		if !isOpen {
+			return 0, netip.AddrPort{}, net.ErrClosed
 		}
-		if err := s.readUntilNextArrival(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return 0, netip.AddrPort{}, err
+		if s.acceptPacket(next.Packet) {
+			return copy(buffer, next.payload), next.From, nil
 		}
 	}
 }
@@ -111,45 +109,20 @@ func (s *emulatedSocket) acceptPacket(packet link.Packet) bool {
 	return packet.ArrivesAt >= s.offlineUntil && s.link.Receive(packet)
 }
 
-// readUntilNextArrival queues one datagram from the real socket, unless a queued one is due first.
-func (s *emulatedSocket) readUntilNextArrival() error {
-	if err := s.updateDeadline(); err != nil {
-		return err
+// queueDatagrams moves datagrams from the real socket to the delay queue until the socket fails.
+func (s *emulatedSocket) queueDatagrams() {
+	defer s.delayed.close()
+	buffer := make([]byte, maxDatagramBytes)
+	for {
+		size, _, err := s.socket.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		var datagram envelope
+		if wire.Decode(buffer[:size], &datagram) == nil {
+			s.delayed.push(datagram)
+		}
 	}
-	size, _, err := s.socket.ReadFromUDPAddrPort(s.readBuffer[:])
-	if err != nil {
-		return err
-	}
-	var datagram envelope
-	if wire.Decode(s.readBuffer[:size], &datagram) == nil {
-		s.delayDatagram(datagram)
-	}
-	return nil
-}
-
-func (s *emulatedSocket) delayDatagram(datagram envelope) {
-	index := len(s.delayed)
-	for index > 0 && s.delayed[index-1].ArrivesAt > datagram.ArrivesAt {
-		index--
-	}
-	for range datagram.CopyCount {
-		s.delayed = slices.Insert(s.delayed, index, datagram)
-	}
-}
-
-func (s *emulatedSocket) updateDeadline() error {
-	var deadline time.Duration
-	if len(s.delayed) > 0 {
-		deadline = s.delayed[0].ArrivesAt
-	}
-	if deadline == s.deadline {
-		return nil
-	}
-	s.deadline = deadline
-	if deadline == 0 {
-		return s.connection.SetReadDeadline(time.Time{})
-	}
-	return s.connection.SetReadDeadline(s.clock.origin.Add(deadline))
 }
 
 // Close implements eventloop.Socket.

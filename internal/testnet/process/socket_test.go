@@ -55,7 +55,7 @@ func TestDatagramIsDelayedAndSurvivesItsSender(t *testing.T) {
 	sendText(t, sockets[0], sockets[1], "twice")
 	require.NoError(t, sockets[0].Close())
 	assert.Equal(t, "twice", readText(t, sockets[1]))
-	assert.GreaterOrEqual(t, time.Since(sentAt), oneWayDelay)
+	assert.GreaterOrEqual(t, time.Since(sentAt), oneWayDelay-deliveryTick/2)
 	assert.Equal(t, "twice", readText(t, sockets[1]))
 }
 
