@@ -28,7 +28,6 @@ func startChild(arguments []string, logFile *os.File, onReply func(world.Reply),
 	// With one processor the runtime starts fewer threads and does not spin to look for work.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	cmd.Stderr = logFile
-	bindToParent(cmd)
 	input, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -37,7 +36,7 @@ func startChild(arguments []string, logFile *os.File, onReply func(world.Reply),
 	if err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startProcess(cmd); err != nil {
 		return nil, err
 	}
 	c := &childHandle{process: cmd.Process, encoder: gob.NewEncoder(input), paused: make(chan struct{}, 1), exited: make(chan struct{})}

@@ -5,16 +5,31 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func checkPlatform() error { return nil }
 
-// bindToParent makes the kernel kill the child, even a suspended one, when the runner dies. The
-// child gets its own process group, so that Ctrl-C reaches only the runner, which then cleans up.
-func bindToParent(cmd *exec.Cmd) {
+// startProcess starts cmd so that the kernel kills it, even if it is suspended, when the runner
+// dies. It gets its own process group, so that Ctrl-C reaches only the runner, which then cleans up.
+//
+// It inherits the batch scheduling policy, under which a woken thread does not preempt the running
+// one. A peer that sends to 64 others on its core is then not interrupted 64 times.
+func startProcess(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if original, err := unix.SchedGetAttr(0, 0); err == nil {
+		batch := *original
+		batch.Policy = unix.SCHED_BATCH
+		_ = unix.SchedSetAttr(0, &batch, 0) // Another policy only costs CPU time.
+		defer func() { _ = unix.SchedSetAttr(0, original, 0) }()
+	}
+	return cmd.Start()
 }
 
 func signalSuspension(process *os.Process, isSuspended bool) error {
