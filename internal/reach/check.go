@@ -22,6 +22,11 @@ const (
 	callTimeout = 1500 * time.Millisecond
 	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
 	dialBackDelay = 400 * time.Millisecond
+
+	// One in untestedDivisor first checks without a dial-back publishes its address, and all do
+	// once the backoff has reached maxUntestedInterval, which takes three retries.
+	untestedDivisor     = 8
+	maxUntestedInterval = 2 * minCheckInterval
 )
 
 // check is one run of the procedure: observe the address, request dial-backs, select relays.
@@ -188,7 +193,7 @@ func (c *check) countDialers() (dialedCount, confirmedCount int) {
 }
 
 // evaluateDialBacks decides the reachability. Without evidence the previous decision stands,
-// and the first one is "reachable", because a new network has no relays otherwise.
+// and the first one is postponed or "reachable".
 func (c *check) evaluateDialBacks() {
 	if !c.isDialing {
 		return
@@ -197,6 +202,10 @@ func (c *check) evaluateDialBacks() {
 	dialedCount, confirmedCount := c.countDialers()
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
+	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested() {
+		c.retryCheck(maxCheckInterval)
+		return
+	}
 	if dialedCount == 0 {
 		isReachable = !c.determined || c.contact.IsReachable()
 		settled = c.settled && (!isReachable || c.address == c.contact.Address)
@@ -206,6 +215,12 @@ func (c *check) evaluateDialBacks() {
 	} else {
 		c.selectRelays(settled)
 	}
+}
+
+// shouldPublishUntested reports whether a peer that nobody could dial claims to be reachable. A new
+// network has no dialers or relays otherwise, but a wrong claim costs each of its groups an epoch.
+func (c *check) shouldPublishUntested() bool {
+	return c.checkInterval >= maxUntestedInterval || c.env.Random().IntN(untestedDivisor) == 0
 }
 
 // selectRelays prefers the observers that answered, which start with the current relays.

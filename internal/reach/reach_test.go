@@ -185,6 +185,7 @@ func TestMinorityCannotChooseTheAddress(t *testing.T) {
 	for index, address := range []netip.AddrPort{forged, actual, actual} {
 		observations = append(observations, observation{n.helpers[index], address})
 	}
+	p.checkInterval = maxUntestedInterval
 	(&check{Monitor: p.Monitor}).evaluateAddress(observations)
 	assert.Equal(t, actual, p.contact.Address)
 }
