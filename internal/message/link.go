@@ -3,6 +3,7 @@ package message
 import (
 	"net/netip"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -18,6 +19,8 @@ func init() {
 	register[DialBack](8, "dial_back", PriorityNormal)
 	register[RelayRequest](9, "relay_request", PriorityControl)
 	register[RelayReply](10, "relay_reply", PriorityControl)
+	register[IntroductionRequest](11, "introduction_request", PriorityControl)
+	register[Introduction](12, "introduction", PriorityControl)
 }
 
 // Ping is a request that the transport itself answers with Pong.
@@ -98,3 +101,21 @@ func (m *RelayReply) Code(c *wire.Codec) {
 	c.Flags(&m.Accepted)
 	c.Address(&m.Observed)
 }
+
+// IntroductionRequest is a one-way message that asks a relay to send an Introduction to both the
+// sender and Target. The transport consumes it.
+type IntroductionRequest struct {
+	Target identity.ID
+}
+
+// Code implements wire.Value.
+func (m *IntroductionRequest) Code(c *wire.Codec) { m.Target.Code(c) }
+
+// Introduction is a one-way message with the address that a relay has verified for Peer. The
+// transport consumes it.
+type Introduction struct {
+	Peer ring.Member
+}
+
+// Code implements wire.Value.
+func (m *Introduction) Code(c *wire.Codec) { m.Peer.Code(c) }

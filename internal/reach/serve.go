@@ -29,17 +29,18 @@ func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
 	rpc.Handle(mux, func(request *rpc.Request, m *message.DialOrder) {
 		// The target may have forgotten a mapping to this peer, for example in a restart.
 		isUnsolicited := !isMappingPossible(e, t.GetLink(m.Target.ID).LastReceived)
-		if isUnsolicited {
+		shouldDial := isUnsolicited && rpc.IsInScope(request.Address.Addr(), m.Target.Address.Addr())
+		if shouldDial {
 			for range dialBackCopyCount {
 				t.Send(ring.Contact{ID: m.Target.ID, Address: m.Target.Address}, &message.DialBack{})
 			}
 		}
-		request.Reply(&message.DialReply{Dialed: isUnsolicited})
+		request.Reply(&message.DialReply{Dialed: shouldDial})
 	})
 }
 
 func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRequest) {
-	if !request.Verified {
+	if !request.Verified || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) {
 		request.Reply(&message.DialReply{})
 		return
 	}

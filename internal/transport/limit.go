@@ -9,22 +9,26 @@ import (
 	"pollen.example/pollen/internal/env"
 )
 
-// rate is the sustained frequency and the burst size of a bucket.
-type rate struct{ perSecond, burst int }
+// rate is the time in which a bucket gains one token, and its capacity.
+type rate struct {
+	interval time.Duration
+	burst    int
+}
 
 var (
 	// linkRate limits the datagrams of one peer, other than responses.
-	linkRate = rate{2000, 2000}
+	linkRate = rate{time.Second / 2000, 2000}
 	// sourceRate limits the key derivations and stateless answers for one IPv4 address or one
 	// IPv6 /56. Many peers can share an address behind carrier-grade NAT.
-	sourceRate = rate{250, 1000}
+	sourceRate = rate{time.Second / minStrangersPerSecond, 1000}
 	// forwardRate limits the datagrams relayed for one sender.
-	forwardRate = rate{200, 400}
+	forwardRate = rate{time.Second / 200, 400}
 )
 
 const (
-	sourceBucketCount = 256
-	ipv6PrefixBytes   = 7
+	minStrangersPerSecond = 250
+	sourceBucketCount     = 256
+	ipv6PrefixBytes       = 7
 )
 
 // bucket is a rate limiter in one word: the time at which it is full again.
@@ -32,9 +36,8 @@ type bucket time.Duration
 
 // take consumes one token if there is one.
 func (b *bucket) take(now time.Duration, r rate) bool {
-	interval := time.Second / time.Duration(r.perSecond)
-	fullAt := max(time.Duration(*b), now) + interval
-	if fullAt-now > interval*time.Duration(r.burst) {
+	fullAt := max(time.Duration(*b), now) + r.interval
+	if fullAt-now > r.interval*time.Duration(r.burst) {
 		return false
 	}
 	*b = bucket(fullAt)
@@ -49,11 +52,12 @@ type limits struct {
 	sources      [sourceBucketCount]bucket
 	strangers    bucket
 	strangerRate rate
+	punches      bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
-	perSecond := max(maxLinks/2, sourceRate.perSecond)
-	return &limits{env: e, salt: e.Random().Uint64(), strangerRate: rate{perSecond, perSecond}}
+	perSecond := max(maxLinks/2, minStrangersPerSecond)
+	return &limits{env: e, salt: e.Random().Uint64(), strangerRate: rate{time.Second / time.Duration(perSecond), perSecond}}
 }
 
 // admitStranger reports whether to spend work on an unauthenticated datagram from source.

@@ -25,6 +25,12 @@ type path struct {
 type relayedPath struct {
 	path
 	seenAt time.Duration
+	punch  punchState
+}
+
+// isRelayed reports whether a datagram of the peer has arrived through a relay within pathLifetime.
+func (l *link) isRelayed(now time.Duration) bool {
+	return l.relayed != nil && isRecent(l.relayed.seenAt, now, pathLifetime)
 }
 
 // getNextHop returns the link to the owner of p.address.
@@ -50,7 +56,7 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 		add(verified)
 	}
 	add(path{address: unmapAddress(contact.Address)})
-	if peer.relayed != nil && isRecent(peer.relayed.seenAt, now, pathLifetime) {
+	if peer.isRelayed(now) {
 		working := peer.relayed.path
 		isPublished := func(relay ring.Contact) bool { return relay.Address == working.address }
 		working.isReturn = !slices.ContainsFunc(contact.Relays, isPublished)

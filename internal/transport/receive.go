@@ -96,7 +96,7 @@ func (t *Endpoint) acceptFrame(in *incoming, datagramSize int) {
 	now := t.env.Now()
 	in.peer.lastReceived, in.peer.knewLinkAt, in.peer.failureCount = now, now, 0
 	if in.via.relay != nil {
-		in.peer.relayed = &relayedPath{in.via, now}
+		t.recordRelayedDatagram(in)
 		t.dispatchFrame(in)
 		return
 	}

@@ -78,10 +78,14 @@ func (t *Endpoint) deliverLocally(payload []byte, reply func(message.Message)) {
 }
 
 func (t *Endpoint) runHandler(request *rpc.Request) {
-	switch request.Message.(type) {
+	switch m := request.Message.(type) {
 	case *message.Ping:
 		request.Reply(&message.Pong{Observed: request.Address})
 	case *message.Heartbeat:
+	case *message.IntroductionRequest:
+		t.introducePeers(request, m.Target)
+	case *message.Introduction:
+		t.sendPunchProbe(request, m.Peer)
 	default:
 		t.handler(request)
 	}

@@ -100,8 +100,8 @@ func (t *Endpoint) validateSource(in *incoming, size int) {
 }
 
 // challengeIfUseful asks the sender of a direct datagram to prove its address if it probably
-// expects unsolicited datagrams there, or if datagrams wait for the proof. An ordinary client
-// is not challenged.
+// expects unsolicited datagrams there, if datagrams wait for the proof, or if the proof replaces
+// a relay. An ordinary client is not challenged.
 func (t *Endpoint) challengeIfUseful(in *incoming) {
 	peer, address := in.peer, in.via.address
 	if !peer.needsProofAt(address, t.env.Now()) {
@@ -109,7 +109,7 @@ func (t *Endpoint) challengeIfUseful(in *incoming) {
 	}
 	_, hasDeferred := t.deferred.get(peer.id)
 	hasMoved := peer.address.IsValid() && peer.address != address
-	if in.kind == kindMessage || hasDeferred || hasMoved {
+	if in.kind == kindMessage || hasDeferred || hasMoved || peer.isRelayed(t.env.Now()) {
 		t.sendChallenge(peer, address)
 	}
 }
@@ -121,10 +121,13 @@ func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
 	}
 	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, getIPSize(address, challengeSize), 0) {
 		peer.challengedAt = now
-		challenge := frame{kind: kindControl, poll: true, offer: t.cookies.compute(peer.id, address, 0)}
-		h := header{form: formShort, linkID: peer.keys.linkID, exchange: t.newExchangeID()}
-		t.uplink.sendIfRoom(packet{class: classValidation, address: address, datagram: t.seal(peer, h, challenge)})
+		t.queueChallenge(peer, address, header{form: formShort, linkID: peer.keys.linkID, exchange: t.newExchangeID()})
 	}
+}
+
+func (t *Endpoint) queueChallenge(peer *link, address netip.AddrPort, h header) {
+	challenge := frame{kind: kindControl, poll: true, offer: t.cookies.compute(peer.id, address, 0)}
+	t.uplink.sendIfRoom(packet{class: classValidation, address: address, datagram: t.seal(peer, h, challenge)})
 }
 
 // answerChallenge echoes the cookie to the challenger. The answer is no larger than the challenge.

@@ -41,6 +41,8 @@ type client struct {
 	state udpState
 	// silentSince is the time of the first datagram sent after the latest one received, or zero.
 	silentSince time.Duration
+	// lastSource is the sender of the latest UDP datagram.
+	lastSource  netip.AddrPort
 	probeQuota  int
 	probedAt    time.Duration
 	cancelCheck env.Cancel
@@ -63,12 +65,13 @@ func newClient(t *Tunnel) *client {
 func (c *client) isActive() bool { return c.state == udpBlocked && c.pool.hasOpenStream() }
 
 // confirmUDP returns to UDP. The streams stay open until they are idle, for replies in flight.
-func (c *client) confirmUDP() {
+func (c *client) confirmUDP(source netip.AddrPort) {
 	if c.isActive() {
 		c.Logger().Info("UDP works, leaving TCP")
 	}
 	c.cancelCheck.Stop()
 	c.state, c.silentSince, c.backlog, c.cancelCheck = udpWorking, 0, nil, nil
+	c.lastSource = source
 }
 
 func (c *client) send(to netip.AddrPort, datagram []byte) {
@@ -95,7 +98,8 @@ func (c *client) detectSilence(to netip.AddrPort) {
 	case c.silentSince == 0:
 		c.silentSince = c.Now()
 	case c.Now()-c.silentSince > silenceTimeout:
-		// The silence proves nothing yet, because one-way messages get no answer.
+		// The silence proves nothing yet, because one-way messages and dead peers give no answer.
+		c.sendProbe(c.lastSource)
 		c.startCheck(checkTimeout, maxCheckProbes)
 	}
 	if c.state == udpChecking && c.probeQuota > 0 {
@@ -107,7 +111,8 @@ func (c *client) detectSilence(to netip.AddrPort) {
 func (c *client) startCheck(timeout time.Duration, probeQuota int) {
 	c.state, c.probeQuota = udpChecking, probeQuota
 	c.cancelCheck = c.After(timeout, func() {
-		c.state = udpBlocked
+		// An open stream would otherwise keep a wrong verdict for recoveryInterval.
+		c.state, c.probedAt = udpBlocked, c.Now()-recoveryInterval
 		for _, entry := range c.backlog {
 			c.pool.dialIfUseful(entry.to)
 		}
@@ -116,7 +121,7 @@ func (c *client) startCheck(timeout time.Duration, probeQuota int) {
 }
 
 func (c *client) probeIfDue(to netip.AddrPort) {
-	if c.Now()-c.probedAt > recoveryInterval {
+	if c.Now()-c.probedAt >= recoveryInterval {
 		c.sendProbe(to)
 	}
 }

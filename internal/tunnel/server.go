@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -97,7 +98,7 @@ func (i *incomingStream) HandleFrame(frame []byte) {
 		i.endpoint.Receive(i.remote, frame)
 	case p.kind == kindProbe:
 		i.queuePacket(&i.inbound, i.remote, &packet{kind: kindEcho})
-	case p.kind == kindAddressed && i.options.Role == RolePeer && isForwardable(i.remote.Addr(), p.address.Addr()):
+	case p.kind == kindAddressed && i.options.Role == RolePeer && rpc.IsInScope(i.remote.Addr(), p.address.Addr()):
 		i.queuePacket(&i.outbound, p.address, &packet{kind: kindOutbound, circuit: i.circuit, datagram: p.datagram})
 	}
 }
@@ -111,12 +112,4 @@ func (i *incomingStream) HandleClose() {
 	if i.sourceCounts[source]--; i.sourceCounts[source] == 0 {
 		delete(i.sourceCounts, source)
 	}
-}
-
-// isForwardable keeps clients out of the gateway's own host and private network.
-func isForwardable(client, destination netip.Addr) bool {
-	if destination = destination.Unmap(); client.IsLoopback() {
-		return destination.IsLoopback()
-	}
-	return destination.IsGlobalUnicast() && (client.IsPrivate() || !destination.IsPrivate())
 }

@@ -101,7 +101,7 @@ func (t *Tunnel) Send(to netip.AddrPort, datagram []byte) {
 // Receive handles one datagram from the UDP socket.
 func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
 	if t.client != nil {
-		t.client.confirmUDP()
+		t.client.confirmUDP(from)
 	}
 	switch p, isPacket := parsePacket(datagram); {
 	case !isPacket:

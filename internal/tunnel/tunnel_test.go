@@ -156,17 +156,6 @@ func TestGatewayLimitsTheRateOfOneClient(t *testing.T) {
 	assert.InEpsilon(t, circuitRate.burst, peers[0].transport.Stats().TotalSent().Bytes, 0.1)
 }
 
-func TestGatewayForwardsOnlyWithinTheScopeOfItsClient(t *testing.T) {
-	public, private, loopback := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("127.0.0.1")
-	assert.True(t, isForwardable(public, public))
-	assert.True(t, isForwardable(private, private))
-	assert.True(t, isForwardable(loopback, loopback))
-	assert.False(t, isForwardable(loopback, public))
-	for _, destination := range []string{"10.0.0.1", "::ffff:10.0.0.1", "fd00::1", "127.0.0.1", "::1", "0.0.0.0", "224.0.0.1", "fe80::1"} {
-		assert.False(t, isForwardable(public, netip.MustParseAddr(destination)), destination)
-	}
-}
-
 func TestLargestDatagramFitsAFrame(t *testing.T) {
 	p := packet{kind: kindAddressed, address: makeIPv6Address(1), datagram: make([]byte, transport.MaxDatagramSize)}
 	assert.LessOrEqual(t, len(p.encode()), env.MaxFrameSize)
@@ -185,4 +174,15 @@ func FuzzPacket(f *testing.F) {
 		peer.Receive(virtual.MakeAddress(0), data)
 		peer.accept(virtual.MakeAddress(9), &testStream{}).HandleFrame(data)
 	})
+}
+
+func TestDeadDestinationDoesNotLookLikeAUDPBlock(t *testing.T) {
+	n := newTestNetwork(virtual.MakeAddress)
+	peers, client := n.addPeers(2), n.addProcess(RoleClient)
+	require.Len(t, client.ping(peers[0]), 1)
+	peers[1].host.Kill()
+	for range 10 {
+		assert.Empty(t, client.ping(peers[1]))
+	}
+	assert.Zero(t, n.dialCount)
 }
