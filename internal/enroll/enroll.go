@@ -26,7 +26,7 @@ const (
 	hashesPerSlice = 4096
 	slicePause     = time.Millisecond
 	// puzzleReplySize is the size of a PuzzleReply with helpers, in bytes.
-	puzzleReplySize = 400
+	puzzleReplySize = 650
 )
 
 // Options are the inputs that a Client reads at each registration.

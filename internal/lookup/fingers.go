@@ -17,6 +17,8 @@ const (
 	fingerPassInterval = time.Minute
 	// fingerWorkerCount is the number of searches that fill an empty table at once.
 	fingerWorkerCount = 2
+	// helperDelay gives the supervisor time to name helpers before the first pass.
+	helperDelay = time.Second
 	// After a failed search, the next pass starts after a delay that doubles up to a limit.
 	minFingerRetryDelay = time.Second
 	maxFingerRetryDelay = 16 * time.Second
@@ -34,7 +36,11 @@ type fingers struct {
 
 func startFingers(r *Router) {
 	f := &fingers{Router: r}
-	r.env.After(0, f.startPass)
+	var delay time.Duration
+	if r.options.ListHelpers != nil {
+		delay = helperDelay
+	}
+	r.env.After(delay, f.startPass)
 }
 
 func (f *fingers) startPass() {

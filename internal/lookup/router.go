@@ -37,6 +37,9 @@ type RouterOptions struct {
 	MaintainFingers bool
 	// OwnPrefixes, if set, returns the ranges of the local memberships.
 	OwnPrefixes func() []keyspace.Prefix
+	// ListHelpers, if set, returns random reachable peers. Background searches ask them instead of
+	// the bootstrap peers, whose load would otherwise grow with the network.
+	ListHelpers func() []ring.Contact
 	// OnLearn, if set, receives each new route that the router itself fetched.
 	OnLearn func(*ring.Proof)
 }

@@ -22,6 +22,8 @@ const (
 	maxRefreshRequests = 12
 	// bootstrapPeriod makes every n-th request without progress go to a bootstrap peer.
 	bootstrapPeriod = 4
+	// minHelperCount is the number of helpers that replace the bootstrap peers in one search.
+	minHelperCount = 6
 	// refreshConfirmations is the number of peers that must know nothing newer to end a refresh.
 	refreshConfirmations = 6
 )
@@ -50,6 +52,8 @@ type search struct {
 	// bootstrapOrder holds the indexes of the contacts not yet asked. The supervisor comes last,
 	// with the index len(Router.bootstrap).
 	bootstrapOrder []int
+	// helpers, if not nil, are the contacts that bootstrapOrder refers to instead.
+	helpers []ring.Contact
 	// closestLength is the number of bits that the closest known group shares with key.
 	closestLength                            int
 	requestCount, pendingCount, stalledCount int
@@ -107,6 +111,11 @@ func (s *search) startIfUnblocked() {
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *search) bool { return other == s })
 	s.running = append(s.running, s)
 	s.asked, s.bootstrapOrder = map[keyspace.Prefix]ring.Slots{}, append(s.env.Random().Perm(len(s.bootstrap)), len(s.bootstrap))
+	if s.isBackground && s.options.ListHelpers != nil {
+		if helpers := s.options.ListHelpers(); len(helpers) >= minHelperCount {
+			s.helpers, s.bootstrapOrder = helpers, s.env.Random().Perm(len(helpers))[:minHelperCount]
+		}
+	}
 	s.closestLength = -1
 	if closest := s.chooseGroup(); closest != nil {
 		s.closestLength = s.countCommonBits(closest)
@@ -237,6 +246,10 @@ func (s *search) askMember(group *route) time.Duration {
 func (s *search) askBootstrap() {
 	index := s.bootstrapOrder[0]
 	s.bootstrapOrder = s.bootstrapOrder[1:]
+	if s.helpers != nil {
+		s.ask(s.helpers[index], func(bool) {})
+		return
+	}
 	if index == len(s.bootstrap) {
 		s.ask(s.network.Supervisor, func(bool) {})
 		return

@@ -13,7 +13,7 @@ const (
 	// MaxKnownRefs limits PuzzleRequest.Known.
 	MaxKnownRefs = 8
 	// MaxHelpers limits PuzzleReply.Helpers.
-	MaxHelpers = 6
+	MaxHelpers = 12
 )
 
 func init() {

@@ -77,6 +77,7 @@ func New(options Options) (*Node, error) {
 	messenger.SetHandler(mux.Dispatch)
 	n.Router = lookup.NewRouter(options.Env, messenger, mux, options.Network, lookup.RouterOptions{
 		Routes: options.Routes, MaintainFingers: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
+		ListHelpers: n.listHelpers,
 		OnLearn: func(proof *ring.Proof) {
 			if n.Groups != nil {
 				// Deferred, because the group manager itself adds routes.
@@ -141,6 +142,13 @@ func (n *Node) listKnownProofs() []*ring.Proof {
 	}
 	routes := n.Router.Routes()
 	return routes[:min(1, len(routes))]
+}
+
+func (n *Node) listHelpers() []ring.Contact {
+	if n.enrollment == nil {
+		return nil
+	}
+	return n.enrollment.Helpers()
 }
 
 func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
