@@ -52,6 +52,7 @@ type Node struct {
 	tunnel     *tunnel.Tunnel
 	monitor    *reach.Monitor
 	enrollment *enroll.Client
+	hasLeft    bool
 }
 
 // Status is a snapshot of a Node.
@@ -160,8 +161,13 @@ func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
 	return prefixes
 }
 
-// Receive handles one datagram.
-func (n *Node) Receive(from netip.AddrPort, datagram []byte) { n.tunnel.Receive(from, datagram) }
+// Receive handles one datagram. After Leave it drops them, because an answer to a probe would
+// refute the announced exit.
+func (n *Node) Receive(from netip.AddrPort, datagram []byte) {
+	if !n.hasLeft {
+		n.tunnel.Receive(from, datagram)
+	}
+}
 
 // RecheckReachability repeats the NAT detection of a peer, for example after a port mapping.
 func (n *Node) RecheckReachability() {
@@ -175,6 +181,7 @@ func (n *Node) Leave() {
 	if n.Groups != nil {
 		n.Groups.Leave()
 		n.enrollment.Leave()
+		n.hasLeft = true
 	}
 }
 
