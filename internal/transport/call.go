@@ -27,9 +27,9 @@ type call struct {
 	// peer is nil for a call to the local peer.
 	peer *link
 
-	deadline, dueAt time.Duration
-	heapIndex       int
-	finished        bool
+	deadline  time.Duration
+	stopTimer env.Cancel
+	finished  bool
 
 	// paths are tried in turn. via is the latest one used, or the one that a response took.
 	paths []path
@@ -54,7 +54,7 @@ func (t *Endpoint) Call(to ring.Contact, m message.Message, options rpc.CallOpti
 	if options.Timeout == 0 {
 		options.Timeout = defaultTimeout
 	}
-	c := &call{contact: to, options: options, onReply: onReply, heapIndex: -1}
+	c := &call{contact: to, options: options, onReply: onReply}
 	if err := t.prepareCall(c, m); err != nil {
 		return t.env.After(0, func() { onReply(nil, err) })
 	}
@@ -93,7 +93,7 @@ func (t *Endpoint) startCall(c *call) {
 		t.transmitRequest(c)
 		return
 	}
-	t.schedule.set(c, c.deadline)
+	t.setTimer(c, c.deadline)
 	t.deliverLocally(c.request.payload, func(m message.Message) {
 		if reply, err := t.newTransfer(kindReply, c.request.exchange, m); err == nil {
 			t.env.After(0, func() { t.deliverReply(c, reply.payload) })
@@ -155,7 +155,13 @@ func (t *Endpoint) awaitResponse(c *call) {
 	if !isSingleAttempt && (!c.answered || len(t.listPartialReplies(c)) > 0) {
 		dueAt = min(dueAt, t.env.Now()+c.getRetryInterval())
 	}
-	t.schedule.set(c, dueAt)
+	t.setTimer(c, dueAt)
+}
+
+// setTimer makes handleCallTimer run for c at dueAt, instead of at any earlier setting.
+func (t *Endpoint) setTimer(c *call, dueAt time.Duration) {
+	c.stopTimer.Stop()
+	c.stopTimer = t.env.After(max(0, dueAt-t.env.Now()), func() { t.handleCallTimer(c) })
 }
 
 func (t *Endpoint) handleCallTimer(c *call) {
@@ -166,7 +172,7 @@ func (t *Endpoint) handleCallTimer(c *call) {
 	}
 	// Time in the local queue does not count towards the retransmission timeout.
 	if retryAt := c.request.sentAt + c.getRetryInterval(); !c.responded && c.attemptCount > 0 && retryAt > now {
-		t.schedule.set(c, min(retryAt, c.deadline))
+		t.setTimer(c, min(retryAt, c.deadline))
 		return
 	}
 	if c.request.queuedCount > 0 && !c.via.isReturn {
@@ -208,7 +214,7 @@ func (t *Endpoint) finishCall(c *call) {
 	}
 	c.finished, c.request.cancelled = true, true
 	delete(t.calls, c.request.exchange)
-	t.schedule.remove(c)
+	c.stopTimer.Stop()
 	for _, key := range c.replies {
 		t.replyParts.remove(key)
 	}

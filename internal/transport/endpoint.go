@@ -55,7 +55,6 @@ type Endpoint struct {
 	counter uint64
 
 	calls       map[exchangeID]*call
-	schedule    *schedule
 	bulk        *bulkWindow
 	discoveries map[exchangeID]*discovery
 
@@ -88,7 +87,6 @@ func New(e env.Env, key *identity.Key, networkID [32]byte, options Options) *End
 	}
 	t.uplink = &uplink{env: e, stats: &t.stats}
 	t.SetUploadLimit(options.UploadLimit)
-	t.schedule = &schedule{env: e, onDue: t.handleCallTimer}
 	t.bulk = newBulkWindow(e, t.startCall)
 	return t
 }

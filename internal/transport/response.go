@@ -52,7 +52,7 @@ func (t *Endpoint) handleReply(in *incoming) {
 	case parts.isComplete():
 	case in.poll || parts.reportPending:
 		parts.reportPending = true
-		t.schedule.set(c, min(c.deadline, t.env.Now()+max(reorderDelay, c.peer.rtt.smoothed/4)))
+		t.setTimer(c, min(c.deadline, t.env.Now()+max(reorderDelay, c.peer.rtt.smoothed/4)))
 	default:
 		t.awaitResponse(c)
 	}
