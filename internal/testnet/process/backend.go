@@ -227,7 +227,7 @@ func (b *Backend) SetClockOffset(id world.ProcessID, offset time.Duration) {
 
 // Send implements world.Backend.
 func (b *Backend) Send(id world.ProcessID, request world.Request) {
-	b.send(id, command{Kind: commandRequest, Request: request})
+	b.send(id, command{Kind: commandRequest, Request: request, SentAt: b.Now()})
 }
 
 // SaveDisk implements world.Backend.

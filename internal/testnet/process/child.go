@@ -163,7 +163,7 @@ func (c *child) serveCommands(commands *gob.Decoder) error {
 		}
 		switch next.Kind {
 		case commandRequest:
-			c.handleRequest(next.Request)
+			c.handleRequest(next.Request, next.SentAt)
 		case commandSetConditions:
 			c.socket.accessLink(func(l *link.Link) { l.SetConditions(next.Conditions) })
 		case commandSetClockOffset:
@@ -185,7 +185,7 @@ func (c *child) serveCommands(commands *gob.Decoder) error {
 	}
 }
 
-func (c *child) handleRequest(request world.Request) {
+func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 	var memoryBytes uint64
 	var cpuTime time.Duration
 	if request.MeasureResources {
@@ -198,6 +198,9 @@ func (c *child) handleRequest(request world.Request) {
 		return
 	}
 	c.daemon.Do(func(*node.Node) {
+		if request.Timeout > 0 { // The start of this process counts towards the timeout.
+			request.Timeout = max(time.Millisecond, request.Timeout-(c.clock.network.now()-sentAt))
+		}
 		c.agent.Handle(request, func(reply world.Reply) {
 			if status := reply.Status; status != nil {
 				status.MemoryBytes, status.CPUTime = memoryBytes, cpuTime

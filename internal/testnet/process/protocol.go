@@ -40,8 +40,10 @@ const (
 
 // command holds the field that its Kind uses.
 type command struct {
-	Kind         commandKind
-	Request      world.Request
+	Kind    commandKind
+	Request world.Request
+	// SentAt is the network time at which the timeout of Request began.
+	SentAt       time.Duration
 	Conditions   link.Conditions
 	ClockOffset  time.Duration
 	IsPreloading bool
