@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Alarm is a one-shot timer for which one goroutine waits. Its methods are safe for concurrent use.
+// Alarm is a one-shot timer for which one goroutine waits. Only calls of Set must be serialized.
 type Alarm interface {
 	// Set replaces the expiry time. A delay that is not positive expires at once.
 	Set(delay time.Duration)

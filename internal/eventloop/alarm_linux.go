@@ -15,6 +15,9 @@ import (
 type kernelAlarm struct {
 	file *os.File
 	raw  syscall.RawConn
+	// setting is the argument of apply, which is bound once so that Set does not allocate.
+	setting unix.ItimerSpec
+	apply   func(descriptor uintptr)
 }
 
 // NewAlarm returns an Alarm that is not set.
@@ -25,15 +28,17 @@ func NewAlarm() Alarm {
 	}
 	file := os.NewFile(uintptr(descriptor), "timerfd")
 	raw, _ := file.SyscallConn() // It fails only for a nil file.
-	return &kernelAlarm{file, raw}
+	a := &kernelAlarm{file: file, raw: raw}
+	a.apply = func(descriptor uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&a.setting)), 0, 0, 0)
+	}
+	return a
 }
 
 func (a *kernelAlarm) Set(delay time.Duration) {
 	// The kernel takes zero as a request to disarm the timer.
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
-	_ = a.raw.Control(func(descriptor uintptr) { // It fails only after Close.
-		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	})
+	a.setting.Value = unix.NsecToTimespec(int64(max(delay, 1)))
+	_ = a.raw.Control(a.apply) // It fails only after Close.
 }
 
 func (a *kernelAlarm) Wait() (isOpen bool) { return a.raw.Read(consumeExpiry) == nil }

@@ -65,6 +65,8 @@ type Loop struct {
 	options Options
 	random  *rand.Rand
 	posted  postQueue
+	// turnRequests wakes the goroutine that runs posted callbacks.
+	turnRequests chan struct{}
 
 	// mutex is held while a callback runs. It guards the fields below.
 	mutex      sync.Mutex
@@ -86,7 +88,7 @@ func New(socket Socket, options Options) *Loop {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
-	return &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed))}
+	return &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed)), turnRequests: make(chan struct{}, 1)}
 }
 
 // Run passes datagrams to receive, which must not retain them, until ctx ends or the socket
@@ -94,6 +96,9 @@ func New(socket Socket, options Options) *Loop {
 // ended. Call it once.
 func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagram []byte)) error {
 	defer l.stop()
+	finished := make(chan struct{})
+	defer close(finished)
+	go l.serveTurnRequests(finished)
 	defer context.AfterFunc(ctx, func() { _ = l.socket.Close() })()
 	alarm := NewAlarm()
 	defer alarm.Close()
@@ -159,12 +164,9 @@ func (l *Loop) finishTurn() {
 	}
 	l.setAlarm()
 	if l.posted.endTurn() {
-		go l.wake()
+		l.requestTurn()
 	}
 }
-
-// wake runs an empty turn.
-func (l *Loop) wake() { _ = l.Do(func() {}) }
 
 // Now implements env.Env.
 func (l *Loop) Now() time.Duration { return l.options.Clock.Now() }

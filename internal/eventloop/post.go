@@ -19,7 +19,26 @@ func (l *Loop) Post(callback func()) {
 	case err != nil:
 		_ = l.socket.Close()
 	case needsTurn:
-		go l.wake()
+		l.requestTurn()
+	}
+}
+
+func (l *Loop) requestTurn() {
+	select {
+	case l.turnRequests <- struct{}{}:
+	default:
+	}
+}
+
+// serveTurnRequests is one lasting goroutine, because a new one would grow its stack in each turn.
+func (l *Loop) serveTurnRequests(finished <-chan struct{}) {
+	for {
+		select {
+		case <-l.turnRequests:
+			_ = l.Do(func() {})
+		case <-finished:
+			return
+		}
 	}
 }
 

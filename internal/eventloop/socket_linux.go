@@ -17,13 +17,50 @@ type rawSocket struct {
 	*net.UDPConn
 	raw    syscall.RawConn
 	isIPv4 bool
+	// The arguments and results are fields, and the callbacks are bound once, so that no call allocates.
+	read, write socketCall
+	receive     func(descriptor uintptr) bool
+	send        func(descriptor uintptr)
 }
 
-// NewSocket returns connection as a Socket.
+// socketCall is one recvfrom or sendto.
+type socketCall struct {
+	buffer  []byte
+	address socketAddress
+	size    uintptr
+	errno   syscall.Errno
+}
+
+func (c *socketCall) receive(descriptor uintptr) (isDone bool) {
+	addressSize := uint32(len(c.address))
+	c.size, _, c.errno = unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)),
+		0, uintptr(unsafe.Pointer(&c.address)), uintptr(unsafe.Pointer(&addressSize)))
+	return c.errno != unix.EAGAIN
+}
+
+func (c *socketCall) send(descriptor uintptr) {
+	c.size, _, c.errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)),
+		0, uintptr(unsafe.Pointer(&c.address)), uintptr(len(c.address)))
+}
+
+// getResult returns the size, or else pollErr or the error of the system call.
+func (c *socketCall) getResult(pollErr error) (int, error) {
+	switch {
+	case pollErr != nil:
+		return 0, pollErr
+	case c.errno != 0:
+		return 0, c.errno
+	}
+	return int(c.size), nil
+}
+
+// NewSocket returns connection as a Socket for one read and one write at a time.
 func NewSocket(connection *net.UDPConn) (Socket, error) {
 	raw, err := connection.SyscallConn()
 	isIPv4 := connection.LocalAddr().(*net.UDPAddr).IP.To4() != nil
-	return &rawSocket{connection, raw, isIPv4}, err
+	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: isIPv4}
+	s.receive, s.send = s.read.receive, s.write.send
+	return s, err
 }
 
 // socketAddress is a sockaddr_in or a sockaddr_in6.
@@ -38,23 +75,17 @@ const (
 
 // ReadFromUDPAddrPort implements Socket.
 func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error) {
-	var from socketAddress
-	var size uintptr
-	var errno syscall.Errno
-	err := s.raw.Read(func(descriptor uintptr) bool {
-		addressSize := uint32(len(from))
-		size, _, errno = unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)),
-			0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&addressSize)))
-		return errno != unix.EAGAIN
-	})
-	if err = combineErrors(err, errno); err != nil {
+	s.read.buffer = buffer
+	size, err := s.read.getResult(s.raw.Read(s.receive))
+	if err != nil {
 		return 0, netip.AddrPort{}, err
 	}
+	from := &s.read.address
 	address := netip.AddrFrom16([16]byte(from[ipv6Offset:]))
 	if s.isIPv4 {
 		address = netip.AddrFrom4([4]byte(from[ipv4Offset:]))
 	}
-	return int(size), netip.AddrPortFrom(address, binary.BigEndian.Uint16(from[portOffset:])), nil
+	return size, netip.AddrPortFrom(address, binary.BigEndian.Uint16(from[portOffset:])), nil
 }
 
 // WriteToUDPAddrPort implements Socket. A full send buffer is an error, not a wait.
@@ -68,17 +99,6 @@ func (s *rawSocket) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 		binary.NativeEndian.PutUint16(address[:], unix.AF_INET6)
 		*(*[16]byte)(address[ipv6Offset:]) = ip.As16()
 	}
-	var errno syscall.Errno
-	err := s.raw.Control(func(descriptor uintptr) {
-		_, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(datagram))), uintptr(len(datagram)),
-			0, uintptr(unsafe.Pointer(&address)), uintptr(len(address)))
-	})
-	return len(datagram), combineErrors(err, errno)
-}
-
-func combineErrors(err error, errno syscall.Errno) error {
-	if err == nil && errno != 0 {
-		return errno
-	}
-	return err
+	s.write = socketCall{buffer: datagram, address: address}
+	return s.write.getResult(s.raw.Control(s.send))
 }

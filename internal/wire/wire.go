@@ -145,13 +145,17 @@ func (c *Codec) String(field *string, limit int) {
 	}
 }
 
+// maxAddressSize is the size of an IPv6 address and a port.
+const maxAddressSize = 18
+
 // Address codes an IPv4 or IPv6 socket address, or the zero address.
 func (c *Codec) Address(field *netip.AddrPort) {
-	var data []byte
+	data := make([]byte, 0, maxAddressSize)
 	if field.IsValid() {
-		data = binary.BigEndian.AppendUint16(field.Addr().Unmap().AsSlice(), field.Port())
+		data = binary.BigEndian.AppendUint16(append(data, field.Addr().Unmap().AsSlice()...), field.Port())
 	}
-	c.Bytes(&data, 18)
+	data = data[:c.codeLength(len(data), maxAddressSize)]
+	c.Fixed(data)
 	if c.IsDecoding() && len(data) > 0 {
 		portOffset := max(len(data)-2, 0)
 		address, valid := netip.AddrFromSlice(data[:portOffset])
