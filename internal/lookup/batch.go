@@ -25,9 +25,11 @@ const (
 	// minWriteLatency covers a member's fsync, and assumedUploadRate, in bytes per second, a
 	// forwarder's uplink.
 	minWriteLatency   = 30 * time.Millisecond
-	assumedUploadRate = 200_000
-	// writeLatencyDivisor turns the recent duration of whole writes into a member's latency.
-	writeLatencyDivisor = 4
+	assumedUploadRate = 125_000
+	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
+	// the size of the query. The hedge of a full query costs as much as the query, and so would feed
+	// the overload that delays it.
+	minLatencyFactor, maxLatencyFactor = 0.25, 2.0
 )
 
 // conflictError is ErrSuperseded with its proof.
@@ -94,7 +96,7 @@ func (b *batch) acceptRoute(target *route) {
 	b.policy = policy{
 		querySize: readQuerySize + size, byteBudget: writeBudgetCopies * (readQuerySize + size),
 		isBroadcast: true, savesUpload: true, fanout: writeFanout, maxBackoffStep: writeBackoffStep,
-		latency: minWriteLatency + time.Duration(size*writeFanout)*time.Second/assumedUploadRate + b.writeLatency/writeLatencyDivisor,
+		latency: b.estimateLatency(size),
 	}
 	b.write.Records = nil
 	for index := range b.entries {
@@ -105,6 +107,12 @@ func (b *batch) acceptRoute(target *route) {
 		}
 		e.isAttempted = true
 	}
+}
+
+// estimateLatency returns the time that a member needs for a query of size bytes, besides the round trip.
+func (b *batch) estimateLatency(size int) time.Duration {
+	factor := minLatencyFactor + (maxLatencyFactor-minLatencyFactor)*float64(size)/message.MaxBatchSize
+	return minWriteLatency + time.Duration(size*writeFanout)*time.Second/assumedUploadRate + time.Duration(factor*float64(b.writeLatency))
 }
 
 // dropEntry fails one record with err and writes the others in a new batch.
