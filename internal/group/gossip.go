@@ -1,8 +1,10 @@
 package group
 
 import (
+	"iter"
 	"slices"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -32,18 +34,54 @@ func (m *membership) publish(claim ring.Claim) {
 func (m *membership) push(statement *ring.Statement) {
 	m.pool.add(statement)
 	update := &message.Update{Tag: m.tag, Statements: []*ring.Statement{statement}}
-	audience := []*view{m.view}
-	switch {
-	case statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot:
+	isProposal := statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot
+	if isProposal {
 		update.Proposal, update.Lock = m.proposal, m.lock
-	case statement.Kind == ring.ClaimReady:
-		audience = append(audience, m.predecessors...)
-	case statement.Kind == ring.ClaimRetire:
-		audience = m.successors
-	case statement.Kind == ring.ClaimPromise:
-		audience, update.Related = m.promised.predecessors, []message.Tag{m.promised.tag}
+	} else if statement.Kind == ring.ClaimPromise {
+		update.Related = []message.Tag{m.promised.tag}
 	}
-	m.sendToMembers(listConfigs(audience), update)
+	if isProposal || !isCollected(m.config, statement) {
+		m.sendToMembers(m.listRecipients(statement.Kind), update)
+	} else {
+		m.sendToCollectors(update)
+	}
+	m.collect(statement)
+}
+
+// listRecipients returns the configurations whose members wait for the statements of kind.
+func (m *membership) listRecipients(kind ring.ClaimKind) []*ring.Config {
+	switch kind {
+	case ring.ClaimReady:
+		return append([]*ring.Config{m.config}, listConfigs(m.predecessors)...)
+	case ring.ClaimRetire:
+		return listConfigs(m.successors)
+	case ring.ClaimPromise:
+		return listConfigs(m.promised.predecessors)
+	default:
+		return []*ring.Config{m.config}
+	}
+}
+
+// sendToMembers sends m once to every other peer that is a member of one of configs.
+func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
+	for config, slot := range g.listOtherMembers(configs) {
+		g.transport.Send(config.Contact(slot), m)
+	}
+}
+
+// listOtherMembers iterates over the first slot that each other peer holds in configs.
+func (g *Manager) listOtherMembers(configs []*ring.Config) iter.Seq2[*ring.Config, int] {
+	return func(yield func(*ring.Config, int) bool) {
+		isListed := map[identity.ID]bool{g.key.ID(): true}
+		for _, config := range configs {
+			for slot, member := range config.Members {
+				if !isListed[member.ID] && !yield(config, slot) {
+					return
+				}
+				isListed[member.ID] = true
+			}
+		}
+	}
 }
 
 func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
@@ -81,20 +119,20 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 }
 
 func (g *Manager) applyStatements(v *view, statements []*ring.Statement) {
-	for _, statement := range statements {
-		if !v.pool.isNewer(statement) {
-			continue
-		}
-		if !statement.IsValid(v.config, v.hash) {
-			return
-		}
+	statements = slices.DeleteFunc(slices.Clone(statements), func(statement *ring.Statement) bool {
 		// ClaimReady is not bound to the signer's configuration, so one for another subject is a replay.
-		if statement.Kind == ring.ClaimReady && statement.Claim != v.buildReadyClaim() {
-			continue
-		}
+		return !v.pool.isNewer(statement) || statement.Kind == ring.ClaimReady && statement.Claim != v.buildReadyClaim()
+	})
+	if !ring.AreValid(statements, v.config, v.hash) {
+		return
+	}
+	for _, statement := range statements {
 		v.pool.add(statement)
-		if v.member != nil && statement.Kind == ring.ClaimReport {
-			v.member.scheduleTick(g.timing.debounce)
+		if m := v.member; m != nil {
+			m.collect(statement)
+			if statement.Kind == ring.ClaimReport {
+				m.scheduleTick(g.timing.debounce)
+			}
 		}
 	}
 }
@@ -102,15 +140,23 @@ func (g *Manager) applyStatements(v *view, statements []*ring.Statement) {
 // pullFacts asks random members for what the current transition waits for. An idle member
 // pulls once per heartbeat.
 func (m *membership) pullFacts() {
+	// Collectors forward a bare quorum of ready statements, and shortenProof needs more.
+	hasLongProof := len(m.proof.Steps) > 1
 	interval := m.timing.heartbeat
+	if hasLongProof && m.env.Now()-m.createdAt < m.timing.heartbeat {
+		interval = m.timing.tick / 2
+	}
 	if m.isBusy() || m.pendingSince != 0 && m.env.Now()-m.pulledAt > m.timing.tick {
 		interval = fastTick / 2
 	}
 	if !m.isDue(&m.pulledAt, interval) {
 		return
 	}
-	kinds := []ring.ClaimKind{ring.ClaimReport, ring.ClaimRound}
-	if !m.isActive() || m.config.Order != nil {
+	kinds := []ring.ClaimKind{ring.ClaimReport}
+	if len(m.successors) == 0 {
+		kinds = append(kinds, ring.ClaimRound)
+	}
+	if !m.isActive() || m.config.Order != nil || hasLongProof {
 		kinds = append(kinds, ring.ClaimReady)
 	}
 	if m.isAgreeing() {

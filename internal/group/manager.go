@@ -2,8 +2,8 @@
 // configuration, handoff, splits, merges and recovery. docs/protocol.md gives the rules.
 //
 // The code is level-triggered. Messages and timers only add facts to a view; advance and review
-// then take every step that the facts allow. Facts are self-certifying, are pushed once, and
-// are pulled from random members while a transition is incomplete.
+// then take every step that the facts allow. Facts are self-certifying, are pushed through
+// collectors, and are pulled from random members while a transition is incomplete.
 package group
 
 import (
@@ -157,19 +157,6 @@ func (g *Manager) Leave() {
 		configs = append(configs, m.config)
 	}
 	g.sendToMembers(configs, &message.Departure{})
-}
-
-// sendToMembers sends m once to every other peer that is a member of one of configs.
-func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
-	sent := map[identity.ID]bool{g.key.ID(): true}
-	for _, config := range configs {
-		for slot, member := range config.Members {
-			if !sent[member.ID] {
-				sent[member.ID] = true
-				g.transport.Send(config.Contact(slot), m)
-			}
-		}
-	}
 }
 
 func (g *Manager) findMembership(tag message.Tag) *membership {

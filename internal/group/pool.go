@@ -11,6 +11,8 @@ import (
 type pool struct {
 	present    [ring.ClaimKindCount]ring.Slots
 	statements [ring.ClaimKindCount][]*ring.Statement
+	// unforwarded holds the signers whose statement a collector has yet to forward.
+	unforwarded [ring.ClaimKindCount]ring.Slots
 }
 
 func (p *pool) get(kind ring.ClaimKind, slot int) *ring.Statement {

@@ -55,7 +55,7 @@ type Update struct {
 // Code implements wire.Value.
 func (m *Update) Code(c *wire.Codec) {
 	m.Tag.Code(c)
-	wire.SliceFunc(c, &m.Statements, MaxUpdateStatements, wire.Ref[ring.Statement])
+	codeStatements(c, &m.Statements)
 	wire.Optional(c, &m.Proposal)
 	wire.Optional(c, &m.Lock)
 	wire.SliceFunc(c, &m.Activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])

@@ -14,9 +14,11 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -41,6 +43,8 @@ type testNetwork struct {
 	// saved holds the latest saved value of each name.
 	saved      map[string]string
 	writeCount int
+	// isWithheld, if set, selects the one-way messages that a peer does not send.
+	isWithheld func(*testPeer, message.Message) bool
 }
 
 type testPeer struct {
@@ -108,6 +112,7 @@ func (n *testNetwork) startPeer(peer *testPeer) {
 	peer.Node, err = node.New(node.Options{
 		Env: peer.host, Network: n.parameters, Key: node.LoadKey(peerStore, peer.host.Random()), Store: peerStore,
 		PublicAddress: peer.host.Address(),
+		WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, n, peer} },
 	})
 	require.NoError(n.t, err)
 	peer.host.SetReceiver(peer.Receive)

@@ -82,11 +82,17 @@ func SignStatement(key *identity.Key, configHash Hash, slot int, claim Claim) *S
 	return &Statement{Claim: claim, Slot: uint8(slot), Signature: key.Sign(claim.buildSignedMessage(configHash))}
 }
 
-// IsValid reports whether the holder of s.Slot in config, whose hash is configHash, signed s.
-func (s *Statement) IsValid(config *Config, configHash Hash) bool {
-	return int(s.Slot) < config.Size() &&
-		(s.Kind != ClaimReport || s.hasValidReport(config, configHash)) &&
-		config.Members[s.Slot].ID.Verify(s.buildSignedMessage(configHash), s.Signature)
+// AreValid reports whether each statement is signed by the holder of its slot in config, whose hash
+// is configHash.
+func AreValid(statements []*Statement, config *Config, configHash Hash) bool {
+	var batch identity.Batch
+	for _, s := range statements {
+		if int(s.Slot) >= config.Size() || s.Kind == ClaimReport && !s.hasValidReport(config, configHash) {
+			return false
+		}
+		batch.Add(config.Members[s.Slot].ID, s.buildSignedMessage(configHash), s.Signature)
+	}
+	return batch.Verify()
 }
 
 func (s *Statement) hasValidReport(config *Config, configHash Hash) bool {
@@ -94,7 +100,7 @@ func (s *Statement) hasValidReport(config *Config, configHash Hash) bool {
 		return false
 	}
 	stall := s.Report.Stall
-	return stall == nil || stall.Kind == ClaimStall && stall.Slot == s.Slot && stall.IsValid(config, configHash)
+	return stall == nil || stall.Kind == ClaimStall && stall.Slot == s.Slot && AreValid([]*Statement{stall}, config, configHash)
 }
 
 // Code implements wire.Value.

@@ -15,10 +15,24 @@ const maxHiddenHeartbeats = 4
 // mirrorVotes tells each member that the colluder is in that member's round, and prevotes and
 // precommits what that member voted for. So every side of a disagreement gets all colluders' votes.
 func mirrorVotes(c *Colluder, request *rpc.Request) bool {
-	s, vote := c.matchStatement(request.Message, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit)
-	if s == nil || int(vote.Slot) >= s.config.Size() || c.isColluder(request.From) {
+	s, _ := c.matchStatement(request.Message, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit)
+	if s == nil || c.isColluder(request.From) {
 		return false
 	}
+	hasMirrored := false
+	for _, vote := range request.Message.(*message.Update).Statements {
+		if int(vote.Slot) < s.config.Size() && !c.listColluders(s.config).Has(int(vote.Slot)) {
+			c.mirrorVote(s, vote)
+			hasMirrored = true
+		}
+	}
+	if hasMirrored {
+		c.dispatch(request)
+	}
+	return hasMirrored
+}
+
+func (c *Colluder) mirrorVote(s *seat, vote *ring.Statement) {
 	kinds := []ring.ClaimKind{ring.ClaimPrevote, ring.ClaimPrecommit}
 	if vote.Kind == ring.ClaimRound {
 		kinds = []ring.ClaimKind{ring.ClaimRound}
@@ -28,8 +42,6 @@ func mirrorVotes(c *Colluder, request *rpc.Request) bool {
 		update.Statements = append(update.Statements, c.sign(s, ring.Claim{Kind: kind, Round: vote.Round, Subject: vote.Subject}))
 	}
 	c.transport.Send(s.config.Contact(int(vote.Slot)), update)
-	c.dispatch(request)
-	return true
 }
 
 // suppressOwnVote keeps the honest node's votes, other than proposals, from preceding the mirrored ones.

@@ -61,10 +61,11 @@ func (c *Colluder) forOpenSeats(act func(*seat) bool) (hasActed bool) {
 	return hasActed
 }
 
-// matchStatement returns the seat and the statement in m, if m is a push of one of kinds.
+// matchStatement returns the seat and the first statement in m, if m is a member's or a
+// collector's push of one of kinds.
 func (c *Colluder) matchStatement(m message.Message, kinds ...ring.ClaimKind) (*seat, *ring.Statement) {
 	update, isUpdate := m.(*message.Update)
-	if !isUpdate || len(update.Statements) != 1 || !slices.Contains(kinds, update.Statements[0].Kind) {
+	if !isUpdate || len(update.Statements) == 0 || !slices.Contains(kinds, update.Statements[0].Kind) {
 		return nil, nil
 	}
 	return c.findSeat(update.Tag), update.Statements[0]

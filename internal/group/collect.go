@@ -1,0 +1,156 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// A member sends each statement to a few anchors, the collectors. Each collector forwards the
+// statements in batches to its shard of the recipients. Statements are signed, so a collector can
+// only withhold them: its shard then pulls, and the signers broadcast what has had no effect.
+const (
+	maxShardCount = 8
+	// minShardSize and minCollectingSize keep collectors to the groups in which they save datagrams.
+	minShardSize      = 3
+	minCollectingSize = 10
+	// maxCollectedRound is the last agreement round that uses collectors.
+	maxCollectedRound = 2
+	// broadcastDelay is the time after which a vote without a quorum is sent to all recipients.
+	broadcastDelay = 3 * time.Second
+	// pullDelay gives the collectors time to answer a vote, before a pull fetches the same statements.
+	pullDelay = 600 * time.Millisecond
+)
+
+// isCollected reports whether statement travels through the collectors of config. Those of a
+// recovery or of a failing agreement do not.
+func isCollected(config *ring.Config, statement *ring.Statement) bool {
+	if config.Size() < minCollectingSize || config.Anchors() == 0 {
+		return false
+	}
+	switch statement.Kind {
+	case ring.ClaimReport:
+		return statement.Report.Stall == nil
+	case ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit:
+		return statement.Round <= maxCollectedRound
+	default:
+		return statement.Kind == ring.ClaimReady || statement.Kind == ring.ClaimRetire
+	}
+}
+
+// listCollectors returns, for each shard, the slot that collects the statements of kind. The
+// choice rotates with the epoch and the kind, and the next anchor replaces a suspect.
+func listCollectors(config *ring.Config, kind ring.ClaimKind, suspects ring.Slots) []int {
+	anchors := slices.Collect(config.Anchors().All())
+	collectors := make([]int, min(maxShardCount, config.Size()/minShardSize))
+	for shard := range collectors {
+		first := int(config.Epoch%ring.MaxAnchors) + int(kind) + shard*len(anchors)/len(collectors)
+		for offset := range anchors {
+			if collectors[shard] = anchors[(first+offset)%len(anchors)]; !suspects.Has(collectors[shard]) {
+				break
+			}
+		}
+	}
+	return collectors
+}
+
+// sendToCollectors sends update, which holds the member's own statement, to the collectors.
+func (m *membership) sendToCollectors(update *message.Update) {
+	statement := update.Statements[0]
+	var collectors ring.Slots
+	for _, slot := range listCollectors(m.config, statement.Kind, m.detector.listSuspects(m.config)) {
+		collectors = collectors.With(slot)
+	}
+	for slot := range collectors.Without(m.slot).All() {
+		m.transport.Send(m.config.Contact(slot), update)
+	}
+	delay := broadcastDelay
+	if statement.Kind == ring.ClaimReport {
+		// The other members review the report, probe and report in turn.
+		delay += m.timing.tick + m.timing.probe
+	} else {
+		m.delayPulls()
+	}
+	m.env.After(delay, func() {
+		if !m.dropped && m.pool.get(statement.Kind, m.slot) == statement && m.lacksSupport(statement) {
+			m.sendToMembers(m.listRecipients(statement.Kind), update)
+		}
+	})
+}
+
+// delayPulls applies pullDelay to the memberships on both sides of a handoff.
+func (m *membership) delayPulls() {
+	for _, other := range m.memberships {
+		if other.config.Prefix.Overlaps(m.config.Prefix) {
+			other.pulledAt = m.env.Now() + pullDelay
+		}
+	}
+}
+
+// lacksSupport reports whether the member still waits for others to sign what it has signed.
+func (m *membership) lacksSupport(own *ring.Statement) bool {
+	switch {
+	case own.Kind == ring.ClaimRetire:
+		return !m.isReplaced()
+	case len(m.successors) > 0:
+		return false
+	case own.Kind == ring.ClaimReport:
+		return own.Report.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.Report.FailedCandidates, m.listFailedCandidates(m.findList()))
+	case own.Kind == ring.ClaimReady && m.isActive():
+		return false
+	default:
+		return m.pool.listSigners(own.Claim).Count() < m.config.Quorum()
+	}
+}
+
+// collect forwards statement, which is new in the pool, if the member is a collector. Votes leave
+// together once they are enough to act on, and those beyond a quorum are left out. Reports leave
+// after a delay.
+func (m *membership) collect(statement *ring.Statement) {
+	kind := statement.Kind
+	if !m.config.Anchors().Has(m.slot) || !isCollected(m.config, statement) {
+		return
+	}
+	wasEmpty := m.pool.unforwarded[kind] == 0
+	m.pool.unforwarded[kind] = m.pool.unforwarded[kind].With(int(statement.Slot))
+	signers := m.pool.listSigners(statement.Claim)
+	hasForwardedQuorum := (signers &^ m.pool.unforwarded[kind]).Count() >= m.config.Quorum()
+	switch {
+	case kind == ring.ClaimReport:
+		if wasEmpty {
+			m.env.After(2*m.timing.debounce, func() { m.forward(kind, m.pool.unforwarded[kind]) })
+		}
+	case hasForwardedQuorum:
+	case signers.Count() >= m.config.Quorum(), kind == ring.ClaimRound && signers.Count() == m.config.FaultLimit()+1:
+		m.forward(kind, signers&m.pool.unforwarded[kind])
+	}
+}
+
+// forward sends the statements of kind from signers to the shards that the member collects for.
+func (m *membership) forward(kind ring.ClaimKind, signers ring.Slots) {
+	recipients := m.listRecipients(kind)
+	if m.dropped || len(recipients) == 0 {
+		return
+	}
+	m.pool.unforwarded[kind] &^= signers
+	collectors := listCollectors(m.config, kind, m.detector.listSuspects(m.config))
+	if !slices.Contains(collectors, m.slot) {
+		return
+	}
+	var statements []*ring.Statement
+	for slot := range signers.All() {
+		statements = append(statements, m.pool.get(kind, slot))
+	}
+	updates := message.PackStatements(m.tag, statements)
+	for config, slot := range m.listOtherMembers(recipients) {
+		// A collector has received the statements itself.
+		isCollector := config == m.config && slices.Contains(collectors, slot)
+		if collectors[slot%len(collectors)] == m.slot && !isCollector {
+			for _, update := range updates {
+				m.transport.Send(config.Contact(slot), update)
+			}
+		}
+	}
+}

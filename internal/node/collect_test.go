@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// withholder applies testNetwork.isWithheld to one peer.
+type withholder struct {
+	rpc.Transport
+	network *testNetwork
+	peer    *testPeer
+}
+
+func (w withholder) Send(to ring.Contact, m message.Message) {
+	if w.network.isWithheld == nil || !w.network.isWithheld(w.peer, m) {
+		w.Transport.Send(to, m)
+	}
+}
+
+func (n *testNetwork) countUpdateDatagrams() (datagramCount int) {
+	for _, peer := range n.peers {
+		datagramCount += int(peer.Transport.Stats().Sent["update"].Datagrams)
+	}
+	return datagramCount
+}
+
+// replaceLastMember crashes the member in the last slot, and returns the next healthy configuration.
+func (n *testNetwork) replaceLastMember(config *ring.Config, timeout time.Duration) *ring.Config {
+	for _, peer := range n.listMembers(config) {
+		if config.FindSlot(peer.Transport.Self()) == config.Size()-1 {
+			crashPeers([]*testPeer{peer})
+		}
+	}
+	return n.waitUntilHealthy(timeout)[0]
+}
+
+func TestEpochCostsFewerUpdatesThanTwoAllToAllExchanges(t *testing.T) {
+	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
+	n.RunFor(time.Minute)
+	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countUpdateDatagrams()
+	require.Equal(t, config.Epoch+1, n.replaceLastMember(config, 2*time.Minute).Epoch)
+	require.Less(t, n.countUpdateDatagrams()-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
+}
+
+func TestEpochCompletesWhenAllAnchorsWithholdVotes(t *testing.T) {
+	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	// The anchors send their own reports and proposals, and no other statement.
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		update, isUpdate := m.(*message.Update)
+		slot := config.FindSlot(peer.Transport.Self())
+		if !isUpdate || len(update.Statements) == 0 || update.Proposal != nil || slot < 0 || !config.Anchors().Has(slot) {
+			return false
+		}
+		first := update.Statements[0]
+		return len(update.Statements) > 1 || first.Kind != ring.ClaimReport || int(first.Slot) != slot
+	}
+	require.Zero(t, n.replaceLastMember(config, 2*time.Minute).Generation, "the group needed a recovery")
+	n.requireAllSaved()
+	n.writeAll()
+}
