@@ -25,6 +25,7 @@ type commands struct {
 	Down         downCommand         `cmd:"" help:"Stop the processes that up started."`
 	Run          runCommand          `cmd:"" help:"Run a scenario with one process for each peer."`
 	Simulate     simulateCommand     `cmd:"" help:"Run a scenario on virtual time, in one process."`
+	Scale        scaleCommand        `cmd:"" help:"Simulate lookups in a ring of up to 4,096 groups."`
 	Campaign     campaignCommand     `cmd:"" help:"Test small rings with random faults, over many seeds."`
 	Check        checkCommand        `cmd:"" help:"Check a history against the promises."`
 	Placement    placementCommand    `cmd:"" help:"Simulate a year of targeted joining under sortition and three other placement rules."`

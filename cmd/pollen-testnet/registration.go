@@ -20,7 +20,11 @@ func (c *registrationCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	return printJSON(report)
+}
+
+func printJSON(value any) error {
 	encoder := json.NewEncoder(os.Stdout)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(report)
+	return encoder.Encode(value)
 }

@@ -3,11 +3,13 @@ package world
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/shard"
 )
 
@@ -44,23 +46,28 @@ func (d *driver) findRegion(name string) int {
 	return slices.Index(d.scenario.Network.Regions.Names(), name)
 }
 
+// DrawHomeProfile returns a random home link, without a site.
+func DrawHomeProfile(network *scenario.Network, random *rand.Rand) link.Profile {
+	return link.Profile{
+		Jitter:      scaleDuration(time.Millisecond, network.JitterMilliseconds.Draw(random)),
+		LossShare:   network.LossPercent.Draw(random) / 100,
+		UplinkRate:  network.UplinkKbit.Draw(random) * bytesPerKbit,
+		UplinkQueue: network.UplinkQueue,
+		NAT: link.NAT{
+			Type:    link.NATType(network.NAT.Choose(random.Float64())),
+			Timeout: scaleDuration(time.Second, network.NATTimeoutSeconds.Draw(random)), MaxMappings: network.NATMaxMappings,
+		},
+	}
+}
+
 // addHomeProcess adds an honest peer or client with a random home link and clock.
 func (d *driver) addHomeProcess(kind ProcessKind, region string) *process {
 	network := &d.scenario.Network
 	p := d.addProcess(ProcessSpec{
 		Kind: kind, UploadLimit: d.scenario.Pollen.UploadLimit, ClockOffset: d.drawSeconds(network.ClockOffsetSeconds),
-		Profile: link.Profile{
-			Site:        d.allocateSite(region),
-			Jitter:      scaleDuration(time.Millisecond, network.JitterMilliseconds.Draw(d.random)),
-			LossShare:   network.LossPercent.Draw(d.random) / 100,
-			UplinkRate:  network.UplinkKbit.Draw(d.random) * bytesPerKbit,
-			UplinkQueue: network.UplinkQueue,
-			NAT: link.NAT{
-				Type:    link.NATType(network.NAT.Choose(d.random.Float64())),
-				Timeout: d.drawSeconds(network.NATTimeoutSeconds), MaxMappings: network.NATMaxMappings,
-			},
-		},
+		Profile: DrawHomeProfile(network, d.random),
 	})
+	p.spec.Profile.Site = d.allocateSite(region)
 	p.isMultiDevice = d.drawChance(d.scenario.Load.MultiDeviceShare)
 	return p
 }

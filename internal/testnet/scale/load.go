@@ -1,0 +1,132 @@
+package scale
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// heartbeatLead is the time from a group's heartbeats to a lookup in it.
+const heartbeatLead = 2 * time.Second
+
+// tally collects one kind of lookup.
+type tally struct {
+	milliseconds report.Histogram
+	traffic      report.Traffic
+	cachedCount  int
+}
+
+func newTally() *tally { return &tally{milliseconds: report.Histogram{}} }
+
+// drawRank inverts the continuous form of a Zipf distribution over count ranks.
+func drawRank(uniform, count, exponent float64) int {
+	if exponent == 1 {
+		return int(math.Pow(count+1, uniform))
+	}
+	return int(math.Pow(uniform*(math.Pow(count+1, 1-exponent)-1)+1, 1/(1-exponent)))
+}
+
+// drawKey chooses a record by popularity, and creates it on first use.
+func (s *study) drawKey() keyspace.Key {
+	records, uniform := &s.scenario.Records, s.random.Float64()
+	var kind scenario.RecordKind
+	for _, kind = range records.Kinds {
+		if uniform -= kind.LookupShare; uniform < 0 {
+			break
+		}
+	}
+	count := kind.Share * records.CountPerPeer * float64(s.network.GroupSize<<s.network.GenesisDepth)
+	name := fmt.Sprintf("%s/%d", kind.Name, drawRank(s.random.Float64(), count, s.ZipfExponent))
+	key := record.DeriveKey(s.ownerKey.ID(), name)
+	if s.records[key] == nil {
+		unsigned := record.Record{Name: name, Sequence: 1, Value: make([]byte, int(kind.SizeBytes.Draw(s.random)))}
+		signed, err := record.Sign(unsigned, s.network.ID, s.ownerKey)
+		s.records[key], s.err = signed, cmp.Or(s.err, err)
+	}
+	return key
+}
+
+// scheduleLookups reads count keys at once after heartbeatLead, with the client that getClient then returns.
+func (s *study) scheduleLookups(t *tally, count int, getClient func() *peer) {
+	keys := make([]keyspace.Key, count)
+	for index := range keys {
+		keys[index] = s.drawKey()
+		s.getGroup(keys[index]).sendHeartbeats()
+	}
+	s.clock.After(heartbeatLead, func() {
+		client := getClient()
+		for _, key := range keys {
+			s.charge(&t.traffic, func() { s.startLookup(t, client, key) })
+		}
+	})
+}
+
+func (s *study) startLookup(t *tally, client *peer, key keyspace.Key) {
+	start := s.clock.Now()
+	if client.node.Router.Find(key) != nil {
+		t.cachedCount++
+	}
+	client.node.Client.Get(key, lookup.GetOptions{Timeout: s.scenario.Load.LookupTimeout}, func(result lookup.GetResult) {
+		switch {
+		case result.Err != nil:
+			t.milliseconds.Add(math.Inf(1))
+		case result.Record == nil || result.Record.Version() != s.records[key].Version():
+			s.err = fmt.Errorf("the lookup of key %s returned a wrong answer", key)
+		default:
+			t.milliseconds.Add(float64(s.clock.Now()-start) / float64(time.Millisecond))
+		}
+	})
+}
+
+// startClient starts a process behind a home link. A peer keeps the fingers of one range.
+func (s *study) startClient(isPeer bool, routes []*ring.Proof) *peer {
+	p := s.addHomePeer()
+	own := []keyspace.Prefix{keyspace.Key(p.ID).Prefix(s.network.GenesisDepth)}
+	s.charge(&s.fingerTraffic, func() {
+		p.start(lookup.RouterOptions{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
+	})
+	return p
+}
+
+// runSteadyLoad lets each client read at the scenario's rate for duration.
+func (s *study) runSteadyLoad(clients []*peer, duration time.Duration) *tally {
+	t, rate := newTally(), s.scenario.Load.LookupRate*float64(len(clients))
+	for end := s.clock.Now() + duration; s.clock.Now() < end && s.ctx.Err() == nil; {
+		client := clients[s.random.IntN(len(clients))]
+		s.scheduleLookups(t, 1, func() *peer { return client })
+		s.clock.RunFor(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
+	}
+	s.clock.RunFor(s.getSessionDuration())
+	return t
+}
+
+func (s *study) getSessionDuration() time.Duration {
+	return heartbeatLead + s.scenario.Load.LookupTimeout + time.Second
+}
+
+// runSessions starts sessionCount processes, one a second. Each reads getKeyCount keys at once.
+func (s *study) runSessions(sessionCount int, getKeyCount func() int, startClient func() *peer) *tally {
+	t := newTally()
+	for index := 0; index < sessionCount && s.ctx.Err() == nil; index++ {
+		var client *peer
+		s.scheduleLookups(t, getKeyCount(), func() *peer {
+			client = startClient()
+			return client
+		})
+		s.clock.After(s.getSessionDuration(), func() {
+			client.stop()
+			client.leavesAt = 0
+		})
+		s.clock.RunFor(time.Second)
+	}
+	s.clock.RunFor(s.getSessionDuration())
+	return t
+}

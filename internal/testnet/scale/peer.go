@@ -1,0 +1,173 @@
+package scale
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/voter"
+)
+
+const (
+	// idleTimeout stops an unused member. By then, other clients would have displaced its links.
+	idleTimeout = 10 * time.Minute
+	// colluderUploadLimit is in bytes per second.
+	colluderUploadLimit = 1 << 30
+)
+
+// peer is a member, a bootstrap peer or a client. A member runs only while it is in use.
+type peer struct {
+	ring.Member
+	study   *study
+	key     *identity.Key
+	profile link.Profile
+	link    *link.Link
+	// group is nil for a client.
+	group            *history
+	leavesAt, usedAt time.Duration
+
+	// host and node are nil while the peer is stopped. The node has no enrollment and no group manager.
+	host  *virtual.Host
+	node  *node.Node
+	store *store.Store
+}
+
+func (s *study) addPeer(profile link.Profile) *peer {
+	var seed identity.Seed
+	_, _ = s.source.Read(seed[:]) // It never fails.
+	profile.Site = link.Site{Host: len(s.peers)}
+	switch profile.NAT.Type {
+	case link.UDPBlocked:
+		profile.NAT.Type = link.Symmetric
+	case link.FullCone:
+		profile.NAT.Timeout = 0 // A keepalive would hold the mapping.
+	default:
+	}
+	p := &peer{study: s, key: identity.NewKey(seed), profile: profile, link: link.New(s.topology, profile, 0), leavesAt: math.MaxInt64}
+	p.ID = p.key.ID()
+	if slices.Contains([]link.NATType{"", link.Public, link.FullCone}, profile.NAT.Type) {
+		p.link.SetBypass(true)
+		packet, _ := p.link.Send(s.clock.Now(), s.network.Supervisor.Address, 0)
+		p.Address = packet.From
+	}
+	s.peers = append(s.peers, p)
+	return p
+}
+
+func (s *study) addHomePeer() *peer {
+	return s.addPeer(world.DrawHomeProfile(&s.scenario.Network, s.random))
+}
+
+// addMember returns a peer that joins g at joinedAt. Colluders do not leave.
+func (s *study) addMember(g *history, joinedAt time.Duration) (p *peer) {
+	if s.random.Float64() < s.scenario.Attack.Share {
+		p = s.addPeer(link.Profile{Role: link.Colluder})
+	} else if p = s.addHomePeer(); s.scenario.Churn.HourlyLeavePercent > 0 {
+		hours := s.random.ExpFloat64() * 100 / s.scenario.Churn.HourlyLeavePercent
+		p.leavesAt = joinedAt + time.Duration(min(hours, maxUptimeHours)*float64(time.Hour))
+	}
+	p.group = g
+	return p
+}
+
+// start assembles the transport, the router and the client.
+func (p *peer) start(options lookup.RouterOptions) (rpc.Transport, *rpc.Mux) {
+	s, mux, uploadLimit := p.study, new(rpc.Mux), p.study.scenario.Pollen.UploadLimit
+	p.host = s.clock.AddHost("peer", p.link.Address())
+	e := chargingEnv{p.host, p}
+	var colluder *adversary.Colluder
+	if p.profile.Role == link.Colluder {
+		colluder, uploadLimit = adversary.New(s.network), colluderUploadLimit
+	}
+	p.node = &node.Node{Transport: transport.New(e, p.key, s.network.ID, transport.Options{UploadLimit: uploadLimit}), Groups: new(group.Manager)}
+	p.host.SetReceiver(p.node.Transport.Receive)
+	var messenger rpc.Transport = p.node.Transport
+	if colluder != nil {
+		messenger = colluder.Wrap(e, p.key, messenger)
+	}
+	messenger.SetHandler(func(request *rpc.Request) {
+		if m, isRoute := request.Message.(*message.RouteRequest); isRoute && p.group != nil {
+			p.loadRoutes(m.Target)
+		}
+		mux.Dispatch(request)
+	})
+	p.node.Router = lookup.NewRouter(e, messenger, mux, s.network, options)
+	p.node.Client = lookup.NewClient(e, messenger, mux, s.network, p.node.Router)
+	if colluder != nil {
+		p.node.Router.Add(p.group.getProof(0))
+		colluder.Attach(p.node)
+		colluder.SetPlan(s.attackPlan)
+	}
+	return messenger, mux
+}
+
+// ensureRunning starts a member that is stopped.
+func (p *peer) ensureRunning() {
+	if p.usedAt = p.study.clock.Now(); p.host != nil {
+		return
+	}
+	messenger, mux := p.start(lookup.RouterOptions{})
+	e := chargingEnv{p.host, p}
+	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
+	voter.New(e, messenger, mux, p.study.network.ID, p.store, p)
+	p.stopWhenIdle()
+}
+
+func (p *peer) stopWhenIdle() {
+	if remaining := p.usedAt + idleTimeout - p.study.clock.Now(); remaining > 0 {
+		p.host.After(remaining, p.stopWhenIdle)
+	} else {
+		p.stop()
+	}
+}
+
+func (p *peer) stop() {
+	p.addMessages(p.study.stoppedMessages)
+	p.host.Kill()
+	p.host, p.node, p.store = nil, nil, nil
+}
+
+// loadRoutes gives the router its own group and its finger towards target, at a random age.
+func (p *peer) loadRoutes(target keyspace.Prefix) {
+	p.node.Router.Add(p.group.findFinger(target).getProof(p.study.drawDuration(maxFingerAge)))
+	if seat, isMember := p.findSeat(); isMember {
+		p.node.Router.Add(p.group.epochs[seat.Config.Epoch].proof)
+	}
+}
+
+func (p *peer) findSeat() (voter.Seat, bool) {
+	p.group.advance()
+	slot := slices.Index(p.group.members, p)
+	return voter.Seat{Config: p.group.getProof(0).Config(), Slot: slot}, slot >= 0
+}
+
+// FindSeat implements voter.Authority. It also stores the record of key on first use.
+func (p *peer) FindSeat(key keyspace.Key, _ ring.Ref) (voter.Seat, bool) {
+	if _, isStored := p.store.Lookup(key); !isStored && p.study.records[key] != nil {
+		_, _ = p.store.Put(p.study.records[key]) // A memory disk without a capacity does not fail.
+	}
+	seat, isMember := p.findSeat()
+	return seat, isMember && p.group.prefix.Contains(key)
+}
+
+// FindConfig implements voter.Authority.
+func (p *peer) FindConfig(ref ring.Ref) *ring.Config {
+	if seat, isMember := p.findSeat(); isMember && seat.Config.Ref == ref {
+		return seat.Config
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package scale
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// These values mirror the membership protocol and the finger table, which the members do not run.
+const (
+	// listsPerTerm is the number of candidate lists after which every term has ended.
+	listsPerTerm = 16
+	fingerBits   = 6
+	maxFingerAge = 30 * time.Minute
+	// heartbeatValidity is how long one round of heartbeats keeps the paths of a group open.
+	heartbeatValidity = 15 * time.Second
+)
+
+// history holds the configurations of one group. It is generated when it is needed.
+type history struct {
+	study   *study
+	prefix  keyspace.Prefix
+	members []*peer
+	// epochs is indexed by Config.Epoch.
+	epochs           []epoch
+	nextListAt       time.Duration
+	rotationCursor   int
+	heartbeatsSentAt time.Duration
+}
+
+type epoch struct {
+	startedAt time.Duration
+	proof     *ring.Proof
+}
+
+// getGroup returns the group of key, brought up to date.
+func (s *study) getGroup(key keyspace.Key) *history {
+	prefix := key.Prefix(s.network.GenesisDepth)
+	g := s.groups[prefix]
+	if g == nil {
+		g = &history{study: s, prefix: prefix, heartbeatsSentAt: -heartbeatValidity}
+		g.nextListAt = s.drawDuration(s.network.Timing.ListInterval) - maxFingerAge
+		s.groups[prefix] = g
+		for range s.network.GroupSize {
+			g.members = append(g.members, s.addMember(g, -maxFingerAge))
+		}
+		g.addEpoch(-maxFingerAge)
+	}
+	g.advance()
+	return g
+}
+
+// advance replaces the members that have left and those whose term has ended.
+func (g *history) advance() {
+	for {
+		first := slices.MinFunc(g.members, func(a, b *peer) int { return cmp.Compare(a.leavesAt, b.leavesAt) })
+		at := min(first.leavesAt, g.nextListAt)
+		switch {
+		case at > g.study.clock.Now():
+			return
+		case at == first.leavesAt:
+			g.members[slices.Index(g.members, first)] = g.study.addMember(g, at)
+		default:
+			g.nextListAt += g.study.network.Timing.ListInterval
+			for range max(1, len(g.members)/listsPerTerm) {
+				g.members[g.rotationCursor] = g.study.addMember(g, at)
+				g.rotationCursor = (g.rotationCursor + 1) % len(g.members)
+			}
+		}
+		g.addEpoch(at)
+	}
+}
+
+func (g *history) addEpoch(at time.Duration) {
+	config := &ring.Config{Ref: ring.Ref{Prefix: g.prefix, Epoch: uint64(len(g.epochs))}, NetworkID: g.study.network.ID}
+	if len(g.epochs) > 0 {
+		config.Origin, config.Predecessors = ring.OriginChange, []ring.Hash{g.getProof(0).Config().Hash()}
+	}
+	for _, p := range g.members {
+		config.Members = append(config.Members, p.Member)
+	}
+	g.epochs = append(g.epochs, epoch{at, ring.Countersign(g.study.supervisorKey, config)})
+}
+
+// getProof returns the route that was current age ago. age is at most maxFingerAge.
+func (g *history) getProof(age time.Duration) *ring.Proof {
+	index := len(g.epochs) - 1
+	for g.epochs[index].startedAt > g.study.clock.Now()-age {
+		index--
+	}
+	return g.epochs[index].proof
+}
+
+// sendHeartbeats creates the links and NAT mappings that regular heartbeats would have kept.
+func (g *history) sendHeartbeats() {
+	s := g.study
+	if s.clock.Now()-g.heartbeatsSentAt < heartbeatValidity {
+		return
+	}
+	g.heartbeatsSentAt = s.clock.Now()
+	config := g.getProof(0).Config()
+	s.charge(nil, func() {
+		for _, p := range g.members {
+			p.ensureRunning()
+			for slot := range config.Anchors().All() {
+				if g.members[slot] != p {
+					p.node.Transport.Send(config.Contact(slot), &message.Heartbeat{})
+				}
+			}
+		}
+	})
+}
+
+// findFinger returns the group that differs from g in the first digit in which target does.
+func (g *history) findFinger(target keyspace.Prefix) *history {
+	offset := g.prefix.CommonLength(target) / fingerBits * fingerBits
+	mask := ^(uint64(math.MaxUint64) >> (offset + fingerBits))
+	return g.study.getGroup(keyspace.Prefix{Bits: target.Bits&mask | g.prefix.Bits&^mask}.FirstKey())
+}

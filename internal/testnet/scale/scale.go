@@ -1,0 +1,213 @@
+// Package scale simulates lookups in a ring of up to the production size. A few observed clients
+// read from members that run the product's transport, router and voter, but only while they are in
+// use. A model of churn replaces the membership protocol. docs/simulation.md lists the differences.
+package scale
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/testnet/world"
+)
+
+const (
+	// maxGroups and maxDuration keep the members of a run within link.MaxHosts.
+	maxGroups      = 4096
+	maxDuration    = 6 * time.Hour
+	maxUptimeHours = 1000
+	bootstrapCount = 12
+)
+
+// Options select one case.
+type Options struct {
+	// Groups is a power of two.
+	Groups int `json:"groups"`
+	// ZipfExponent is zero for uniform keys.
+	ZipfExponent float64 `json:"zipf_exponent"`
+	// Clients is the number of long-running peers. They read during Warmup and then Duration.
+	Clients  int           `json:"clients"`
+	Warmup   time.Duration `json:"warmup_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	// Logins is the number of new peers, and ColdClients that of new clients of each kind.
+	Logins      int `json:"logins"`
+	ColdClients int `json:"cold_clients"`
+}
+
+// Result holds the figures of one case. Bytes are at the IP layer, summed over the whole network.
+type Result struct {
+	Options
+	Steady Lookups `json:"steady"`
+	// FingerBytes is the upkeep of the clients' fingers, for each steady lookup.
+	FingerBytes report.Number `json:"finger_bytes_per_lookup"`
+	// MessageBytes splits the bytes of a steady lookup and FingerBytes, without address validation.
+	MessageBytes map[string]report.Number `json:"message_bytes_per_lookup"`
+	// Login covers the lookups that a new peer without routes starts at once.
+	Login Lookups `json:"login"`
+	// Cold is the first lookup of a client without routes, and ColdWithRoutes that of one with the
+	// routes that a steady client had at the end of the warm-up.
+	Cold           Lookups `json:"cold"`
+	ColdWithRoutes Lookups `json:"cold_with_routes"`
+	// Routes and HeapBytes are the mean state of a steady client at the end.
+	Routes    int `json:"routes_per_client"`
+	HeapBytes int `json:"heap_bytes_per_client"`
+}
+
+// Lookups describes one kind of lookup.
+type Lookups struct {
+	report.Latency
+	Bytes     report.Number `json:"bytes_per_lookup"`
+	Datagrams report.Number `json:"datagrams_per_lookup"`
+	// CachedShare is the share that began with a route to the key, current or not.
+	CachedShare report.Number `json:"cached_route_share"`
+}
+
+func (t *tally) summarize() Lookups {
+	count := report.Number(t.milliseconds.Count())
+	return Lookups{
+		report.NewLatency(t.milliseconds), report.Number(t.traffic.Bytes) / count,
+		report.Number(t.traffic.Datagrams) / count, report.Number(t.cachedCount) / count,
+	}
+}
+
+// study is the state of one run.
+type study struct {
+	Options
+	ctx                     context.Context //nolint:containedctx // A study lasts for one call of Run.
+	err                     error
+	scenario                *scenario.Scenario
+	network                 *ring.Network
+	supervisorKey, ownerKey *identity.Key
+	attackPlan              adversary.Plan
+	topology                *link.Topology
+	clock                   *virtual.Network
+	source                  *rand.ChaCha8
+	random                  *rand.Rand
+
+	// peers is indexed by link.Site.Host.
+	peers   []*peer
+	groups  map[keyspace.Prefix]*history
+	records map[keyspace.Key]*record.Record
+
+	account         *report.Traffic
+	fingerTraffic   report.Traffic
+	stoppedMessages map[string]float64
+}
+
+// Run simulates one case with the links, records, load, churn and attack of s. A wrong answer is
+// an error. Result.HeapBytes is valid only if nothing else allocates in the process meanwhile.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
+	switch {
+	case options.Groups < 1 || options.Groups > maxGroups || options.Groups&(options.Groups-1) != 0:
+		return nil, fmt.Errorf("groups is %d, expected a power of two up to %d", options.Groups, maxGroups)
+	case options.Clients < 1 || options.Duration <= 0 || options.Warmup+options.Duration > maxDuration:
+		return nil, fmt.Errorf("expected at least one client, and a positive duration of at most %v with the warm-up", maxDuration)
+	case len(s.Records.Kinds) == 0 || s.Load.LookupRate <= 0:
+		return nil, fmt.Errorf("scenario %s has no records or no lookups", s.Name)
+	}
+	study := newStudy(ctx, s, options)
+	result := study.measure()
+	return result, cmp.Or(study.err, ctx.Err())
+}
+
+func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *study {
+	setup := &world.Setup{Scenario: loaded}
+	s := &study{
+		Options: options, ctx: ctx, scenario: loaded, topology: setup.NewTopology(), clock: virtual.New(loaded.Seed),
+		supervisorKey: world.DeriveOwnerKey(loaded.Seed, 0), ownerKey: world.DeriveOwnerKey(loaded.Seed, 1), attackPlan: adversary.NewPlan(setup),
+		groups: map[keyspace.Prefix]*history{}, records: map[keyspace.Key]*record.Record{}, stoppedMessages: map[string]float64{},
+	}
+	// Forging a route needs a complete node. A client treats such a route like a misrouted one.
+	if index := slices.Index(s.attackPlan.Strategies, "forge"); index >= 0 {
+		s.attackPlan.Strategies = slices.Replace(slices.Clone(s.attackPlan.Strategies), index, index+1, "forged_vote", "forged_batch")
+	}
+	s.source = rand.NewChaCha8(world.DeriveOwnerKey(loaded.Seed, 2).Seed())
+	s.random = rand.New(s.source)
+	s.network = &ring.Network{
+		GroupSize: loaded.Pollen.GroupSize, GenesisDepth: uint8(bits.Len(uint(options.Groups)) - 1), Timing: ring.DefaultTiming(),
+		// Nothing runs at the supervisor's address.
+		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{Host: link.MaxHosts - 1}.Address(0)},
+	}
+	for range bootstrapCount {
+		profile := world.DrawHomeProfile(&loaded.Network, s.random)
+		profile.NAT = link.NAT{}
+		p := s.addPeer(profile)
+		p.group = s.getGroup(keyspace.Key(p.ID))
+		s.network.Bootstrap = append(s.network.Bootstrap, ring.Contact{Address: p.Address})
+	}
+	return s
+}
+
+func (s *study) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func (s *study) measure() *Result {
+	result, clients := &Result{Options: s.Options}, make([]*peer, s.Clients)
+	for index := range clients {
+		clients[index] = s.startClient(true, nil)
+	}
+	s.runSteadyLoad(clients, s.Warmup)
+	var snapshots [][]*ring.Proof
+	for _, client := range clients {
+		snapshots = append(snapshots, client.node.Router.Routes())
+	}
+	s.measureSteadyLoad(result, clients)
+	s.measureState(result, clients)
+	getOne := func() int { return 1 }
+	result.Cold = s.runSessions(s.ColdClients, getOne, func() *peer { return s.startClient(false, nil) }).summarize()
+	result.ColdWithRoutes = s.runSessions(s.ColdClients, getOne, func() *peer {
+		return s.startClient(false, snapshots[s.random.IntN(len(snapshots))])
+	}).summarize()
+	result.Login = s.runSessions(s.Logins, func() int { return int(math.Round(s.scenario.Load.LoginLookups.Draw(s.random))) },
+		func() *peer { return s.startClient(true, nil) }).summarize()
+	return result
+}
+
+func (s *study) measureSteadyLoad(result *Result, clients []*peer) {
+	before := s.sumMessages()
+	s.fingerTraffic = report.Traffic{}
+	result.Steady = s.runSteadyLoad(clients, s.Duration).summarize()
+	count := report.Number(result.Steady.Count)
+	result.FingerBytes, result.MessageBytes = report.Number(s.fingerTraffic.Bytes)/count, map[string]report.Number{}
+	for name, byteCount := range s.sumMessages() {
+		result.MessageBytes[name] = report.Number(byteCount-before[name]) / count
+	}
+}
+
+// measureState stops the clients, and measures the heap that becomes free.
+func (s *study) measureState(result *Result, clients []*peer) {
+	var nodes []any
+	for _, client := range clients {
+		result.Routes += len(client.node.Router.Routes())
+		nodes, client.leavesAt = append(nodes, client.node), 0
+		client.stop()
+	}
+	// Pending timers refer to the clients.
+	s.clock.RunFor(idleTimeout)
+	before := measureHeap()
+	clear(nodes)
+	result.Routes, result.HeapBytes = result.Routes/len(clients), (before-measureHeap())/len(clients)
+}
+
+func measureHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc) //nolint:gosec // A heap is smaller than the largest int.
+}

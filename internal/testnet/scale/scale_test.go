@@ -1,0 +1,31 @@
+package scale
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	s.Pollen.GroupSize, s.Attack.Share = 16, 0.02
+	options := Options{Groups: 256, ZipfExponent: 0.9, Clients: 2, Warmup: time.Minute, Duration: 3 * time.Minute, Logins: 1, ColdClients: 10}
+	result, err := Run(t.Context(), s, options)
+	require.NoError(t, err)
+	for _, lookups := range []Lookups{result.Steady, result.Login, result.Cold, result.ColdWithRoutes} {
+		assert.GreaterOrEqual(t, float64(lookups.SuccessShare), 0.9)
+		assert.Greater(t, float64(lookups.Datagrams), float64(s.Pollen.GroupSize))
+	}
+	assert.Zero(t, result.Cold.CachedShare)
+	assert.GreaterOrEqual(t, result.Routes, 64)
+	assert.Positive(t, result.HeapBytes)
+
+	options.Groups = 100
+	_, err = Run(t.Context(), s, options)
+	assert.ErrorContains(t, err, "power of two")
+}

@@ -1,0 +1,78 @@
+package scale
+
+import (
+	"bytes"
+	"maps"
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// charge runs action, and adds the datagrams that it causes anywhere, now or later, to account.
+// Datagrams without an account are neither counted nor lost.
+func (s *study) charge(account *report.Traffic, action func()) {
+	previous := s.account
+	s.account = account
+	action()
+	s.account = previous
+}
+
+// chargingEnv passes the current account on to timers and to the receivers of datagrams.
+type chargingEnv struct {
+	*virtual.Host
+	peer *peer
+}
+
+func (e chargingEnv) After(delay time.Duration, callback func()) env.Cancel {
+	s, account := e.peer.study, e.peer.study.account
+	return e.Host.After(delay, func() { s.charge(account, callback) })
+}
+
+func (e chargingEnv) Send(to netip.AddrPort, datagram []byte) {
+	s, account := e.peer.study, e.peer.study.account
+	if account != nil {
+		account.Bytes += uint64(len(datagram) + link.HeaderBytes)
+		account.Datagrams++
+	}
+	e.peer.link.SetBypass(account == nil)
+	packet, isSent := e.peer.link.Send(s.clock.Now(), to, len(datagram))
+	if isSent {
+		datagram = bytes.Clone(datagram)
+		s.clock.After(packet.ArrivesAt-s.clock.Now(), func() { s.charge(account, func() { s.deliver(packet, datagram) }) })
+	}
+}
+
+func (s *study) deliver(packet link.Packet, datagram []byte) {
+	site, _ := link.FindSite(packet.To)
+	if site.Host >= len(s.peers) {
+		return
+	}
+	if receiver := s.peers[site.Host]; s.clock.Now() < receiver.leavesAt && receiver.link.Receive(packet) {
+		receiver.ensureRunning()
+		receiver.host.Receive(packet.From, datagram)
+	}
+}
+
+func (p *peer) addMessages(bytesByType map[string]float64) {
+	for name, traffic := range p.node.Transport.Stats().Sent {
+		bytesByType[name] += float64(traffic.Bytes)
+	}
+}
+
+// sumMessages returns the bytes that all peers have sent, by message type.
+func (s *study) sumMessages() map[string]float64 {
+	bytesByType := maps.Clone(s.stoppedMessages)
+	for _, p := range s.peers {
+		if p.node != nil {
+			p.addMessages(bytesByType)
+		}
+	}
+	// Most of these belong to the heartbeats.
+	delete(bytesByType, "heartbeat")
+	delete(bytesByType, "validation")
+	return bytesByType
+}
