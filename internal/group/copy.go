@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"pollen.example/pollen/internal/env"
@@ -15,18 +17,29 @@ const (
 	// copyPassCount is the number of members from which each part is copied. The second pass
 	// costs one digest, unless the first source withheld records.
 	copyPassCount = 2
+	// maxCopyCount is the number of records after which a part continues with other members. It
+	// spreads the upload, and bounds what two colluders can inject together.
+	maxCopyCount = 256
+	// maxTrialCount replaces it for a supplier without a direct path, which the transfer may open.
+	maxTrialCount = 8
+	// maxCopyFailures is the number of failures after which unconfirmed records end a pass.
+	maxCopyFailures = 3
 )
 
 // rangeCopy copies one prefix from many members in parallel. It proves nothing; it makes the
 // sessions of a later mergeFromQuorum short. A learner, a takeover and a catch-up of the same
 // prefix share one rangeCopy, so that no record is fetched twice.
 type rangeCopy struct {
-	transfer
+	*Manager
+	// running holds the current session or timer of each part.
+	running        []env.Cancel
 	prefix         keyspace.Prefix
 	subscribers    []*copySubscriber
 	remainingCount int
 	// failed is shared by the parts, so that each unusable source costs one timeout at most.
 	failed ring.Slots
+	// tried are the suppliers that have had a session.
+	tried ring.Slots
 }
 
 type copySubscriber struct {
@@ -41,8 +54,8 @@ func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Co
 		c.subscribers = append(c.subscribers, subscriber)
 	} else {
 		c = &rangeCopy{
-			transfer: transfer{g, make([]env.Cancel, 1<<copyPartBits)},
-			prefix:   prefix, subscribers: []*copySubscriber{subscriber}, remainingCount: 1 << copyPartBits,
+			Manager: g, running: make([]env.Cancel, 1<<copyPartBits),
+			prefix: prefix, subscribers: []*copySubscriber{subscriber}, remainingCount: 1 << copyPartBits,
 		}
 		g.copies[prefix] = c
 		for part := range c.running {
@@ -55,7 +68,9 @@ func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Co
 func (c *rangeCopy) unsubscribe(subscriber *copySubscriber) {
 	c.subscribers = slices.DeleteFunc(c.subscribers, func(other *copySubscriber) bool { return other == subscriber })
 	if len(c.subscribers) == 0 && c.copies[c.prefix] == c {
-		c.cancel()
+		for _, cancel := range c.running {
+			cancel.Stop()
+		}
 		delete(c.copies, c.prefix)
 	}
 }
@@ -67,28 +82,55 @@ func (c *rangeCopy) copyPart(part, passCount, failureCount int) {
 	}
 	// After a failure the next subscriber's sources are tried: those of a learner retire.
 	config, scope := c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)].buildSource()
-	slot := c.chooseSource(config)
-	session := reconcile.Session{Source: config.Contact(slot), Scope: scope, Prefix: c.prefix.Extend(uint64(part), copyPartBits)}
-	c.running[part] = c.pullWithDeadline(session, func(result reconcile.Result) {
-		if result.Err == nil {
+	source, supplier := c.choosePair(config)
+	session := c.describeSession(config, source, supplier, scope, c.prefix.Extend(uint64(part), copyPartBits))
+	if session.MaxRecordCount = maxCopyCount; !c.hasDirectPath(config, supplier) {
+		session.MaxRecordCount = maxTrialCount
+	}
+	c.tried = c.tried.With(supplier)
+	c.running[part] = c.reconciler.Pull(session, func(result reconcile.Result) {
+		switch isUnconfirmed := errors.Is(result.Err, reconcile.ErrUnconfirmed); {
+		case result.Err == nil || isUnconfirmed && failureCount >= maxCopyFailures:
 			c.copyPart(part, passCount+1, 0)
 			return
+		case errors.Is(result.Err, reconcile.ErrWorkLimit) && result.FetchedCount > 0:
+			c.copyPart(part, passCount, 0)
+			return
+		case errors.Is(result.Err, reconcile.ErrSupplier):
+			c.failed = c.failed.With(supplier)
+		case isUnconfirmed:
+			c.failed = c.failed.With(source).With(supplier)
+		default:
+			c.failed = c.failed.With(source)
 		}
-		c.failed = c.failed.With(slot)
-		c.retry(part, failureCount, func() { c.copyPart(part, passCount, failureCount+1) })
+		c.running[part] = c.env.After(c.computeRetryDelay(failureCount), func() { c.copyPart(part, passCount, failureCount+1) })
 	})
 }
 
-// chooseSource prefers members that need no relay, if there are enough of them.
-func (c *rangeCopy) chooseSource(config *ring.Config) int {
-	usable := config.AllSlots() &^ c.failed &^ c.detector.listSuspects(config)
-	if usable == 0 {
-		usable, c.failed = config.AllSlots(), 0
+// choosePair returns the member that lists the records and the one that supplies them. It avoids
+// relays, if enough members need none.
+func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
+	others := c.listOtherSlots(config)
+	usable := others &^ c.failed &^ c.detector.listSuspects(config)
+	if usable.Count() < 2 {
+		usable, c.failed = cmp.Or(others, config.AllSlots()), 0
 	}
-	if direct := usable & config.Reachable(); direct.Count() >= len(c.running)/2 {
-		usable = direct
+	var direct ring.Slots
+	for slot := range usable.All() {
+		if c.hasDirectPath(config, slot) {
+			direct = direct.With(slot)
+		}
 	}
-	return c.pickSlot(usable)
+	if direct.Count() < len(c.running)/2 {
+		direct = usable
+	}
+	source = c.pickSlot(direct)
+	return source, c.pickSlot(cmp.Or((direct | usable&^c.tried).Without(source), usable))
+}
+
+func (g *Manager) hasDirectPath(config *ring.Config, slot int) bool {
+	member := config.Members[slot]
+	return member.Address.IsValid() || g.transport.GetLink(member.ID).Address.IsValid()
 }
 
 func (c *rangeCopy) finishPart() {

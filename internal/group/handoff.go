@@ -56,7 +56,10 @@ func (m *membership) listServedViews() []*view {
 func (m *membership) startServing() {
 	m.save()
 	served := m.listServedViews()
-	m.store.Sync(func() { m.served = served })
+	m.store.Sync(func() {
+		m.served = served
+		m.pushDigests()
+	})
 }
 
 // listReplacements returns the proven configurations that take the range over from this member.

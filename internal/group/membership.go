@@ -155,10 +155,7 @@ func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
 // pickMember returns a random other member of config that is not a suspect, if there is one.
 // It prefers anchors, which need no relay.
 func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
-	others := config.AllSlots()
-	if own := config.FindSlot(g.key.ID()); own >= 0 {
-		others = others.Without(own)
-	}
+	others := g.listOtherSlots(config)
 	responsive := others &^ g.detector.listSuspects(config)
 	preferred := responsive
 	if g.env.Random().IntN(4) != 0 {

@@ -10,41 +10,38 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// Grades of a source.
-const (
-	gradeRefused = iota
-	// gradeUnconfirmed is a member that has not caught up since it started.
-	gradeUnconfirmed
-	gradeRunning
-)
-
 // buildCopyScope asks for the state of v from any member that is ready and has not retired.
 func buildCopyScope(v *view) reconcile.Scope { return reconcile.Scope{Source: v.tag, Successor: v.tag} }
 
+// isTakeover reports whether scope asks for the state of sources that are frozen for a successor.
+func isTakeover(scope reconcile.Scope) bool {
+	return scope.Successor != scope.Source && scope.Successor != [8]byte{}
+}
+
 // GradeSource implements reconcile.Host. The scope names the configuration whose state is
-// requested and, for a takeover, the successor that the source must be frozen for.
+// requested and, for a takeover, the successor that the source must be frozen for. request
+// is nil if nobody has asked.
 func (g *Manager) GradeSource(request *rpc.Request, scope reconcile.Scope, prefix keyspace.Prefix) uint8 {
 	source, successor := message.Tag(scope.Source), message.Tag(scope.Successor)
-	isTakeover := successor != source && successor != message.Tag{}
-	if isTakeover {
+	if isTakeover(scope) && request != nil {
 		g.requestDescription(successor, buildSenderContact(request))
 	}
 	m := g.findMembership(source)
 	if m == nil || !m.config.Prefix.Covers(prefix) {
-		return gradeRefused
+		return reconcile.GradeRefused
 	}
-	if isTakeover {
+	if isTakeover(scope) {
 		v := g.views[successor]
 		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v {
-			return gradeRefused
+			return reconcile.GradeRefused
 		}
 	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {
-		return gradeRefused
+		return reconcile.GradeRefused
 	}
 	if m.caughtUp {
-		return gradeRunning
+		return reconcile.GradeRunning
 	}
-	return gradeUnconfirmed
+	return reconcile.GradeRestarted
 }
 
 // AcceptRecord implements reconcile.Host. A source may prune a value only after the group's

@@ -1,67 +1,77 @@
 package group
 
 import (
+	"cmp"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/voter"
 )
 
-// minSessionProgress is the number of new records per heartbeat that keep a session alive.
-const minSessionProgress = 32
+// maxRepairCount limits the records of one anti-entropy session, and so what two colluders can
+// inject together.
+const maxRepairCount = 64
 
-// transfer is a set of sessions and timers that are cancelled together.
-type transfer struct {
-	*Manager
-	// running holds the current session or timer of each worker.
-	running []env.Cancel
+func (g *Manager) computeProgressTimeout() time.Duration {
+	return max(g.timing.heartbeat, 2*callTimeout)
 }
 
-func (t *transfer) cancel() {
-	for _, cancel := range t.running {
-		cancel.Stop()
+func (g *Manager) computeRetryDelay(failureCount int) time.Duration {
+	return env.AddJitter(g.env, min(firstRetryDelay<<min(failureCount, 8), max(g.timing.tick, time.Second)))
+}
+
+// listOtherSlots returns the slots of config without that of the local peer.
+func (g *Manager) listOtherSlots(config *ring.Config) ring.Slots {
+	if own := config.FindSlot(g.key.ID()); own >= 0 {
+		return config.AllSlots().Without(own)
 	}
+	return config.AllSlots()
 }
 
-// pullWithDeadline runs one session, and fails it after a heartbeat with little progress. What
-// it has fetched by then is kept, so a slow source only delays.
-func (g *Manager) pullWithDeadline(session reconcile.Session, onDone func(reconcile.Result)) env.Cancel {
-	var cancelSession, cancelTimer env.Cancel
-	cancel := func() {
-		cancelTimer()
-		cancelSession()
+// describeSession returns a session that stores only what both source and supplier hold, so that
+// one colluder cannot inject records.
+func (g *Manager) describeSession(config *ring.Config, source, supplier int, scope reconcile.Scope, prefix keyspace.Prefix) reconcile.Session {
+	session := reconcile.Session{Source: config.Contact(source), Scope: scope, Prefix: prefix, ProgressTimeout: g.computeProgressTimeout()}
+	if supplier != source {
+		contact := config.Contact(supplier)
+		session.Supplier = &contact
 	}
-	previousCount, _ := g.store.Usage(session.Prefix)
-	cancelTimer = env.Repeat(g.env, max(g.timing.heartbeat, 2*callTimeout), func() {
-		recordCount, _ := g.store.Usage(session.Prefix)
-		if recordCount < previousCount+minSessionProgress {
-			cancel()
-			onDone(reconcile.Result{Err: rpc.ErrTimeout})
-		}
-		previousCount = recordCount
-	})
-	cancelSession = g.reconciler.Pull(session, func(result reconcile.Result) {
-		cancelTimer()
-		onDone(result)
-	})
-	return cancel
+	return session
 }
 
-// retry runs attempt as worker after a backoff that grows with failureCount.
-func (t *transfer) retry(worker, failureCount int, attempt func()) {
-	delay := min(firstRetryDelay<<min(failureCount, 8), max(t.timing.tick, time.Second))
-	t.running[worker] = t.env.After(env.AddJitter(t.env, delay), attempt)
-}
-
-// pullFromRandomMember runs one anti-entropy session for v, unless *isRunning.
+// pullFromRandomMember runs one anti-entropy session for v, unless *isRunning or the range is full.
 func (g *Manager) pullFromRandomMember(v *view, isRunning *bool) {
-	if member, found := g.pickMember(v.config); found && !*isRunning {
-		*isRunning = true
-		session := reconcile.Session{Source: member, Scope: buildCopyScope(v), Prefix: v.config.Prefix}
-		g.pullWithDeadline(session, func(reconcile.Result) { *isRunning = false })
+	member, found := g.pickMember(v.config)
+	if !found || *isRunning || voter.DefaultLimits().ComputeFill(g.store.Usage(v.config.Prefix)) >= 1 {
+		return
+	}
+	source, others := v.config.FindSlot(member.ID), g.listOtherSlots(v.config)
+	supplier := g.pickSlot(cmp.Or(others.Without(source)&^g.detector.listSuspects(v.config), others))
+	session := g.describeSession(v.config, source, supplier, buildCopyScope(v), v.config.Prefix)
+	session.MaxRecordCount, *isRunning = maxRepairCount, true
+	g.reconciler.Pull(session, func(reconcile.Result) { *isRunning = false })
+}
+
+// pushDigests tells the members of each successor what this frozen member holds. Most of them
+// hold the same, and so need no session with it.
+func (m *membership) pushDigests() {
+	for _, successor := range m.served {
+		if m.promised != nil || m.retired || m.store.Err() != nil || successor.config.Origin == ring.OriginYield {
+			continue
+		}
+		prefix := m.config.Prefix
+		if prefix.Covers(successor.config.Prefix) {
+			prefix = successor.config.Prefix
+		}
+		digest := &message.FrozenDigest{Scope: reconcile.Scope{Source: m.tag, Successor: successor.tag}, Digest: m.store.Digest(prefix)}
+		digest.Grade = m.GradeSource(nil, digest.Scope, prefix)
+		for slot := range successor.config.Members {
+			m.transport.Send(successor.config.Contact(slot), digest)
+		}
 	}
 }
 
@@ -75,55 +85,24 @@ type mergeRequest struct {
 	waitsForAll bool
 }
 
-// merge is a running mergeRequest.
-type merge struct {
-	transfer
-	mergeRequest
-	merged, mergedRunning ring.Slots
-	onDone                func()
-}
-
-// mergeFromQuorum calls onDone once the store holds everything that request.threshold sources
-// held. Sources that have not caught up count only after a grace period for running ones.
+// mergeFromQuorum calls onDone once the store holds every saved record that request.threshold
+// sources held.
 func (g *Manager) mergeFromQuorum(request mergeRequest, onDone func()) env.Cancel {
-	// Each source has a worker. The last worker runs the copy, and later the grace timer.
-	job := &merge{transfer{g, make([]env.Cancel, request.sources.Size()+1)}, request, 0, 0, onDone}
+	var cancelCopy, cancelMerge env.Cancel
+	startMerge := func() {
+		cancelMerge = g.reconciler.Merge(reconcile.Merge{
+			Sources: request.sources, BuildScope: request.buildScope, Prefix: request.prefix, Threshold: request.threshold,
+			WaitsForAll: request.waitsForAll, AreSourcesFrozen: isTakeover(request.buildScope()) && !request.waitsForAll,
+			Grace: g.timing.grace, ProgressTimeout: g.computeProgressTimeout(), ComputeRetryDelay: g.computeRetryDelay,
+		}, onDone)
+	}
 	if g.holdsCopy(request.prefix) {
-		job.start()
-		return job.cancel
+		startMerge()
+	} else {
+		cancelCopy = g.copyRange(request.prefix, func() (*ring.Config, reconcile.Scope) { return request.sources, request.buildScope() }, startMerge)
 	}
-	buildSource := func() (*ring.Config, reconcile.Scope) { return request.sources, request.buildScope() }
-	job.running[request.sources.Size()] = g.copyRange(request.prefix, buildSource, job.start)
-	return job.cancel
-}
-
-func (j *merge) start() {
-	for slot := range j.sources.Members {
-		j.mergeSource(slot, 0)
+	return func() {
+		cancelCopy.Stop()
+		cancelMerge.Stop()
 	}
-}
-
-func (j *merge) mergeSource(slot, failureCount int) {
-	session := reconcile.Session{Source: j.sources.Contact(slot), Scope: j.buildScope(), Prefix: j.prefix}
-	j.running[slot] = j.pullWithDeadline(session, func(result reconcile.Result) {
-		if result.Err != nil {
-			j.retry(slot, failureCount, func() { j.mergeSource(slot, failureCount+1) })
-			return
-		}
-		j.merged = j.merged.With(slot)
-		if result.Grade >= gradeRunning {
-			j.mergedRunning = j.mergedRunning.With(slot)
-		}
-		switch {
-		case j.mergedRunning.Count() >= j.threshold && (!j.waitsForAll || j.merged == j.sources.AllSlots()):
-			j.finish()
-		case j.merged.Count() == j.threshold:
-			j.running[j.sources.Size()] = j.env.After(j.timing.grace, j.finish)
-		}
-	})
-}
-
-func (j *merge) finish() {
-	j.cancel()
-	j.onDone()
 }

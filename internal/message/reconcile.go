@@ -13,6 +13,7 @@ func init() {
 	register[RecordBatchRequest](35, "record_batch_request", PriorityNormal)
 	register[RecordBatch](36, "record_batch", PriorityNormal)
 	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
+	register[FrozenDigest](38, "frozen_digest", PriorityControl)
 }
 
 const (
@@ -24,6 +25,28 @@ const (
 // Scope names the state that a reconciliation session asks for. The group layer interprets it.
 type Scope struct {
 	Source, Successor [8]byte
+}
+
+// Code implements wire.Value.
+func (s *Scope) Code(c *wire.Codec) {
+	c.Fixed(s.Source[:])
+	c.Fixed(s.Successor[:])
+}
+
+// FrozenDigest tells a member of a successor what a frozen source holds, before it asks.
+type FrozenDigest struct {
+	Scope Scope
+	// Grade is as in Summary.
+	Grade uint8
+	// Digest is the Merkle hash of the records that the successor takes over.
+	Digest [32]byte
+}
+
+// Code implements wire.Value.
+func (m *FrozenDigest) Code(c *wire.Codec) {
+	m.Scope.Code(c)
+	wire.Uint(c, &m.Grade)
+	c.Fixed(m.Digest[:])
 }
 
 // Fingerprint is a truncated hash of a digest or of an entry, salted per session so that no
@@ -48,8 +71,7 @@ type SummaryRequest struct {
 
 // Code implements wire.Value.
 func (m *SummaryRequest) Code(c *wire.Codec) {
-	c.Fixed(m.Scope.Source[:])
-	c.Fixed(m.Scope.Successor[:])
+	m.Scope.Code(c)
 	m.Prefix.Code(c)
 	c.Fixed(m.Salt[:])
 	m.Digest.Code(c)
@@ -119,8 +141,8 @@ func (m *RecordBatchRequest) Code(c *wire.Codec) {
 	c.Flags(&m.Bulk)
 }
 
-// RecordBatch answers RecordBatchRequest with the records of its first keys, in order. It ends
-// at the size limit or before the first key that the source lacks.
+// RecordBatch answers RecordBatchRequest with the records of its keys, in order. It omits those
+// that the sender lacks, and ends at the size limit.
 type RecordBatch struct {
 	Records []*record.Record
 }

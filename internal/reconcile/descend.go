@@ -28,6 +28,8 @@ type descent struct {
 	// subtrees is a stack of the source's subtrees that have not been compared.
 	subtrees     []subtree
 	summaryCount uint64
+	// shouldFetch, if set, decides whether to fetch or skip an advertised record.
+	shouldFetch func(message.EntrySummary) bool
 }
 
 // subtree is a prefix with the source's summary of it. The root has a zero summary.
@@ -91,7 +93,7 @@ func (p *session) listKnownEntries(prefix keyspace.Prefix) (known []message.Fing
 }
 
 func (p *session) handleSummary(prefix keyspace.Prefix, summary *message.Summary) error {
-	if p.result.Grade = min(p.result.Grade, summary.Grade); summary.Grade == 0 {
+	if p.result.Grade = min(p.result.Grade, summary.Grade); summary.Grade == GradeRefused {
 		return ErrRefused
 	}
 	if err := p.checkSummaryBudget(); err != nil {
@@ -106,7 +108,7 @@ func (p *session) handleSummary(prefix keyspace.Prefix, summary *message.Summary
 // checkSummaryBudget stops a source that invents subtrees. Queued records count as credit,
 // because the source must supply them before the descent goes much further.
 func (p *session) checkSummaryBudget() error {
-	queuedCount := len(p.missing) + len(p.deferred)
+	queuedCount := len(p.missing) + len(p.deferred) + p.skippedCount
 	for _, c := range p.calls {
 		queuedCount += len(c.entries)
 	}
@@ -139,8 +141,12 @@ func (p *session) queueEntries(prefix keyspace.Prefix, entries []message.EntrySu
 		if !prefix.Contains(entry.Key) || index > 0 && bytes.Compare(entries[index-1].Key[:], entry.Key[:]) >= 0 {
 			return fmt.Errorf("%w: key %s is out of order or outside prefix %s", ErrInvalidReply, entry.Key, prefix)
 		}
-		if !p.isStored(entry) {
+		switch {
+		case p.isStored(entry):
+		case p.shouldFetch == nil || p.shouldFetch(entry):
 			p.missing = append(p.missing, entry)
+		default:
+			p.skippedCount++
 		}
 	}
 	return nil

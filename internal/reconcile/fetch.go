@@ -14,8 +14,10 @@ import (
 const (
 	// maxMissingCount is the number of queued records at which the descent pauses.
 	maxMissingCount = 32
-	// maxFetchedCount limits the records that one session stores.
-	maxFetchedCount = 1 << 16
+	// defaultMaxRecordCount is the default of Session.MaxRecordCount.
+	defaultMaxRecordCount = 1 << 16
+	// maxUnsuppliedCount limits the advertised records that the supplier of a session may lack.
+	maxUnsuppliedCount = 128
 	// A session waits once for records that other sessions have requested: for 1.5 round trips to
 	// its own source within these bounds, or for bulkHedgeDelay.
 	minHedgeDelay  = 20 * time.Millisecond
@@ -32,6 +34,9 @@ type fetcher struct {
 	cancelHedgeTimer env.Cancel
 	// isHedging is set once the session has stopped waiting for other sessions.
 	isHedging bool
+	// requestedCount counts the requested records, and skippedCount the advertised ones that the
+	// session has given up.
+	requestedCount, skippedCount int
 }
 
 func (s *Service) isStored(advertised message.EntrySummary) bool {
@@ -44,6 +49,17 @@ func (s *Service) countRequests(entries []message.EntrySummary, delta int) {
 		if s.requestCounts[entry.Key] += delta; s.requestCounts[entry.Key] == 0 {
 			delete(s.requestCounts, entry.Key)
 		}
+	}
+}
+
+// fetchRecords starts a session that only fetches entries, which the source has advertised before.
+func (s *Service) fetchRecords(options Session, entries []message.EntrySummary, onDone func(Result)) env.Cancel {
+	p := s.addSession(options, onDone)
+	p.missing = entries
+	cancelStart := s.env.After(0, p.advance)
+	return func() {
+		cancelStart()
+		p.stop()
 	}
 }
 
@@ -128,6 +144,7 @@ func (s *Service) awaitDisk() {
 
 func (p *session) requestBatch(batch []message.EntrySummary, batchSize int) {
 	request := &message.RecordBatchRequest{Bulk: p.chooseBulk(batchSize)}
+	p.requestedCount += len(batch)
 	for _, entry := range batch {
 		request.Keys = append(request.Keys, entry.Key)
 	}
@@ -150,41 +167,66 @@ func unwrapBatch(reply message.Message) (*message.RecordBatch, error) {
 	return nil, rpc.ErrUnexpectedReply
 }
 
-// storeBatch requeues the records that the reply omits, since records can grow after they are
-// advertised. Each reply must have one record at least.
+// storeBatch requeues the keys after the last record of the reply, since records can grow after
+// they are advertised.
 func (p *session) storeBatch(requested []message.EntrySummary, records []*record.Record) error {
-	if len(records) == 0 || len(records) > len(requested) {
-		return fmt.Errorf("%w: %d records for %d advertised keys", ErrInvalidReply, len(records), len(requested))
+	if len(records) == 0 {
+		return p.skipRecords(len(requested))
 	}
-	for index, r := range records {
-		if err := p.storeRecord(requested[index], r); err != nil {
-			return err
+	var newer []*record.Record
+	skippedCount := 0
+	for _, r := range records {
+		supplied := message.EntrySummary{Key: r.Key(), Version: r.Version()}
+		index := slices.IndexFunc(requested, func(entry message.EntrySummary) bool { return entry.Key == supplied.Key })
+		switch {
+		case index < 0:
+			return fmt.Errorf("%w: key %s is out of order or was not requested", ErrInvalidReply, supplied.Key)
+		case supplied.Version.Compare(requested[index].Version) < 0:
+			skippedCount++
+		case !p.isStored(supplied):
+			newer = append(newer, r)
 		}
+		skippedCount, requested = skippedCount+index, requested[index+1:]
 	}
-	if p.result.FetchedCount > maxFetchedCount {
-		return fmt.Errorf("%w: more than %d records", ErrWorkLimit, maxFetchedCount)
+	if err := p.skipRecords(skippedCount); err != nil {
+		return err
 	}
-	p.missing = append(p.missing, requested[len(records):]...)
+	p.missing = append(p.missing, requested...)
+	return p.storeRecords(newer)
+}
+
+// skipRecords handles requested records that were absent or older, which only a supplier may cause.
+func (p *session) skipRecords(count int) error {
+	if count > 0 && p.Supplier == nil {
+		return fmt.Errorf("%w: %d advertised records are absent or older", ErrInvalidReply, count)
+	}
+	p.skippedCount += count
 	return nil
 }
 
-func (p *session) storeRecord(advertised message.EntrySummary, r *record.Record) error {
-	supplied := message.EntrySummary{Key: r.Key(), Version: r.Version()}
-	if supplied.Key != advertised.Key || supplied.Version.Compare(advertised.Version) < 0 {
-		return fmt.Errorf("%w: record does not match advertised key %s, sequence %d", ErrInvalidReply, advertised.Key, advertised.Version.Sequence)
-	}
-	if p.isStored(supplied) {
-		return nil
-	}
-	if err := r.Verify(p.networkID); err != nil {
+func (p *session) storeRecords(records []*record.Record) error {
+	if err := record.VerifyAll(records, p.networkID); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidReply, err)
 	}
-	if !p.host.AcceptRecord(r) {
-		return fmt.Errorf("%w: key %s", ErrRejected, supplied.Key)
+	for _, r := range records {
+		if !p.host.AcceptRecord(r) {
+			return fmt.Errorf("%w: key %s", ErrRejected, r.Key())
+		}
+		if _, err := p.store.Put(r); err != nil {
+			return err
+		}
+		p.result.FetchedCount++
 	}
-	if _, err := p.store.Put(r); err != nil {
-		return err
+	return nil
+}
+
+func (p *session) checkSkippedCount() error {
+	limit := maxUnconfirmedCount
+	if p.Supplier != nil {
+		limit = maxUnsuppliedCount
 	}
-	p.result.FetchedCount++
+	if p.skippedCount > limit {
+		return fmt.Errorf("%w: %d, limit is %d", ErrUnconfirmed, p.skippedCount, limit)
+	}
 	return nil
 }

@@ -1,11 +1,14 @@
 // Package reconcile copies to the local store whatever an untrusted source holds beyond it. A
 // session descends the Merkle trees of both stores where they differ, and fetches the records
-// that are newer at the source.
+// that are newer at the source. A merge runs sessions with a quorum of a group.
 package reconcile
 
 import (
 	"crypto/sha256"
 	"errors"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
@@ -25,6 +28,10 @@ var (
 	ErrRejected = errors.New("record rejected by the host")
 	// ErrWorkLimit means that the source caused more work than one session allows.
 	ErrWorkLimit = errors.New("session exceeded its work limit")
+	// ErrUnconfirmed means that the source advertised too many records that others do not hold.
+	ErrUnconfirmed = errors.New("too many unconfirmed records")
+	// ErrSupplier wraps the failure of a request to Session.Supplier.
+	ErrSupplier = errors.New("supplier failed")
 )
 
 // Scope is opaque to this package. It is sent with each summary request.
@@ -35,6 +42,14 @@ type Session struct {
 	Source ring.Contact
 	Scope  Scope
 	Prefix keyspace.Prefix
+	// Supplier, if set, is asked for the records that Source advertises. So the session stores only
+	// records that two peers hold, and skips the others.
+	Supplier *ring.Contact
+	// MaxRecordCount is the number of requested records at which the session ends with ErrWorkLimit.
+	// It may be exceeded by less than one batch. Zero selects 65,536.
+	MaxRecordCount int
+	// ProgressTimeout, if set, fails the session after so long with few new records in Prefix.
+	ProgressTimeout time.Duration
 }
 
 // Result is the outcome of a session.
@@ -42,7 +57,7 @@ type Result struct {
 	// Grade is the lowest grade that the source gave itself in any reply, or zero after an error.
 	Grade uint8
 	// Err is nil if the store now holds, for the prefix, at least all that the source held when
-	// it first answered. That data is durable after the next Sync of the store.
+	// it first answered, except skipped records. That data is durable after the next Sync.
 	Err error
 	// FetchedCount is the number of records that the session stored, also if it failed.
 	FetchedCount int
@@ -67,11 +82,16 @@ type Service struct {
 	// requestCounts counts the running fetches of each key, over all sessions.
 	requestCounts  map[keyspace.Key]int
 	isAwaitingDisk bool
+	// merges holds the running merges that accept pushed digests.
+	merges        []*merge
+	frozenDigests *lru.Cache[digestKey, *message.FrozenDigest]
 }
 
 // New returns a Service and registers its handlers in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, s *store.Store, networkID [32]byte, host Host) *Service {
 	service := &Service{env: e, transport: t, store: s, networkID: networkID, host: host, requestCounts: map[keyspace.Key]int{}}
+	service.frozenDigests, _ = lru.New[digestKey, *message.FrozenDigest](maxFrozenDigests)
+	rpc.Handle(mux, service.handleFrozenDigest)
 	rpc.Handle(mux, service.handleSummaryRequest)
 	rpc.Handle(mux, service.handleBatchRequest)
 	return service

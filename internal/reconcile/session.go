@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +22,8 @@ const (
 	maxUrgentCallCount = 16
 	// maxBulkCallCount is one more than the transport runs per source, so the next call is ready.
 	maxBulkCallCount = 5
+	// minProgressCount is the number of new records per ProgressTimeout that keep a session alive.
+	minProgressCount = 32
 )
 
 // session is a running pull.
@@ -35,6 +39,8 @@ type session struct {
 	isBulk     bool
 	urgentSize int
 	calls      []*call
+	// cancelProgressTimer is nil without a ProgressTimeout.
+	cancelProgressTimer env.Cancel
 }
 
 // call is a running request, and the records that it asks for.
@@ -44,29 +50,52 @@ type call struct {
 }
 
 // Pull starts a session. Unless it is cancelled, onDone runs once, and never from inside the
-// call to Pull. Each call has a timeout, but the caller must limit the total duration, and must
-// not delete records in the prefix meanwhile.
+// call to Pull. The caller must not delete records in the prefix meanwhile.
 func (s *Service) Pull(options Session, onDone func(Result)) env.Cancel {
-	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}}
-	binary.BigEndian.PutUint64(p.salt[:], s.env.Random().Uint64())
-	s.sessions = append(s.sessions, p)
+	p := s.addSession(options, onDone)
 	p.requestSummary(subtree{prefix: options.Prefix})
 	return p.stop
 }
 
+// addSession returns a session that has not sent a request.
+func (s *Service) addSession(options Session, onDone func(Result)) *session {
+	options.MaxRecordCount = cmp.Or(options.MaxRecordCount, defaultMaxRecordCount)
+	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}}
+	binary.BigEndian.PutUint64(p.salt[:], s.env.Random().Uint64())
+	s.sessions = append(s.sessions, p)
+	if options.ProgressTimeout > 0 {
+		p.watchProgress()
+	}
+	return p
+}
+
+// watchProgress fails a slow session. What it has fetched is kept, so a slow source only delays.
+func (p *session) watchProgress() {
+	countProgress := func() uint64 { return p.countRecords(p.Prefix) + uint64(p.skippedCount) }
+	previousCount := countProgress()
+	p.cancelProgressTimer = env.Repeat(p.env, p.ProgressTimeout, func() {
+		if countProgress() < previousCount+minProgressCount {
+			p.finish(rpc.ErrTimeout)
+		}
+		previousCount = countProgress()
+	})
+}
+
 // advance starts as many calls as the limits allow, and finishes the session if it is complete.
 func (p *session) advance() {
-	for !p.isDone && len(p.calls) < p.getCallLimit() {
+	for !p.isDone && len(p.calls) < p.getCallLimit() && p.requestedCount < p.MaxRecordCount {
 		if !p.startCall() {
 			break
 		}
 	}
 	switch {
-	case p.isDone || len(p.calls) > 0 || len(p.subtrees) > 0 || len(p.missing) > 0:
-	case len(p.deferred) > 0:
-		p.startHedgeTimer()
-	default:
+	case p.isDone || len(p.calls) > 0:
+	case len(p.subtrees)+len(p.missing)+len(p.deferred) == 0:
 		p.finish(nil)
+	case p.requestedCount >= p.MaxRecordCount:
+		p.finish(fmt.Errorf("%w: %d records requested, limit is %d", ErrWorkLimit, p.requestedCount, p.MaxRecordCount))
+	case len(p.subtrees)+len(p.missing) == 0:
+		p.startHedgeTimer()
 	}
 }
 
@@ -90,7 +119,7 @@ func (p *session) chooseBulk(replySize int) bool {
 	return p.isBulk
 }
 
-// send calls the source. An error of the call or of handleReply fails the session.
+// send calls the source, or the supplier for records. An error of the call or of handleReply fails the session.
 func (p *session) send(c *call, m message.Message, replySize int, handleReply func(message.Message) error) {
 	options := rpc.CallOptions{Timeout: callTimeout, ReplySize: replySize, Bulk: p.isBulk}
 	if options.Bulk {
@@ -98,13 +127,20 @@ func (p *session) send(c *call, m message.Message, replySize int, handleReply fu
 	}
 	p.calls = append(p.calls, c)
 	p.countRequests(c.entries, 1)
-	c.cancel = p.transport.Call(p.Source, m, options, func(reply message.Message, err error) {
+	peer := p.Source
+	if len(c.entries) > 0 && p.Supplier != nil {
+		peer = *p.Supplier
+	}
+	c.cancel = p.transport.Call(peer, m, options, func(reply message.Message, err error) {
 		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 		p.countRequests(c.entries, -1)
 		if err == nil {
 			err = handleReply(reply)
 		}
-		if err != nil {
+		if err != nil && peer.ID != p.Source.ID {
+			err = fmt.Errorf("%w: %w", ErrSupplier, err)
+		}
+		if err = cmp.Or(err, p.checkSkippedCount()); err != nil {
 			p.finish(err)
 		}
 		p.advance()
@@ -137,6 +173,7 @@ func (p *session) finish(err error) {
 func (p *session) stop() {
 	p.isDone = true
 	p.cancelHedgeTimer.Stop()
+	p.cancelProgressTimer.Stop()
 	for _, c := range p.calls {
 		c.cancel()
 		p.countRequests(c.entries, -1)

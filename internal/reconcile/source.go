@@ -18,7 +18,7 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 		summary.Grade = s.host.GradeSource(request, m.Scope, m.Prefix)
 	}
 	switch {
-	case summary.Grade == 0 || s.fingerprintPrefix(m.Salt, m.Prefix) == m.Digest:
+	case summary.Grade == GradeRefused || s.fingerprintPrefix(m.Salt, m.Prefix) == m.Digest:
 	case store.IsLeaf(m.Prefix, s.countRecords(m.Prefix)):
 		summary.Entries = s.summarizeEntries(m)
 	default:
@@ -54,7 +54,10 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 	var batch message.RecordBatch
 	var batchSize uint32
 	for _, key := range m.Keys {
-		entry, _ := s.store.Lookup(key)
+		entry, exists := s.store.Lookup(key)
+		if !exists {
+			continue
+		}
 		if batchSize += entry.Size; batchSize > maxBatchSize {
 			break
 		}

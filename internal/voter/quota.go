@@ -35,8 +35,8 @@ func DefaultLimits() Limits {
 	return Limits{MaxRecordCount: 256 << 10, MaxByteCount: 256 << 20, FreeRate: 20 << 10, FreeBurst: 64 << 20}
 }
 
-// computeFill returns the usage of a range as a share of the nearer hard cap.
-func (l Limits) computeFill(recordCount, byteCount uint64) float64 {
+// ComputeFill returns the usage of a range as a share of the nearer hard cap.
+func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 

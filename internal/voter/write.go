@@ -82,7 +82,7 @@ func (v *Voter) checkQuota(seat Seat, write *message.Write, planned change) (mes
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
-	fill := v.quota.limits.computeFill(v.store.Usage(seat.Config.Prefix))
+	fill := v.quota.limits.ComputeFill(v.store.Usage(seat.Config.Prefix))
 	if planned.addsKey && fill >= 1 || fill >= maxUpdateFill {
 		return message.VoteFull, 0
 	}
@@ -95,7 +95,7 @@ func (v *Voter) checkQuota(seat Seat, write *message.Write, planned change) (mes
 
 // applyChange verifies and stores the planned records, and notifies their subscribers.
 func (v *Voter) applyChange(seat Seat, planned change) message.VoteStatus {
-	if slices.ContainsFunc(planned.records, func(r *record.Record) bool { return r.Verify(v.networkID) != nil }) {
+	if record.VerifyAll(planned.records, v.networkID) != nil {
 		return message.VoteInvalid
 	}
 	for _, r := range planned.records {

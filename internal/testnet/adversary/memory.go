@@ -37,6 +37,8 @@ type memory struct {
 	// updates of other members.
 	oldReplies map[message.Kind][]message.Message
 	oldUpdates []*message.Update
+	// recordPool is nil until a tactic needs it.
+	recordPool *recordPool
 }
 
 func newMemory() memory {

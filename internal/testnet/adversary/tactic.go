@@ -38,6 +38,8 @@ var allTactics = []*tactic{
 	{strategy: "deny_existence", name: "absence_vote", onReply: voteAbsent},
 	{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite},
 	{strategy: "corrupt_transfer", name: "omitted_records", onReply: omitRecords},
+	{strategy: "corrupt_transfer", name: "mirrored_digest", onRequest: mirrorDigest, onSend: suppressOwnDigest},
+	{strategy: "corrupt_transfer", name: "injected_records", onRequest: injectRecords, onSend: suppressOwnDigest},
 	{strategy: "corrupt_transfer", name: "downgraded_records", onReply: downgradeRecords},
 	{strategy: "equivocate", name: "mirrored_vote", onRequest: mirrorVotes, onSend: suppressOwnVote},
 	{strategy: "equivocate", name: "conflicting_proposal", onSend: proposeConflictingValues},

@@ -4,20 +4,42 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/reconcile"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
-
-// bestGrade is the grade of a source that has caught up.
-const bestGrade = 2
 
 // omitRecords claims to be a current source, frozen or not as the requester needs, that holds
 // nothing new. It answers at once, so it is among the first sources of every merge.
 func omitRecords(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	_, isSummary := request.Message.(*message.SummaryRequest)
 	if isSummary {
-		request.Reply(&message.Summary{Grade: bestGrade})
+		request.Reply(&message.Summary{Grade: reconcile.GradeRunning})
 	}
 	return isSummary
+}
+
+// mirrorDigest tells each frozen member that the colluder holds exactly what that member holds,
+// so that members which lack a record take the colluders for sources that confirm this.
+func mirrorDigest(c *Colluder, request *rpc.Request) bool {
+	digest, isDigest := request.Message.(*message.FrozenDigest)
+	if !isDigest {
+		return false
+	}
+	s := c.findSeat(digest.Scope.Source)
+	if s == nil || s.config.FindSlot(request.From) < 0 || digest.Grade > reconcile.GradeRunning {
+		return false
+	}
+	// The grade marks the copy, so that two colluders do not mirror each other for ever.
+	mirrored := &message.FrozenDigest{Scope: digest.Scope, Grade: reconcile.GradeRunning + 1, Digest: digest.Digest}
+	c.transport.Send(s.config.Contact(s.config.FindSlot(request.From)), mirrored)
+	c.dispatch(request)
+	return true
+}
+
+func suppressOwnDigest(c *Colluder, to ring.Contact, m message.Message) bool {
+	_, isDigest := m.(*message.FrozenDigest)
+	return isDigest && to.ID != c.key.ID()
 }
 
 // downgradeRecords supplies older, forged or no records for those that the colluder advertised.

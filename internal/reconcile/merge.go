@@ -1,0 +1,167 @@
+package reconcile
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// Grades of a source.
+const (
+	GradeRefused = iota
+	// GradeRestarted is a member that has not caught up since it started.
+	GradeRestarted
+	GradeRunning
+)
+
+// digestTimeout is how long a merge waits for pushed digests before it asks the sources.
+const digestTimeout = 500 * time.Millisecond
+
+// Merge describes a merge of the state of enough members of one configuration.
+type Merge struct {
+	Sources    *ring.Config
+	BuildScope func() Scope
+	Prefix     keyspace.Prefix
+	Threshold  int
+	// WaitsForAll takes every record of every source, and gives the remaining members Grace after
+	// the threshold is reached.
+	WaitsForAll bool
+	// AreSourcesFrozen accepts pushed digests. They may be old, so the state that the merge needs
+	// must have been final when the sources sent them.
+	AreSourcesFrozen bool
+	// Grace is the extra wait for running sources.
+	Grace           time.Duration
+	ProgressTimeout time.Duration
+	// ComputeRetryDelay returns the backoff after the given number of earlier failures of a source.
+	ComputeRetryDelay func(failureCount int) time.Duration
+}
+
+// merge is a running Merge.
+type merge struct {
+	*Service
+	Merge
+	confirmation
+	onDone func()
+	isDone bool
+	// cancels holds the session or timer of each source.
+	cancels []env.Cancel
+	// requested are the sources that were asked. Those in compared have been compared completely,
+	// and those in running had GradeRunning then.
+	requested, compared, running        ring.Slots
+	cancelDigestTimer, cancelGraceTimer env.Cancel
+}
+
+// Merge calls onDone once the store holds every record that options.Threshold sources held,
+// except records that were provably never saved. Restarted sources count only after
+// options.Grace. onDone never runs from inside the call.
+func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
+	size := options.Sources.Size()
+	j := &merge{Service: s, Merge: options, confirmation: newConfirmation(size), onDone: onDone, cancels: make([]env.Cancel, size)}
+	if !options.AreSourcesFrozen {
+		j.requestSources(options.Sources.AllSlots())
+		return j.stop
+	}
+	s.merges = append(s.merges, j)
+	j.cancelDigestTimer = s.env.After(0, func() {
+		j.cancelDigestTimer = s.env.After(digestTimeout, func() { j.requestSources(options.Sources.AllSlots()) })
+		j.advance()
+	})
+	return j.stop
+}
+
+// requestSources starts a session with each of slots that still needs its first one.
+func (j *merge) requestSources(slots ring.Slots) {
+	for slot := range (slots &^ j.requested &^ j.compared).All() {
+		j.compareSource(slot, 0)
+	}
+}
+
+func (j *merge) describeSession(slot int) Session {
+	return Session{Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix, ProgressTimeout: j.ProgressTimeout}
+}
+
+func (j *merge) compareSource(slot, failureCount int) {
+	j.resetSource(slot)
+	j.requested = j.requested.With(slot)
+	p := j.addSession(j.describeSession(slot), func(result Result) {
+		if errors.Is(result.Err, ErrUnconfirmed) {
+			j.overflowed = j.overflowed.With(slot)
+		}
+		if result.Err == nil {
+			j.markCompared(slot, result.Grade)
+		} else {
+			j.retrySource(slot, failureCount)
+		}
+		j.advance()
+	})
+	if !j.WaitsForAll {
+		p.shouldFetch = func(entry message.EntrySummary) bool { return j.confirmRecord(slot, entry) }
+	}
+	p.requestSummary(subtree{prefix: j.Prefix})
+	j.cancels[slot] = p.stop
+}
+
+func (j *merge) retrySource(slot, failureCount int) {
+	delay := j.ComputeRetryDelay(failureCount)
+	if j.overflowed.Has(slot) {
+		delay = overflowRetryDelay
+	}
+	j.cancels[slot] = j.env.After(delay, func() { j.compareSource(slot, failureCount+1) })
+}
+
+// resetSource stops the work on a source and forgets what it has said.
+func (j *merge) resetSource(slot int) {
+	j.cancels[slot].Stop()
+	j.compared, j.running = j.compared.Without(slot), j.running.Without(slot)
+	j.forgetAdvertisements(slot)
+}
+
+func (j *merge) markCompared(slot int, grade uint8) {
+	j.compared = j.compared.With(slot)
+	if grade >= GradeRunning {
+		j.running = j.running.With(slot)
+	}
+}
+
+// advance takes the steps that a digest or the end of a session can enable.
+func (j *merge) advance() {
+	if j.isDone {
+		return
+	}
+	if j.AreSourcesFrozen {
+		// While the other sources can still reach the threshold, a difference is not worth a session.
+		if differing := j.compareDigests(); differing.Count() > j.Sources.Size()-j.Threshold {
+			j.requestSources(differing)
+		}
+	}
+	if (j.compared | j.overflowed).Count() < j.Threshold {
+		return
+	}
+	merged := j.listMergedSources()
+	if (merged&j.running).Count() >= j.Threshold && (!j.WaitsForAll || merged == j.Sources.AllSlots()) {
+		j.finish()
+		return
+	}
+	if merged.Count() >= j.Threshold && j.cancelGraceTimer == nil {
+		j.cancelGraceTimer = j.env.After(j.Grace, j.finish)
+	}
+	j.startForcedFetches()
+}
+
+func (j *merge) finish() {
+	j.stop()
+	j.onDone()
+}
+
+func (j *merge) stop() {
+	j.isDone = true
+	for _, cancel := range slices.Concat(j.cancels, j.cancelFetches, []env.Cancel{j.cancelDigestTimer, j.cancelGraceTimer, j.cancelForceTimer}) {
+		cancel.Stop()
+	}
+	j.merges = slices.DeleteFunc(j.merges, func(other *merge) bool { return other == j })
+}
