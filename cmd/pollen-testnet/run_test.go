@@ -4,12 +4,16 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/assert"
@@ -88,4 +92,40 @@ func TestChildrenEndWithTheRunner(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRunOnSeveralMachines(t *testing.T) {
+	t.Parallel()
+	// Each machine has a loopback address of its own, outside the emulated address plan.
+	const machineCount, peerCount = 3, 32
+	directory, hosts, start := t.TempDir(), "", time.Now().Add(2*time.Second)
+	for index := range machineCount {
+		hosts += fmt.Sprintf("127.255.%d.%d:3000\n", os.Getpid()%256, index+1)
+	}
+	hostsPath := filepath.Join(directory, "hosts")
+	require.NoError(t, os.WriteFile(hostsPath, []byte(hosts), 0o600))
+	buildCommand := func(index int) []string {
+		return []string{
+			testnetPath, "run", "testdata/machines.toml", "--hosts", hostsPath, "--index", strconv.Itoa(index),
+			"--dir", filepath.Join(directory, strconv.Itoa(index)), "--start", start.Format(time.RFC3339),
+		}
+	}
+	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, buildCommand(machineCount)[1:]...), "--index is 3, expected 0 to 2")
+	workers := []*exec.Cmd{startInBackground(t, buildCommand(1)...), startInBackground(t, buildCommand(2)...)}
+	runAndExpect(t, 0, testnetPath, buildCommand(0)[1:]...)
+	for _, worker := range workers {
+		require.NoError(t, worker.Wait())
+	}
+
+	var report struct {
+		AuditedKeys int `json:"audited_keys"`
+		Setup       struct {
+			PreloadedVersions int `json:"preloaded_versions"`
+		}
+	}
+	data, err := os.ReadFile(filepath.Join(directory, "0", "report.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &report))
+	assert.Equal(t, 3*peerCount, report.Setup.PreloadedVersions)
+	assert.GreaterOrEqual(t, report.AuditedKeys, 3*peerCount)
 }
