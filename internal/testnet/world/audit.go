@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"sync"
 	"time"
 )
 
@@ -10,6 +11,8 @@ import (
 const (
 	peersPerAuditLookup = 16
 	minAuditLookups     = 16
+	// maxAuditWait is how long one key may hold up the next, so that the audit of a failed network ends.
+	maxAuditWait = time.Second
 )
 
 // auditKeys reads every key that was written after the preload, and a sample of the others. Each
@@ -29,9 +32,21 @@ func (d *driver) auditKeys(onDone func()) {
 	d.measured.AuditedKeys = len(keys)
 	d.logProgress("auditing %d keys", len(keys))
 	deadline := d.backend.Now() + d.scenario.Expect.AuditTimeout
+	pendingCount := len(keys) + 1
+	countDone := func() {
+		if pendingCount--; pendingCount == 0 {
+			onDone()
+		}
+	}
 	runWorkers(len(keys), max(1, minAuditLookups/d.shard.WorkerCount(), len(d.clients)/peersPerAuditLookup), func(index int, next func()) {
-		d.auditKey(keys[index], deadline, next)
-	}, onDone)
+		next = sync.OnceFunc(next)
+		cancel := d.backend.After(maxAuditWait, next)
+		d.auditKey(keys[index], deadline, func() {
+			cancel()
+			next()
+			countDone()
+		})
+	}, countDone)
 }
 
 func (d *driver) auditKey(k *key, deadline time.Duration, onDone func()) {
