@@ -55,6 +55,7 @@ type Client struct {
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
 	latestReads map[keyspace.Key]*read
+	hotKeys     *hotKeyTable
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts       map[keyspace.Key][]*put
 	watchCount int
@@ -63,7 +64,7 @@ type Client struct {
 // NewClient returns a Client. It handles no requests, so it leaves the mux unchanged.
 func NewClient(e env.Env, t rpc.Transport, _ *rpc.Mux, network *ring.Network, router *Router) *Client {
 	return &Client{
-		env: e, transport: t, network: network, router: router, cache: newVersionCache(),
+		env: e, transport: t, network: network, router: router, cache: newVersionCache(), hotKeys: newHotKeyTable(),
 		reads:  semaphore{env: e, capacity: maxRunningReads},
 		writes: semaphore{env: e, capacity: maxRunningWriteBytes},
 		puts:   map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},

@@ -26,12 +26,16 @@ type waiter struct {
 // Get calls began. It waits for the previous read of key, for at most half of timeout.
 func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 	latest := c.latestReads[key]
-	if latest != nil && !latest.hasBegun() && len(latest.waiters) < maxReadWaiters {
+	if latest != nil && !latest.hasAsked() && len(latest.waiters) < maxReadWaiters {
 		return latest
 	}
 	r := c.startRead(key, nil)
-	if latest != nil && latest.hasBegun() {
-		r.previous, r.previousDueAt = &latest.call, min(latest.startedAt+maxPreviousWait, c.env.Now()+timeout/2)
+	if latest != nil && latest.hasAsked() {
+		wait := maxPreviousWait
+		if c.isHot(key) {
+			wait = hotReadInterval
+		}
+		r.previous, r.previousDueAt = &latest.call, min(latest.startedAt+wait, c.env.Now()+timeout/2)
 	}
 	c.latestReads[key] = r
 	r.addCleanup(func() {
@@ -41,6 +45,9 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 	})
 	return r
 }
+
+// hasAsked reports whether r may have sent a query to a member or an aggregator.
+func (r *read) hasAsked() bool { return r.hasBegun() || r.isAggregated }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
 func (r *read) addWaiter(timeout time.Duration, onDone func(GetResult)) env.Cancel {
@@ -76,10 +83,10 @@ func (r *read) awaitTurn(target *route, onReady func()) {
 	previous := r.previous
 	r.previous = nil
 	if previous == nil || previous.isDone {
-		r.awaitBurstTurn(target, onReady)
+		r.awaitMemberTurn(target, onReady)
 		return
 	}
-	r.awaitCall(previous, r.previousDueAt, func() { r.awaitBurstTurn(target, onReady) })
+	r.awaitCall(previous, r.previousDueAt, func() { r.awaitMemberTurn(target, onReady) })
 }
 
 // awaitCall runs onResume once, after other has ended or at dueAt.

@@ -72,6 +72,10 @@ func (c *call) send(a assignment) time.Duration {
 }
 
 func (x *exchange) handleReply(reply message.Message, err error) {
+	if _, isHot := reply.(*message.KeyHot); isHot {
+		x.noteHotKey()
+		return
+	}
 	if batch, isBatch := reply.(*message.BallotBatch); isBatch && len(batch.Sets) > 0 {
 		x.addBatch(batch)
 	} else if !x.addBallot(reply) {

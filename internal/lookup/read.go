@@ -54,6 +54,8 @@ type read struct {
 	// previous, unless it is nil, is the read of the same key that delays this one until previousDueAt.
 	previous      *call
 	previousDueAt time.Duration
+	// hasHint is set once a member has called the key hot, and isAggregated once an aggregator was asked.
+	hasHint, isAggregated bool
 
 	// complete is the newest record with a value, and pruned the newest without one.
 	complete, pruned candidate
@@ -171,6 +173,15 @@ func listAtMost(t *tally, version record.Version) ring.Slots {
 	})
 }
 
+// hasExpired reports whether more members of t than can be faulty consider r expired.
+func hasExpired(t *tally, r *record.Record) bool {
+	if r.ExpiresAt == 0 {
+		return false
+	}
+	version := r.Version()
+	return t.includesHonestMember(t.filter(func(vote *message.Vote) bool { return vote.Version == version && vote.Expired }))
+}
+
 // decide applies the read rule to t, and reports whether that ended the call.
 func (r *read) decide(t *tally) bool {
 	// A concurrent operation of this client may have raised the floor.
@@ -178,8 +189,7 @@ func (r *read) decide(t *tally) bool {
 	floor := r.cache.getFloor(r.key)
 	for index, held := range []candidate{r.complete, r.pruned} {
 		agreeing := listAtMost(t, held.version)
-		isExpired := held.record != nil && held.record.ExpiresAt != 0 &&
-			t.includesHonestMember(t.filter(func(vote *message.Vote) bool { return vote.Version == held.version && vote.Expired }))
+		isExpired := held.record != nil && hasExpired(t, held.record)
 		if !t.isQuorum(agreeing) || held.version.Compare(floor) < 0 || index > 0 && !isExpired {
 			continue
 		}

@@ -20,6 +20,10 @@ type tally struct {
 	wasTarget bool
 }
 
+func newTally(proven *route) *tally {
+	return &tally{route: proven, votes: make([]message.Vote, proven.config.Size())}
+}
+
 // add counts the vote of voter if it is a member. An acknowledgement is final, and of two
 // versions the lower one stays: both were current at some time during the call.
 func (t *tally) add(voter identity.ID, vote message.Vote) {
@@ -68,7 +72,7 @@ func (c *call) findTally(ref ring.Ref) *tally {
 }
 
 func (c *call) addTally(proven *route) *tally {
-	t := &tally{route: proven, votes: make([]message.Vote, proven.config.Size())}
+	t := newTally(proven)
 	c.tallies = append(c.tallies, t)
 	return t
 }

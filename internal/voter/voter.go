@@ -42,6 +42,7 @@ type Voter struct {
 
 	quota         quota
 	forwarding    forwardingLoad
+	reads         readMeter
 	subscriptions subscriptionTable
 }
 
@@ -61,6 +62,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 func (v *Voter) SetLimits(limits Limits) { v.quota.limits = limits }
 
 func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
+	if !read.IsForwarded() && v.shedHotRead(request, read.Key) {
+		return
+	}
 	vote, stored := v.voteOnRead(read)
 	v.sendVote(request, read, vote, stored)
 	v.forward(request, read, read.Key)

@@ -1,0 +1,137 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// attestationSize is the usual size of an Attestation without its record, in bytes.
+	attestationSize = 3200
+	// maxPendingNonces limits the unanswered requests for one key, whatever the upload limit.
+	maxPendingNonces = 128
+	// maxAggregatedKeys limits the pairs of key and tier for which a peer keeps a record.
+	maxAggregatedKeys = 64
+	// aggregationPercent is the share of the upload limit that a peer spends as an aggregator.
+	aggregationPercent = 75
+	// maxRefusalDelay is the length of the upload queue above which even refusals are omitted.
+	maxRefusalDelay = 700 * time.Millisecond
+)
+
+var (
+	// batchIntervals holds the shortest time between two batches of one key.
+	batchIntervals = [...]time.Duration{message.TierRoot: 300 * time.Millisecond, message.TierLeaf: 350 * time.Millisecond}
+	// maxBacklogs holds the accepted work, or the upload queue, above which requests are refused.
+	// A peer that is in both tiers gives priority to its work as a root.
+	maxBacklogs = [...]time.Duration{message.TierRoot: 550 * time.Millisecond, message.TierLeaf: 350 * time.Millisecond}
+)
+
+// aggregator serves the readers of hot keys with one attestation for each batch of requests.
+type aggregator struct {
+	*Client
+	// byteRate is the upload budget in bytes per second. busyUntil is when the accepted work ends at that rate.
+	byteRate  int
+	busyUntil time.Duration
+	batchers  *simplelru.LRU[batcherKey, *batcher]
+}
+
+type batcherKey struct {
+	key  keyspace.Key
+	tier message.Tier
+}
+
+// batcher serves the requests for one key in one tier.
+type batcher struct {
+	*nonceQueue
+	// answered is the latest attestation that was passed on, and recipients are its receivers.
+	answered   *message.Attestation
+	recipients []identity.ID
+}
+
+// ServeAggregation registers in mux the handler with which the peer acts as an aggregator, within
+// a share of uploadLimit bytes per second.
+func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
+	// The constructor fails only for a size below 1.
+	batchers, _ := simplelru.NewLRU[batcherKey, *batcher](maxAggregatedKeys, nil)
+	a := &aggregator{Client: c, byteRate: max(uploadLimit/100*aggregationPercent, 1), batchers: batchers}
+	rpc.Handle(mux, a.handleRequest)
+}
+
+func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {
+	if max(a.busyUntil-a.env.Now(), a.transport.GetQueueDelay()) > maxBacklogs[m.Tier] {
+		if a.transport.GetQueueDelay() < maxRefusalDelay {
+			request.Reply(&message.AttestAck{})
+		}
+		return
+	}
+	b := a.openBatcher(batcherKey{m.Key, m.Tier})
+	switch {
+	case isBlob(b.held):
+		a.chargeBytes(recordReplySize + len(b.held.Value))
+		request.Reply(&message.Attestation{Record: b.held})
+	case len(b.pending) >= maxPendingNonces:
+		request.Reply(&message.AttestAck{})
+	default:
+		a.chargeBytes(attestationSize)
+		request.Reply(&message.AttestAck{Accepted: true})
+		var cancelTimeout env.Cancel
+		withdraw := b.addNonce(m.Nonce, func(result attested, path []ring.Hash) {
+			cancelTimeout()
+			a.sendAttestation(b, request, result, path)
+		})
+		cancelTimeout = a.env.After(attestTimeout, withdraw)
+	}
+}
+
+func (a *aggregator) chargeBytes(byteCount int) {
+	a.busyUntil = max(a.busyUntil, a.env.Now()) + time.Duration(byteCount)*time.Second/time.Duration(a.byteRate)
+}
+
+func (a *aggregator) openBatcher(id batcherKey) *batcher {
+	b, found := a.batchers.Get(id)
+	if !found {
+		b = &batcher{nonceQueue: a.newQueue(id)}
+		a.batchers.Add(id, b)
+	}
+	return b
+}
+
+func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
+	if id.tier == message.TierLeaf {
+		return a.newUpstreamQueue(id.key, message.TierRoot, batchIntervals[id.tier])
+	}
+	q := &nonceQueue{Client: a.Client, key: id.key, interval: batchIntervals[id.tier]}
+	q.fetch = func(home *route, root ring.Hash, onDone func(attested)) env.Cancel {
+		a.chargeBytes(home.config.Size() * signRequestSize)
+		return a.collectAttestation(home, id.key, root, q.held, onDone)
+	}
+	return q
+}
+
+// sendAttestation answers request, whose nonce has path within its batch. A sender's newest
+// request covers its older ones, so each sender gets one copy.
+func (a *aggregator) sendAttestation(b *batcher, request *rpc.Request, result attested, path []ring.Hash) {
+	if b.answered != result.Attestation {
+		b.answered, b.recipients = result.Attestation, nil
+	}
+	if slices.Contains(b.recipients, request.From) {
+		a.chargeBytes(-attestationSize)
+		return
+	}
+	b.recipients = append(b.recipients, request.From)
+	reply := &message.Attestation{Path: slices.Concat(path, result.Path), Sets: result.Sets}
+	if getVersion(result.record).Compare(request.Message.(*message.AttestRequest).Known) > 0 {
+		reply.Record = result.record
+		a.chargeBytes(len(result.record.Value))
+	}
+	request.Reply(reply)
+}

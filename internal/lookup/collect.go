@@ -1,0 +1,204 @@
+package lookup
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// signRequestSize is the approximate size of one SignRequest on the wire, in bytes.
+	signRequestSize = 140
+	// signRetryDelay is the time after which the members without a useful vote are asked once more.
+	signRetryDelay = 400 * time.Millisecond
+	// Of the members whose vote needs a newer record or configuration, one in sourceStep is asked for it.
+	sourceStep = 6
+)
+
+// signedTally is a tally with the signature of each vote.
+type signedTally struct {
+	*tally
+	signatures [ring.MaxGroupSize]identity.Signature
+}
+
+// collection is the work of a root aggregator on one batch: it has the members sign the root.
+type collection struct {
+	*Client
+	target *route
+	key    keyspace.Key
+	root   ring.Hash
+	// address is the local peer's, or zero.
+	address netip.AddrPort
+	// complete is the newest verified record with a value, and pruned the newest without one.
+	complete, pruned *record.Record
+	onDone           func(attested)
+
+	tallies []*signedTally
+	// ballots holds the latest reply of each slot of target, or nil.
+	ballots [ring.MaxGroupSize]*message.SignedBallot
+	// newerVoteCount counts votes above complete, and unprovenVoteCount those in unknown configurations.
+	newerVoteCount, unprovenVoteCount int
+	isDone                            bool
+	cleanups                          []env.Cancel
+}
+
+// collectAttestation passes an attestation of key that covers root to onDone, unless the members
+// of target fail to give one in two attempts. held is a verified, unpruned record or nil.
+func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
+	x := &collection{Client: c, target: target, key: key, root: root, complete: held, onDone: onDone}
+	x.address = c.findRootAddress(key, target.config.Prefix)
+	for slot := range target.config.Members {
+		x.askMember(slot, false)
+	}
+	x.cleanups = append(x.cleanups, c.env.After(signRetryDelay, x.askAgain))
+	return x.stop
+}
+
+// askAgain asks the members that have no useful vote, and suspects the route if almost none answered.
+func (x *collection) askAgain() {
+	for slot := range x.target.config.Members {
+		if x.ballots[slot] == nil || x.isNewer(slot) {
+			x.askMember(slot, x.isNewer(slot))
+		}
+	}
+	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.includesHonestMember(t.voted) }) && x.retryBudget.isAvailable(x.env.Now()) {
+		x.retryBudget.charge(x.env.Now(), maxRefreshRequests)
+		x.cleanups = append(x.cleanups, x.router.startSearch(x.key, searchOptions{confirmationCount: refreshConfirmations}, func(*route, error) {}))
+	}
+}
+
+// findRootAddress returns the address under which the local peer is a root aggregator of key, or zero.
+func (c *Client) findRootAddress(key keyspace.Key, home keyspace.Prefix) netip.AddrPort {
+	for _, tierKey := range listTierKeys(key, home, message.TierRoot) {
+		if group := c.router.findRoute(tierKey); group != nil {
+			if slot := group.config.FindSlot(c.transport.Self()); slot >= 0 {
+				return group.config.Members[slot].Address
+			}
+		}
+	}
+	return netip.AddrPort{}
+}
+
+func (x *collection) stop() {
+	x.isDone = true
+	for _, cancel := range x.cleanups {
+		cancel()
+	}
+}
+
+func (x *collection) isNewer(slot int) bool {
+	return x.ballots[slot] != nil && x.ballots[slot].Version.Compare(getVersion(x.complete)) > 0
+}
+
+func (x *collection) askMember(slot int, withRecord bool) {
+	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, WantValue: withRecord, Known: getVersion(x.complete)}
+	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
+	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(ballot *message.SignedBallot, err error) {
+		if err == nil {
+			x.handleBallot(slot, ballot)
+		}
+	}))
+}
+
+func (x *collection) handleBallot(slot int, ballot *message.SignedBallot) {
+	isFirst := x.ballots[slot] == nil
+	x.ballots[slot] = ballot
+	x.addRecord(ballot.Record)
+	if isFirst && x.isNewer(slot) {
+		if x.newerVoteCount++; x.newerVoteCount%sourceStep == 1 {
+			x.askMember(slot, true)
+		}
+	}
+	if isFirst && x.router.table.findRef(ballot.Ref) == nil {
+		if x.unprovenVoteCount++; x.unprovenVoteCount%sourceStep == 0 {
+			x.fetchConfiguration(slot)
+		}
+	}
+	x.addVote(slot)
+	x.finishIfAttested()
+}
+
+// fetchConfiguration asks a member for the configuration of its vote, and then counts all votes again.
+func (x *collection) fetchConfiguration(slot int) {
+	x.router.fetch(x.target.config.Contact(slot), x.key, &x.ballots[slot].Ref, func(_ *route, err error) {
+		if err != nil || x.isDone {
+			return
+		}
+		for other, ballot := range x.ballots {
+			if ballot != nil {
+				x.addVote(other)
+			}
+		}
+		x.finishIfAttested()
+	})
+}
+
+func (x *collection) finishIfAttested() {
+	if result, found := x.findResult(); found {
+		x.stop()
+		x.onDone(result)
+	}
+}
+
+func (x *collection) addRecord(attachment *record.Record) {
+	held := &x.complete
+	if attachment != nil && attachment.Pruned {
+		held = &x.pruned
+	}
+	if getVersion(attachment).Compare(getVersion(*held)) > 0 && getEra(attachment) <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
+		*held = attachment
+	}
+}
+
+// addVote counts the first authentic vote of a member in each proven configuration.
+func (x *collection) addVote(slot int) {
+	ballot := x.ballots[slot]
+	voter, proven := x.target.config.Members[slot].ID, x.router.table.findRef(ballot.Ref)
+	if proven == nil || !ballot.Ref.Prefix.Contains(x.key) || !voter.Verify(ballot.EncodeForSigning(x.network.ID, x.key, x.root), ballot.Signature) {
+		return
+	}
+	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.config.Ref == ballot.Ref })
+	if index < 0 {
+		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{tally: newTally(proven)})
+	}
+	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 && !t.voted.Has(ownSlot) {
+		t.add(voter, ballot.Vote)
+		t.signatures[ownSlot] = ballot.Signature
+	}
+}
+
+func (x *collection) findResult() (attested, bool) {
+	if isBlob(x.complete) {
+		return attested{Attestation: &message.Attestation{}, record: x.complete}, true
+	}
+	for _, t := range x.tallies {
+		for _, held := range []*record.Record{x.complete, x.pruned} {
+			if t.isQuorum(t.voted) && isAttested(t.tally, held) {
+				return attested{t.buildAttestation(getVersion(held)), held, t.tally}, true
+			}
+		}
+	}
+	return attested{}, false
+}
+
+// buildAttestation returns the signed votes for version or an older one.
+func (t *signedTally) buildAttestation(version record.Version) *message.Attestation {
+	var sets []message.SignedVoteSet
+	for slot := range listAtMost(t.tally, version).All() {
+		index := slices.IndexFunc(sets, func(set message.SignedVoteSet) bool { return set.Vote == t.votes[slot] })
+		if index < 0 {
+			index, sets = len(sets), append(sets, message.SignedVoteSet{Vote: t.votes[slot]})
+		}
+		set := &sets[index]
+		set.Voters, set.Signatures = set.Voters.With(slot), append(set.Signatures, t.signatures[slot])
+	}
+	return &message.Attestation{Sets: sets}
+}

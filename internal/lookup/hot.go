@@ -1,0 +1,114 @@
+package lookup
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// maxHotKeys limits the keys for which a client remembers an aggregator.
+	maxHotKeys = 64
+	// After a KeyHot reply, a read asks an aggregator once it is hintDelay old, plus
+	// hintDelayPerVote for each vote that it has. So a false hint rarely costs anything.
+	hintDelay        = 250 * time.Millisecond
+	hintDelayPerVote = 10 * time.Millisecond
+	// For hotLifetime after an attestation, reads go to an aggregator first. A key that is already
+	// hot stays so only if the path has minCrowdPathLength hashes, which shows other readers.
+	hotLifetime        = 10 * time.Second
+	minCrowdPathLength = 5
+	// fallbackDelay is the time after which such a read asks the members too.
+	fallbackDelay = 2500 * time.Millisecond
+	// hotReadInterval is the shortest time between two overlapping reads of a hot key.
+	hotReadInterval = 450 * time.Millisecond
+)
+
+// hotKey is a key that the client has read through an aggregator.
+type hotKey struct {
+	*nonceQueue
+	// hotUntil is when reads go to the members again.
+	hotUntil time.Duration
+}
+
+// hotKeyTable holds the most recent hot keys of a client.
+type hotKeyTable = simplelru.LRU[keyspace.Key, *hotKey]
+
+func newHotKeyTable() *hotKeyTable {
+	// The constructor fails only for a size below 1.
+	table, _ := simplelru.NewLRU[keyspace.Key, *hotKey](maxHotKeys, nil)
+	return table
+}
+
+func (c *Client) isHot(key keyspace.Key) bool {
+	hot, found := c.hotKeys.Peek(key)
+	return found && c.env.Now() < hot.hotUntil
+}
+
+// noteHotKey handles a KeyHot reply. Any member can send one, so the call goes on.
+func (c *call) noteHotKey() {
+	if r, isRead := c.operation.(*read); isRead && !r.hasHint && !r.isDone {
+		r.hasHint = true
+		r.reviewHint()
+	}
+}
+
+func (r *read) reviewHint() {
+	dueAt := r.startedAt + hintDelay + time.Duration(r.target.voted.Count())*hintDelayPerVote
+	switch {
+	case r.isAggregated:
+	case dueAt > r.env.Now():
+		r.addCleanup(r.env.After(dueAt-r.env.Now(), r.reviewHint))
+	default:
+		// More queries in this round would only add to the congestion.
+		r.window = 0
+		r.askAggregator()
+	}
+}
+
+// awaitMemberTurn runs onReady when r may ask the members: late if the key is hot, and else after
+// its turn in a burst.
+func (r *read) awaitMemberTurn(target *route, onReady func()) {
+	if !r.isHot(r.key) {
+		r.awaitBurstTurn(target, onReady)
+		return
+	}
+	r.startedAt = r.env.Now()
+	r.askAggregator()
+	r.addCleanup(r.env.After(fallbackDelay, onReady))
+}
+
+// askAggregator fetches an attestation for a new nonce, and decides r from it.
+func (r *read) askAggregator() {
+	hot, found := r.hotKeys.Get(r.key)
+	if !found {
+		hot = &hotKey{nonceQueue: r.newUpstreamQueue(r.key, message.TierLeaf, hotReadInterval)}
+		r.hotKeys.Add(r.key, hot)
+	}
+	var nonce ring.Hash
+	for offset := 0; offset < len(nonce); offset += 8 {
+		binary.LittleEndian.PutUint64(nonce[offset:], r.env.Random().Uint64())
+	}
+	r.isAggregated = true
+	r.trace.emit(TraceQuery, identity.ID{}, "key is hot, ask an aggregator")
+	r.addCleanup(hot.addNonce(nonce, func(result attested, _ []ring.Hash) {
+		if r.hasHint || len(result.Path) >= minCrowdPathLength {
+			hot.hotUntil = r.env.Now() + hotLifetime
+		}
+		r.offer(result.record)
+		if r.hasBlob() {
+			r.finish(GetResult{Record: r.complete.record})
+		} else {
+			// If the record is below the client's floor, the members decide the read.
+			r.decide(result.tally)
+		}
+	}))
+	if r.hasHint {
+		hot.hotUntil = max(hot.hotUntil, r.env.Now()+fallbackDelay)
+	}
+}

@@ -1,0 +1,115 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+// nonceQueue obtains attestations of one key for many nonces, with one batch per interval. Readers,
+// leaves and roots all use it. A batch covers every unanswered nonce, so it also replaces earlier
+// batches that are late, and failures do not raise the request rate.
+type nonceQueue struct {
+	*Client
+	key      keyspace.Key
+	interval time.Duration
+	// fetch passes an attestation that covers root to onDone, or never calls it. home is a route of key.
+	fetch func(home *route, root ring.Hash, onDone func(attested)) env.Cancel
+	// held is the newest verified, unpruned record, or nil.
+	held *record.Record
+
+	pending []*pendingNonce
+	batches []*nonceBatch
+	// nextBatchAt is the earliest time of the next regular batch. cancelBatch is set while one is scheduled.
+	nextBatchAt time.Duration
+	cancelBatch env.Cancel
+}
+
+type pendingNonce struct {
+	nonce ring.Hash
+	// onDone is nil once the nonce is answered or withdrawn.
+	onDone func(result attested, path []ring.Hash)
+}
+
+func (p *pendingNonce) isDone() bool { return p.onDone == nil }
+
+// nonceBatch is one request for an attestation.
+type nonceBatch struct {
+	nonces []*pendingNonce
+	cancel env.Cancel
+}
+
+// addNonce passes an attestation to onDone, with the path from nonce to the root of its batch.
+// Of the nonces that one attestation answers, the newest is served first.
+func (q *nonceQueue) addNonce(nonce ring.Hash, onDone func(result attested, path []ring.Hash)) env.Cancel {
+	p := &pendingNonce{nonce, onDone}
+	q.pending = append(q.pending, p)
+	if q.cancelBatch == nil {
+		q.scheduleBatch(max(q.nextBatchAt-q.env.Now(), 0))
+	}
+	return func() {
+		p.onDone = nil
+		q.removeFinished()
+	}
+}
+
+// scheduleBatch starts the next batch after delay, whatever the interval.
+func (q *nonceQueue) scheduleBatch(delay time.Duration) {
+	q.cancelBatch.Stop()
+	q.cancelBatch = q.env.After(delay, q.startBatch)
+}
+
+func (q *nonceQueue) startBatch() {
+	q.cancelBatch = nil
+	if len(q.pending) == 0 {
+		return
+	}
+	home := q.router.findRoute(q.key)
+	if home == nil {
+		q.cancelBatch = q.router.startSearch(q.key, searchOptions{}, func(*route, error) { q.scheduleBatch(minBackoff) })
+		return
+	}
+	q.nextBatchAt = q.env.Now() + q.interval
+	batch, leaves := &nonceBatch{nonces: slices.Clone(q.pending)}, make([]ring.Hash, len(q.pending))
+	for index, p := range batch.nonces {
+		leaves[index] = p.nonce
+	}
+	root, paths := buildNonceTree(leaves)
+	q.batches = append(q.batches, batch)
+	batch.cancel = q.fetch(home, root, func(result attested) {
+		if r := result.record; getVersion(r).Compare(getVersion(q.held)) > 0 && !r.Pruned {
+			q.held = r
+		}
+		for index, p := range slices.Backward(batch.nonces) {
+			if onDone := p.onDone; onDone != nil {
+				p.onDone = nil
+				onDone(result, paths[index])
+			}
+		}
+		q.removeFinished()
+	})
+}
+
+// removeFinished forgets the nonces that are done, and cancels the batches that cover no other.
+func (q *nonceQueue) removeFinished() {
+	q.pending = slices.DeleteFunc(q.pending, (*pendingNonce).isDone)
+	q.batches = slices.DeleteFunc(q.batches, func(batch *nonceBatch) bool {
+		if slices.ContainsFunc(batch.nonces, func(p *pendingNonce) bool { return !p.isDone() }) {
+			return false
+		}
+		batch.cancel()
+		return true
+	})
+}
+
+// newUpstreamQueue returns a queue whose batches go to the aggregators of tier.
+func (c *Client) newUpstreamQueue(key keyspace.Key, tier message.Tier, interval time.Duration) *nonceQueue {
+	q := &nonceQueue{Client: c, key: key, interval: interval}
+	q.fetch = (&upstream{nonceQueue: q, tier: tier}).fetchAttestation
+	return q
+}

@@ -1,0 +1,57 @@
+package voter
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// A member opens one NAT mapping to an aggregator every mappingInterval, with a burst of mappingBurst.
+const (
+	mappingInterval = time.Second
+	mappingBurst    = 128
+)
+
+// signer answers root aggregators. One signed vote serves all readers of a batch.
+type signer struct {
+	*Voter
+	key *identity.Key
+	// mappingsEmptyAt is when the leaky bucket of opened NAT mappings is empty.
+	mappingsEmptyAt time.Duration
+}
+
+// ServeSignedVotes registers in mux the handler that signs votes with key; see docs/hot-keys.md.
+func (v *Voter) ServeSignedVotes(mux *rpc.Mux, key *identity.Key) {
+	rpc.Handle(mux, (&signer{Voter: v, key: key}).handleRequest)
+}
+
+func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
+	vote, stored := s.voteOnRead(&m.Read)
+	if vote.Status == message.VoteAbstain {
+		return
+	}
+	signature := s.key.Sign(vote.EncodeForSigning(s.networkID, m.Read.Key, m.Root))
+	request.Reply(&message.SignedBallot{Vote: vote, Signature: signature, Record: stored})
+	if isRelayed := !request.Address.IsValid(); isRelayed && m.Address.IsValid() {
+		s.openMapping(ring.Contact{ID: request.From, Address: m.Address}, s.authority.FindConfig(vote.Ref))
+	}
+}
+
+// openMapping sends one heartbeat to aggregator, which then reaches the member directly. The
+// address is only a claim, so it may be private only if those of the anchors of config are.
+func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
+	now := s.env.Now()
+	if config == nil || config.Anchors() == 0 || s.mappingsEmptyAt-now >= mappingBurst*mappingInterval {
+		return
+	}
+	for slot := range config.Anchors().All() {
+		if !rpc.IsInScope(config.Members[slot].Address.Addr(), aggregator.Address.Addr()) {
+			return
+		}
+	}
+	s.mappingsEmptyAt = max(s.mappingsEmptyAt, now) + mappingInterval
+	s.transport.Send(aggregator, &message.Heartbeat{})
+}
