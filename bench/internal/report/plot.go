@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	plotWidth, plotHeight = 9 * vg.Inch, 6 * vg.Inch
-	panelPadding          = 12
-	columnCount           = 2
+	plotWidth, rowHeight = 9 * vg.Inch, 3 * vg.Inch
+	panelPadding         = 12
+	columnCount          = 2
 	// maxCurvePoints keeps the file small.
 	maxCurvePoints = 200
 	// minPlottedMilliseconds is the left end of the logarithmic axis.
@@ -39,7 +39,11 @@ func (r *Report) EncodePlot() ([]byte, error) {
 		}
 		rows[index/columnCount] = append(rows[index/columnCount], panel)
 	}
-	image := vgsvg.New(plotWidth, plotHeight)
+	return encodePanels(rows)
+}
+
+func encodePanels(rows [][]*plot.Plot) ([]byte, error) {
+	image := vgsvg.New(plotWidth, rowHeight*vg.Length(len(rows)))
 	canvas := draw.New(image)
 	canvas.SetColor(color.White)
 	canvas.Fill(canvas.Path())
@@ -57,19 +61,23 @@ func (r *Report) EncodePlot() ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
+func newPanel(title, xLabel, yLabel string) *plot.Plot {
+	panel, grid := plot.New(), plotter.NewGrid()
+	panel.Title.Text, panel.X.Label.Text, panel.Y.Label.Text = title, xLabel, yLabel
+	panel.Legend.TextStyle.Font.Size = 10
+	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 225}, color.Gray{Y: 225}
+	panel.Add(grid)
+	return panel
+}
+
 func (r *Report) buildPanel(conditionIndex int) (*plot.Plot, error) {
-	panel := plot.New()
-	panel.Title.Text = workload.Conditions[conditionIndex].Name
-	panel.X.Label.Text, panel.Y.Label.Text = "lookup latency, ms", "correct answers, %"
+	panel := newPanel(workload.Conditions[conditionIndex].Name, "lookup latency, ms", "correct answers, %")
 	panel.X.Scale = plot.LogScale{}
 	var ticks plot.ConstantTicks
 	for _, milliseconds := range []float64{30, 100, 300, 1000, 3000, 10000} {
 		ticks = append(ticks, plot.Tick{Value: milliseconds, Label: fmt.Sprint(milliseconds)})
 	}
 	panel.X.Tick.Marker = ticks
-	grid := plotter.NewGrid()
-	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 225}, color.Gray{Y: 225}
-	panel.Add(grid)
 	for index, system := range r.Systems {
 		curve, err := plotter.NewLine(buildCurve(system.Conditions[conditionIndex].Lookups.Latencies, r.Options.Timeout))
 		if err != nil {
@@ -80,7 +88,6 @@ func (r *Report) buildPanel(conditionIndex int) (*plot.Plot, error) {
 			panel.Legend.Add(system.Name, curve)
 		}
 	}
-	panel.Legend.TextStyle.Font.Size = 10
 	panel.X.Min, panel.X.Max, panel.Y.Min, panel.Y.Max = minPlottedMilliseconds, float64(r.Options.Timeout.Milliseconds()), 0, 100
 	return panel, nil
 }
