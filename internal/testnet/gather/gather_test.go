@@ -68,6 +68,10 @@ func makeMeasurements(index int) *report.Measurements {
 		Operations: []report.Operation{{Latency: time.Duration(index+1) * 100 * time.Millisecond, Succeeded: true}},
 		Machine:    []report.Usage{{Elapsed: time.Second, CPUShare: float64(index) / 10}},
 	}
+	m.Produced.Samples = map[string]report.Histogram{"jitter_ms": {float64(index): 1}}
+	if index == 0 {
+		m.Supervisor = []report.Usage{{Elapsed: time.Second, SentBytes: 500}}
+	}
 	m.Ring.FullSize = machineCount
 	for epoch, at := range []time.Duration{-time.Second, time.Minute} {
 		m.Polls = append(m.Polls, report.Poll{Time: at, Peers: 1, Slots: []report.Slot{
@@ -115,6 +119,9 @@ func TestRunMergesAllMachines(t *testing.T) {
 	assert.Equal(t, report.Quantiles{Min: 100, P10: 100, P50: 200, P90: 400, P99: 400, Max: 400}, r.Lookups.Milliseconds)
 	assert.Equal(t, []int{1, 1, 1, 2}, []int{r.Groups.Count, r.Groups.Full, r.Groups.Reconfigurations, r.Groups.MaxColluders})
 	assert.Equal(t, []int{3, 2, 1, 0}, r.Machines.Busiest)
+	row := r.Timeline[0]
+	assert.Equal(t, []report.Number{0.5, 30, 500, 3},
+		[]report.Number{row.MaxColluderShare, row.Machines.CPUPercent.Max, row.Supervisor.UploadBytes, r.Produced.Quantiles["jitter_ms"].Max})
 }
 
 func TestRunAllowsForClockErrorOnlyBetweenMachines(t *testing.T) {

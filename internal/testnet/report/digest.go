@@ -76,11 +76,7 @@ func (c *Counters) merge(other *Counters) {
 	c.Setup.GenesisSeconds = max(c.Setup.GenesisSeconds, other.Setup.GenesisSeconds)
 	c.Setup.PreloadSeconds = max(c.Setup.PreloadSeconds, other.Setup.PreloadSeconds)
 	c.Setup.PreloadedVersions += other.Setup.PreloadedVersions
-	if len(c.Produced.NAT) == 0 {
-		c.Produced.Quantiles = other.Produced.Quantiles
-	}
-	c.Produced.NAT = addCounts(c.Produced.NAT, other.Produced.NAT)
-	c.Produced.Regions = addCounts(c.Produced.Regions, other.Produced.Regions)
+	c.Produced.merge(&other.Produced)
 	c.Population.add(other.Population)
 	if c.Messages == nil {
 		c.Messages = map[string]Traffic{}

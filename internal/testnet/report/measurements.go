@@ -130,12 +130,31 @@ type Setup struct {
 	IsEmulationBypassed bool `json:"preload_bypassed_emulation"`
 }
 
-// Produced describes the initial honest peers and the preloaded records. With several machines,
-// Quantiles covers one of them.
+// Produced describes the initial honest peers and the preloaded records.
 type Produced struct {
+	// Samples is the mergeable form of Quantiles.
+	Samples   map[string]Histogram `json:"-"`
 	Quantiles map[string]Quantiles `json:"quantiles"`
 	NAT       map[string]int       `json:"nat"`
 	Regions   map[string]int       `json:"regions"`
+}
+
+func (p *Produced) merge(other *Produced) {
+	p.NAT, p.Regions = addCounts(p.NAT, other.NAT), addCounts(p.Regions, other.Regions)
+	if p.Samples == nil {
+		p.Samples = map[string]Histogram{}
+	}
+	for name, samples := range other.Samples {
+		p.Samples[name] = addCounts(p.Samples[name], samples)
+	}
+}
+
+func (p *Produced) summarize() Produced {
+	summary := Produced{Quantiles: map[string]Quantiles{}, NAT: p.NAT, Regions: p.Regions}
+	for name, samples := range p.Samples {
+		summary.Quantiles[name] = samples.Quantiles()
+	}
+	return summary
 }
 
 // Population counts the changes to the set of peers.

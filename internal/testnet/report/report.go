@@ -120,7 +120,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		Groups: summarizeGroups(series, transitions), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
 		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],
-		Setup:           d.Setup, Produced: d.Produced, Notes: d.Notes, Timeline: d.buildTimeline(s, series),
+		Setup:           d.Setup, Produced: d.Produced.summarize(), Notes: d.Notes, Timeline: d.buildTimeline(s, series),
 	}
 	if len(d.Memory) > 0 {
 		r.Processes = &Processes{d.Memory.Quantiles(), d.OneSlotMemory.Quantiles(), d.CPU.Quantiles()}

@@ -109,8 +109,11 @@ func (d *driver) measureDistributions() {
 	for _, k := range d.loadedKeys {
 		values["size_bytes"] = append(values["size_bytes"], float64(k.preloadSize))
 	}
-	produced.Quantiles = map[string]report.Quantiles{}
+	produced.Samples = map[string]report.Histogram{}
 	for name, samples := range values {
-		produced.Quantiles[name] = report.NewQuantiles(samples)
+		produced.Samples[name] = report.Histogram{}
+		for _, sample := range samples {
+			produced.Samples[name].Add(sample)
+		}
 	}
 }
