@@ -85,7 +85,7 @@ func New(e env.Env, key *identity.Key, networkID [32]byte, options Options) *End
 		sentReplies:  newCache[exchangeKey, []*transfer](e, maxSentReplyBytes, nil),
 		deferred:     newCache[identity.ID](e, maxDeferredBytes, discardPackets),
 	}
-	t.uplink = &uplink{env: e, stats: &t.stats}
+	t.uplink = &uplink{env: e, stats: &t.stats, queued: fairQueue{byClass: map[class]*queue{}}}
 	t.SetUploadLimit(options.UploadLimit)
 	t.bulk = newBulkWindow(e, t.startCall)
 	return t

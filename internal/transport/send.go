@@ -21,7 +21,7 @@ const paddingClassName = "padding"
 // sendTransfer queues the selected fragments of x. It returns false if the uplink sheds them.
 func (t *Endpoint) sendTransfer(peer *link, via path, x *transfer, selected fragmentSet) bool {
 	hop := via.getNextHop(peer)
-	if !t.uplink.admit(x.priority, hop) {
+	if !t.uplink.admit(x.class, hop) {
 		return false
 	}
 	frames := x.split(via, selected)
@@ -54,7 +54,7 @@ func (t *Endpoint) padRequest(hop *link, via path, x *transfer, first *frame) {
 
 // sendSingleFrame sends a frame that is not part of a message, unless the uplink sheds it.
 func (t *Endpoint) sendSingleFrame(peer *link, via path, c class, exchange exchangeID, f frame) {
-	if t.uplink.admit(c.priority, via.getNextHop(peer)) {
+	if t.uplink.admit(c, via.getNextHop(peer)) {
 		t.sendFrame(peer, via, &transfer{class: c, exchange: exchange}, f)
 	}
 }

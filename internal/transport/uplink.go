@@ -14,16 +14,13 @@ const (
 	minBurstBytes = 24 << 10
 	// burstDuration sets the burst at upload limits above minBurstBytes / burstDuration.
 	burstDuration = 100 * time.Millisecond
-	// maxQueueDelay sets the length at which a queue sheds new messages.
+	// maxQueueDelay sets the length at which a priority sheds the new messages of its longest queues.
 	maxQueueDelay = time.Second
 	// maxLinkQueueBytes is the backlog for one peer at which its non-control messages are shed.
 	maxLinkQueueBytes = 64 << 10
 	// minPacingInterval limits the wake-ups while datagrams wait.
 	minPacingInterval = 10 * time.Millisecond
 )
-
-// queueWeights are the shares of the upload limit, in percent, while all queues are busy.
-var queueWeights = [...]int{message.PriorityControl: 60, message.PriorityNormal: 25, message.PriorityBulk: 15}
 
 // packet is a sealed datagram on its way out.
 type packet struct {
@@ -49,7 +46,7 @@ func discardPackets(packets []packet) {
 	}
 }
 
-// uplink enforces the upload limit with a token bucket and weighted fair queues.
+// uplink enforces the upload limit with a token bucket and a fairQueue.
 type uplink struct {
 	env   env.Env
 	stats *Stats
@@ -57,18 +54,9 @@ type uplink struct {
 	rate, burst, tokens float64
 	refilledAt          time.Duration
 
-	queues [len(queueWeights)]queue
-	// virtualTime is the virtual start time of the latest datagram sent.
-	virtualTime int64
-	stopTimer   env.Cancel
-	wakeAt      time.Duration
-}
-
-type queue struct {
-	packets   []packet
-	byteCount int
-	// virtualTime is the virtual start time of the first packet.
-	virtualTime int64
+	queued    fairQueue
+	stopTimer env.Cancel
+	wakeAt    time.Duration
 }
 
 func (u *uplink) setRate(bytesPerSecond int) {
@@ -79,9 +67,9 @@ func (u *uplink) setRate(bytesPerSecond int) {
 
 // admit reports whether a new message for hop, which may be nil, can be queued. A message is
 // queued whole or not at all.
-func (u *uplink) admit(priority message.Priority, hop *link) bool {
-	isLinkFull := hop != nil && priority != message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
-	if isLinkFull || float64(u.queues[priority].byteCount) >= u.rate*maxQueueDelay.Seconds() {
+func (u *uplink) admit(c class, hop *link) bool {
+	isLinkFull := hop != nil && c.priority != message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
+	if isLinkFull || u.queued.isFull(c, int(u.rate*maxQueueDelay.Seconds())) {
 		u.stats.Drops[dropQueueFull]++
 		return false
 	}
@@ -90,12 +78,11 @@ func (u *uplink) admit(priority message.Priority, hop *link) bool {
 
 // GetQueueDelay implements rpc.Transport.
 func (t *Endpoint) GetQueueDelay() time.Duration {
-	byteCount := t.uplink.queues[message.PriorityControl].byteCount + t.uplink.queues[message.PriorityNormal].byteCount
-	return time.Duration(float64(byteCount) / t.uplink.rate * float64(time.Second))
+	return time.Duration(float64(t.uplink.queued.countInteractiveBytes()) / t.uplink.rate * float64(time.Second))
 }
 
 func (u *uplink) sendIfRoom(p packet) {
-	if u.admit(p.priority, p.hop) {
+	if u.admit(p.class, p.hop) {
 		u.send(p)
 	}
 }
@@ -103,22 +90,12 @@ func (u *uplink) sendIfRoom(p packet) {
 // send transmits p now or queues it.
 func (u *uplink) send(p packet) {
 	u.refillTokens()
-	if u.selectQueue() == nil && u.tokens >= u.getTokenFloor(p.priority == message.PriorityBulk) {
+	if len(u.queued.busy) == 0 && u.tokens >= u.getTokenFloor(p.priority == message.PriorityBulk) {
 		u.transmit(&p)
 		return
 	}
-	q := &u.queues[p.priority]
-	q.virtualTime = max(q.virtualTime, u.virtualTime)
-	q.packets = append(q.packets, p)
-	q.account(&p, p.getSize())
+	u.queued.addPacket(p)
 	u.drainQueues()
-}
-
-func (q *queue) account(p *packet, sizeChange int) {
-	q.byteCount += sizeChange
-	if p.hop != nil {
-		p.hop.queuedBytes += sizeChange
-	}
 }
 
 func (u *uplink) refillTokens() {
@@ -134,29 +111,14 @@ func (u *uplink) getTokenFloor(isBulkOnly bool) float64 {
 	return 0
 }
 
-// selectQueue returns the busy queue with the earliest virtual time, or nil.
-func (u *uplink) selectQueue() (next *queue) {
-	for index := range u.queues {
-		if q := &u.queues[index]; len(q.packets) > 0 && (next == nil || q.virtualTime < next.virtualTime) {
-			next = q
-		}
-	}
-	return next
-}
-
 func (u *uplink) drainQueues() {
-	for q := u.selectQueue(); q != nil; q = u.selectQueue() {
-		isBulkOnly := u.queues[message.PriorityControl].byteCount+u.queues[message.PriorityNormal].byteCount == 0
+	for len(u.queued.busy) > 0 {
+		isBulkOnly := u.queued.countInteractiveBytes() == 0
 		if deficit := u.getTokenFloor(isBulkOnly) - u.tokens; deficit > 0 {
 			u.scheduleDrain(max(minPacingInterval, time.Duration(deficit/u.rate*float64(time.Second))))
 			return
 		}
-		p := q.packets[0]
-		q.packets[0] = packet{}
-		q.packets = q.packets[1:]
-		q.account(&p, -p.getSize())
-		u.virtualTime = q.virtualTime
-		q.virtualTime += int64(100 * p.getSize() / queueWeights[p.priority])
+		p := u.queued.removePacket()
 		u.transmit(&p)
 	}
 }

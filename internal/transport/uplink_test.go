@@ -32,8 +32,8 @@ func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	assert.InDelta(t, 0.60, float64(stats.Sent["control"].Bytes)/total, 0.02)
 	assert.InDelta(t, 0.15, float64(stats.Sent["bulk"].Bytes)/total, 0.02)
 	assert.Positive(t, stats.Drops[dropQueueFull])
-	for _, q := range p.uplink.queues {
-		assert.LessOrEqual(t, q.byteCount, DefaultUploadLimit+1000)
+	for _, byteCount := range p.uplink.queued.byteCounts {
+		assert.LessOrEqual(t, byteCount, DefaultUploadLimit+1000)
 	}
 }
 
@@ -47,6 +47,17 @@ func TestQuorumReadIsNotDelayedByBulkTraffic(t *testing.T) {
 	}
 	n.RunFor(testRTT)
 	assert.Equal(t, 64, replyCount)
+}
+
+func TestReadIsNotDelayedByAnotherTypeOfItsPriority(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, replyCount := n.addPeer(0), 0
+	offerLoad(n, client, time.Second, message.PriorityControl)
+	for range 32 {
+		client.Call(n.addPeer(10).getContact(), &message.Read{}, rpc.CallOptions{Once: true}, func(message.Message, error) { replyCount++ })
+	}
+	n.RunFor(2 * testRTT)
+	assert.Equal(t, 32, replyCount)
 }
 
 func TestQueuedAndShedRequestsAreSentOnce(t *testing.T) {

@@ -163,7 +163,7 @@ func (t *Endpoint) sendWithinCredit(p packet) {
 // releaseDeferred sends the datagrams that waited for the verified address of peer.
 func (t *Endpoint) releaseDeferred(peer *link) {
 	packets := t.deferred.remove(peer.id)
-	if len(packets) > 0 && !t.uplink.admit(packets[0].priority, peer) {
+	if len(packets) > 0 && !t.uplink.admit(packets[0].class, peer) {
 		discardPackets(packets)
 		return
 	}

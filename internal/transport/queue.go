@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+)
+
+// priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
+var priorityWeights = [...]int{message.PriorityControl: 60, message.PriorityNormal: 25, message.PriorityBulk: 15}
+
+// fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
+// classes of a priority share its weight equally, so a burst of one message type delays no other.
+type fairQueue struct {
+	byClass map[class]*queue
+	busy    []*queue
+	// busyCounts and byteCounts are the busy queues of each priority, and their bytes.
+	busyCounts, byteCounts [len(priorityWeights)]int
+	// virtualTime is the virtual start time of the latest packet removed.
+	virtualTime int64
+}
+
+type queue struct {
+	packets   []packet
+	byteCount int
+	// virtualTime is the virtual start time of the first packet.
+	virtualTime int64
+}
+
+// isFull reports whether the priority of c holds maxByteCount, and c at least its share of that.
+func (f *fairQueue) isFull(c class, maxByteCount int) bool {
+	if f.byteCounts[c.priority] < maxByteCount {
+		return false
+	}
+	q := f.byClass[c]
+	return q != nil && q.byteCount*f.busyCounts[c.priority] >= maxByteCount
+}
+
+// countInteractiveBytes returns the queued bytes that are not bulk traffic.
+func (f *fairQueue) countInteractiveBytes() int {
+	return f.byteCounts[message.PriorityControl] + f.byteCounts[message.PriorityNormal]
+}
+
+func (f *fairQueue) addPacket(p packet) {
+	q := f.byClass[p.class]
+	if q == nil {
+		q = new(queue)
+		f.byClass[p.class] = q
+	}
+	if len(q.packets) == 0 {
+		q.virtualTime = max(q.virtualTime, f.virtualTime)
+		f.busy = append(f.busy, q)
+		f.busyCounts[p.priority]++
+	}
+	q.packets = append(q.packets, p)
+	f.countBytes(q, &p, p.getSize())
+}
+
+// removePacket returns the packet with the earliest virtual time. One must be queued.
+func (f *fairQueue) removePacket() packet {
+	index := 0
+	for other, q := range f.busy {
+		if q.virtualTime < f.busy[index].virtualTime {
+			index = other
+		}
+	}
+	q := f.busy[index]
+	p := q.packets[0]
+	q.packets[0] = packet{}
+	q.packets = q.packets[1:]
+	f.countBytes(q, &p, -p.getSize())
+	f.virtualTime = q.virtualTime
+	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / priorityWeights[p.priority])
+	if len(q.packets) == 0 {
+		q.packets, f.busy = nil, slices.Delete(f.busy, index, index+1)
+		f.busyCounts[p.priority]--
+	}
+	return p
+}
+
+func (f *fairQueue) countBytes(q *queue, p *packet, sizeChange int) {
+	q.byteCount += sizeChange
+	f.byteCounts[p.priority] += sizeChange
+	if p.hop != nil {
+		p.hop.queuedBytes += sizeChange
+	}
+}
