@@ -44,7 +44,11 @@ type bulkState struct {
 }
 
 func (s *bulkState) isCongested() bool {
-	return s.queueDelay > targetQueueDelay || s.lostCount > max(toleratedLossCount, s.fragmentCount/lossDivisor)
+	return s.queueDelay > targetQueueDelay || isHeavyLoss(s.lostCount, s.fragmentCount)
+}
+
+func isHeavyLoss(lostCount, fragmentCount int) bool {
+	return lostCount > max(toleratedLossCount, fragmentCount/lossDivisor)
 }
 
 // bulkSource is the window for one peer, which protects that peer's uplink.

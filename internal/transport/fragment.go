@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"pollen.example/pollen/internal/identity"
@@ -30,6 +31,13 @@ var allFragments = fragmentSet(bytes.Repeat([]byte{0xff}, len(fragmentSet{})))
 
 func (s *fragmentSet) add(index int)           { s[index/8] |= 1 << (index % 8) }
 func (s *fragmentSet) contains(index int) bool { return s[index/8]>>(index%8)&1 == 1 }
+
+func (s *fragmentSet) countFragments() (count int) {
+	for _, octet := range s {
+		count += bits.OnesCount8(octet)
+	}
+	return count
+}
 
 // parseFragmentSet reads the payload of a repair frame, which omits trailing zero bytes.
 func parseFragmentSet(payload []byte) (set fragmentSet) {

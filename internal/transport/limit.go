@@ -23,6 +23,8 @@ var (
 	sourceRate = rate{time.Second / minStrangersPerSecond, 1000}
 	// forwardRate limits the datagrams relayed for one sender.
 	forwardRate = rate{time.Second / 200, 400}
+	// largeForwardRate is the part of that for which full datagrams keep normal priority.
+	largeForwardRate = rate{time.Second / 2, 24}
 )
 
 const (

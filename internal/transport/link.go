@@ -19,11 +19,12 @@ type link struct {
 
 	lastReceived, lastSent time.Duration
 	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
-	knewLinkAt   time.Duration
-	rtt          rttEstimate
-	failureCount int
-	requestRate  bucket
-	forwardRate  bucket
+	knewLinkAt       time.Duration
+	rtt              rttEstimate
+	failureCount     int
+	requestRate      bucket
+	forwardRate      bucket
+	largeForwardRate bucket
 	// queuedBytes is the size of the datagrams for this peer in the uplink queues.
 	queuedBytes int
 

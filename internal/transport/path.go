@@ -41,6 +41,15 @@ func (p path) getNextHop(peer *link) *link {
 	return peer
 }
 
+// getPenalty is 1 for a relay whose round trips show a queue, and else 0. So a peer on a slow or
+// busy uplink relays only where no other can.
+func (p path) getPenalty() int {
+	if p.relay != nil && p.relay.rtt.smoothed-p.relay.rtt.minimum > targetQueueDelay {
+		return 1
+	}
+	return 0
+}
+
 // listPaths returns the distinct paths to peer, best first.
 func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	paths := make([]path, 0, 2)
@@ -68,6 +77,7 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	for index := range contact.Relays {
 		add(t.findRelayPath(peer, contact.Relays[(index+int(peer.relayCursor))%len(contact.Relays)]))
 	}
+	slices.SortStableFunc(paths, func(a, b path) int { return a.getPenalty() - b.getPenalty() })
 	add(verified)
 	if peer.relayed != nil && len(paths) == 0 {
 		add(peer.relayed.path)

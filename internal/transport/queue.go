@@ -56,11 +56,13 @@ func (f *fairQueue) addPacket(p packet) {
 	f.countBytes(q, &p, p.getSize())
 }
 
-// removePacket returns the packet with the earliest virtual time. One must be queued.
-func (f *fairQueue) removePacket() packet {
-	index := 0
+// removePacket returns the packet with the earliest virtual time. One must be eligible.
+func (f *fairQueue) removePacket(skipBulk bool) packet {
+	index := -1
 	for other, q := range f.busy {
-		if q.virtualTime < f.busy[index].virtualTime {
+		if skipBulk && q.packets[0].priority == message.PriorityBulk {
+			q.virtualTime = max(q.virtualTime, f.virtualTime)
+		} else if index < 0 || q.virtualTime < f.busy[index].virtualTime {
 			index = other
 		}
 	}
@@ -69,7 +71,7 @@ func (f *fairQueue) removePacket() packet {
 	q.packets[0] = packet{}
 	q.packets = q.packets[1:]
 	f.countBytes(q, &p, -p.getSize())
-	f.virtualTime = q.virtualTime
+	f.virtualTime = max(f.virtualTime, q.virtualTime)
 	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / priorityWeights[p.priority])
 	if len(q.packets) == 0 {
 		q.packets, f.busy = nil, slices.Delete(f.busy, index, index+1)

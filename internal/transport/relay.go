@@ -1,6 +1,9 @@
 package transport
 
-import "pollen.example/pollen/internal/identity"
+import (
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+)
 
 // handleForward passes a datagram on to a peer whose own datagrams have arrived here. The
 // sender cannot name an address, and an envelope cannot be relayed twice.
@@ -23,7 +26,12 @@ func (t *Endpoint) handleForward(in *incoming) {
 		// A caller that awaits a reply through this relay has not proved its address yet.
 		via.address = target.candidate
 	}
-	t.sendSingleFrame(target, via, classRelay, t.newExchangeID(), frame{kind: kindForwarded, payload: in.payload[idSize:]})
+	// A relay cannot read the datagrams, so it recognizes state transfer by size and volume.
+	c := classRelay
+	if len(in.payload) > fragmentSize && !in.peer.largeForwardRate.take(t.env.Now(), largeForwardRate) {
+		c.priority = message.PriorityBulk
+	}
+	t.sendSingleFrame(target, via, c, t.newExchangeID(), frame{kind: kindForwarded, payload: in.payload[idSize:]})
 }
 
 // handleForwarded unwraps a relayed datagram. Its replies return through the same relay.

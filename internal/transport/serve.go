@@ -122,7 +122,11 @@ func (t *Endpoint) handleFetch(in *incoming) {
 	key := exchangeKey{in.peer.id, in.exchange}
 	replies, _ := t.sentReplies.get(key)
 	if index := slices.IndexFunc(replies, func(reply *transfer) bool { return reply.digest == in.fragment.digest }); index >= 0 {
-		t.resendFragments(in, replies[index], parseFragmentSet(in.payload))
+		reply, missing := replies[index], parseFragmentSet(in.payload)
+		if reply.priority == message.PriorityBulk && reply.queuedCount == 0 && isHeavyLoss(missing.countFragments(), int(in.fragment.count)) {
+			t.uplink.congestion.halveBulkShare(t.env.Now())
+		}
+		t.resendFragments(in, reply, missing)
 		t.keepReplies(key, replies)
 	}
 }

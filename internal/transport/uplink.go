@@ -54,9 +54,10 @@ type uplink struct {
 	rate, burst, tokens float64
 	refilledAt          time.Duration
 
-	queued    fairQueue
-	stopTimer env.Cancel
-	wakeAt    time.Duration
+	queued     fairQueue
+	congestion congestion
+	stopTimer  env.Cancel
+	wakeAt     time.Duration
 }
 
 func (u *uplink) setRate(bytesPerSecond int) {
@@ -78,7 +79,7 @@ func (u *uplink) admit(c class, hop *link) bool {
 
 // GetQueueDelay implements rpc.Transport.
 func (t *Endpoint) GetQueueDelay() time.Duration {
-	return time.Duration(float64(t.uplink.queued.countInteractiveBytes()) / t.uplink.rate * float64(time.Second))
+	return t.uplink.getDuration(float64(t.uplink.queued.countInteractiveBytes()))
 }
 
 func (u *uplink) sendIfRoom(p packet) {
@@ -90,7 +91,7 @@ func (u *uplink) sendIfRoom(p packet) {
 // send transmits p now or queues it.
 func (u *uplink) send(p packet) {
 	u.refillTokens()
-	if len(u.queued.busy) == 0 && u.tokens >= u.getTokenFloor(p.priority == message.PriorityBulk) {
+	if len(u.queued.busy) == 0 && u.getWait(p.priority == message.PriorityBulk) <= 0 {
 		u.transmit(&p)
 		return
 	}
@@ -103,22 +104,25 @@ func (u *uplink) refillTokens() {
 	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
 }
 
-// getTokenFloor returns the tokens that must be in the bucket for a datagram to leave.
-func (u *uplink) getTokenFloor(isBulkOnly bool) float64 {
+func (u *uplink) getDuration(byteCount float64) time.Duration {
+	return time.Duration(byteCount / u.rate * float64(time.Second))
+}
+
+// getWait returns the time until a datagram may leave, which is not positive if it may now.
+func (u *uplink) getWait(isBulkOnly bool) time.Duration {
 	if isBulkOnly {
-		return u.burst * 2 / 3
+		return max(u.getDuration(u.burst*2/3-u.tokens), u.congestion.bulkReadyAt-u.env.Now())
 	}
-	return 0
+	return u.getDuration(-u.tokens)
 }
 
 func (u *uplink) drainQueues() {
 	for len(u.queued.busy) > 0 {
-		isBulkOnly := u.queued.countInteractiveBytes() == 0
-		if deficit := u.getTokenFloor(isBulkOnly) - u.tokens; deficit > 0 {
-			u.scheduleDrain(max(minPacingInterval, time.Duration(deficit/u.rate*float64(time.Second))))
+		if wait := u.getWait(u.queued.countInteractiveBytes() == 0); wait > 0 {
+			u.scheduleDrain(max(minPacingInterval, wait))
 			return
 		}
-		p := u.queued.removePacket()
+		p := u.queued.removePacket(u.congestion.bulkReadyAt > u.env.Now())
 		u.transmit(&p)
 	}
 }
@@ -145,6 +149,9 @@ func (u *uplink) transmit(p *packet) {
 		x.sentAt = u.env.Now()
 	}
 	u.tokens -= float64(p.getSize())
+	if p.priority == message.PriorityBulk {
+		u.congestion.chargeBulk(u.env.Now(), u.getDuration(float64(p.getSize())))
+	}
 	u.stats.Sent[p.name] = u.stats.Sent[p.name].addDatagram(p.getSize())
 	u.env.Send(p.address, p.datagram)
 }

@@ -6,8 +6,12 @@ import (
 	"pollen.example/pollen/internal/message"
 )
 
-// minBulkSize is below the size of a full fragment, and above that of a query or a vote.
-const minBulkSize = 1000
+const (
+	// maxControlSize is above the size of a query or a vote.
+	maxControlSize = 256
+	// minBulkSize is below the size of a full fragment.
+	minBulkSize = 1000
+)
 
 // byteRate is the sustained rate and the burst of a byteBucket, in bytes.
 type byteRate struct{ perSecond, burst int }
@@ -33,6 +37,9 @@ func (m *meter) admit(now time.Duration, byteCount int) (priority message.Priori
 	}
 	if byteCount >= minBulkSize && !m.interactive.take(now, byteCount, interactiveRate) {
 		return message.PriorityBulk, true
+	}
+	if byteCount <= maxControlSize {
+		return message.PriorityControl, true
 	}
 	return message.PriorityNormal, true
 }
