@@ -215,7 +215,7 @@ func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 }
 
 func (c *child) setPreloading(isPreloading bool) {
-	c.socket.accessLink(func(l *link.Link) { l.SetBypass(isPreloading) })
+	c.socket.setPreloading(isPreloading)
 	limit := c.Spec.UploadLimit
 	if isPreloading {
 		limit = max(limit, preloadUploadLimit)

@@ -1,11 +1,39 @@
 package process
 
 import (
+	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/wire"
 )
+
+const (
+	// maxPackedBytes and maxPackedCount end a real datagram. The count fits a one-byte varint.
+	maxPackedBytes = 32 << 10
+	maxPackedCount = 127
+)
+
+// envelopeList is the content of a real datagram.
+type envelopeList []envelope
+
+// Code implements wire.Value.
+func (l *envelopeList) Code(c *wire.Codec) { wire.Slice(c, (*[]envelope)(l), maxPackedCount) }
+
+// packedDatagram is the encoding of an envelopeList that grows.
+type packedDatagram struct {
+	to   netip.AddrPort
+	data []byte
+}
+
+func (p *packedDatagram) add(e *envelope) (isFull bool) {
+	if len(p.data) == 0 {
+		p.data = append(p.data, 0)
+	}
+	p.data = wire.Append(p.data, e)
+	p.data[0]++
+	return p.data[0] == maxPackedCount || len(p.data) >= maxPackedBytes
+}
 
 // envelope is a datagram with its emulated addresses and arrival time. It has no format version,
 // because all processes of a network run the same executable.

@@ -48,9 +48,11 @@ type emulatedSocket struct {
 	clock      networkClock
 	delayed    *delayQueue
 
-	mutex      sync.Mutex
-	link       *link.Link
-	sendBuffer []byte
+	mutex   sync.Mutex
+	link    *link.Link
+	pending packedDatagram
+	// isPacking lets consecutive datagrams to one destination share a real datagram.
+	isPacking bool
 	// offlineUntil is the time before which packets are dropped, because the machine was suspended.
 	offlineUntil time.Duration
 }
@@ -85,9 +87,39 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 		return len(payload), nil
 	}
 	site, _ := link.FindSite(to)
-	s.sendBuffer = wire.Append(s.sendBuffer[:0], &envelope{packet, payload})
-	_, err := s.socket.WriteToUDPAddrPort(s.sendBuffer, s.plan.findSocket(site))
-	return len(payload), err
+	if destination := s.plan.findSocket(site); destination != s.pending.to {
+		s.flushLocked()
+		s.pending.to = destination
+	}
+	isFirst := len(s.pending.data) == 0
+	if isFull := s.pending.add(&envelope{packet, payload}); isFull || !s.isPacking {
+		s.flushLocked()
+	} else if isFirst {
+		go s.flush() // With one processor, it runs when the event loop has no more work.
+	}
+	return len(payload), nil
+}
+
+func (s *emulatedSocket) flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.flushLocked()
+}
+
+func (s *emulatedSocket) flushLocked() {
+	if len(s.pending.data) > 0 {
+		_, _ = s.socket.WriteToUDPAddrPort(s.pending.data, s.pending.to) // An error is packet loss.
+		s.pending.data = s.pending.data[:0]
+	}
+}
+
+// setPreloading bypasses the faults of the link and packs datagrams, so that the fragments of a
+// large write cost one system call and one wake-up.
+func (s *emulatedSocket) setPreloading(isPreloading bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.link.SetBypass(isPreloading)
+	s.isPacking = isPreloading
 }
 
 // ReadFromUDPAddrPort implements eventloop.Socket.
@@ -112,15 +144,17 @@ func (s *emulatedSocket) acceptPacket(packet link.Packet) bool {
 // queueDatagrams moves datagrams from the real socket to the delay queue until the socket fails.
 func (s *emulatedSocket) queueDatagrams() {
 	defer s.delayed.close()
-	buffer := make([]byte, maxDatagramBytes)
+	buffer := make([]byte, maxPackedBytes+maxDatagramBytes)
 	for {
 		size, _, err := s.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
 		}
-		var datagram envelope
-		if wire.Decode(buffer[:size], &datagram) == nil {
-			s.delayed.push(datagram)
+		var datagrams envelopeList
+		if wire.Decode(buffer[:size], &datagrams) == nil {
+			for _, datagram := range datagrams {
+				s.delayed.push(datagram)
+			}
 		}
 	}
 }

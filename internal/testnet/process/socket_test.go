@@ -5,6 +5,7 @@ package process
 import (
 	"math"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +66,20 @@ func TestDatagramsAreDeliveredInArrivalOrder(t *testing.T) {
 	sendText(t, sockets[1], sockets[2], "fast")
 	assert.Equal(t, "fast", readText(t, sockets[2]))
 	assert.Equal(t, "slow", readText(t, sockets[2]))
+}
+
+func TestPackedDatagramsKeepTheirOrderAndDestination(t *testing.T) {
+	sockets := openSockets(t, link.Profile{}, link.Profile{}, link.Profile{})
+	sockets[0].setPreloading(true)
+	const count = maxPackedCount + 10
+	for index := range count {
+		sendText(t, sockets[0], sockets[1], strconv.Itoa(index))
+	}
+	sendText(t, sockets[0], sockets[2], "last")
+	for index := range count {
+		require.Equal(t, strconv.Itoa(index), readText(t, sockets[1]))
+	}
+	assert.Equal(t, "last", readText(t, sockets[2]))
 }
 
 func TestNATPassesOnlyRepliesToTheMappedAddress(t *testing.T) {
