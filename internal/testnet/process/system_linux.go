@@ -12,13 +12,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// childTimerSlack lets the kernel extend the sleeps of a child, but not its eventloop.Alarm.
+const childTimerSlack = time.Millisecond
+
 func checkPlatform() error { return nil }
 
 // startProcess starts cmd so that the kernel kills it, even if it is suspended, when the runner
 // dies. It gets its own process group, so that Ctrl-C reaches only the runner, which then cleans up.
 //
 // It inherits the batch scheduling policy, under which a woken thread does not preempt the running
-// one. A peer that sends to 64 others on its core is then not interrupted 64 times.
+// one. A peer that sends to 64 others on its core is then not interrupted 64 times. It also
+// inherits childTimerSlack, without which the runtime's monitor thread polls every 70 µs.
 func startProcess(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
@@ -29,6 +33,8 @@ func startProcess(cmd *exec.Cmd) error {
 		_ = unix.SchedSetAttr(0, &batch, 0) // Another policy only costs CPU time.
 		defer func() { _ = unix.SchedSetAttr(0, original, 0) }()
 	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(childTimerSlack), 0, 0, 0)
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // Zero restores the default.
 	return cmd.Start()
 }
 
