@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// peerThreadCount covers the event loop, and the disk or the API beside it. More threads only
-	// add memory and wake-ups.
-	peerThreadCount = 2
+	// peerThreadCount covers the event loop. Disk calls block on threads of their own, and a second
+	// processor only adds wake-ups; journal/wake-ups.md has the figures.
+	peerThreadCount = 1
 	// peerGCPercent trades some CPU for a smaller heap.
 	peerGCPercent = 50
 
@@ -112,7 +112,7 @@ func (c *peerCommand) Run(ctx context.Context) error {
 // limitRuntime keeps a peer process small, unless the environment tunes the runtime itself.
 func limitRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), peerThreadCount))
+		runtime.GOMAXPROCS(peerThreadCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(peerGCPercent)
