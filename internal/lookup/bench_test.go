@@ -11,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
@@ -32,11 +31,13 @@ type modelCluster struct {
 	scenario *scenario.Scenario
 	topology *link.Topology
 	links    map[netip.AddrPort]*link.Link
+	// destinations holds the addresses to which each measured client has sent.
+	destinations map[netip.AddrPort]map[netip.AddrPort]bool
 }
 
 func newModelCluster(b *testing.B, s *scenario.Scenario, seed uint64) *modelCluster {
 	m := &modelCluster{cluster: newCluster(b), scenario: s, links: map[netip.AddrPort]*link.Link{}}
-	m.Network = virtual.New(seed)
+	m.Network, m.destinations = virtual.New(seed), map[netip.AddrPort]map[netip.AddrPort]bool{}
 	var shares []float64
 	for _, name := range s.Network.Regions.Names() {
 		shares = append(shares, s.Network.Regions[name])
@@ -45,6 +46,9 @@ func newModelCluster(b *testing.B, s *scenario.Scenario, seed uint64) *modelClus
 		return time.Duration(s.Network.RTTMilliseconds.Quantile(probability) * float64(time.Millisecond))
 	})
 	m.SetLink(func(sender *virtual.Host, sent virtual.Packet) {
+		if destinations := m.destinations[sender.Address()]; destinations != nil {
+			destinations[sent.To] = true
+		}
 		packet, isSent := m.links[sender.Address()].Send(m.Now(), sent.To, len(sent.Payload))
 		if site, _ := link.FindSite(sent.To); isSent && m.links[site.Address(0)] != nil {
 			m.After(packet.ArrivesAt-m.Now(), func() {
@@ -74,9 +78,9 @@ func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
 	m.links[p.Address()] = link.New(m.topology, profile, m.Random().Uint64())
 }
 
-// startModelGroup starts 64 members. Each colluder drops queries, or votes but does not forward,
-// or votes for a version that does not exist.
-func (m *modelCluster) startModelGroup(prefix string) ([]*testPeer, *ring.Proof) {
+// addModelMembers starts 64 members. Each colluder drops requests, or votes correctly but does not
+// forward, or votes for a version that does not exist.
+func (m *modelCluster) addModelMembers() []*testPeer {
 	members := m.addMembers(64)
 	for _, p := range members {
 		isColluder := m.Random().Float64() < m.scenario.Attack.Share
@@ -86,20 +90,39 @@ func (m *modelCluster) startModelGroup(prefix string) ([]*testPeer, *ring.Proof)
 		case strategy == 0:
 			p.intercept = func(*rpc.Request) bool { return true }
 		case strategy == 1:
-			corrupt([]*testPeer{p}, claimRecord(nil))
+			withholdBatches(p)
 		default:
 			corrupt([]*testPeer{p}, func(query message.Query) (message.Vote, *record.Record) {
 				return message.Vote{Status: message.VoteVersion, Ref: query.Header().Ref, Version: record.Version{Sequence: 99}}, nil
 			})
 		}
 	}
-	proof := m.startGroup(prefix, 1, members)
-	for _, p := range members {
+	return members
+}
+
+// settle gives the anchors of groups the traffic of a running network, and then kills some members.
+func (m *modelCluster) settle(groups ...[]*testPeer) {
+	client := m.addReader()
+	m.connect(client, true)
+	client.endpoint.SetUploadLimit(1 << 30)
+	for range 2 {
+		m.RunFor(2 * time.Second)
+		for _, members := range groups {
+			config := members[0].seats[0].Config
+			for slot := range config.Anchors().All() {
+				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot)}
+				m.After(time.Duration(slot)*10*time.Millisecond, func() {
+					client.endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})
+				})
+			}
+		}
+	}
+	m.RunFor(3 * time.Second)
+	for _, p := range slices.Concat(groups...) {
 		if m.Random().Float64() < deadMemberShare {
 			p.Kill()
 		}
 	}
-	return members, proof
 }
 
 // samples are the latencies and the traffic of one kind of operation.
@@ -140,6 +163,7 @@ func (s *samples) report(b *testing.B, name string) {
 	slices.Sort(s.latencies)
 	count := len(s.latencies)
 	b.ReportMetric(float64(s.latencies[count/2].Milliseconds()), name+"-p50-ms")
+	b.ReportMetric(float64(s.latencies[count*9/10].Milliseconds()), name+"-p90-ms")
 	b.ReportMetric(float64(s.latencies[count*99/100].Milliseconds()), name+"-p99-ms")
 	b.ReportMetric(float64(s.traffic.Bytes/uint64(count)), name+"-bytes")
 	b.ReportMetric(float64(s.traffic.Datagrams/uint64(count)), name+"-datagrams")
@@ -155,7 +179,9 @@ func BenchmarkCall(b *testing.B) {
 			var first, second, writes samples
 			for seed := range uint64(benchmarkGroupCount) {
 				m := newModelCluster(b, s, seed)
-				members, proof := m.startModelGroup("*")
+				members := m.addModelMembers()
+				proof := m.startGroup("*", 1, members)
+				m.settle(members)
 				clients := make([]*testPeer, benchmarkClientCount)
 				for index := range clients {
 					clients[index] = m.addReader(proof)
@@ -174,68 +200,6 @@ func BenchmarkCall(b *testing.B) {
 			first.report(b, "first")
 			second.report(b, "second")
 			writes.report(b, "write")
-		})
-	}
-}
-
-// startModelRing starts 2^depth groups whose members know all routes.
-func (m *modelCluster) startModelRing(depth uint8) (groups [][]*testPeer) {
-	var proofs []*ring.Proof
-	for index := range 1 << depth {
-		members, proof := m.startModelGroup(fmt.Sprintf("%0*b", depth, index))
-		proofs, groups = append(proofs, proof), append(groups, members)
-		if contact := proof.Config().Contact(0); contact.IsReachable() {
-			m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: contact.Address})
-		}
-	}
-	m.network.GenesisDepth = depth
-	for _, p := range slices.Concat(groups...) {
-		for _, proof := range proofs {
-			p.router.Add(proof)
-		}
-	}
-	return groups
-}
-
-// measureLogin adds readCount simultaneous reads of a new client to s, and returns when the last ended.
-func (m *modelCluster) measureLogin(s *samples, groups [][]*testPeer, readCount int) time.Duration {
-	p, start, before, expectedCount := m.addReader(), m.Now(), m.sumTraffic(), len(s.latencies)+readCount
-	m.connect(p, false)
-	for index := range readCount {
-		saved := m.sign(record.Record{Name: fmt.Sprint(p.Name(), "/", index), Sequence: 1, Value: make([]byte, 900)})
-		m.storeRecord(saved, groups[int(saved.Key()[0])*len(groups)>>8])
-		p.client.Get(saved.Key(), GetOptions{Timeout: time.Minute}, func(result GetResult) {
-			require.Equal(m.t, GetResult{Record: saved}, result)
-			s.latencies = append(s.latencies, m.Now()-start)
-		})
-	}
-	m.RunUntil(testTimeout, func() bool { return len(s.latencies) == expectedCount })
-	duration := m.Now() - start
-	m.RunFor(500 * time.Millisecond)
-	s.addTraffic(before, m.sumTraffic())
-	return duration
-}
-
-// BenchmarkLogin reports the virtual latency of simultaneous reads by a client that knows only
-// the bootstrap addresses, and the longest login. Run it with -benchtime 1x.
-func BenchmarkLogin(b *testing.B) {
-	for _, c := range []struct {
-		scenario               string
-		depth                  uint8
-		readCount, clientCount int
-	}{{"login", 5, 200, 12}, {"reference", 4, 40, 60}, {"reference", 4, 1, 600}} {
-		b.Run(fmt.Sprintf("%s/groups=%d/reads=%d", c.scenario, 1<<c.depth, c.readCount), func(b *testing.B) {
-			s, err := scenario.Load("../../scenarios/" + c.scenario + ".toml")
-			require.NoError(b, err)
-			m := newModelCluster(b, s, 1)
-			groups := m.startModelRing(c.depth)
-			var reads samples
-			var longest time.Duration
-			for range c.clientCount {
-				longest = max(longest, m.measureLogin(&reads, groups, c.readCount))
-			}
-			reads.report(b, "read")
-			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
 		})
 	}
 }

@@ -225,6 +225,22 @@ func corrupt(members []*testPeer, lie func(message.Query) (message.Vote, *record
 	}
 }
 
+// withholdBatches makes p vote correctly, and return no votes of other members.
+func withholdBatches(p *testPeer) {
+	p.intercept = func(request *rpc.Request) bool {
+		if query, isQuery := request.Message.(message.Query); isQuery && query.Header().Forward != 0 {
+			header := query.Header()
+			header.Forward = 0
+			if read, isRead := query.(*message.Read); isRead {
+				read.QueryHeader = header
+			} else {
+				request.Message = query.CopyWithHeader(header)
+			}
+		}
+		return false
+	}
+}
+
 // claimRecord returns the lie that r, which may be nil, is the stored record.
 func claimRecord(r *record.Record) func(message.Query) (message.Vote, *record.Record) {
 	return func(query message.Query) (message.Vote, *record.Record) {

@@ -1,0 +1,154 @@
+package lookup
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+const (
+	benchmarkBootstrapCount = 12
+	// staleMemberCount members have left a group since its fingers were refreshed.
+	staleMemberCount = 6
+)
+
+// modelRing is a ring in which only the groups of records and one finger for each first digit run.
+type modelRing struct {
+	*modelCluster
+	records []*record.Record
+	fingers []*ring.Proof
+}
+
+func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
+	r := &modelRing{modelCluster: m}
+	m.network.GenesisDepth = depth
+	groups, routers := map[keyspace.Prefix][]*testPeer{}, map[keyspace.Prefix][]*testPeer{}
+	var active [][]*testPeer
+	for index := range recordCount {
+		saved := m.sign(record.Record{Name: fmt.Sprint("contact", index), Sequence: 1 << 48, Value: make([]byte, 700)})
+		prefix, digit := saved.Key().Prefix(depth), saved.Key().Prefix(min(depth, fingerBits))
+		if groups[prefix] == nil {
+			groups[prefix] = m.addModelMembers()
+			active = append(active, groups[prefix])
+			proof := m.certify(prefix.String(), 2, groups[prefix])
+			seatMembers(proof, groups[prefix], true)
+			r.addRoute(routers, digit, groups[prefix], proof)
+		}
+		m.storeRecord(saved, groups[prefix])
+		r.records = append(r.records, saved)
+	}
+	for _, finger := range r.fingers {
+		for _, p := range routers[finger.Config().Prefix.Truncate(min(depth, fingerBits))] {
+			for _, other := range r.fingers {
+				p.router.Add(other)
+			}
+			if p.natMappings == nil && p.intercept == nil && len(m.network.Bootstrap) < benchmarkBootstrapCount {
+				m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: p.Address()})
+			}
+		}
+	}
+	m.settle(active...)
+	return r
+}
+
+// addRoute makes a new group known to the finger of its first digit, with an outdated configuration.
+func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keyspace.Prefix, members []*testPeer, proof *ring.Proof) {
+	prefix := proof.Config().Prefix
+	if prefix == digit {
+		routers[digit], r.fingers = members, append(r.fingers, proof)
+		return
+	}
+	if routers[digit] == nil {
+		routers[digit] = r.addModelMembers()
+		// No record lies in the finger, because its prefix is longer.
+		r.fingers = append(r.fingers, r.certify(digit.FirstKey().Prefix(ring.MaxDepth).String(), 1, routers[digit]))
+	}
+	previous := slices.Clone(members)
+	for _, slot := range r.Random().Perm(len(members))[:staleMemberCount] {
+		previous[slot] = routers[digit][slot]
+	}
+	outdated := r.certify(prefix.String(), 1, previous)
+	for _, p := range routers[digit] {
+		p.router.Add(outdated)
+	}
+}
+
+func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*testPeer) {
+	for range count {
+		p := r.addReader(routes...)
+		r.connect(p, false)
+		r.destinations[p.Address()] = map[netip.AddrPort]bool{}
+		clients = append(clients, p)
+	}
+	return clients
+}
+
+// measureReads makes each client start readCount reads, one every readInterval. The clients start
+// clientInterval apart. It reports the reads under name.
+func (r *modelRing) measureReads(b *testing.B, name string, clients []*testPeer, readCount int, clientInterval, readInterval time.Duration) {
+	var reads samples
+	before := r.sumTraffic()
+	for clientIndex, p := range clients {
+		p.client.cache = newVersionCache()
+		for index := range readCount {
+			saved := r.records[(7*clientIndex+index)%len(r.records)]
+			r.After(time.Duration(clientIndex)*clientInterval+time.Duration(index)*readInterval, func() {
+				start := r.Now()
+				p.client.Get(saved.Key(), GetOptions{Timeout: time.Minute}, func(result GetResult) {
+					require.Equal(b, GetResult{Record: saved}, result)
+					reads.latencies = append(reads.latencies, r.Now()-start)
+				})
+			})
+		}
+	}
+	require.True(b, r.RunUntil(testTimeout, func() bool { return len(reads.latencies) == readCount*len(clients) }))
+	r.RunFor(2 * time.Second)
+	reads.addTraffic(before, r.sumTraffic())
+	reads.report(b, name)
+}
+
+// measureLogins reports simultaneous reads of clients that know only the bootstrap addresses.
+func (r *modelRing) measureLogins(b *testing.B, clientCount, readCount int) {
+	name, clients, mappingCount := fmt.Sprint("login", readCount), r.addClients(clientCount), 0
+	r.measureReads(b, name, clients, readCount, time.Second+time.Duration(readCount)*10*time.Millisecond, 0)
+	for _, p := range clients {
+		mappingCount = max(mappingCount, len(r.destinations[p.Address()]))
+	}
+	b.ReportMetric(float64(mappingCount), name+"-max-mappings")
+}
+
+// BenchmarkRing reports the virtual latency and the total traffic of reads, routing included: of
+// peers that have only their fingers ("miss") and then the route ("hit"), of new clients ("cold"),
+// and of logins. Run it with -benchtime 1x.
+func BenchmarkRing(b *testing.B) {
+	for _, c := range []struct {
+		scenario    string
+		depth       uint8
+		recordCount int
+	}{{"reference", 12, 100}, {"open_network", 12, 100}, {"login", 12, 200}, {"login", 5, 200}, {"login", 0, 200}} {
+		b.Run(fmt.Sprintf("%s/groups=%d", c.scenario, 1<<c.depth), func(b *testing.B) {
+			s, err := scenario.Load("../../scenarios/" + c.scenario + ".toml")
+			require.NoError(b, err)
+			r := startModelRing(newModelCluster(b, s, 1), c.depth, c.recordCount)
+			if c.scenario == "login" {
+				r.measureLogins(b, 10, c.recordCount)
+				return
+			}
+			peers := r.addClients(100, r.fingers...)
+			r.measureReads(b, "miss", peers, 25, 10*time.Millisecond, time.Second)
+			r.measureReads(b, "hit", peers, 25, 10*time.Millisecond, time.Second)
+			r.measureReads(b, "cold", r.addClients(600), 1, 30*time.Millisecond, 0)
+			r.measureLogins(b, 25, 30)
+			r.measureLogins(b, 12, c.recordCount)
+		})
+	}
+}
