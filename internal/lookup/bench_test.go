@@ -110,7 +110,7 @@ func (m *modelCluster) settle(groups ...[]*testPeer) {
 		for _, members := range groups {
 			config := members[0].seats[0].Config
 			for slot := range config.Anchors().All() {
-				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot)}
+				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot), VoteCount: uint8(config.Quorum())}
 				m.After(time.Duration(slot)*10*time.Millisecond, func() {
 					client.endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})
 				})

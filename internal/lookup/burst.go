@@ -1,66 +1,44 @@
 package lookup
 
-import (
-	"time"
-
-	"pollen.example/pollen/internal/ring"
-)
-
 const (
-	// readFanout is the number of members for each forwarder of a single read.
+	// readFanout is the number of members for each forwarder when the client names them.
 	readFanout = 8
-	// With more than burstThreshold reads in progress, a client sends each to a few forwarders
-	// only, with burstFanout members each. That spares its uplink and its NAT table.
+	// With more than burstThreshold reads in progress, a client delegates each even if it can
+	// reach a quorum itself. That spares its uplink and its NAT table.
 	burstThreshold = 4
-	burstFanout    = 16
-	// With more than largeBurstThreshold reads in progress, the uplink is the bottleneck. One read
-	// then goes ahead in each group, and the others are one datagram to one forwarder.
-	largeBurstThreshold = 48
-	// maxLeaderWait limits how long a read waits for the first read of its group.
-	maxLeaderWait = 600 * time.Millisecond
-	// warmRouteLifetime is how long after a successful call its forwarders count as tested. It is
-	// below the lifetime of the transport's cookies, so queries to them need no padding.
-	warmRouteLifetime = time.Minute
+	// A read probes up to maxProbeCount anchors, and all reads of a burst about burstProbeCount.
+	maxProbeCount   = 5
+	burstProbeCount = 200
+	// A client runs readsPerAnchor reads in one group for each anchor, or minGroupReads if that is more.
+	readsPerAnchor = 2
+	minGroupReads  = 16
+	// A group with at most one directShare-th of its members behind NAT is read directly.
+	directShare = 5
 )
 
-func (r *route) isWarm(now time.Duration) bool {
-	return r.failedAt == 0 && isRecent(r.succeededAt, now, warmRouteLifetime)
-}
-
-// chooseFanout returns the number of members for each forwarder of a read in target.
-func (r *read) chooseFanout(target *route) int {
-	switch demand := r.reads.getDemand(); {
-	case demand > largeBurstThreshold && target.isWarm(r.env.Now()):
-		return ring.MaxGroupSize
-	case demand > burstThreshold:
-		return burstFanout
+// choosePath decides whether the read asks the members of target itself or delegates that.
+func (r *read) choosePath(target *route) {
+	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
+	size, isBurst := target.config.Size(), r.reads.getDemand() > burstThreshold
+	if target.anchors == 0 || !isBurst && r.delegation.early == nil && directShare*(size-target.reachable.Count()) <= size {
+		return
 	}
-	return readFanout
+	r.policy.savesUpload, r.valueQuota = isBurst, 0
+	r.delegation.probeCount = max(min(r.countProbes(), target.anchors.Count()/max(target.reads.used, 1)), 1)
 }
 
-// awaitBurstTurn makes the reads of a large burst wait for the first one in their group. They use
-// the configuration and the forwarders that this leader finds, but never its votes.
+// countProbes returns how many peers a new call may ask at once to find a near one.
+func (c *Client) countProbes() int {
+	demand := c.reads.getDemand()
+	if demand <= burstThreshold {
+		c.burstSize = 1
+	}
+	c.burstSize = max(c.burstSize, demand)
+	return min(max(burstProbeCount/c.burstSize, 1), maxProbeCount)
+}
+
+// awaitBurstTurn runs onReady once the anchors of target have capacity for another read.
 func (r *read) awaitBurstTurn(target *route, onReady func()) {
-	switch {
-	case r.reads.getDemand() <= largeBurstThreshold:
-		onReady()
-	case target.isWarm(r.env.Now()):
-		r.startPaced(target, onReady)
-	case target.leader == nil:
-		target.leader = &r.call
-		r.addCleanup(func() { target.leader = nil })
-		onReady()
-	default:
-		dueAt := target.leader.startedAt + maxLeaderWait + r.transport.GetQueueDelay()
-		r.awaitCall(target.leader, dueAt, func() { r.startPaced(target, onReady) })
-	}
-}
-
-// startPaced runs onReady later, at the rate at which the anchors of target can forward reads.
-func (r *read) startPaced(target *route, onReady func()) {
-	interval := forwardCost * time.Duration(target.config.Size()) / time.Duration(max(target.anchors.Count(), 1))
-	// The upper bound keeps cancelled reads from adding up.
-	delay := min(max(target.pacedUntil+interval-r.env.Now(), 0), maxRunningReads*interval)
-	target.pacedUntil = r.env.Now() + delay
-	r.addCleanup(r.env.After(delay, onReady))
+	target.reads.env, target.reads.capacity = r.env, max(readsPerAnchor*target.anchors.Count(), minGroupReads)
+	r.acquire(&target.reads, 1, onReady)
 }

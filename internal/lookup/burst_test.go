@@ -13,7 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-const largeBurstSize = 2 * largeBurstThreshold
+const largeBurstSize = 96
 
 // readBurst is a set of simultaneous reads of one client.
 type readBurst struct {
@@ -67,8 +67,8 @@ func TestLargeBurstSurvivesCancelledReads(t *testing.T) {
 	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
 		burst := c.startBurst(c.addReader(proof), members)
 		c.RunFor(time.Millisecond)
-		// Read 1 waits for read 0, the leader.
-		burst.cancels[1]()
+		// The last read waits for its turn, and the first is running.
+		burst.cancels[largeBurstSize-1]()
 		burst.cancels[0]()
 		c.RunFor(DefaultTimeout + time.Second)
 		require.Len(c.t, burst.results, largeBurstSize-2)

@@ -45,18 +45,19 @@ type call struct {
 	operation operation
 	key       keyspace.Key
 	trace     tracer
-	policy    policy
-	nonce     [8]byte
+	// onSource, if set, is the searchOptions.onSource of the search for the first route.
+	onSource func(ring.Contact)
+	policy   policy
+	nonce    [8]byte
 	// digest is that of the queries. It is set when the first one is built.
 	digest ring.Hash
 
 	tallies []*tally
 	// target is the tally whose members the call asks, and members their state, by slot.
-	target  *tally
-	members []memberState
-	// deferred holds the members of target that wait for a forwarder.
-	deferred ring.Slots
-	locator  locator
+	target     *tally
+	members    []memberState
+	delegation delegation
+	locator    locator
 
 	startedAt, nextRoundAt time.Duration
 	round, sentBytes       int
@@ -91,7 +92,12 @@ type memberState struct {
 // start runs the call once gate admits weight and a route is known.
 func (c *call) start(gate *semaphore, weight int) {
 	binary.LittleEndian.PutUint64(c.nonce[:], c.env.Random().Uint64())
-	release := gate.acquire(weight, c.findRoute)
+	c.acquire(gate, weight, c.findRoute)
+}
+
+// acquire runs onGranted once gate admits weight, which the call then holds until it ends.
+func (c *call) acquire(gate *semaphore, weight int, onGranted func()) {
+	release := gate.acquire(weight, onGranted)
 	if release == nil {
 		c.addCleanup(c.env.After(0, func() { c.abort(fmt.Sprintf("%d operations are already waiting", maxWaitingCalls)) }))
 		return
@@ -102,12 +108,12 @@ func (c *call) start(gate *semaphore, weight int) {
 func (c *call) addCleanup(cancel env.Cancel) { c.cleanups = append(c.cleanups, cancel) }
 
 // hasBegun reports whether the call may have sent a query.
-func (c *call) hasBegun() bool { return c.target != nil }
+func (c *call) hasBegun() bool { return c.target != nil || c.delegation.early != nil }
 
 func (c *call) findRoute() {
 	begin := func(found *route) {
 		c.operation.awaitTurn(found, func() {
-			// The leader may have found a newer route.
+			// An earlier call may have found a newer route.
 			c.startedAt = c.env.Now()
 			c.setTarget(c.addTally(cmp.Or(c.router.findRoute(c.key), found)))
 			c.advance()
@@ -116,7 +122,7 @@ func (c *call) findRoute() {
 	if cached := c.router.findRoute(c.key); cached != nil {
 		begin(cached)
 	} else {
-		c.addCleanup(c.awaitRoute(c.key, c.trace, begin))
+		c.addCleanup(c.awaitRoute(c.key, searchOptions{trace: c.trace, onSource: c.onSource}, begin))
 	}
 }
 
@@ -198,7 +204,9 @@ func (c *call) advance() {
 	locatorDueAt := c.locateConfigurations()
 	c.scheduleWake(operationDueAt)
 	c.scheduleWake(locatorDueAt)
-	c.askMissingMembers(max(operationDueAt, locatorDueAt) > c.env.Now())
+	if !c.advanceDelegation(locatorDueAt > c.env.Now()) {
+		c.askMissingMembers(max(operationDueAt, locatorDueAt) > c.env.Now())
+	}
 	c.scheduleWake(c.nextRoundAt)
 }
 
@@ -219,7 +227,7 @@ func (c *call) scheduleWake(at time.Duration) {
 func (c *call) startRound() {
 	c.round, c.nextRoundAt, c.isRoundStart = c.round+1, 0, true
 	c.target.failedAt = c.env.Now()
-	c.locator.parked = nil
+	c.locator.parked, c.locator.unverified = nil, nil
 	for _, t := range c.tallies {
 		t.voted, t.isAbandoned = c.operation.listUseful(t), false
 	}
@@ -267,7 +275,6 @@ func (c *call) setTarget(next *tally) {
 		members[slot].hasAnswered = next.voted.Has(slot)
 	}
 	c.target, c.members = next, members
-	c.deferred &= next.config.AllSlots()
 	c.usefulCount = c.operation.listUseful(next).Count()
 	if !next.wasTarget {
 		next.wasTarget, c.window = true, firstRoundAttempts*next.config.Size()

@@ -51,6 +51,8 @@ type Client struct {
 	cache         *versionCache
 	reads, writes semaphore
 	retryBudget   retryBudget
+	// burstSize is the highest number of reads in progress since there were only a few.
+	burstSize int
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
@@ -61,8 +63,8 @@ type Client struct {
 	watchCount int
 }
 
-// NewClient returns a Client. It handles no requests, so it leaves the mux unchanged.
-func NewClient(e env.Env, t rpc.Transport, _ *rpc.Mux, network *ring.Network, router *Router) *Client {
+// NewClient returns a Client.
+func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *Router) *Client {
 	return &Client{
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), hotKeys: newHotKeyTable(),
 		reads:  semaphore{env: e, capacity: maxRunningReads},
@@ -85,18 +87,20 @@ func (c *Client) computeDeadline(timeout time.Duration) time.Duration {
 }
 
 // awaitRoute passes the route of key to onFound, and repeats failed searches until cancelled.
-func (c *Client) awaitRoute(key keyspace.Key, trace tracer, onFound func(*route)) env.Cancel {
+func (c *Client) awaitRoute(key keyspace.Key, options searchOptions, onFound func(*route)) env.Cancel {
 	var cancel env.Cancel
 	var runSearch func(attempt int)
 	runSearch = func(attempt int) {
-		cancel = c.router.startSearch(key, searchOptions{trace: trace}, func(found *route, err error) {
+		cancel = c.router.startSearch(key, options, func(found *route, err error) {
 			if err == nil {
 				onFound(found)
 				return
 			}
+			options.walkWidth = 0
 			cancel = c.env.After(computeBackoff(c.env, attempt+1), func() { runSearch(attempt + 1) })
 		})
 	}
+	options.walkWidth = c.countProbes()
 	runSearch(0)
 	return func() { cancel() }
 }

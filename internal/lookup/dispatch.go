@@ -130,7 +130,7 @@ func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
 	}
 	for _, slot := range ranked {
 		confidence := unmeasuredConfidence
-		if !t.reachable.Has(slot) || c.policy.savesUpload {
+		if !t.reachable.Has(slot) {
 			confidence = forwardedConfidence
 		} else if t.stats[slot].rttMillis != 0 {
 			confidence = measuredConfidence
@@ -152,17 +152,12 @@ func (c *call) dispatch(chosen []int) {
 			indirect = indirect.With(slot)
 		}
 	}
-	var assignments []assignment
-	c.isRoundStart, c.deferred = false, 0
+	c.isRoundStart = false
 	c.chargeWindow(len(chosen), isRetry)
-	switch {
-	case c.target.anchors == 0:
+	if c.target.anchors == 0 {
 		indirect = 0
-	case !isRetry && c.shouldDefer():
-		c.deferMembers(indirect)
-	default:
-		assignments = c.assignForwarders(indirect)
 	}
+	assignments := c.assignForwarders(indirect)
 	covered := indirect
 	for _, a := range assignments {
 		covered = covered.With(a.slot)

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"slices"
@@ -40,20 +41,22 @@ type exchange struct {
 	missing, forged ring.Slots
 	dueAt           time.Duration
 	cancel          env.Cancel
+	// isFinal is set once the forwarder has sent its final batch.
+	isFinal bool
 }
 
-// send starts an exchange, and returns when its first reply becomes overdue.
-func (c *call) send(a assignment) time.Duration {
+// send starts an exchange.
+func (c *call) send(a assignment) *exchange {
 	receiver, stats := &c.members[a.slot], &c.target.stats[a.slot]
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
-	timeout += stats.getBacklog(c.env.Now())
+	timeout += stats.getBacklog()
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), dueAt: c.env.Now() + timeout}
-	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward}
+	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount)}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
 		receiver.forwardCount++
-		stats.busyUntil = max(stats.busyUntil, c.env.Now()) + time.Duration(a.forward.Count())*forwardCost
+		stats.owedCount += uint16(a.forward.Count())
 	}
 	x.query = c.operation.buildQuery(header, x.dueAt)
 	if c.digest == (ring.Hash{}) {
@@ -67,8 +70,12 @@ func (c *call) send(a assignment) time.Duration {
 		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxAttemptCount), member.roundAttemptCount+1
 	}
 	c.sentBytes += c.policy.querySize
-	x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, c.router.limitPadding(options), x.handleReply)
-	return x.dueAt
+	if a.early != nil {
+		x.cancel = a.early.attach(x.handleReply)
+	} else {
+		x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, c.router.limitPadding(options), x.handleReply)
+	}
+	return x
 }
 
 func (x *exchange) handleReply(reply message.Message, err error) {
@@ -83,7 +90,7 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.advance()
 		return
 	}
-	if x.missing == 0 {
+	if x.missing == 0 || x.isFinal && !x.missing.Has(x.slot) {
 		x.close(nil)
 	}
 	x.advance()
@@ -99,15 +106,20 @@ func (x *exchange) addBallot(reply message.Message) bool {
 	countOutcome(&x.requested.stats[x.slot].failureCount, ballot.Status != message.VoteAbstain)
 	x.router.saveRTT(x.requested, x.slot)
 	if !x.isDone {
-		extraCount := max(x.forward.Count()-readFanout, 0)
-		x.setDueTime(x.env.Now() + forwardDelay + x.policy.latency + 2*time.Duration(extraCount)*forwardCost)
+		x.setDueTime(max(x.dueAt, x.env.Now()+x.estimateBatchDelay()))
+		x.delegation.addResponse(x.slot, ballot.Vote)
 		x.addVote(x.requested, x.slot, ballot.Vote)
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
 	}
-	if !x.isDone && ballot.Status != message.VoteAbstain && x.target.config.FindSlot(x.requested.config.Members[x.slot].ID) == x.slot {
-		x.forwardDeferred(x.slot)
-	}
 	return true
+}
+
+// estimateBatchDelay returns how long after its own vote a forwarder has sent its first batch.
+func (x *exchange) estimateBatchDelay() time.Duration {
+	if x.voteCount > 0 {
+		return progressTimeout
+	}
+	return forwardDelay + x.policy.latency + 2*time.Duration(max(x.forward.Count()-readFanout, 0))*forwardCost
 }
 
 // addBatch handles forwarded votes. Each member is heard once, so a forwarder cannot cause
@@ -121,6 +133,14 @@ func (x *exchange) addBatch(batch *message.BallotBatch) {
 				x.addForwardedVote(slot, set.Vote, set.MACs[index])
 			}
 		}
+	}
+	switch {
+	case batch.IsFinal && !x.isFinal:
+		// The forwarder's own vote, with a large value, may still be on its way.
+		x.isFinal = true
+		x.setDueTime(x.env.Now() + progressTimeout)
+	case x.voteCount > 0 && missingBefore&x.forward == x.forward:
+		x.setDueTime(x.env.Now() + completionTimeout)
 	}
 	if x.slot < len(x.members) && x.hasForwarded() {
 		// A forwarder that works is the best choice for a hedge, and for other calls.
@@ -136,25 +156,42 @@ func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.Vot
 	if x.isDone {
 		return
 	}
-	// The forwarder may have asked the holder of slot in the configuration of the vote.
-	for _, holder := range []*route{x.requested, x.router.table.findRef(vote.Ref)} {
-		if holder != nil && slot < holder.config.Size() && x.isAuthentic(holder.config.Members[slot].ID, vote, mac) {
-			x.addVote(holder, slot, vote)
-			return
-		}
-	}
-	x.moveDueTime(slot, 0)
-	x.trace.emit(TraceRejected, x.requested.config.Members[slot].ID, "forwarded vote in %s has an invalid MAC", vote.Ref)
-	if x.router.table.findRef(vote.Ref) != nil {
+	forwarded := forwardedVote{parkedVote{Vote: vote, requested: x.requested, slot: slot}, mac}
+	switch {
+	case x.countForwardedVote(forwarded):
+	case vote.Status != message.VoteAbstain && x.router.table.findRef(vote.Ref) == nil:
+		x.moveDueTime(slot, 0)
+		x.locator.unverified = append(x.locator.unverified, forwarded)
+	default:
 		// Either the member or the forwarder is faulty.
+		x.moveDueTime(slot, 0)
 		x.forged = x.forged.With(slot)
+		x.trace.emit(TraceRejected, x.requested.config.Members[slot].ID, "forwarded vote in %s has an invalid MAC", vote.Ref)
 	}
 }
 
-func (x *exchange) isAuthentic(voter identity.ID, vote message.Vote, mac message.VoteMAC) bool {
-	voteKey, hasKey := x.transport.DeriveVoteKey(voter)
-	expected := vote.ComputeMAC(voteKey, voter, x.nonce, x.digest)
-	return hasKey && subtle.ConstantTimeCompare(expected[:], mac[:]) == 1
+// forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
+type forwardedVote struct {
+	parkedVote
+	mac message.VoteMAC
+}
+
+// countForwardedVote adds vote if it is authentic, and reports whether it is. The voter holds the
+// slot in the requested configuration or in that of the vote.
+func (c *call) countForwardedVote(vote forwardedVote) bool {
+	for _, holder := range []*route{vote.requested, c.router.table.findRef(vote.Ref)} {
+		if holder != nil && vote.slot < holder.config.Size() && c.isAuthentic(holder.config.Members[vote.slot].ID, vote) {
+			c.addVote(holder, vote.slot, vote.Vote)
+			return true
+		}
+	}
+	return false
+}
+
+func (c *call) isAuthentic(voter identity.ID, vote forwardedVote) bool {
+	voteKey, hasKey := c.transport.DeriveVoteKey(voter)
+	expected := vote.ComputeMAC(voteKey, voter, c.nonce, c.digest)
+	return hasKey && subtle.ConstantTimeCompare(expected[:], vote.mac[:]) == 1
 }
 
 // setDueTime changes when the missing votes become overdue.
@@ -172,15 +209,16 @@ func (x *exchange) moveDueTime(slot int, dueAt time.Duration) {
 	}
 }
 
-// hasForwarded reports whether at least half of the forwarded votes have arrived.
+// hasForwarded reports whether at least half of the requested votes have arrived.
 func (x *exchange) hasForwarded() bool {
-	return 2*((x.missing|x.forged)&x.forward).Count() <= x.forward.Count()
+	return 2*(x.forward&^x.missing&^x.forged).Count() >= cmp.Or(x.voteCount, x.forward.Count())
 }
 
 // close ends the exchange and blames the missing votes on the members or on the forwarder.
 func (x *exchange) close(err error) {
 	x.cancel.Stop()
 	x.setDueTime(0)
+	x.requested.stats[x.slot].owedCount -= uint16(x.forward.Count())
 	if errors.Is(err, rpc.ErrOverloaded) {
 		return
 	}
@@ -189,7 +227,7 @@ func (x *exchange) close(err error) {
 		hasForwarded := x.hasForwarded()
 		x.requested.stats[x.slot].hasForwarded = hasForwarded
 		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
-		if !hasForwarded {
+		if !hasForwarded || x.voteCount > 0 {
 			blamed &^= x.forward
 		}
 	}

@@ -94,7 +94,7 @@ func (c *cluster) addClient(options RouterOptions) *testPeer {
 		}
 	})
 	p.router = NewRouter(p, p.endpoint, p.mux, c.network, options)
-	p.client = NewClient(p, p.endpoint, p.mux, c.network, p.router)
+	p.client = NewClient(p, p.endpoint, c.network, p.router)
 	c.peers[p.Address()] = p
 	return p
 }
@@ -152,9 +152,6 @@ func seatMembers(proof *ring.Proof, members []*testPeer, isWritable bool) {
 		p.router.Add(proof)
 		p.seats = append(p.seats, voter.Seat{Config: config, Slot: config.FindSlot(p.endpoint.Self()), Writable: isWritable})
 		p.configs = append(p.configs, config)
-		if p.natMappings == nil {
-			continue
-		}
 		sendHeartbeats := func() {
 			for slot := range config.Anchors().All() {
 				p.endpoint.Send(config.Contact(slot), &message.Heartbeat{})

@@ -31,6 +31,8 @@ type parkedVote struct {
 type locator struct {
 	// parked holds at most one vote of each voter.
 	parked []parkedVote
+	// unverified holds forwarded votes of members that only an unknown configuration can name.
+	unverified []forwardedVote
 	// dueAt is when the latest request for a proof becomes overdue.
 	dueAt      time.Duration
 	fetchCount int
@@ -69,6 +71,13 @@ func (l *locator) chooseSource(minAbstentions int) (source *parkedVote) {
 
 // replayParkedVotes counts the parked votes whose configuration has become known.
 func (c *call) replayParkedVotes() {
+	c.locator.unverified = slices.DeleteFunc(c.locator.unverified, func(vote forwardedVote) bool {
+		isKnown := c.router.table.findRef(vote.Ref) != nil
+		if isKnown {
+			c.countForwardedVote(vote)
+		}
+		return isKnown
+	})
 	c.locator.parked = slices.DeleteFunc(c.locator.parked, func(vote parkedVote) bool {
 		if vote.Status == message.VoteAbstain {
 			return false
@@ -90,7 +99,7 @@ func (c *call) locateConfigurations() time.Duration {
 			c.fetchConfiguration(source)
 		}
 	}
-	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.transport.GetQueueDelay()
+	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
 	if c.policy.savesUpload {
 		staleAt += forwardDelay
 	}

@@ -72,7 +72,7 @@ func (p *put) startTimeout() {
 	})
 }
 
-func (p *put) startAttempt() { p.cancelStep = p.awaitRoute(p.key, nil, p.write) }
+func (p *put) startAttempt() { p.cancelStep = p.awaitRoute(p.key, searchOptions{}, p.write) }
 
 func (p *put) write(target *route) {
 	p.knownSequence = max(p.knownSequence, p.cache.getFloor(p.key).Sequence)

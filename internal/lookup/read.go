@@ -86,24 +86,22 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 // startRead returns a read of key that runs until it ends or its last waiter is removed.
 func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
 	r := &read{valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
-	r.call = call{Client: c, operation: r, key: key, trace: trace}
+	r.call = call{Client: c, operation: r, key: key, trace: trace, onSource: r.sendEarlyQuery}
 	r.start(&c.reads, 1)
 	return r
 }
 
 func (r *read) acceptRoute(target *route) {
 	r.offer(r.cache.getRecord(r.key))
-	fanout := r.chooseFanout(target)
-	r.policy = policy{
-		querySize: readQuerySize, byteBudget: readByteBudget,
-		savesUpload: fanout > readFanout, fanout: fanout, maxBackoffStep: readBackoffStep,
+	if r.sentBytes == 0 {
+		r.choosePath(target)
 	}
 }
 
 func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) message.Query {
 	query := &message.Read{QueryHeader: header, Key: r.key}
-	if r.valueQuota > 0 {
-		r.valueQuota--
+	if r.valueQuota > 0 || header.VoteCount > 0 {
+		r.valueQuota = 0
 		query.WantValue, query.Known = true, r.complete.version
 		r.valueRequests[query] = valueRequest{dueAt, r.expectedVersion}
 	}

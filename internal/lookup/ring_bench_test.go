@@ -17,7 +17,7 @@ import (
 
 const (
 	benchmarkBootstrapCount = 12
-	// staleMemberCount members have left a group since its fingers were refreshed.
+	// staleMemberCount members have left a group since its fingers were refreshed, half of them by a crash.
 	staleMemberCount = 6
 )
 
@@ -26,10 +26,12 @@ type modelRing struct {
 	*modelCluster
 	records []*record.Record
 	fingers []*ring.Proof
+	// outdated holds, by first digit, the routes that the members with that digit hand out.
+	outdated map[keyspace.Prefix][]*ring.Proof
 }
 
 func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
-	r := &modelRing{modelCluster: m}
+	r := &modelRing{modelCluster: m, outdated: map[keyspace.Prefix][]*ring.Proof{}}
 	m.network.GenesisDepth = depth
 	groups, routers := map[keyspace.Prefix][]*testPeer{}, map[keyspace.Prefix][]*testPeer{}
 	var active [][]*testPeer
@@ -46,11 +48,13 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 		m.storeRecord(saved, groups[prefix])
 		r.records = append(r.records, saved)
 	}
+	for prefix, members := range groups {
+		addRoutes(members, slices.Concat(r.fingers, r.outdated[prefix.Truncate(min(depth, fingerBits))]))
+	}
 	for _, finger := range r.fingers {
-		for _, p := range routers[finger.Config().Prefix.Truncate(min(depth, fingerBits))] {
-			for _, other := range r.fingers {
-				p.router.Add(other)
-			}
+		digit := finger.Config().Prefix.Truncate(min(depth, fingerBits))
+		addRoutes(routers[digit], slices.Concat(r.fingers, r.outdated[digit]))
+		for _, p := range routers[digit] {
 			if p.natMappings == nil && p.intercept == nil && len(m.network.Bootstrap) < benchmarkBootstrapCount {
 				m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: p.Address()})
 			}
@@ -60,7 +64,17 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 	return r
 }
 
-// addRoute makes a new group known to the finger of its first digit, with an outdated configuration.
+func addRoutes(peers []*testPeer, routes []*ring.Proof) {
+	for _, p := range peers {
+		for _, proof := range routes {
+			if p.natMappings == nil {
+				p.router.Add(proof)
+			}
+		}
+	}
+}
+
+// addRoute certifies an outdated configuration of a new group, and the finger of its first digit.
 func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keyspace.Prefix, members []*testPeer, proof *ring.Proof) {
 	prefix := proof.Config().Prefix
 	if prefix == digit {
@@ -70,16 +84,16 @@ func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keys
 	if routers[digit] == nil {
 		routers[digit] = r.addModelMembers()
 		// No record lies in the finger, because its prefix is longer.
-		r.fingers = append(r.fingers, r.certify(digit.FirstKey().Prefix(ring.MaxDepth).String(), 1, routers[digit]))
+		r.fingers = append(r.fingers, r.certify(digit.FirstKey().Prefix(ring.MaxDepth).String(), 3, routers[digit]))
 	}
 	previous := slices.Clone(members)
 	for _, slot := range r.Random().Perm(len(members))[:staleMemberCount] {
-		previous[slot] = routers[digit][slot]
+		previous[slot] = r.addReader(proof)
+		if r.connect(previous[slot], false); r.Random().IntN(2) == 0 {
+			previous[slot].Kill()
+		}
 	}
-	outdated := r.certify(prefix.String(), 1, previous)
-	for _, p := range routers[digit] {
-		p.router.Add(outdated)
-	}
+	r.outdated[digit] = append(r.outdated[digit], r.certify(prefix.String(), 1, previous))
 }
 
 func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*testPeer) {
@@ -104,7 +118,8 @@ func (r *modelRing) measureReads(b *testing.B, name string, clients []*testPeer,
 			r.After(time.Duration(clientIndex)*clientInterval+time.Duration(index)*readInterval, func() {
 				start := r.Now()
 				p.client.Get(saved.Key(), GetOptions{Timeout: time.Minute}, func(result GetResult) {
-					require.Equal(b, GetResult{Record: saved}, result)
+					require.NoError(b, result.Err)
+					require.Equal(b, saved, result.Record)
 					reads.latencies = append(reads.latencies, r.Now()-start)
 				})
 			})

@@ -53,6 +53,10 @@ type Router struct {
 	table     table
 	// bootstrap is Network.Bootstrap with the IDs that were discovered.
 	bootstrap []ring.Contact
+	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
+	discoveries map[int][]func(error)
+	// contactRTT is the smoothed round-trip time of referrals, which was last updated at contactedAt.
+	contactRTT, contactedAt time.Duration
 	// running and waiting hold the unfinished searches.
 	running, waiting []*search
 }
@@ -60,7 +64,7 @@ type Router struct {
 // NewRouter registers a Router in mux.
 func NewRouter(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options RouterOptions) *Router {
 	r := &Router{
-		env: e, transport: t, network: network, options: options, bootstrap: slices.Clone(network.Bootstrap),
+		env: e, transport: t, network: network, options: options, bootstrap: slices.Clone(network.Bootstrap), discoveries: map[int][]func(error){},
 		table: table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), byPrefix: map[keyspace.Prefix]*route{}},
 	}
 	for _, proof := range options.Routes {
@@ -70,6 +74,7 @@ func NewRouter(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, 
 	}
 	r.options.Routes = nil
 	rpc.Handle(mux, r.handleRouteRequest)
+	rpc.Handle(mux, r.handleReferralRequest)
 	if options.MaintainFingers {
 		startFingers(r)
 	}
@@ -95,7 +100,7 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
 	added := newRoute(proof)
 	added.confirmedAt, added.usedAt = confirmedAt, r.env.Now()
 	r.table.insert(added)
-	r.finishSatisfiedSearches()
+	r.finishSatisfiedSearches(config.Prefix)
 	return added
 }
 

@@ -15,7 +15,7 @@ import (
 
 const (
 	searchTimeout      = 6 * time.Second
-	maxRunningSearches = 32
+	maxRunningSearches = 64
 	// maxSearchRequests is the byte budget of one search, and maxRefreshRequests that of one
 	// that already has a route.
 	maxSearchRequests  = 32
@@ -35,7 +35,11 @@ type searchOptions struct {
 	confirmationCount int
 	// isBackground saves bytes at the cost of latency.
 	isBackground bool
-	trace        tracer
+	// walkWidth, if positive, makes the search start with a walk that asks so many peers in its last hop.
+	walkWidth int
+	// onSource, if set, receives the first peer that tells the walk that it is a member of the group.
+	onSource func(ring.Contact)
+	trace    tracer
 }
 
 // search finds the route to one key. It always asks the closest group that is known, so each
@@ -94,7 +98,7 @@ func (r *Router) startSearch(key keyspace.Key, options searchOptions, onDone fun
 
 // startIfUnblocked starts a waiting search, unless a running one will probably find its route.
 func (s *search) startIfUnblocked() {
-	if len(s.running) >= maxRunningSearches {
+	if len(s.running) >= int(maxRunningSearches*usualContactRTT/(usualContactRTT+s.getQueueDelay()))+1 {
 		return
 	}
 	depth := s.network.GenesisDepth
@@ -116,6 +120,14 @@ func (s *search) startIfUnblocked() {
 			s.helpers, s.bootstrapOrder = helpers, s.env.Random().Perm(len(helpers))[:minHelperCount]
 		}
 	}
+	if s.walkWidth > 0 {
+		s.startWalk()
+	} else {
+		s.startFirstHop()
+	}
+}
+
+func (s *search) startFirstHop() {
 	s.closestLength = -1
 	if closest := s.chooseGroup(); closest != nil {
 		s.closestLength = s.countCommonBits(closest)
@@ -131,9 +143,10 @@ func (r *Router) startWaitingSearches() {
 	}
 }
 
-func (r *Router) finishSatisfiedSearches() {
+// finishSatisfiedSearches ends the searches that a new route of prefix answers.
+func (r *Router) finishSatisfiedSearches(prefix keyspace.Prefix) {
 	for _, s := range slices.Concat(r.waiting, r.running) {
-		if found := r.findRoute(s.key); found != nil && found != s.baseline {
+		if prefix.Contains(s.key) && r.findRoute(s.key) != s.baseline {
 			s.finish()
 		}
 	}
@@ -231,13 +244,22 @@ func (s *search) chooseGroup() *route {
 	})
 }
 
-func (s *search) askMember(group *route) time.Duration {
-	slot := s.rankMembers(group, s.listUnasked(group), func(slot int) time.Duration {
+// rankUnasked returns the members of group that the search may yet ask, best first.
+func (s *search) rankUnasked(group *route) []int {
+	return s.rankMembers(group, s.listUnasked(group), func(slot int) time.Duration {
 		if group.config.Members[slot].ID == s.transport.Self() {
 			return time.Hour
 		}
+		// A large burst spares the NAT table.
+		if s.walkWidth == 1 && s.getRTT(group, slot) == 0 {
+			return walkTimeout
+		}
 		return 0
-	})[0]
+	})
+}
+
+func (s *search) askMember(group *route) time.Duration {
+	slot := s.rankUnasked(group)[0]
 	s.asked[group.config.Prefix] = s.asked[group.config.Prefix].With(slot)
 	s.ask(group.config.Contact(slot), func(isHelpful bool) { countOutcome(&group.stats[slot].failureCount, isHelpful) })
 	return s.estimateTimeout(group, slot)
@@ -254,27 +276,41 @@ func (s *search) askBootstrap() {
 		s.ask(s.network.Supervisor, func(bool) {})
 		return
 	}
-	contact := &s.bootstrap[index]
-	// A bootstrap peer that lost its disk has a new ID, so a failure leads to discovery.
-	forgetOnFailure := func(isHelpful bool) {
-		if !isHelpful {
-			contact.ID = identity.ID{}
+	s.identifyBootstrap(index, s.trace, func(err error) {
+		if err != nil || s.isDone {
+			s.handleResult(identity.ID{}, nil, err)
+			return
 		}
-	}
+		s.ask(s.bootstrap[index], func(isHelpful bool) {
+			// A bootstrap peer that lost its disk has a new ID, so a failure leads to discovery.
+			if !isHelpful {
+				s.bootstrap[index].ID = identity.ID{}
+			}
+		})
+	})
+}
+
+// identifyBootstrap runs onDone, at once or later, when the ID of the bootstrap peer with index is
+// known. Concurrent searches share one discovery.
+func (r *Router) identifyBootstrap(index int, trace tracer, onDone func(error)) {
+	contact := &r.bootstrap[index]
 	if hasID(*contact) {
-		s.ask(*contact, forgetOnFailure)
+		onDone(nil)
 		return
 	}
-	s.trace.emit(TraceRoute, identity.ID{}, "discover bootstrap peer %s", contact.Address)
-	s.transport.Discover(contact.Address, routeTimeout, func(id identity.ID, err error) {
+	trace.emit(TraceRoute, identity.ID{}, "discover bootstrap peer %s", contact.Address)
+	if r.discoveries[index] = append(r.discoveries[index], onDone); len(r.discoveries[index]) > 1 {
+		return
+	}
+	r.transport.Discover(contact.Address, routeTimeout, func(id identity.ID, err error) {
+		waiting := r.discoveries[index]
+		delete(r.discoveries, index)
 		if err == nil {
 			contact.ID = id
 		}
-		if err != nil || s.isDone {
-			s.handleResult(id, nil, err)
-			return
+		for _, onDone := range waiting {
+			onDone(err)
 		}
-		s.ask(*contact, forgetOnFailure)
 	})
 }
 

@@ -18,6 +18,8 @@ const (
 	// failurePenalty is added to the rank of a member for each recent failure.
 	failurePenalty  = 120 * time.Millisecond
 	maxFailureCount = 4
+	// Round trips to random peers that take longer than usualContactRTT show a queue on the local link.
+	usualContactRTT = 130 * time.Millisecond
 	// rankJitter spreads load over members of similar rank.
 	rankJitter = 20 * time.Millisecond
 )
@@ -30,12 +32,12 @@ type memberStats struct {
 	failureCount, forwardFailureCount uint8
 	// hasForwarded is set if the member delivered the votes of its latest forwarded query.
 	hasForwarded bool
-	// busyUntil estimates when the member will have forwarded the queries of this process.
-	busyUntil time.Duration
+	// owedCount is the number of members to which it is forwarding queries of this process.
+	owedCount uint16
 }
 
 // getBacklog returns how long a new query waits behind the earlier ones that the member forwards.
-func (s *memberStats) getBacklog(now time.Duration) time.Duration { return max(s.busyUntil-now, 0) }
+func (s *memberStats) getBacklog() time.Duration { return time.Duration(s.owedCount) * forwardCost }
 
 // saveRTT copies the transport's estimate for a member, because routes outlive links.
 func (r *Router) saveRTT(to *route, slot int) {
@@ -56,10 +58,28 @@ func countOutcome(count *uint8, succeeded bool) {
 	}
 }
 
+// addContactRTT records the round-trip time of a request to a random peer.
+func (r *Router) addContactRTT(rtt time.Duration) {
+	if !isRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
+		r.contactRTT = assumedRTT
+	}
+	r.contactRTT, r.contactedAt = r.contactRTT+(rtt-r.contactRTT)/16, r.env.Now()
+}
+
+// getQueueDelay returns about how long a new request waits under the upload limit, or in the
+// modem of a link that is slower than that.
+func (r *Router) getQueueDelay() time.Duration {
+	delay := r.transport.GetQueueDelay()
+	if isRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
+		delay = max(delay, r.contactRTT-usualContactRTT)
+	}
+	return delay
+}
+
 // limitPadding removes the padding from a request while the uplink is busy. The receiver then
 // needs one round trip to verify the local address, which is faster than a longer queue.
 func (r *Router) limitPadding(options rpc.CallOptions) rpc.CallOptions {
-	if r.transport.GetQueueDelay() > 0 {
+	if r.getQueueDelay() > 0 {
 		options.ReplySize = 0
 	}
 	return options
@@ -73,15 +93,17 @@ func (r *Router) getRTT(to *route, slot int) time.Duration {
 	return r.transport.GetLink(to.config.Members[slot].ID).RTT
 }
 
+func addTimeoutMargin(rtt time.Duration) time.Duration { return rtt + rtt/4 + timeoutMargin }
+
 // estimateTimeout returns the time after which a direct reply from a member is overdue.
 func (r *Router) estimateTimeout(to *route, slot int) time.Duration {
 	timeout := unknownTimeout
 	if rtt := r.getRTT(to, slot); rtt != 0 {
-		timeout = rtt + rtt/4 + timeoutMargin
+		timeout = addTimeoutMargin(rtt)
 	}
 	// Other traffic takes a share of the uplink, and a request without padding is challenged.
-	if delay := r.transport.GetQueueDelay(); delay > 0 {
-		return 2*timeout + delay + delay/2
+	if delay := r.getQueueDelay(); delay > 0 {
+		return timeout + min(timeout, 2*delay) + delay + delay/2
 	}
 	return timeout
 }

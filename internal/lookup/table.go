@@ -26,10 +26,8 @@ type route struct {
 	failedAt time.Duration
 	// succeededAt is when a call last had a quorum here, or zero.
 	succeededAt time.Duration
-	// leader is the read for which the other reads of a burst wait, or nil.
-	leader *call
-	// pacedUntil is when the latest paced read of a burst starts.
-	pacedUntil time.Duration
+	// reads limits the reads of this process that run in the group.
+	reads semaphore
 }
 
 func newRoute(proof *ring.Proof) *route {
@@ -45,6 +43,7 @@ func (r *route) inheritStats(previous *route) {
 	for slot := range min(len(r.stats), len(previous.stats)) {
 		if r.config.Members[slot] == previous.config.Members[slot] {
 			r.stats[slot] = previous.stats[slot]
+			r.stats[slot].owedCount = 0
 		}
 	}
 }

@@ -34,11 +34,11 @@ type valueRequest struct {
 }
 
 // fetchValue asks members that voted for a newer version to produce it, unless they are so few
-// that a quorum is likely without them. It returns when the requests become overdue.
+// that a quorum is likely without them, or a forwarder may yet send it. It returns when the requests become overdue.
 func (r *read) fetchValue() (dueAt time.Duration) {
 	t := r.target
 	newer := t.filterStatus(message.VoteVersion) &^ listAtMost(t, r.complete.version)
-	if newer == 0 || 4*newer.Count() <= t.voted.Count() && !t.isQuorum(t.voted) {
+	if newer == 0 || (r.delegation.isActive() || 4*newer.Count() <= t.voted.Count()) && !t.isQuorum(t.voted) {
 		return 0
 	}
 	// A request for a rare version may have gone to a faulty member, and must not delay the others.
@@ -85,5 +85,5 @@ func (r *read) requestValue(slot int) time.Duration {
 	r.valueSources[id], r.valueQuota, r.expectedVersion = r.round+1, 1, r.target.votes[slot].Version
 	r.sentBytes += recordReplySize
 	r.trace.emit(TraceQuery, id, "request sequence %d", r.target.votes[slot].Version.Sequence)
-	return r.send(assignment{slot: slot})
+	return r.send(assignment{slot: slot}).dueAt
 }

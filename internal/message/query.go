@@ -52,12 +52,18 @@ type Query interface {
 	Digest() ring.Hash
 }
 
+// AllOtherSlots in QueryHeader.Forward names all members but the receiver, whatever their number.
+const AllOtherSlots = ^ring.Slots(0)
+
 // QueryHeader names the configuration and the path of a Query.
 type QueryHeader struct {
 	// Ref is the configuration in which the client asks for votes.
 	Ref ring.Ref
 	// Forward holds the slots of Ref to which the receiver passes the query.
 	Forward ring.Slots
+	// VoteCount, if positive, lets the receiver choose among Forward until it has that many equal
+	// votes, or a quorum with its own.
+	VoteCount uint8
 	// Client is set by a forwarder to the sender of the original query, and is otherwise zero.
 	Client identity.ID
 	// Nonce is random for each operation. A direct query omits it, because the transport binds
@@ -79,6 +85,7 @@ func (h *QueryHeader) code(c *wire.Codec, flag *bool) {
 	h.Ref.Code(c)
 	if forwards {
 		wire.Uint(c, &h.Forward)
+		wire.Uint(c, &h.VoteCount)
 	}
 	if forwarded {
 		h.Client.Code(c)
@@ -308,10 +315,13 @@ type BallotBatch struct {
 	Sets []VoteSet
 	// Record is a conflicting record that a voter attached, or nil.
 	Record *record.Record
+	// IsFinal says that the forwarder has the VoteCount of the query, or expects no more votes.
+	IsFinal bool
 }
 
 // Code implements wire.Value.
 func (m *BallotBatch) Code(c *wire.Codec) {
+	c.Flags(&m.IsFinal)
 	wire.Slice(c, &m.Sets, ring.MaxGroupSize)
 	wire.Optional(c, &m.Record)
 }

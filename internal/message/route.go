@@ -12,12 +12,16 @@ import (
 func init() {
 	register[RouteRequest](24, "route_request", PriorityNormal)
 	register[RouteReply](25, "route_reply", PriorityNormal)
+	register[ReferralRequest](26, "referral_request", PriorityNormal)
+	register[Referral](27, "referral", PriorityNormal)
 }
 
 const (
 	// maxRouteSize limits the encoding of the proof in a RouteReply, in bytes.
 	maxRouteSize    = 96 << 10
 	fingerprintSize = 2
+	// MaxReferralAnchors limits the members that a Referral names.
+	MaxReferralAnchors = 8
 )
 
 // RouteRequest asks any peer, or the supervisor, for the route to a key or one closer to it.
@@ -93,3 +97,32 @@ func (m *RouteReply) DecodeProof(held *ring.Config) (*ring.Proof, error) {
 
 // Code implements wire.Value.
 func (m *RouteReply) Code(c *wire.Codec) { c.Bytes(&m.Delta, maxRouteSize) }
+
+// ReferralRequest asks any peer for a few members of the closest group to Target that it knows.
+type ReferralRequest struct {
+	// Target holds the first ring.MaxDepth bits of the key.
+	Target      keyspace.Prefix
+	AnchorCount uint8
+}
+
+// Code implements wire.Value.
+func (m *ReferralRequest) Code(c *wire.Codec) {
+	m.Target.Code(c)
+	wire.Uint(c, &m.AnchorCount)
+}
+
+// Referral answers ReferralRequest. It proves nothing, and only tells whom to ask next.
+type Referral struct {
+	// Anchors are members of the group of Prefix.
+	Prefix  keyspace.Prefix
+	Anchors []ring.Member
+	// HasRoute says that the sender itself is the peer to ask for the route to the target.
+	HasRoute bool
+}
+
+// Code implements wire.Value.
+func (m *Referral) Code(c *wire.Codec) {
+	c.Flags(&m.HasRoute)
+	m.Prefix.Code(c)
+	wire.Slice(c, &m.Anchors, MaxReferralAnchors)
+}

@@ -52,68 +52,95 @@ func (l *forwardingLoad) add(source netip.Addr, byteCount int) {
 type collector struct {
 	*Voter
 	request *rpc.Request
+	config  *ring.Config
+	// forwarded is the query for the members. It counts as size bytes of the forwarding load.
+	forwarded message.Query
+	options   rpc.CallOptions
+	size      int
 
-	startedAt                   time.Duration
-	memberCount, remainingCount int
-	// ballots holds the unsent votes of the slots in unsent.
-	ballots     map[int]*message.Ballot
+	startedAt time.Duration
+	// pending holds the members that were asked and have neither answered nor timed out.
+	pending ring.Slots
+	// ballots holds the votes by slot, and unsent the slots that the next batch carries.
+	ballots     []*message.Ballot
 	unsent      ring.Slots
 	conflict    *record.Record
 	hasFlushed  bool
 	cancelFlush env.Cancel
 }
 
-// forward passes query, which concerns key, to the slots that its header names. For a client
-// with an outdated route it uses the current holders of those slots, which are mostly the same.
+// forward passes query, which concerns key, to the slots that its header names. It uses the
+// holders of those slots in the configuration in which it votes itself.
 func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.Key) {
 	header := query.Header()
 	if header.Forward == 0 {
 		return
 	}
-	config := v.authority.FindConfig(header.Ref)
-	if seat, found := v.authority.FindSeat(key, header.Ref); config == nil && found {
-		config = seat.Config
+	c := &collector{
+		Voter: v, request: request, config: v.authority.FindConfig(header.Ref), startedAt: v.env.Now(),
+		forwarded: query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce}),
+		options:   rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, size: minQueryBytes,
 	}
-	forwarded := query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce})
-	options, size := rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, minQueryBytes
+	if seat, found := v.authority.FindSeat(key, header.Ref); found {
+		c.config = seat.Config
+	}
 	if write, isWrite := query.(*message.Write); isWrite {
-		options, size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(size, message.CountValueBytes(write.Records))
+		c.options, c.size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(c.size, message.CountValueBytes(write.Records))
 	}
-	count := header.Forward.Count()
-	if config == nil || header.Forward&^config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), count*size) {
+	if c.config != nil && header.Forward == message.AllOtherSlots {
+		header.Forward = c.config.AllSlots()
+		if slot := c.config.FindSlot(v.transport.Self()); slot >= 0 {
+			header.Forward = header.Forward.Without(slot)
+		}
+	}
+	isCongested := header.VoteCount > 0 && v.transport.GetQueueDelay() > maxSelectionQueueDelay
+	if c.config == nil || isCongested || header.Forward&^c.config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), header.Forward.Count()*c.size) {
 		request.Reply(&message.BallotBatch{})
 		return
 	}
-	c := &collector{
-		Voter: v, request: request, startedAt: v.env.Now(), memberCount: count, remainingCount: count,
-		ballots: make(map[int]*message.Ballot, count),
+	c.ballots = make([]*message.Ballot, c.config.Size())
+	if header.VoteCount > 0 {
+		c.startSelection(header.Forward, min(int(header.VoteCount), c.config.Quorum()-1))
+		return
 	}
 	for slot := range header.Forward.All() {
-		v.forwarding.add(request.Address.Addr(), size)
-		v.transport.Call(config.Contact(slot), forwarded, options, func(reply message.Message, _ error) {
-			v.forwarding.add(request.Address.Addr(), -size)
-			c.addReply(slot, reply)
-		})
+		c.askMember(slot, func() { c.scheduleFlush(header.Forward.Count()) })
 	}
 }
 
-// addReply handles the reply of slot, which is nil after a timeout.
-func (c *collector) addReply(slot int, reply message.Message) {
-	c.remainingCount--
-	if ballot, attachment := message.UnpackBallot(reply); ballot != nil && ballot.MAC != nil {
-		c.ballots[slot], c.unsent = ballot, c.unsent.With(slot)
-		if c.conflict == nil && attachment != nil && c.isConflict(attachment) {
-			c.conflict = attachment
+// askMember forwards the query to slot, and runs onDone after its vote or its timeout.
+func (c *collector) askMember(slot int, onDone func()) {
+	source := c.request.Address.Addr()
+	c.pending = c.pending.With(slot)
+	c.forwarding.add(source, c.size)
+	c.transport.Call(c.config.Contact(slot), c.forwarded, c.options, func(reply message.Message, _ error) {
+		c.forwarding.add(source, -c.size)
+		c.pending = c.pending.Without(slot)
+		if ballot, attachment := message.UnpackBallot(reply); ballot != nil && ballot.MAC != nil {
+			c.ballots[slot], c.unsent = ballot, c.unsent.With(slot)
+			if c.conflict == nil && attachment != nil && c.isConflict(attachment) {
+				c.conflict = attachment
+			}
 		}
+		onDone()
+	})
+}
+
+// scheduleFlush decides when the unsent votes on a query to all of memberCount members leave.
+func (c *collector) scheduleFlush(memberCount int) {
+	flush := func() {
+		c.cancelFlush.Stop()
+		c.flush(false)
+		c.unsent, c.cancelFlush = 0, nil
 	}
 	switch {
 	case c.unsent == 0:
-	case c.remainingCount == 0 || !c.hasFlushed && 4*c.remainingCount <= c.memberCount:
-		c.flush()
+	case c.pending == 0 || !c.hasFlushed && 4*c.pending.Count() <= memberCount:
+		flush()
 	case c.cancelFlush == nil && c.hasFlushed:
-		c.cancelFlush = c.env.After(nextBatchDelay, c.flush)
+		c.cancelFlush = c.env.After(nextBatchDelay, flush)
 	case c.cancelFlush == nil:
-		c.cancelFlush = c.env.After(max(c.startedAt+firstBatchDelay-c.env.Now(), nextBatchDelay), c.flush)
+		c.cancelFlush = c.env.After(max(c.startedAt+firstBatchDelay-c.env.Now(), nextBatchDelay), flush)
 	}
 }
 
@@ -123,8 +150,8 @@ func (c *collector) isConflict(stored *record.Record) bool {
 	return isWrite && write.FindSuperseded(stored) >= 0 && stored.Verify(c.networkID) == nil
 }
 
-func (c *collector) flush() {
-	batch := &message.BallotBatch{Record: c.conflict}
+func (c *collector) flush(isFinal bool) {
+	batch := &message.BallotBatch{Record: c.conflict, IsFinal: isFinal}
 	for slot := range c.unsent.All() {
 		ballot := c.ballots[slot]
 		index := slices.IndexFunc(batch.Sets, func(set message.VoteSet) bool { return set.Vote == ballot.Vote })
@@ -134,7 +161,6 @@ func (c *collector) flush() {
 		set := &batch.Sets[index]
 		set.Voters, set.MACs = set.Voters.With(slot), append(set.MACs, *ballot.MAC)
 	}
-	c.cancelFlush.Stop()
-	c.unsent, c.hasFlushed, c.cancelFlush = 0, true, nil
+	c.hasFlushed = true
 	c.request.Reply(batch)
 }

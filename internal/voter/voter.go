@@ -43,6 +43,7 @@ type Voter struct {
 	quota         quota
 	forwarding    forwardingLoad
 	reads         readMeter
+	failures      failureTable
 	subscriptions subscriptionTable
 }
 

@@ -106,7 +106,7 @@ func (p *peer) start(options lookup.RouterOptions) (rpc.Transport, *rpc.Mux) {
 		mux.Dispatch(request)
 	})
 	p.node.Router = lookup.NewRouter(e, messenger, mux, s.network, options)
-	p.node.Client = lookup.NewClient(e, messenger, mux, s.network, p.node.Router)
+	p.node.Client = lookup.NewClient(e, messenger, s.network, p.node.Router)
 	if colluder != nil {
 		p.node.Router.Add(p.group.getProof(0))
 		colluder.Attach(p.node)

@@ -1,0 +1,226 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// A walk gives way to a search with proofs after maxWalkStalls timeouts or maxWalkRequests requests.
+	maxWalkStalls   = 6
+	maxWalkRequests = 24
+	// maxHopWidth limits the peers that a walk asks at once before its last hop.
+	maxHopWidth = 3
+	// spareAnchorCount is the number of anchors that a referral names beyond those asked first.
+	spareAnchorCount = 3
+	// anchorSize is the usual size of one anchor in a Referral, in bytes.
+	anchorSize = 40
+	// walkTimeout is the time after which a peer without a known round-trip time is overdue.
+	walkTimeout = 200 * time.Millisecond
+	// nearRTT is the round-trip time below which a peer is asked alone.
+	nearRTT = 50 * time.Millisecond
+)
+
+// lead is a list of peers that a walk can ask: bootstrap peers, or members of one group.
+type lead struct {
+	// commonLength is the number of bits that the group shares with the key, or -1.
+	commonLength int
+	// isOwner says that the group is believed to hold the key.
+	isOwner bool
+	// group is the cached route from which the peers come, or nil.
+	group *route
+	// peers are best first. Each is a slot of group, an index of anchors, or else one of Router.bootstrap.
+	peers      []int
+	anchors    []ring.Member
+	askedCount int
+}
+
+// walk is the first phase of a search. It follows referrals, which are one small datagram each
+// but prove nothing, and fetches only the route that it ends at. So it can ask several peers in
+// each hop, and the first member of the key's group to answer is a near forwarder. A false
+// referral costs a timeout.
+type walk struct {
+	*search
+	leads []*lead
+	// sources are the peers that have offered the route and were not yet asked for it.
+	sources []ring.Contact
+	// closestLength is the highest commonLength of the leads that were asked.
+	closestLength           int
+	sentCount, stallCount   int
+	outstandingCount        int
+	isFetching, hasGivenWay bool
+}
+
+func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
+	referral := new(message.Referral)
+	if answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target}); answer != nil {
+		config := answer.config
+		referral.Prefix = config.Prefix
+		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.anchors == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		slots := slices.Collect(answer.anchors.All())
+		for _, index := range r.env.Random().Perm(len(slots)) {
+			if !referral.HasRoute && len(referral.Anchors) < min(int(m.AnchorCount), message.MaxReferralAnchors) {
+				referral.Anchors = append(referral.Anchors, config.Members[slots[index]])
+			}
+		}
+	}
+	request.Reply(referral)
+}
+
+func (s *search) startWalk() {
+	w := &walk{search: s, closestLength: -1}
+	w.leads = []*lead{{commonLength: -1, peers: s.env.Random().Perm(len(s.bootstrap))}}
+	if group := s.chooseGroup(); group != nil {
+		w.leads = append(w.leads, &lead{commonLength: s.countCommonBits(group), group: group, peers: s.rankUnasked(group)})
+	}
+	w.askNextPeers()
+}
+
+// chooseLead returns the closest lead, or nil. Each request lowers the priority of a lead.
+func (w *walk) chooseLead() (best *lead) {
+	computeScore := func(l *lead) int { return l.commonLength - l.askedCount }
+	for _, l := range w.leads {
+		if l.askedCount < len(l.peers) && (best == nil || computeScore(l) > computeScore(best)) {
+			best = l
+		}
+	}
+	return best
+}
+
+// askNextPeers sends one wave of requests, or ends the walk.
+func (w *walk) askNextPeers() {
+	l := w.chooseLead()
+	if l == nil && w.outstandingCount > 0 && w.stallCount == 0 {
+		w.awaitReplies(walkTimeout)
+		return
+	}
+	if l == nil || w.stallCount >= maxWalkStalls || w.sentCount >= maxWalkRequests {
+		w.hasGivenWay = true
+		w.startFirstHop()
+		return
+	}
+	width, timeout := w.walkWidth, walkTimeout
+	if !l.isOwner {
+		width = min((width+1)/2, maxHopWidth)
+	}
+	if l.group != nil {
+		if rtt := w.getRTT(l.group, l.peers[l.askedCount]); rtt != 0 && (rtt < nearRTT || width == 1) {
+			width, timeout = 1, addTimeoutMargin(rtt)
+		}
+	}
+	w.closestLength = max(w.closestLength, l.commonLength)
+	for _, peer := range l.peers[l.askedCount:min(l.askedCount+width, len(l.peers))] {
+		l.askedCount, w.sentCount, w.outstandingCount = l.askedCount+1, w.sentCount+1, w.outstandingCount+1
+		w.askPeer(l, peer)
+	}
+	w.awaitReplies(timeout)
+}
+
+// awaitReplies takes the next step after timeout, unless a reply leads to one sooner.
+func (w *walk) awaitReplies(timeout time.Duration) {
+	w.cancelHedge.Stop()
+	w.cancelHedge = w.env.After(timeout+2*w.getQueueDelay(), func() {
+		w.trace.emit(TraceTimeout, identity.ID{}, "no referral")
+		w.stallCount++
+		w.takeNextStep()
+	})
+}
+
+func (w *walk) takeNextStep() {
+	if w.isFetching = len(w.sources) > 0 && w.stallCount < maxWalkStalls; w.isFetching {
+		w.fetchRoute()
+	} else {
+		w.askNextPeers()
+	}
+}
+
+func (w *walk) askPeer(l *lead, peer int) {
+	switch {
+	case l.group != nil:
+		w.requestReferral(l.group.config.Contact(peer), func(isHelpful bool) {
+			countOutcome(&l.group.stats[peer].failureCount, isHelpful)
+			w.saveRTT(l.group, peer)
+		}, l)
+	case l.anchors != nil:
+		w.requestReferral(ring.Contact{ID: l.anchors[peer].ID, Address: l.anchors[peer].Address}, func(bool) {}, l)
+	default:
+		w.identifyBootstrap(peer, w.trace, func(err error) {
+			if err != nil || w.isDone || w.closestLength >= 0 {
+				w.outstandingCount--
+				return
+			}
+			w.requestReferral(w.bootstrap[peer], func(bool) {}, l)
+		})
+	}
+}
+
+// requestReferral asks a peer of l, and tells onOutcome whether its answer was progress.
+func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bool), l *lead) {
+	w.trace.emit(TraceRoute, contact.ID, "request referral from %s", contact.Address)
+	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), AnchorCount: uint8(w.walkWidth + spareAnchorCount)}
+	options := rpc.CallOptions{Timeout: routeTimeout, Once: true}
+	if !l.isOwner {
+		options.ReplySize = anchorSize * int(request.AnchorCount+1)
+	}
+	sentAt := w.env.Now()
+	rpc.Call(w.transport, contact, request, options, func(referral *message.Referral, err error) {
+		if err == nil {
+			w.addContactRTT(w.env.Now() - sentAt)
+		}
+		w.outstandingCount--
+		onOutcome(err == nil && (referral.HasRoute || int(referral.Prefix.CommonLength(request.Target)) > l.commonLength))
+		if err == nil && !w.isDone && !w.hasGivenWay {
+			w.addReferral(contact, referral)
+		}
+	})
+}
+
+func (w *walk) addReferral(from ring.Contact, referral *message.Referral) {
+	added := &lead{
+		commonLength: int(referral.Prefix.CommonLength(w.key.Prefix(ring.MaxDepth))), isOwner: referral.Prefix.Contains(w.key),
+		anchors: referral.Anchors,
+	}
+	for index, anchor := range referral.Anchors {
+		if !slices.ContainsFunc(w.leads, func(l *lead) bool { return slices.Contains(l.anchors, anchor) }) {
+			added.peers = append(added.peers, index)
+		}
+	}
+	w.leads = append(w.leads, added)
+	if referral.HasRoute {
+		w.sources = append(w.sources, from)
+	}
+	isProgress := referral.HasRoute || len(added.peers) > 0 && added.commonLength > w.closestLength
+	if !w.isFetching && (isProgress || w.outstandingCount == 0 || w.walkWidth == 1) {
+		w.trace.emit(TraceRoute, from.ID, "hop to %s", referral.Prefix)
+		w.takeNextStep()
+	}
+}
+
+// fetchRoute asks the first source for the route. A route to the key ends the search.
+func (w *walk) fetchRoute() {
+	source := w.sources[0]
+	w.sources = w.sources[1:]
+	w.sentCount++
+	requestNumber := w.sentCount
+	w.trace.emit(TraceRoute, source.ID, "request route from %s", source.Address)
+	w.fetch(source, w.key, nil, func(found *route, err error) {
+		if err == nil && found.config.Prefix.Contains(w.key) {
+			if slot := found.config.FindSlot(source.ID); slot >= 0 {
+				found.stats[slot].hasForwarded = true
+			}
+		} else if !w.isDone && !w.hasGivenWay && w.sentCount == requestNumber {
+			w.takeNextStep()
+		}
+	})
+	if w.onSource != nil {
+		w.onSource(source)
+		w.onSource = nil
+	}
+	w.awaitReplies(addTimeoutMargin(cmp.Or(w.transport.GetLink(source.ID).RTT, walkTimeout)) + timeoutMargin)
+}

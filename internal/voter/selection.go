@@ -1,0 +1,184 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// A forwarder whose upload queue exceeds maxSelectionQueueDelay refuses a selection, because
+	// another anchor is then faster.
+	maxSelectionQueueDelay = 100 * time.Millisecond
+	// spareCount is the number of members that a selection keeps outstanding beyond its need.
+	spareCount = 2
+	// A member whose round-trip time is unknown ranks as assumedRTT, is overdue after
+	// unknownTimeout, and is expected to vote in time with unknownConfidence.
+	assumedRTT        = 100 * time.Millisecond
+	unknownTimeout    = 200 * time.Millisecond
+	unknownConfidence = 0.75
+	// timeoutMargin covers jitter and processing.
+	timeoutMargin = 25 * time.Millisecond
+	// Members send heartbeats to anchors, so one that is silent for maxSilence has probably left.
+	maxSilence = 30 * time.Second
+	// rankJitter makes a forwarder measure the members again that are almost near enough.
+	rankJitter = 20 * time.Millisecond
+	// The first batch leaves after progressDelay. It shows the client that the forwarder works.
+	progressDelay = 60 * time.Millisecond
+
+	// A member that has failed ranks last for minAvoidance, which doubles with each further failure
+	// up to maxAvoidanceDoublings times. A forwarder remembers maxFailures members.
+	minAvoidance          = 4 * time.Second
+	maxAvoidanceDoublings = 7
+	maxFailures           = 1024
+)
+
+// failure is the recent history of a member that did not answer or voted unlike the others.
+type failure struct {
+	count      uint8
+	avoidUntil time.Duration
+}
+
+// failureTable holds the failures that a forwarder has seen. It affects only speed.
+type failureTable struct {
+	byID *simplelru.LRU[identity.ID, failure]
+}
+
+func (t *failureTable) get(id identity.ID) failure {
+	if t.byID == nil {
+		t.byID, _ = simplelru.NewLRU[identity.ID, failure](maxFailures, nil) // It fails only for a size below 1.
+	}
+	found, _ := t.byID.Get(id)
+	return found
+}
+
+func (t *failureTable) addOutcome(id identity.ID, succeeded bool, now time.Duration) {
+	switch f := t.get(id); {
+	case succeeded && f.count <= 1:
+		t.byID.Remove(id)
+	case succeeded:
+		t.byID.Add(id, failure{count: f.count / 2})
+	case now >= f.avoidUntil:
+		t.byID.Add(id, failure{min(f.count+1, maxAvoidanceDoublings), now + minAvoidance<<f.count})
+	}
+}
+
+// candidate is a member that a selection may ask.
+type candidate struct {
+	slot          int
+	rank, timeout time.Duration
+	// confidence is the probability that it votes in time, and dueAt is set once it is asked.
+	confidence float64
+	dueAt      time.Duration
+}
+
+// selection collects a number of equal votes from the nearest reliable members, and replaces
+// those that are overdue or vote differently.
+type selection struct {
+	*collector
+	voteCount int
+	// candidates are in order of rank. The first askedCount have been asked.
+	candidates []candidate
+	askedCount int
+	tally      map[message.Vote]int
+	// common is the most frequent vote.
+	common message.Vote
+	// flushed holds the votes of the latest batch. Each batch repeats them, in case that one is lost.
+	flushed                 ring.Slots
+	isComplete, hasRepeated bool
+	cancelWake              env.Cancel
+}
+
+func (c *collector) startSelection(slots ring.Slots, voteCount int) {
+	s := &selection{collector: c, voteCount: voteCount, tally: map[message.Vote]int{}, candidates: make([]candidate, 0, slots.Count())}
+	for slot := range slots.All() {
+		s.candidates = append(s.candidates, s.rateMember(slot))
+	}
+	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	s.wake()
+}
+
+func (s *selection) rateMember(slot int) candidate {
+	id := s.config.Members[slot].ID
+	rated := candidate{slot: slot, rank: assumedRTT, timeout: unknownTimeout, confidence: unknownConfidence}
+	link := s.transport.GetLink(id)
+	if link.RTT != 0 {
+		rated.rank, rated.timeout, rated.confidence = link.RTT, link.RTT+link.RTT/4+timeoutMargin, 1
+	}
+	if link.LastReceived == 0 || s.env.Now()-link.LastReceived > maxSilence {
+		rated.rank += readForwardTimeout
+	}
+	f := s.failures.get(id)
+	if f.avoidUntil > s.env.Now() {
+		rated.rank += time.Duration(f.count) * readForwardTimeout
+	}
+	rated.confidence /= float64(max(f.count, 1))
+	rated.rank += time.Duration(s.env.Random().Int64N(int64(rankJitter)))
+	return rated
+}
+
+// wake advances the selection even if no vote arrives.
+func (s *selection) wake() {
+	s.cancelWake = s.env.After(progressDelay, s.wake)
+	s.advance()
+}
+
+func (s *selection) advance() {
+	now := s.env.Now()
+	expectedCount := 0.0
+	for _, member := range s.candidates[:s.askedCount] {
+		if s.pending.Has(member.slot) && member.dueAt > now {
+			expectedCount += member.confidence
+		}
+	}
+	missingCount := s.voteCount - s.tally[s.common]
+	for ; missingCount > 0 && expectedCount < float64(missingCount+spareCount) && s.askedCount < len(s.candidates); s.askedCount++ {
+		member := &s.candidates[s.askedCount]
+		member.dueAt, expectedCount = now+member.timeout+s.transport.GetQueueDelay(), expectedCount+member.confidence
+		s.askMember(member.slot, func() { s.addAnswer(member.slot) })
+	}
+	switch {
+	case missingCount <= 0 || s.pending == 0:
+		s.isComplete = true
+		s.cancelWake.Stop()
+		s.flush(true)
+	case s.unsent != s.flushed && now >= s.startedAt+progressDelay && (!s.hasFlushed || expectedCount == 0):
+		s.flush(false)
+	default:
+		return
+	}
+	s.flushed = s.unsent
+}
+
+// addAnswer handles the vote or the timeout of slot.
+func (s *selection) addAnswer(slot int) {
+	if ballot := s.ballots[slot]; ballot != nil && ballot.Status != message.VoteAbstain {
+		if s.tally[ballot.Vote]++; s.tally[ballot.Vote] > s.tally[s.common] {
+			s.common = ballot.Vote
+		}
+	}
+	if !s.isComplete {
+		s.advance()
+	} else if !s.hasRepeated && s.unsent != s.flushed {
+		s.hasRepeated = true
+		s.flush(true)
+	}
+	if s.pending == 0 {
+		s.reviewMembers()
+	}
+}
+
+// reviewMembers records which of the members that were asked cast the common vote.
+func (s *selection) reviewMembers() {
+	for _, member := range s.candidates[:s.askedCount] {
+		ballot := s.ballots[member.slot]
+		s.failures.addOutcome(s.config.Members[member.slot].ID, ballot != nil && ballot.Vote == s.common, s.env.Now())
+	}
+}
