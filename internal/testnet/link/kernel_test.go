@@ -1,7 +1,7 @@
 //go:build linux && kernelnat
 
 // This test compares the NAT model with the masquerading of the Linux kernel. It needs root, ip and
-// nft, and sends packets only between three network namespaces that it creates:
+// nft, and sends packets only between network namespaces that it creates:
 //
 //	go test -tags kernelnat -run Kernel -v ./internal/testnet/link
 
@@ -24,7 +24,10 @@ import (
 
 const mappingTimeout = 2 * time.Second
 
+var namespacePrefix = fmt.Sprintf("pollen-nat-%d-", os.Getpid())
+
 const namespaceSetup = `
+HOME_NS=${P}home ROUTER_NS=${P}router REMOTE_NS=${P}remote
 for name in $HOME_NS $ROUTER_NS $REMOTE_NS; do ip netns add $name; done
 ip -n $ROUTER_NS link add lan type veth peer name eth netns $HOME_NS
 ip -n $ROUTER_NS link add wan type veth peer name eth netns $REMOTE_NS
@@ -105,22 +108,25 @@ func newModelFixture(natType NATType) (f natFixture) {
 	return f
 }
 
-func newKernelFixture(t *testing.T, masqueradeFlags string) (f natFixture) {
-	prefix := fmt.Sprintf("pollen-nat-%d-", os.Getpid())
+// createNamespaces runs script, which names each of its namespaces with the prefix $P.
+func createNamespaces(t *testing.T, script string, variables ...string) {
 	runScript := func(script string) {
 		cmd := exec.Command("sh", "-ec", script)
-		cmd.Env = append(os.Environ(), "HOME_NS="+prefix+"home", "ROUTER_NS="+prefix+"router", "REMOTE_NS="+prefix+"remote",
-			"MASQUERADE_FLAGS="+masqueradeFlags)
+		cmd.Env = append(append(os.Environ(), "P="+namespacePrefix), variables...)
 		output, err := cmd.CombinedOutput()
 		require.NoError(t, err, string(output))
 	}
-	t.Cleanup(func() { runScript(`for name in $HOME_NS $ROUTER_NS $REMOTE_NS; do ip netns delete $name; done`) })
-	runScript(namespaceSetup)
+	t.Cleanup(func() { runScript(`cd /run/netns; for name in "$P"*; do ip netns delete $name; done`) })
+	runScript(script)
+}
+
+func newKernelFixture(t *testing.T, masqueradeFlags string) (f natFixture) {
+	createNamespaces(t, namespaceSetup, "MASQUERADE_FLAGS="+masqueradeFlags)
 	var sockets [4]*net.UDPConn
 	namespaces := []string{"home", "remote", "remote", "remote"}
 	for index, address := range []string{"198.18.0.2:7000", "198.18.1.2:7000", "198.18.1.2:7001", "198.18.1.3:7000"} {
 		f.addresses[index] = netip.MustParseAddrPort(address)
-		sockets[index] = listenInNamespace(t, prefix+namespaces[index], f.addresses[index])
+		sockets[index] = listenInNamespace(t, namespaces[index], f.addresses[index])
 	}
 	f.wait = time.Sleep
 	f.transmit = func(sender, receiver int, to netip.AddrPort) netip.AddrPort {
@@ -134,7 +140,7 @@ func newKernelFixture(t *testing.T, masqueradeFlags string) (f natFixture) {
 }
 
 func listenInNamespace(t *testing.T, name string, address netip.AddrPort) (socket *net.UDPConn) {
-	namespace, err := os.Open("/run/netns/" + name)
+	namespace, err := os.Open("/run/netns/" + namespacePrefix + name)
 	require.NoError(t, err)
 	defer namespace.Close()
 	done := make(chan struct{})
