@@ -48,5 +48,5 @@ With the first version of the gateways, the unchanged reference scenario with 50
 
 ## Hole punching
 
-It is not built. In that reference run, datagrams relayed for other peers were 7.8% of all upload, which bounds the
+It came later; see [hole-punching.md](hole-punching.md). In that reference run, datagrams relayed for other peers were 7.8% of all upload, which bounds the
 saving. Punching would recover only the part between two port-restricted NATs.
