@@ -101,13 +101,20 @@ func (l *learner) renew() {
 	if l.cancelCopy != nil {
 		return
 	}
+	l.log("learner started")
 	l.cancelCopy = l.copyRange(l.source.config.Prefix, l.buildSource, func() {
+		l.log("learner copied")
 		l.copied = true
 		for slot := range l.inviters.All() {
 			l.transport.Send(l.source.config.Contact(slot), &message.LearnerStatus{Tag: l.source.tag, Copied: true})
 		}
 		l.scheduleReviews()
 	})
+}
+
+func (l *learner) log(event string, attributes ...any) {
+	_, byteCount := l.store.Usage(l.source.config.Prefix)
+	l.env.Logger().Debug(event, append([]any{"configuration", l.source.config.Ref, "byte_count", byteCount}, attributes...)...)
 }
 
 func (l *learner) buildSource() (*ring.Config, reconcile.Scope) {
@@ -120,6 +127,7 @@ func (l *learner) tick() {
 		return m.caughtUp && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
 	})
 	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
+		l.log("learner stopped", "has_joined", hasJoined)
 		l.cancelTick()
 		l.cancelCopy.Stop()
 		l.learners = slices.DeleteFunc(l.learners, func(other *learner) bool { return other == l })
