@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxPendingDeliveries = 512
 	// listRecipientCount is the number of members that must acknowledge a list. The others fetch
 	// it from them, or announce themselves once it is overdue.
 	listRecipientCount = 4

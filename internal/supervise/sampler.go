@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	maxPendingChallenges = 2048
 	// challengeTimeout is the deadline of each of the at most two calls of a challenge.
 	challengeTimeout = 3 * time.Second
 	maxSampleRounds  = 8
@@ -28,7 +27,7 @@ type sampler struct {
 	env       env.Env
 	transport rpc.Transport
 	registry  *admission.Registry
-	queue     taskQueue
+	queue     *taskQueue
 	// waiters holds the callbacks of the challenges in progress.
 	waiters                      map[*admission.Entry][]func(isAnswered bool)
 	challengeCount, failureCount uint64
@@ -45,7 +44,7 @@ type sample struct {
 func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampler {
 	return &sampler{
 		env: e, transport: t, registry: registry,
-		queue: taskQueue{limit: maxPendingChallenges}, waiters: map[*admission.Entry][]func(bool){},
+		queue: newTaskQueue(e), waiters: map[*admission.Entry][]func(bool){},
 	}
 }
 

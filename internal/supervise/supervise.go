@@ -71,7 +71,7 @@ type Supervisor struct {
 
 	groups     table
 	genesis    genesis
-	deliveries taskQueue
+	deliveries *taskQueue
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -89,7 +89,7 @@ func New(options Options) (*Supervisor, error) {
 	}
 	s := &Supervisor{
 		env: e, network: network, key: options.Key, store: options.Store,
-		registry: admission.NewRegistry(network.Timing), deliveries: taskQueue{limit: maxPendingDeliveries},
+		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
 	}
 	s.tunnel = tunnel.New(tunnel.Options{Env: e, Network: network, Streams: options.Streams, Role: tunnel.RoleSupervisor})
 	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
