@@ -13,6 +13,10 @@ import (
 // firstAnnouncerCount is the number of members that announce a configuration as it activates.
 const firstAnnouncerCount = 2
 
+// fastListRequestCount is the number of failed list requests after which a member waits for its
+// next tick. A new ring waits minutes for its first lists.
+const fastListRequestCount = 4
+
 func getListNumber(list *ring.CandidateList) uint64 {
 	if list == nil {
 		return 0
@@ -73,6 +77,9 @@ func (m *membership) fetchList() {
 	if holders == 0 && m.isDue(&m.listFailuresResetAt, m.timing.heartbeat) {
 		m.listFailures = 0
 	}
+	if direct := holders & m.config.Reachable(); direct != 0 {
+		holders = direct
+	}
 	// While few members hold the list, only a share asks, so that their uplinks are not flooded.
 	if holders == 0 || m.fetchingList || m.env.Random().IntN(m.config.Size()) > 4*holders.Count() {
 		return
@@ -86,8 +93,9 @@ func (m *membership) fetchList() {
 			m.acceptList(reply.List)
 		}
 		if m.findList() == list {
-			m.listFailures = m.listFailures.With(slot)
-			m.scheduleTick(fastTick)
+			if m.listFailures = m.listFailures.With(slot); m.listFailures.Count() < fastListRequestCount {
+				m.scheduleTick(fastTick)
+			}
 		}
 	})
 }
@@ -108,8 +116,12 @@ func (m *membership) contactSupervisor() {
 		m.seenListNumber, m.listSeenAt = number, m.env.Now()
 	}
 	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2
-	isNeeded := len(m.proof.Steps) > 0 || list == nil || isOverdue || m.config.IsListExhausted() || m.lacksCandidates
-	if isNeeded && len(m.successors) == 0 && m.isDue(&m.announcedAt, m.timing.tick*3/4) && m.env.Random().IntN(m.config.Size()) == 0 {
+	isUrgent, interval := len(m.proof.Steps) > 0 || m.config.IsListExhausted() || m.lacksCandidates, m.timing.tick*3/4
+	if !isUrgent {
+		// The supervisor pushes a list as soon as it has one.
+		interval = m.timing.heartbeat * 3 / 4
+	}
+	if (isUrgent || list == nil || isOverdue) && len(m.successors) == 0 && m.isDue(&m.announcedAt, interval) && m.env.Random().IntN(m.config.Size()) == 0 {
 		m.announce()
 	}
 }
