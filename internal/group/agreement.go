@@ -102,7 +102,7 @@ func (m *membership) startRoundTimer() {
 	if m.listVacantSlots().Has(m.config.FindProposer(m.round)) {
 		timeout = 0
 	}
-	m.cancelRound = m.env.After(timeout, func() {
+	m.cancelRound = m.env.After(m.load.scaleTimeout(timeout), func() {
 		if m.isOpen() {
 			m.enterRound(m.round + 1)
 			m.advance()

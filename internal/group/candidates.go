@@ -54,8 +54,8 @@ func (m *membership) invite(index uint16) {
 		return
 	}
 	state.pending = true
-	m.scheduleTick(overdueInvitation + m.timing.debounce)
-	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.timing.probe}
+	m.scheduleTick(m.timing.overdue + m.timing.debounce)
+	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.load.scaleTimeout(m.timing.probe)}
 	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
 		state.pending, state.answered, state.failed = false, err == nil, err != nil
 		state.copied = err == nil && (status.Copied || state.copied)
@@ -67,7 +67,7 @@ func (s *candidateState) hasFailed() bool { return s.failed }
 
 // isOverdue reports whether a candidate has failed, or will probably not answer its first invitation.
 func (m *membership) isOverdue(state *candidateState) bool {
-	return state.failed || !state.answered && m.env.Now()-state.invitedAt > overdueInvitation
+	return state.failed || !state.answered && m.env.Now()-state.invitedAt > m.load.scaleTimeout(m.timing.overdue)
 }
 
 // listCandidates returns the invited candidates of the current list that satisfy condition.

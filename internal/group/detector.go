@@ -11,30 +11,30 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// stormSuspectCount is the number of recent failures that suggest more.
-const stormSuspectCount = 2
+// maxInconclusiveProbes is the number of consecutive failed probes that a peer can excuse with
+// other datagrams. After that it counts as unable to receive.
+const maxInconclusiveProbes = 3
 
-// detector decides which members have failed. Anchors notice silence, because every member
-// sends them heartbeats; the others probe a member once enough reports accuse it. A member is
-// a suspect only after a local probe has failed, or after it announced its departure.
+// detector decides which members have failed. A member is a suspect only after a local probe has
+// failed, or after it announced its departure.
 type detector struct {
 	env       env.Env
 	transport rpc.Transport
 	timing    timing
-	onChange  func()
-	peers     map[identity.ID]*health
+	load      *loadMonitor
+	// onChange runs when a suspicion changes, and onOverdue when a probe becomes overdue.
+	onChange, onOverdue func()
+	peers               map[identity.ID]*health
 }
 
 type health struct {
-	suspect, probing bool
+	// overdue is set while a probe that could start a suspicion takes longer than usual.
+	suspect, probing, overdue bool
+	inconclusiveCount         int
 	// checkedAt is the end of the latest probe.
-	checkedAt, suspectedAt time.Duration
+	checkedAt time.Duration
 	// The peer has been watched without a gap from watchedSince to watchedAt.
 	watchedSince, watchedAt time.Duration
-}
-
-func newDetector(e env.Env, transport rpc.Transport, timing timing, onChange func()) *detector {
-	return &detector{env: e, transport: transport, timing: timing, onChange: onChange, peers: map[identity.ID]*health{}}
 }
 
 // sendHeartbeats contacts each anchor of config that has had no other recent datagram.
@@ -46,17 +46,6 @@ func (d *detector) sendHeartbeats(config *ring.Config) {
 			d.transport.Send(config.Contact(slot), &message.Heartbeat{})
 		}
 	}
-}
-
-// isStorm reports whether several members of config have become suspects within a heartbeat.
-func (d *detector) isStorm(config *ring.Config) bool {
-	recentCount := 0
-	for slot := range d.listSuspects(config).All() {
-		if d.env.Now()-d.peers[config.Members[slot].ID].suspectedAt < d.timing.heartbeat {
-			recentCount++
-		}
-	}
-	return recentCount >= stormSuspectCount
 }
 
 // watch probes the member in slot if it is accused, has been silent for maxSilence, or is a
@@ -89,17 +78,44 @@ func (d *detector) probe(contact ring.Contact) {
 		return
 	}
 	peer.probing = true
+	startedAt := d.env.Now()
+	var cancelOverdue env.Cancel
+	if !peer.suspect {
+		cancelOverdue = d.env.After(d.timing.overdue, func() {
+			peer.overdue = true
+			d.onOverdue()
+		})
+	}
 	// Only a new suspicion is worth retransmissions.
-	d.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: d.timing.probe, Once: peer.suspect}, func(_ message.Message, err error) {
-		peer.probing = false
+	options := rpc.CallOptions{Timeout: d.load.scaleTimeout(d.timing.probe), Once: peer.suspect}
+	d.transport.Call(contact, &message.Ping{}, options, func(_ message.Message, err error) {
+		cancelOverdue.Stop()
+		peer.probing, peer.overdue = false, false
+		if err == nil {
+			d.load.recordReply(contact.ID, d.env.Now()-startedAt)
+		} else if !peer.suspect && d.isInconclusive(contact.ID, startedAt, options.Timeout) && peer.inconclusiveCount < maxInconclusiveProbes {
+			peer.inconclusiveCount++
+			d.probe(contact)
+			return
+		}
 		d.setSuspect(peer, err != nil)
 	})
 }
 
+// isInconclusive reports whether an overload or a local pause explains a failed probe.
+func (d *detector) isInconclusive(id identity.ID, startedAt, timeout time.Duration) bool {
+	elapsed := d.env.Now() - startedAt
+	if d.transport.GetLink(id).LastReceived > startedAt {
+		d.load.recordReply(id, elapsed)
+		return true
+	}
+	return elapsed > timeout+d.timing.overdue || d.load.scaleTimeout(d.timing.probe) > timeout
+}
+
 func (d *detector) setSuspect(peer *health, suspect bool) {
-	peer.checkedAt = d.env.Now()
+	peer.checkedAt, peer.inconclusiveCount = d.env.Now(), 0
 	if peer.suspect != suspect {
-		peer.suspect, peer.suspectedAt = suspect, d.env.Now()
+		peer.suspect = suspect
 		d.onChange()
 	}
 }
@@ -111,13 +127,22 @@ func (d *detector) handleDeparture(request *rpc.Request, _ *message.Departure) {
 	}
 }
 
-func (d *detector) listSuspects(config *ring.Config) (suspects ring.Slots) {
+// filterSlots returns the watched members of config that satisfy condition.
+func (d *detector) filterSlots(config *ring.Config, condition func(*health) bool) (slots ring.Slots) {
 	for slot, member := range config.Members {
-		if peer := d.peers[member.ID]; peer != nil && peer.suspect {
-			suspects = suspects.With(slot)
+		if peer := d.peers[member.ID]; peer != nil && condition(peer) {
+			slots = slots.With(slot)
 		}
 	}
-	return suspects
+	return slots
+}
+
+func (d *detector) listSuspects(config *ring.Config) ring.Slots {
+	return d.filterSlots(config, func(peer *health) bool { return peer.suspect })
+}
+
+func (d *detector) listOverdue(config *ring.Config) ring.Slots {
+	return d.filterSlots(config, func(peer *health) bool { return peer.overdue })
 }
 
 func (d *detector) forgetUnwatched() {

@@ -35,13 +35,17 @@ func (m *membership) freeze(successor *view) {
 	m.cancelRound.Stop()
 	m.log("frozen", "successor", successor.config.Ref)
 	m.startServing()
-	var newcomers ring.Slots
-	for slot, member := range successor.config.Members {
-		if m.config.FindSlot(member.ID) < 0 {
+	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
+}
+
+// listNewcomers returns the slots of successor whose members are not in predecessor.
+func listNewcomers(predecessor, successor *ring.Config) (newcomers ring.Slots) {
+	for slot, member := range successor.Members {
+		if predecessor.FindSlot(member.ID) < 0 {
 			newcomers = newcomers.With(slot)
 		}
 	}
-	m.notify(successor.config, newcomers, successor)
+	return newcomers
 }
 
 // listServedViews returns the configurations for which the member is a source.
@@ -255,7 +259,7 @@ func (m *membership) notifyUnreadyMember(v *view) {
 
 // repair runs anti-entropy with a random member.
 func (m *membership) repair() {
-	if m.caughtUp && m.promised == nil && m.isDue(&m.repairedAt, m.timing.repair) {
+	if m.caughtUp && m.promised == nil && m.isDue(&m.repairedAt, m.load.scaleTimeout(m.timing.repair)) {
 		m.pullFromRandomMember(m.view, &m.repairing)
 	}
 }

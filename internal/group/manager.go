@@ -56,6 +56,7 @@ type Manager struct {
 	reconciler *reconcile.Service
 	timing     timing
 	detector   *detector
+	load       *loadMonitor
 
 	views       map[message.Tag]*view
 	memberships []*membership
@@ -88,7 +89,11 @@ func New(options Options) (*Manager, error) {
 	}
 	g.ignoredTags, _ = lru.New[message.Tag, time.Duration](maxIgnoredTags)
 	g.earlyInviters, _ = lru.New[message.Tag, []identity.ID](maxPendingDescribes)
-	g.detector = newDetector(g.env, g.transport, g.timing, g.scheduleReviews)
+	g.load = &loadMonitor{env: g.env, timing: g.timing, slowAt: map[identity.ID]time.Duration{}}
+	g.detector = &detector{
+		env: g.env, transport: g.transport, timing: g.timing, load: g.load,
+		onChange: g.scheduleReviews, onOverdue: g.searchForStorms, peers: map[identity.ID]*health{},
+	}
 	g.reconciler = reconcile.New(g.env, g.transport, options.Mux, g.store, g.network.ID, g)
 	if err := g.restore(); err != nil {
 		return nil, err
@@ -109,6 +114,7 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, g.handleLearnerStatus)
 	rpc.Handle(mux, g.handleOrderRequest)
 	rpc.Handle(mux, g.handleRecoveryStatusRequest)
+	rpc.Handle(mux, g.handleAlarm)
 	rpc.Handle(mux, g.detector.handleDeparture)
 }
 

@@ -14,6 +14,7 @@ type membership struct {
 	*view
 	slot int
 
+	watching
 	handoff
 	agreement
 	planning
@@ -105,6 +106,7 @@ func (m *membership) scheduleTick(delay time.Duration) {
 
 // tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
 func (m *membership) tick() {
+	m.load.recordLateness(m.env.Now() - m.nextTickAt)
 	m.nextTickAt = 0
 	if m.isReplaced() && m.isLingerOver() {
 		m.drop()
@@ -116,7 +118,7 @@ func (m *membership) tick() {
 	m.Manager.advance()
 	delay := m.timing.tick
 	if m.isBusy() {
-		delay = min(delay, max(fastTick, (m.env.Now()-m.busySince)/8))
+		delay = min(delay, max(m.load.scaleTimeout(fastTick), (m.env.Now()-m.busySince)/8))
 	} else {
 		m.busySince = 0
 	}

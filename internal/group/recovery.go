@@ -61,7 +61,7 @@ func (m *membership) detectStall() bool {
 	} else if m.quorumLostAt == 0 {
 		m.quorumLostAt = now
 	}
-	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > timeout }
+	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > m.load.scaleTimeout(timeout) }
 	switch {
 	case m.promised != nil:
 		// The successor's new members may still be copying.

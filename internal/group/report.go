@@ -2,7 +2,6 @@ package group
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,30 +14,6 @@ const (
 	reportBurst    = 2
 	reportsPerStep = 3
 )
-
-// watchMembers runs failure detection for the other members.
-func (m *membership) watchMembers() {
-	anchors := m.config.Anchors()
-	// A third of the anchors is more than the colluders hold, so they cannot trigger probes.
-	accused := m.tallySuspects(max(1, anchors.Count()/3))
-	if m.detector.listSuspects(m.config).Count() > anchors.Count()/3 {
-		// Too few anchors may be left to reach that count.
-		accused = m.tallySuspects(1)
-		if anchors&^m.detector.listSuspects(m.config) == 0 {
-			accused = m.config.AllSlots()
-		}
-	}
-	maxSilence := m.timing.silence
-	if !anchors.Has(m.slot) {
-		maxSilence = math.MaxInt64
-	} else if m.detector.isStorm(m.config) {
-		// One sweep finds the other failures sooner, and puts them in one report.
-		maxSilence = m.timing.repair
-	}
-	for slot := range m.config.AllSlots().Without(m.slot).All() {
-		m.detector.watch(m.config, slot, maxSilence, accused.Has(slot))
-	}
-}
 
 // tallySuspects returns the members that at least threshold reports accuse.
 func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {

@@ -12,8 +12,6 @@ const (
 	firstRetryDelay = 80 * time.Millisecond
 	// roundTimeout is the duration of the first agreement round. Each round adds half of it.
 	roundTimeout = 2 * time.Second
-	// overdueInvitation is the silence after which the next candidate is invited as well.
-	overdueInvitation = time.Second
 	// callTimeout is the deadline of a small request.
 	callTimeout = 4 * time.Second
 )
@@ -28,7 +26,9 @@ type timing struct {
 	debounce time.Duration
 	// probe is the time that a member or candidate has to answer: 5 s.
 	probe time.Duration
-	// silence is the time without a datagram after which an anchor probes a member: 30 s.
+	// overdue is the time within which a peer normally answers: 1.25 s.
+	overdue time.Duration
+	// silence is the time without a datagram after which an anchor probes a member: 24 s.
 	silence time.Duration
 	// repair separates two anti-entropy sessions: 10 s.
 	repair time.Duration
@@ -52,7 +52,8 @@ func newTiming(heartbeat time.Duration) timing {
 		tick:        heartbeat / 4,
 		debounce:    heartbeat / 40,
 		probe:       max(heartbeat/4, 2*time.Second),
-		silence:     heartbeat * 3 / 2,
+		overdue:     max(heartbeat/16, time.Second),
+		silence:     heartbeat * 6 / 5,
 		repair:      heartbeat / 2,
 		grace:       max(heartbeat/4, time.Second),
 		batch:       3 * heartbeat,

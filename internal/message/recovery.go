@@ -11,6 +11,19 @@ func init() {
 	register[OrderReply](81, "order_reply", PriorityNormal)
 	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityControl)
 	register[RecoveryStatus](83, "recovery_status", PriorityNormal)
+	register[Alarm](84, "alarm", PriorityControl)
+}
+
+// Alarm tells the other members of a configuration, one-way, that many may have failed at once.
+type Alarm struct {
+	Tag     Tag
+	Overdue ring.Slots
+}
+
+// Code implements wire.Value.
+func (m *Alarm) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	wire.Uint(c, &m.Overdue)
 }
 
 // OrderRequest delivers a recovery request to a member of the arbiter.
