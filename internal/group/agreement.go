@@ -147,6 +147,10 @@ func (m *membership) acceptProposal(proposal *message.Proposal) {
 }
 
 func (m *membership) castPrevote() {
+	// No lock is newer than one from the previous round, so its value needs no proposer.
+	if m.lock != nil && m.getLockRound()+1 == m.round && m.prevote.Round < m.round {
+		m.prevote = ring.Claim{Kind: ring.ClaimPrevote, Round: m.round, Subject: m.lock.Prevotes.Subject}
+	}
 	vote := m.findProposerVote()
 	if vote == nil || m.prevote.Round >= m.round {
 		return

@@ -48,7 +48,10 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"lock_ignored", "internal/group/agreement.go",
-		[]string{"m.lock == nil && m.proposal != nil", "m.proposal != nil", "if m.lock != nil {\n\t\tm.proposed =", "if false {\n\t\tm.proposed ="},
+		[]string{
+			"m.lock == nil && m.proposal != nil", "m.proposal != nil", "if m.lock != nil {\n\t\tm.proposed =", "if false {\n\t\tm.proposed =",
+			"m.getLockRound()+1 == m.round", "false",
+		},
 		"two successors",
 	},
 	{
