@@ -17,6 +17,8 @@ type handoff struct {
 
 	// caughtUp is set once this process knows that its store is not from an old disk.
 	caughtUp bool
+	// hasTakenOver is set if the member became ready in this process.
+	hasTakenOver bool
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool
@@ -208,7 +210,7 @@ func (m *membership) startLateTakeover() {
 // this configuration that its disk has lost, so it also catches up, unless a predecessor that
 // was current in this process shows that the configuration is new to it.
 func (m *membership) finishTakeover() {
-	m.ready = true
+	m.ready, m.hasTakenOver = true, true
 	m.log("ready")
 	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.caughtUp })
 	m.caughtUp = m.store.IsNew() || isContinuing

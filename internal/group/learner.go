@@ -144,6 +144,6 @@ func (l *learner) tick() {
 
 // holdsCopy reports whether the store is nearly current for prefix.
 func (g *Manager) holdsCopy(prefix keyspace.Prefix) bool {
-	return slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.caughtUp && m.config.Prefix.Covers(prefix) }) ||
+	return slices.ContainsFunc(g.memberships, func(m *membership) bool { return (m.caughtUp || m.hasTakenOver) && m.config.Prefix.Covers(prefix) }) ||
 		slices.ContainsFunc(g.learners, func(l *learner) bool { return l.copied && l.source.config.Prefix.Covers(prefix) })
 }
