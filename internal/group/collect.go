@@ -73,7 +73,7 @@ func (m *membership) sendToCollectors(update *message.Update) {
 	} else {
 		m.delayPulls()
 	}
-	m.env.After(delay, func() {
+	m.env.After(m.load.scaleTimeout(delay), func() {
 		if !m.dropped && m.pool.get(statement.Kind, m.slot) == statement && m.lacksSupport(statement) {
 			m.sendToMembers(m.listRecipients(statement.Kind), update)
 		}
@@ -84,7 +84,7 @@ func (m *membership) sendToCollectors(update *message.Update) {
 func (m *membership) delayPulls() {
 	for _, other := range m.memberships {
 		if other.config.Prefix.Overlaps(m.config.Prefix) {
-			other.pulledAt = m.env.Now() + pullDelay
+			other.pulledAt = m.env.Now() + m.load.scaleTimeout(pullDelay)
 		}
 	}
 }

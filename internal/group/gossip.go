@@ -149,7 +149,7 @@ func (m *membership) pullFacts() {
 	if m.isBusy() || m.pendingSince != 0 && m.env.Now()-m.pulledAt > m.timing.tick {
 		interval = fastTick / 2
 	}
-	if !m.isDue(&m.pulledAt, interval) {
+	if !m.isDue(&m.pulledAt, m.load.scaleTimeout(interval)) {
 		return
 	}
 	kinds := []ring.ClaimKind{ring.ClaimReport}

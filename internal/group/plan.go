@@ -21,6 +21,7 @@ type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
 	// ask for agreement on it. Both are zero without a change.
 	pendingSince, dueSince time.Duration
+	overloadedSince        time.Duration
 	// reportDebt is when the reports sent so far are paid off.
 	reportedAt, reportDebt time.Duration
 	reportCount            int
@@ -43,6 +44,9 @@ func (m *membership) reviewPlan() {
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
 	m.lacksCandidates = uncapped.unfilled != 0
 	if len(m.successors) > 0 && !m.stalled {
+		return
+	}
+	if m.isDeferringChanges(proposal) {
 		return
 	}
 	laggingCount, haveAnswered := m.inviteCandidates(list, proposal, uncapped.chosen)
@@ -72,10 +76,27 @@ func (m *membership) reviewPlan() {
 	} else if next.Size() > m.config.Size() && laggingCount > next.FaultLimit() {
 		// Writes would pause until enough of the added members have finished their copy.
 		timeout = m.timing.retention
+	} else if !isUrgent && len(uncapped.chosen) == 0 {
+		// After genesis every group has new addresses. Their epochs must not coincide.
+		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}
 	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
 		m.dueSince = now
 	}
+}
+
+// isDeferringChanges reports whether an overload postpones copies and epochs that can wait. It
+// does so for a limited time, because colluders can answer slowly on purpose.
+func (m *membership) isDeferringChanges(proposal *message.Proposal) bool {
+	if !m.load.isOverloaded() {
+		m.overloadedSince = 0
+		return false
+	}
+	if m.overloadedSince == 0 {
+		m.overloadedSince = m.env.Now()
+	}
+	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && 2*proposal.Vacant.Count() <= m.config.FaultLimit()
+	return canWait && m.env.Now()-m.overloadedSince < 2*m.timing.batch
 }
 
 // hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members
