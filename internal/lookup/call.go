@@ -61,6 +61,8 @@ type call struct {
 
 	startedAt, nextRoundAt time.Duration
 	round, sentBytes       int
+	// fastestReply is the shortest time from a query to the vote of its receiver, or zero.
+	fastestReply time.Duration
 	// window is the number of members that the call may still ask in this round. It grows when
 	// the useful votes of target exceed usefulCount.
 	window, usefulCount int

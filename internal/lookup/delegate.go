@@ -79,8 +79,8 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 	d := &c.delegation
 	switch {
 	case !d.isActive():
-	case d.current != nil && d.current.dueAt > c.env.Now():
-		c.scheduleWake(d.current.dueAt)
+	case d.current != nil && c.extendDueTime(d.current.dueAt) > c.env.Now():
+		c.scheduleWake(c.extendDueTime(d.current.dueAt))
 	case d.current != nil && d.current.isFinal && isLocating:
 	case c.round > 0 || c.target.isQuorum(c.operation.listUseful(c.target)) || !c.canDelegateAgain() || !c.findDelegate():
 		d.probeCount = 0
@@ -108,7 +108,7 @@ func (c *call) findDelegate() bool {
 		c.scheduleWake(d.current.dueAt)
 		return true
 	}
-	isOverdue := now >= d.probesDueAt || !c.isAnyPending(d.probed)
+	isOverdue := now >= d.probesDueAt || c.fastestReply != 0 && !c.isAnyPending(d.probed)
 	for _, r := range d.responses {
 		if equalCount := d.countEqual(r); unused.Has(r.slot) && (equalCount > 1 || d.probeCount < minComparedProbes || isOverdue) {
 			return c.delegate(r.slot, equalCount)
@@ -125,7 +125,7 @@ func (c *call) findDelegate() bool {
 	if !c.needsProbe(anchors[0]) {
 		return c.delegate(anchors[0], 1)
 	}
-	c.sendProbes(anchors[:min(len(anchors), d.probeCount+d.waveCount)])
+	c.sendProbes(anchors[:min(len(anchors), max(d.probeCount, d.waveCount+1))])
 	return true
 }
 
@@ -149,6 +149,9 @@ func (c *call) sendProbes(anchors []int) {
 	c.trace.emit(TraceQuery, identity.ID{}, "probe %d anchors", len(anchors))
 	for _, slot := range anchors {
 		d.probed, d.probesDueAt = d.probed.With(slot), max(d.probesDueAt, c.send(assignment{slot: slot}).dueAt)
+	}
+	if c.fastestReply == 0 {
+		d.probesDueAt += time.Duration(d.waveCount-1) * unknownTimeout
 	}
 	c.scheduleWake(d.probesDueAt)
 }

@@ -27,6 +27,8 @@ const (
 	maxDirectCopies = 4
 	// reusePenalty makes a hedge prefer other members, and forwarders that have voted.
 	reusePenalty = 150 * time.Millisecond
+	// A call whose fastest reply takes longer than overloadRTT extends its timeouts.
+	overloadRTT = 300 * time.Millisecond
 	// declinePenalty applies to a member whose answer was of no use.
 	declinePenalty = time.Second
 )
@@ -54,6 +56,10 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	pending, askable := c.classifyMembers(useful)
 	c.creditProgress(useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
+	if isShort && c.sentBytes > 0 && c.fastestReply == 0 {
+		// If nobody answers, the cause is not the choice of members.
+		c.window = min(c.window, probeCount)
+	}
 	if askable != 0 && c.window > 0 && (isShort || c.isRoundStart) && c.sentBytes < c.policy.byteBudget {
 		if c.isRetryCharged() && !c.retryBudget.isAvailable(c.env.Now()) {
 			c.scheduleWake(c.env.Now() + computeBackoff(c.env, c.round+1))
@@ -89,6 +95,15 @@ func (c *call) resetWindow() {
 	}
 }
 
+// extendDueTime postpones dueAt, unless it is zero, if even the fastest reply was late. That shows an
+// overload, which hedges would feed, and faulty members cannot feign it.
+func (c *call) extendDueTime(dueAt time.Duration) time.Duration {
+	if dueAt == 0 || c.fastestReply < overloadRTT+c.policy.latency {
+		return dueAt
+	}
+	return dueAt + 2*c.fastestReply
+}
+
 // classifyMembers returns the members whose reply is not yet overdue, and those that may be asked.
 func (c *call) classifyMembers(useful ring.Slots) (pending, askable ring.Slots) {
 	now, attemptLimit := c.env.Now(), uint8(1)
@@ -98,7 +113,7 @@ func (c *call) classifyMembers(useful ring.Slots) (pending, askable ring.Slots) 
 	for slot := range (c.target.config.AllSlots() &^ useful).All() {
 		switch member := &c.members[slot]; {
 		case member.hasAnswered:
-		case member.dueAt > now:
+		case c.extendDueTime(member.dueAt) > now:
 			pending = pending.With(slot)
 		case member.roundAttemptCount < attemptLimit:
 			askable = askable.With(slot)
@@ -111,7 +126,7 @@ func (c *call) classifyMembers(useful ring.Slots) (pending, askable ring.Slots) 
 func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
 	dueTimes := make([]time.Duration, 0, ring.MaxGroupSize)
 	for slot := range pending.All() {
-		dueTimes = append(dueTimes, c.members[slot].dueAt)
+		dueTimes = append(dueTimes, c.extendDueTime(c.members[slot].dueAt))
 	}
 	slices.Sort(dueTimes)
 	return dueTimes[min(max(spareCount, 1), len(dueTimes))-1]

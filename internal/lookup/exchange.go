@@ -19,7 +19,7 @@ const (
 	// readFanout votes. Each further member adds its query and its vote, at forwardCost each.
 	forwardDelay = 240 * time.Millisecond
 	// minExchangeTimeout is how long replies are accepted, even overdue ones.
-	minExchangeTimeout = 2 * time.Second
+	minExchangeTimeout = 6 * time.Second
 	// maxTimeoutDoublings limits the growth of a member's timeout within one call.
 	maxTimeoutDoublings = 3
 	// maxAttemptCount keeps the counters of memberState from overflowing.
@@ -39,7 +39,7 @@ type exchange struct {
 	// missing holds the members, the receiver among them, whose vote has not arrived, and
 	// forged those whose forwarded vote was not authentic.
 	missing, forged ring.Slots
-	dueAt           time.Duration
+	sentAt, dueAt   time.Duration
 	cancel          env.Cancel
 	// isFinal is set once the forwarder has sent its final batch.
 	isFinal bool
@@ -50,7 +50,7 @@ func (c *call) send(a assignment) *exchange {
 	receiver, stats := &c.members[a.slot], &c.target.stats[a.slot]
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
 	timeout += stats.getBacklog()
-	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), dueAt: c.env.Now() + timeout}
+	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
 	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount)}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
@@ -105,6 +105,8 @@ func (x *exchange) addBallot(reply message.Message) bool {
 	x.missing = x.missing.Without(x.slot)
 	countOutcome(&x.requested.stats[x.slot].failureCount, ballot.Status != message.VoteAbstain)
 	x.router.saveRTT(x.requested, x.slot)
+	replyTime := max(x.env.Now()-x.sentAt, 1)
+	x.fastestReply = min(cmp.Or(x.fastestReply, replyTime), replyTime)
 	if !x.isDone {
 		x.setDueTime(max(x.dueAt, x.env.Now()+x.estimateBatchDelay()))
 		x.delegation.addResponse(x.slot, ballot.Vote)

@@ -48,8 +48,12 @@ func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) 
 	if indirect == 0 {
 		return nil
 	}
-	anchors := c.rankForwarders(c.target.anchors)
-	for _, slot := range anchors[:min(len(anchors), (indirect.Count()+c.policy.fanout-1)/c.policy.fanout)] {
+	anchors, fanout := c.rankForwarders(c.target.anchors), c.policy.fanout
+	if c.round > 0 && indirect.Count() <= probeCount {
+		// Probes test forwarders as well as members.
+		fanout = 1
+	}
+	for _, slot := range anchors[:min(len(anchors), (indirect.Count()+fanout-1)/fanout)] {
 		assignments, indirect = append(assignments, assignment{slot: slot}), indirect.Without(slot)
 	}
 	for index, slot := range slices.Collect(indirect.All()) {

@@ -100,7 +100,7 @@ func (c *call) locateConfigurations() time.Duration {
 		}
 	}
 	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
-	if c.policy.savesUpload {
+	if c.policy.savesUpload || c.delegation.isActive() {
 		staleAt += forwardDelay
 	}
 	c.scheduleWake(staleAt)

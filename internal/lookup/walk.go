@@ -96,7 +96,7 @@ func (w *walk) chooseLead() (best *lead) {
 // askNextPeers sends one wave of requests, or ends the walk.
 func (w *walk) askNextPeers() {
 	l := w.chooseLead()
-	if l == nil && w.outstandingCount > 0 && w.stallCount == 0 {
+	if l == nil && w.outstandingCount > 0 && w.stallCount < maxWalkStalls/2 {
 		w.awaitReplies(walkTimeout)
 		return
 	}
@@ -125,7 +125,7 @@ func (w *walk) askNextPeers() {
 // awaitReplies takes the next step after timeout, unless a reply leads to one sooner.
 func (w *walk) awaitReplies(timeout time.Duration) {
 	w.cancelHedge.Stop()
-	w.cancelHedge = w.env.After(timeout+2*w.getQueueDelay(), func() {
+	w.cancelHedge = w.env.After(timeout<<(w.stallCount/2)+2*w.getQueueDelay(), func() {
 		w.trace.emit(TraceTimeout, identity.ID{}, "no referral")
 		w.stallCount++
 		w.takeNextStep()

@@ -20,7 +20,7 @@ const (
 	maxSourceBytes     = maxForwardingBytes / 4
 	minQueryBytes      = 1 << 10
 
-	readForwardTimeout  = time.Second
+	readForwardTimeout  = 3 * time.Second
 	writeForwardTimeout = 5 * time.Second
 	// A forwarder sends its first batch when three quarters of the votes are in, or after
 	// firstBatchDelay. Each later vote waits at most nextBatchDelay.

@@ -28,6 +28,8 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// Members send heartbeats to anchors, so one that is silent for maxSilence has probably left.
 	maxSilence = 30 * time.Second
+	// failurePenalty ranks a member behind all that work.
+	failurePenalty = time.Second
 	// rankJitter makes a forwarder measure the members again that are almost near enough.
 	rankJitter = 20 * time.Millisecond
 	// The first batch leaves after progressDelay. It shows the client that the forwarder works.
@@ -91,7 +93,10 @@ type selection struct {
 	// common is the most frequent vote.
 	common message.Vote
 	// flushed holds the votes of the latest batch. Each batch repeats them, in case that one is lost.
-	flushed                 ring.Slots
+	flushed   ring.Slots
+	flushedAt time.Duration
+	// lateCount is the number of votes that arrived when they were overdue.
+	lateCount               int
 	isComplete, hasRepeated bool
 	cancelWake              env.Cancel
 }
@@ -113,11 +118,11 @@ func (s *selection) rateMember(slot int) candidate {
 		rated.rank, rated.timeout, rated.confidence = link.RTT, link.RTT+link.RTT/4+timeoutMargin, 1
 	}
 	if link.LastReceived == 0 || s.env.Now()-link.LastReceived > maxSilence {
-		rated.rank += readForwardTimeout
+		rated.rank += failurePenalty
 	}
 	f := s.failures.get(id)
 	if f.avoidUntil > s.env.Now() {
-		rated.rank += time.Duration(f.count) * readForwardTimeout
+		rated.rank += time.Duration(f.count) * failurePenalty
 	}
 	rated.confidence /= float64(max(f.count, 1))
 	rated.rank += time.Duration(s.env.Random().Int64N(int64(rankJitter)))
@@ -126,40 +131,56 @@ func (s *selection) rateMember(slot int) candidate {
 
 // wake advances the selection even if no vote arrives.
 func (s *selection) wake() {
-	s.cancelWake = s.env.After(progressDelay, s.wake)
+	s.cancelWake = s.env.After(max(progressDelay, (s.env.Now()-s.startedAt)/2), s.wake)
 	s.advance()
 }
 
-func (s *selection) advance() {
-	now := s.env.Now()
-	expectedCount := 0.0
+// countExpected returns the number of votes that are likely to arrive. While many replies are late,
+// the cause is an overload that more queries would feed, so overdue members still count.
+func (s *selection) countExpected() float64 {
+	var timelyCount, overdueCount float64
 	for _, member := range s.candidates[:s.askedCount] {
-		if s.pending.Has(member.slot) && member.dueAt > now {
-			expectedCount += member.confidence
+		switch {
+		case !s.pending.Has(member.slot):
+		case member.dueAt > s.env.Now():
+			timelyCount += member.confidence
+		default:
+			overdueCount += member.confidence
 		}
 	}
+	if answerCount := s.unsent.Count(); overdueCount > float64(2*answerCount) || 2*s.lateCount > answerCount {
+		return timelyCount + overdueCount
+	}
+	return timelyCount
+}
+
+func (s *selection) advance() {
+	now, expectedCount := s.env.Now(), s.countExpected()
 	missingCount := s.voteCount - s.tally[s.common]
 	for ; missingCount > 0 && expectedCount < float64(missingCount+spareCount) && s.askedCount < len(s.candidates); s.askedCount++ {
 		member := &s.candidates[s.askedCount]
 		member.dueAt, expectedCount = now+member.timeout+s.transport.GetQueueDelay(), expectedCount+member.confidence
-		s.askMember(member.slot, func() { s.addAnswer(member.slot) })
+		s.askMember(member.slot, func() { s.addAnswer(member) })
 	}
 	switch {
 	case missingCount <= 0 || s.pending == 0:
 		s.isComplete = true
 		s.cancelWake.Stop()
 		s.flush(true)
-	case s.unsent != s.flushed && now >= s.startedAt+progressDelay && (!s.hasFlushed || expectedCount == 0):
+	case s.unsent != s.flushed && now >= s.startedAt+progressDelay && (!s.hasFlushed || expectedCount == 0 && now >= s.flushedAt+progressDelay):
 		s.flush(false)
 	default:
 		return
 	}
-	s.flushed = s.unsent
+	s.flushed, s.flushedAt = s.unsent, now
 }
 
-// addAnswer handles the vote or the timeout of slot.
-func (s *selection) addAnswer(slot int) {
-	if ballot := s.ballots[slot]; ballot != nil && ballot.Status != message.VoteAbstain {
+// addAnswer handles the vote or the timeout of member.
+func (s *selection) addAnswer(member *candidate) {
+	if ballot := s.ballots[member.slot]; ballot != nil && ballot.Status != message.VoteAbstain {
+		if s.env.Now() > member.dueAt {
+			s.lateCount++
+		}
 		if s.tally[ballot.Vote]++; s.tally[ballot.Vote] > s.tally[s.common] {
 			s.common = ballot.Vote
 		}
