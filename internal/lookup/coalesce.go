@@ -86,11 +86,12 @@ func (r *read) awaitTurn(target *route, onReady func()) {
 		r.awaitMemberTurn(target, onReady)
 		return
 	}
-	r.awaitCall(previous, r.previousDueAt, func() { r.awaitMemberTurn(target, onReady) })
+	r.resume = r.awaitCall(previous, r.previousDueAt, func() { r.awaitMemberTurn(target, onReady) })
 }
 
-// awaitCall runs onResume once, after other has ended or at dueAt.
-func (r *read) awaitCall(other *call, dueAt time.Duration, onResume func()) {
+// awaitCall runs onResume once, after other has ended or at dueAt. It returns a function that
+// ends the wait at once.
+func (r *read) awaitCall(other *call, dueAt time.Duration, onResume func()) (resume func()) {
 	hasResumed := false
 	resumeAfter := func(delay time.Duration) {
 		if r.isDone {
@@ -104,5 +105,7 @@ func (r *read) awaitCall(other *call, dueAt time.Duration, onResume func()) {
 		}))
 	}
 	resumeAfter(max(dueAt-r.env.Now(), 0))
-	other.addCleanup(func() { resumeAfter(0) })
+	resume = func() { resumeAfter(0) }
+	other.addCleanup(resume)
+	return resume
 }

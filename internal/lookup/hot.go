@@ -110,5 +110,8 @@ func (r *read) askAggregator() {
 	}))
 	if r.hasHint {
 		hot.hotUntil = max(hot.hotUntil, r.env.Now()+fallbackDelay)
+		if next := r.latestReads[r.key]; next != nil && next.resume != nil {
+			next.resume()
+		}
 	}
 }

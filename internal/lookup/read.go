@@ -54,6 +54,8 @@ type read struct {
 	// previous, unless it is nil, is the read of the same key that delays this one until previousDueAt.
 	previous      *call
 	previousDueAt time.Duration
+	// resume, unless it is nil, ends that delay.
+	resume func()
 	// hasHint is set once a member has called the key hot, and isAggregated once an aggregator was asked.
 	hasHint, isAggregated bool
 

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	register[KeyHot](112, "key_hot", PriorityNormal)
+	register[KeyHot](112, "key_hot", PriorityControl)
 	register[AttestRequest](113, "attest_request", PriorityControl)
 	register[AttestAck](114, "attest_ack", PriorityControl)
 	register[Attestation](115, "attestation", PriorityNormal)

@@ -18,9 +18,8 @@ const (
 // signer answers root aggregators. One signed vote serves all readers of a batch.
 type signer struct {
 	*Voter
-	key *identity.Key
-	// mappingsEmptyAt is when the leaky bucket of opened NAT mappings is empty.
-	mappingsEmptyAt time.Duration
+	key      *identity.Key
+	mappings leakyBucket
 }
 
 // ServeSignedVotes registers in mux the handler that signs votes with key; see docs/hot-keys.md.
@@ -29,6 +28,7 @@ func (v *Voter) ServeSignedVotes(mux *rpc.Mux, key *identity.Key) {
 }
 
 func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
+	s.reads.countRead(m.Read.Key, s.env.Now())
 	vote, stored := s.voteOnRead(&m.Read)
 	if vote.Status == message.VoteAbstain {
 		return
@@ -43,8 +43,7 @@ func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 // openMapping sends one heartbeat to aggregator, which then reaches the member directly. The
 // address is only a claim, so it may be private only if those of the anchors of config are.
 func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
-	now := s.env.Now()
-	if config == nil || config.Anchors() == 0 || s.mappingsEmptyAt-now >= mappingBurst*mappingInterval {
+	if config == nil || config.Anchors() == 0 {
 		return
 	}
 	for slot := range config.Anchors().All() {
@@ -52,6 +51,7 @@ func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
 			return
 		}
 	}
-	s.mappingsEmptyAt = max(s.mappingsEmptyAt, now) + mappingInterval
-	s.transport.Send(aggregator, &message.Heartbeat{})
+	if s.mappings.add(s.env.Now(), mappingInterval, mappingBurst) {
+		s.transport.Send(aggregator, &message.Heartbeat{})
+	}
 }

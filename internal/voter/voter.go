@@ -63,7 +63,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 func (v *Voter) SetLimits(limits Limits) { v.quota.limits = limits }
 
 func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
-	if !read.IsForwarded() && v.shedHotRead(request, read.Key) {
+	if v.shedHotRead(request, read) {
 		return
 	}
 	vote, stored := v.voteOnRead(read)
