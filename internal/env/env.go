@@ -26,6 +26,9 @@ type Env interface {
 	Random() *rand.Rand
 	// Send transmits one datagram. It does not block and does not retain the slice.
 	Send(to netip.AddrPort, datagram []byte)
+	// GetReceiveDelay returns how long the datagram that is being handled has waited for the
+	// processor, or zero if that is unknown.
+	GetReceiveDelay() time.Duration
 	// Logger returns the structured logger of this process.
 	Logger() *slog.Logger
 }

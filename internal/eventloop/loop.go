@@ -38,6 +38,15 @@ type Socket interface {
 	Close() error
 }
 
+// GetReceiveDelay returns the time since the arrival of the datagram that was last read from
+// socket, or zero if socket has no method GetReceiveDelay.
+func GetReceiveDelay(socket Socket) time.Duration {
+	if timed, isTimed := socket.(interface{ GetReceiveDelay() time.Duration }); isTimed {
+		return timed.GetReceiveDelay()
+	}
+	return 0
+}
+
 // Clock supplies the two times of env.Env.
 type Clock interface {
 	// Now returns positive monotonic time. It may stop, but must not run faster than real time.
@@ -73,6 +82,8 @@ type Loop struct {
 	isStopped  bool
 	timers     timerHeap
 	timerCount uint64
+	// receiveDelay is zero unless a datagram from the socket is being handled.
+	receiveDelay time.Duration
 	// alarm is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
 	alarm  Alarm
 	wakeAt time.Duration
@@ -124,7 +135,11 @@ func (l *Loop) readDatagrams(receive func(netip.AddrPort, []byte)) error {
 		size, from, err := l.socket.ReadFromUDPAddrPort(buffer)
 		if err == nil {
 			errorCount = 0
-			_ = l.Do(func() { receive(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:size]) })
+			_ = l.Do(func() {
+				l.receiveDelay = GetReceiveDelay(l.socket)
+				receive(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:size])
+				l.receiveDelay = 0
+			})
 		} else if errorCount++; errorCount == maxReadErrorCount || errors.Is(err, net.ErrClosed) {
 			return err
 		}
@@ -174,6 +189,9 @@ func (l *Loop) Now() time.Duration { return l.options.Clock.Now() }
 // WallTime implements env.Env. The result has no monotonic reading, so differences between
 // results include the time for which the machine was suspended.
 func (l *Loop) WallTime() time.Time { return l.options.Clock.WallTime().Round(0) }
+
+// GetReceiveDelay implements env.Env.
+func (l *Loop) GetReceiveDelay() time.Duration { return l.receiveDelay }
 
 // Random implements env.Env.
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,18 +24,26 @@ type rawSocket struct {
 	send        func(descriptor uintptr)
 }
 
-// socketCall is one recvfrom or sendto.
+// socketCall is one recvmsg or sendto.
 type socketCall struct {
 	buffer  []byte
 	address socketAddress
 	size    uintptr
 	errno   syscall.Errno
+	// timestamp is the control message of SO_TIMESTAMP.
+	timestamp struct {
+		header    unix.Cmsghdr
+		arrivedAt unix.Timeval
+	}
 }
 
 func (c *socketCall) receive(descriptor uintptr) (isDone bool) {
-	addressSize := uint32(len(c.address))
-	c.size, _, c.errno = unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)),
-		0, uintptr(unsafe.Pointer(&c.address)), uintptr(unsafe.Pointer(&addressSize)))
+	vector := unix.Iovec{Base: unsafe.SliceData(c.buffer)}
+	vector.SetLen(len(c.buffer))
+	header := unix.Msghdr{Name: &c.address[0], Namelen: uint32(len(c.address)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&c.timestamp))}
+	header.SetControllen(int(unsafe.Sizeof(c.timestamp)))
+	c.timestamp.header.Type = 0
+	c.size, _, c.errno = unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&header)), 0)
 	return c.errno != unix.EAGAIN
 }
 
@@ -57,6 +66,12 @@ func (c *socketCall) getResult(pollErr error) (int, error) {
 // NewSocket returns connection as a Socket for one read and one write at a time.
 func NewSocket(connection *net.UDPConn) (Socket, error) {
 	raw, err := connection.SyscallConn()
+	if err == nil {
+		// Without timestamps the receive delay is zero.
+		err = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
+		})
+	}
 	isIPv4 := connection.LocalAddr().(*net.UDPAddr).IP.To4() != nil
 	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: isIPv4}
 	s.receive, s.send = s.read.receive, s.write.send
@@ -86,6 +101,14 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 		address = netip.AddrFrom4([4]byte(from[ipv4Offset:]))
 	}
 	return size, netip.AddrPortFrom(address, binary.BigEndian.Uint16(from[portOffset:])), nil
+}
+
+// GetReceiveDelay returns the time since the kernel received the datagram that was read last.
+func (s *rawSocket) GetReceiveDelay() time.Duration {
+	if s.read.timestamp.header.Type != unix.SCM_TIMESTAMP {
+		return 0
+	}
+	return max(time.Since(time.Unix(s.read.timestamp.arrivedAt.Unix())), 0)
 }
 
 // WriteToUDPAddrPort implements Socket. A full send buffer is an error, not a wait.

@@ -57,6 +57,9 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		t.stats.Drops[dropMalformed]++
 		return
 	}
+	if t.shedLateRequest(m) {
+		return
+	}
 	peer, via, exchange := in.peer, in.via, in.exchange
 	request := &rpc.Request{From: peer.id, Message: m, Reply: discardReply}
 	if via.relay == nil {

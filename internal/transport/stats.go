@@ -26,6 +26,7 @@ const (
 	dropForged      = "unauthenticated"
 	dropUnknownLink = "unknown_link"
 	dropLateReply   = "late_reply"
+	dropLateRequest = "late_request"
 	dropRateLimit   = "rate_limit"
 	dropQueueFull   = "queue_full"
 	dropNoPath      = "no_path"

@@ -40,6 +40,8 @@ func (p *packedDatagram) add(e *envelope) (isFull bool) {
 type envelope struct {
 	link.Packet
 	payload []byte
+	// readableAt is ArrivesAt, or the real arrival if that is later. The receiver sets it.
+	readableAt time.Duration
 }
 
 // Code implements wire.Value.

@@ -47,6 +47,8 @@ type emulatedSocket struct {
 	plan       socketPlan
 	clock      networkClock
 	delayed    *delayQueue
+	// readableAt is that of the datagram that was read last.
+	readableAt time.Duration
 
 	mutex   sync.Mutex
 	link    *link.Link
@@ -92,7 +94,7 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 		s.pending.to = destination
 	}
 	isFirst := len(s.pending.data) == 0
-	if isFull := s.pending.add(&envelope{packet, payload}); isFull || !s.isPacking {
+	if isFull := s.pending.add(&envelope{Packet: packet, payload: payload}); isFull || !s.isPacking {
 		s.flushLocked()
 	} else if isFirst {
 		go s.flush() // With one processor, it runs when the event loop has no more work.
@@ -130,10 +132,14 @@ func (s *emulatedSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort
 			return 0, netip.AddrPort{}, net.ErrClosed
 		}
 		if s.acceptPacket(next.Packet) {
+			s.readableAt = next.readableAt
 			return copy(buffer, next.payload), next.From, nil
 		}
 	}
 }
+
+// GetReceiveDelay returns how long the datagram that was read last had been readable.
+func (s *emulatedSocket) GetReceiveDelay() time.Duration { return max(s.clock.now()-s.readableAt, 0) }
 
 func (s *emulatedSocket) acceptPacket(packet link.Packet) bool {
 	s.mutex.Lock()
@@ -152,7 +158,9 @@ func (s *emulatedSocket) queueDatagrams() {
 		}
 		var datagrams envelopeList
 		if wire.Decode(buffer[:size], &datagrams) == nil {
+			receivedAt := s.clock.now() - eventloop.GetReceiveDelay(s.socket)
 			for _, datagram := range datagrams {
+				datagram.readableAt = max(datagram.ArrivesAt, receivedAt)
 				s.delayed.push(datagram)
 			}
 		}

@@ -118,7 +118,7 @@ func TestStoppedClockSkipsTheSuspension(t *testing.T) {
 
 func FuzzEnvelope(f *testing.F) {
 	address := link.Site{}.Address(0)
-	f.Add(wire.Encode(&envelope{link.Packet{From: address, To: address, ArrivesAt: time.Second, CopyCount: 2}, []byte("payload")}))
+	f.Add(wire.Encode(&envelope{Packet: link.Packet{From: address, To: address, ArrivesAt: time.Second, CopyCount: 2}, payload: []byte("payload")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second envelope
 		if wire.Decode(data, &first) == nil {

@@ -29,6 +29,7 @@ type Host struct {
 	// monotonicOffset is the monotonic clock minus virtual time.
 	monotonicOffset time.Duration
 	wallOffset      time.Duration
+	receiveDelay    time.Duration
 
 	isKilled, isPaused, isSuspended bool
 	suspendedAt                     time.Duration
@@ -78,6 +79,12 @@ func (h *Host) SetAddress(address netip.AddrPort) {
 
 // SetClockOffset sets the error of the wall clock.
 func (h *Host) SetClockOffset(offset time.Duration) { h.wallOffset = offset }
+
+// SetReceiveDelay sets the result of GetReceiveDelay. It does not delay datagrams.
+func (h *Host) SetReceiveDelay(delay time.Duration) { h.receiveDelay = delay }
+
+// GetReceiveDelay implements env.Env.
+func (h *Host) GetReceiveDelay() time.Duration { return h.receiveDelay }
 
 // Now implements env.Env.
 func (h *Host) Now() time.Duration {
