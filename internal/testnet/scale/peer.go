@@ -100,7 +100,10 @@ func (p *peer) start(options lookup.RouterOptions) (rpc.Transport, *rpc.Mux) {
 		messenger = colluder.Wrap(e, p.key, messenger)
 	}
 	messenger.SetHandler(func(request *rpc.Request) {
-		if m, isRoute := request.Message.(*message.RouteRequest); isRoute && p.group != nil {
+		switch m := request.Message.(type) {
+		case *message.RouteRequest:
+			p.loadRoutes(m.Target)
+		case *message.ReferralRequest:
 			p.loadRoutes(m.Target)
 		}
 		mux.Dispatch(request)
@@ -123,8 +126,23 @@ func (p *peer) ensureRunning() {
 	messenger, mux := p.start(lookup.RouterOptions{})
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
-	voter.New(e, messenger, mux, p.study.network.ID, p.store, p)
+	voter.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
 	p.stopWhenIdle()
+}
+
+// measuredTransport gives a forwarder the round-trip times that other clients' reads would have measured.
+type measuredTransport struct {
+	rpc.Transport
+	peer *peer
+}
+
+func (t measuredTransport) GetLink(id identity.ID) rpc.Link {
+	found, members := t.Transport.GetLink(id), t.peer.group.members
+	if slot := slices.IndexFunc(members, func(p *peer) bool { return p.ID == id }); slot >= 0 && found.RTT == 0 {
+		found.RTT = t.peer.study.topology.RTT(t.peer.profile.Site.Host, members[slot].profile.Site.Host) +
+			(t.peer.profile.Jitter+members[slot].profile.Jitter)/2
+	}
+	return found
 }
 
 func (p *peer) stopWhenIdle() {
@@ -143,6 +161,9 @@ func (p *peer) stop() {
 
 // loadRoutes gives the router its own group and its finger towards target, at a random age.
 func (p *peer) loadRoutes(target keyspace.Prefix) {
+	if p.group == nil {
+		return
+	}
 	p.node.Router.Add(p.group.findFinger(target).getProof(p.study.drawDuration(maxFingerAge)))
 	if seat, isMember := p.findSeat(); isMember {
 		p.node.Router.Add(p.group.epochs[seat.Config.Epoch].proof)
