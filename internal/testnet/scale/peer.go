@@ -54,7 +54,8 @@ func (s *study) addPeer(profile link.Profile) *peer {
 	case link.UDPBlocked:
 		profile.NAT.Type = link.Symmetric
 	case link.FullCone:
-		profile.NAT.Timeout = 0 // A keepalive would hold the mapping.
+		// A keepalive would hold the external port. Entries that never expire must not fill the table.
+		profile.NAT.Timeout, profile.NAT.MaxMappings = 0, 0
 	default:
 	}
 	p := &peer{study: s, key: identity.NewKey(seed), profile: profile, link: link.New(s.topology, profile, 0), leavesAt: math.MaxInt64}
