@@ -59,6 +59,6 @@ func (c *congestion) getBulkShare(now time.Duration) float64 {
 // chargeBulk delays the next bulk datagram by the time that this one takes at the bulk share.
 func (c *congestion) chargeBulk(now, durationAtLimit time.Duration) {
 	if share := c.getBulkShare(now); share < 1 {
-		c.bulkReadyAt = max(c.bulkReadyAt, now-minPacingInterval) + time.Duration(float64(durationAtLimit)/share)
+		c.bulkReadyAt = max(c.bulkReadyAt, now-bulkPacingInterval) + time.Duration(float64(durationAtLimit)/share)
 	}
 }

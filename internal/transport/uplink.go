@@ -20,6 +20,9 @@ const (
 	maxLinkQueueBytes = 64 << 10
 	// minPacingInterval limits the wake-ups while datagrams wait.
 	minPacingInterval = 10 * time.Millisecond
+	// bulkPacingInterval replaces it while only bulk datagrams wait. Three then leave together at
+	// the default limit, and share the wake-ups of the sender, a relay and the receiver.
+	bulkPacingInterval = 30 * time.Millisecond
 )
 
 // packet is a sealed datagram on its way out.
@@ -118,7 +121,11 @@ func (u *uplink) getWait(isBulkOnly bool) time.Duration {
 
 func (u *uplink) drainQueues() {
 	for len(u.queued.busy) > 0 {
-		if wait := u.getWait(u.queued.countInteractiveBytes() == 0); wait > 0 {
+		isBulkOnly := u.queued.countInteractiveBytes() == 0
+		if wait := u.getWait(isBulkOnly); wait > 0 {
+			if isBulkOnly {
+				wait = max(bulkPacingInterval, wait)
+			}
 			u.scheduleDrain(max(minPacingInterval, wait))
 			return
 		}
