@@ -107,10 +107,10 @@ func (r *run) runPhases() {
 	stopFaults()
 	stopWorkload()
 	r.repairAll()
-	if !r.waitForConvergence() {
-		r.reportUnavailability("no convergence")
-	} else if !r.runAudit() {
-		r.reportUnavailability("audit incomplete")
+	if failed := r.waitForConvergence(); len(failed) > 0 {
+		r.reportUnavailability("no convergence", failed)
+	} else if failed := r.runAudit(); len(failed) > 0 {
+		r.reportUnavailability("audit incomplete", failed)
 	}
 }
 
@@ -127,34 +127,39 @@ func (r *run) waitUntil(timeout time.Duration, isDone func() bool) bool {
 }
 
 // waitForConvergence waits until each part of the ring has once had a configuration in which all
-// honest members were active. Colluders keep attacking and slots keep rotating meanwhile.
-func (r *run) waitForConvergence() bool {
+// honest members were active. Colluders keep attacking and slots keep rotating meanwhile. It
+// returns the parts that did not converge.
+func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
 	startedAt := r.network.Now()
-	var pending []keyspace.Prefix
 	for index := range uint64(1 << maxDepth) {
 		pending = append(pending, keyspace.Prefix{}.Extend(index, maxDepth))
 	}
-	hasConverged := r.waitUntil(convergenceTimeout, func() bool {
+	r.waitUntil(convergenceTimeout, func() bool {
 		for _, config := range r.monitor.ListConverged() {
 			pending = slices.DeleteFunc(pending, config.Prefix.Covers)
 		}
 		return len(pending) == 0
 	})
 	r.result.ConvergenceTime = r.network.Now() - startedAt
-	return hasConverged
+	return pending
 }
 
-// reportUnavailability reports a liveness failure, which is expected if a group has lost its majority.
-func (r *run) reportUnavailability(reason string) {
-	var refs []ring.Ref
+// reportUnavailability reports a liveness failure. It is expected only if each failed range lies in a
+// configuration that has lost its majority.
+func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
+	var refs, lost []ring.Ref
+	unexplained := slices.Clone(failed)
 	for _, config := range r.monitor.ListCurrent() {
-		if survivorCount := r.countSurvivors(config); survivorCount < config.Majority() {
-			r.monitor.ReportBrokenAssumption("%s has only %d honest members left", config.Ref, survivorCount)
+		if r.countSurvivors(config) < config.Majority() {
+			lost, unexplained = append(lost, config.Ref), slices.DeleteFunc(unexplained, config.Prefix.Overlaps)
 		}
 		refs = append(refs, config.Ref)
 	}
+	if len(unexplained) == 0 {
+		r.monitor.ReportBrokenAssumption("%v have less than a majority of honest members left", lost)
+	}
 	r.logMemberships()
-	r.monitor.ReportViolation("%s: the current configurations are %v", reason, refs)
+	r.monitor.ReportViolation("%s in %v: the current configurations are %v", reason, failed, refs)
 }
 
 func (r *run) log(event string, attributes ...any) { r.control.Logger().Info(event, attributes...) }

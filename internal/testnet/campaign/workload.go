@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -129,16 +130,22 @@ func (c *client) rememberVersion(key keyspace.Key, version record.Version) {
 	}
 }
 
-// runAudit has a client without state read and then write every key, and reports whether all of
-// that succeeded in time.
-func (r *run) runAudit() bool {
+// runAudit has a client without state read and then write every key, and returns the ranges in which
+// that did not succeed in time.
+func (r *run) runAudit() (failed []keyspace.Prefix) {
 	r.log("audit starts")
 	r.restartClient(0, nil)
-	pendingCount := len(r.names)
+	pending := slices.Clone(r.names)
 	for _, name := range r.names {
-		r.retry(r.read, name, func() { r.retry(r.write, name, func() { pendingCount-- }) })
+		r.retry(r.read, name, func() {
+r.retry(r.write, name, func() { pending = slices.DeleteFunc(pending, func(other string) bool { return other == name }) })
+})
 	}
-	return r.waitUntil(auditTimeout, func() bool { return pendingCount == 0 })
+	r.waitUntil(auditTimeout, func() bool { return len(pending) == 0 })
+	for _, name := range pending {
+		failed = append(failed, r.deriveKey(name).Prefix(maxDepth))
+	}
+	return failed
 }
 
 // retry repeats operation until it succeeds.
