@@ -99,6 +99,7 @@ func (m *membership) advanceHandoff() {
 	}
 	if m.proof != nil && m.promised == nil {
 		m.acquireState()
+		m.confirmYield()
 		m.retireIfSuccessorsAreReady()
 	}
 	if m.isActive() && !m.reportedActive {
@@ -232,6 +233,9 @@ func (m *membership) stopTransfers() {
 
 // pullHandoffFacts repairs the lost statements and notifications of a handoff.
 func (m *membership) pullHandoffFacts() {
+	if m.yielded != nil && len(m.successors) == 0 && !m.isYieldConfirmed() {
+		m.pull(m.yielded.predecessors[0], ring.ClaimYield)
+	}
 	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
 		for _, predecessor := range m.predecessors {
 			if predecessor.member == nil || predecessor.member.retired {

@@ -70,13 +70,14 @@ func (m *membership) reviewPlan() {
 	// may have failed, and would take its slot as a vacancy.
 	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
 	timeout := m.timing.batch
-	if 2*proposal.Vacant.Count() > m.config.FaultLimit() && len(uncapped.chosen) > 0 {
+	switch {
+	case 2*proposal.Vacant.Count() > m.config.FaultLimit() && len(uncapped.chosen) > 0:
 		// Half of the slack is gone. The learners copy no faster for waiting, while the quorum erodes.
 		areCopied, timeout = haveAnswered, m.timing.repair
-	} else if next.Size() > m.config.Size() && laggingCount > next.FaultLimit() {
+	case next.Size() > m.config.Size() && laggingCount > next.FaultLimit():
 		// Writes would pause until enough of the added members have finished their copy.
 		timeout = m.timing.retention
-	} else if !isUrgent && len(uncapped.chosen) == 0 {
+	case !isUrgent && len(uncapped.chosen) == 0:
 		// After genesis every group has new addresses. Their epochs must not coincide.
 		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}

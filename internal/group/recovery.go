@@ -189,11 +189,18 @@ func (m *membership) signRecoveryPlan() {
 	if m.findRecoveryPlan(hash) == nil {
 		m.addRecoveryPlan(&recoveryPlan{Succession: *plan})
 	}
-	if m.stall == nil || m.stall.Subject != hash {
-		m.log("stall reported", "successor", plan.Config.Ref)
-		m.stall = ring.SignStatement(m.key, m.hash, m.slot, ring.Claim{Kind: ring.ClaimStall, Subject: hash})
-		m.save()
+	if m.stall != nil && m.stall.Subject == hash {
+		return
 	}
+	m.log("stall reported", "successor", plan.Config.Ref)
+	// confirmYield relies on the saved plans after a restart.
+	m.save()
+	m.store.Sync(func() {
+		if m.stalled {
+			m.stall = ring.SignStatement(m.key, m.hash, m.slot, ring.Claim{Kind: ring.ClaimStall, Subject: hash})
+			m.scheduleTick(0)
+		}
+	})
 }
 
 // collectStallReports builds the request for a plan that a majority has signed.

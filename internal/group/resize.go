@@ -11,8 +11,8 @@ import (
 // resizing is a member's knowledge of its sibling during a merge.
 //
 // A merge takes three decisions. The lower half copies the upper one and commits to absorb it.
-// The upper half sees that commitment and yields. The lower half then decides the merged
-// configuration, a handoff with two predecessors.
+// The upper half sees that commitment and yields. Once a quorum has confirmed that, the lower
+// half decides the merged configuration, a handoff with two predecessors.
 type resizing struct {
 	// sibling is the newest known configuration of the other half.
 	sibling *ring.Config
@@ -71,6 +71,25 @@ func (m *membership) isYieldCurrent(yield *view) bool {
 	return route == nil || !route.Config().Supersedes(yield.config.Ref)
 }
 
+func buildYieldClaim(yield *view) ring.Claim {
+	return ring.Claim{Kind: ring.ClaimYield, Subject: yield.hash}
+}
+
+// confirmYield tells the lower half that the member does not support a recovery of the upper half
+// alone. It has signed none, and a member that awaits the merge signs none.
+func (m *membership) confirmYield() {
+	if m.awaitsMerge() && m.caughtUp && m.ordered == nil && len(m.recoveryPlans) == 0 {
+		m.publish(buildYieldClaim(m.successors[0]))
+	}
+}
+
+// isYieldConfirmed reports whether too few members are left to request a recovery of the upper half
+// alone, after which the merged configuration would never find its sources.
+func (m *membership) isYieldConfirmed() bool {
+	upper := m.yielded.predecessors[0]
+	return upper.pool.listSigners(buildYieldClaim(m.yielded)).Count() >= upper.config.Quorum()
+}
+
 // acceptYield keeps v if it is the decision that this group waits for.
 func (m *membership) acceptYield(v *view) {
 	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
@@ -109,7 +128,8 @@ func widenToParent(draft *ring.Config) {
 }
 
 func (m *membership) deriveResize(transition message.Transition) *ring.Config {
-	if !m.allowsResize(transition) {
+	// Without a confirmation the agreement stalls, and the arbiter chooses between the recoveries.
+	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.isYieldConfirmed() {
 		return nil
 	}
 	next := draftSuccessor(m.config, ring.OriginChange)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -22,6 +23,13 @@ func (w withholder) Send(to ring.Contact, m message.Message) {
 	if w.network.isWithheld == nil || !w.network.isWithheld(w.peer, m) {
 		w.Transport.Send(to, m)
 	}
+}
+
+func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if w.network.isWithheld != nil && w.network.isWithheld(w.peer, m) {
+		return func() {}
+	}
+	return w.Transport.Call(to, m, options, onReply)
 }
 
 func (n *testNetwork) countUpdateDatagrams() (datagramCount int) {

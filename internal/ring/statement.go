@@ -36,6 +36,9 @@ const (
 	ClaimStall
 	// ClaimPromise gives up this configuration for the recovery Subject of generation Round.
 	ClaimPromise
+	// ClaimYield announces that the member is frozen for the yield Subject, and that it has signed
+	// no ClaimStall in this configuration.
+	ClaimYield
 	// ClaimKindCount is the number of kinds.
 	ClaimKindCount
 )
