@@ -11,9 +11,9 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// maxInconclusiveProbes is the number of consecutive failed probes that a peer can excuse with
-// other datagrams. After that it counts as unable to receive.
-const maxInconclusiveProbes = 3
+// maxInconclusivePings limits the pings of one probe if the peer sends other datagrams meanwhile,
+// or the local process was paused.
+const maxInconclusivePings = 3
 
 // detector decides which members have failed. A member is a suspect only after a local probe has
 // failed, or after it announced its departure.
@@ -30,9 +30,9 @@ type detector struct {
 type health struct {
 	// overdue is set while a probe that could start a suspicion takes longer than usual.
 	suspect, probing, overdue bool
-	inconclusiveCount         int
-	// checkedAt is the end of the latest probe.
-	checkedAt time.Duration
+	cancelOverdue             env.Cancel
+	// probedAt and checkedAt are the start and the end of the latest probe.
+	probedAt, checkedAt time.Duration
 	// The peer has been watched without a gap from watchedSince to watchedAt.
 	watchedSince, watchedAt time.Duration
 }
@@ -77,43 +77,41 @@ func (d *detector) probe(contact ring.Contact) {
 	if peer == nil || peer.probing {
 		return
 	}
-	peer.probing = true
-	startedAt := d.env.Now()
-	var cancelOverdue env.Cancel
+	peer.probing, peer.probedAt = true, d.env.Now()
 	if !peer.suspect {
-		cancelOverdue = d.env.After(d.timing.overdue, func() {
+		peer.cancelOverdue = d.load.startTimer(d.timing.overdue, func() {
 			peer.overdue = true
 			d.onOverdue()
 		})
 	}
+	d.sendPing(contact, peer, 1)
+}
+
+func (d *detector) sendPing(contact ring.Contact, peer *health, pingCount int) {
+	deadline := d.env.Now() + d.timing.probe
 	// Only a new suspicion is worth retransmissions.
-	options := rpc.CallOptions{Timeout: d.load.scaleTimeout(d.timing.probe), Once: peer.suspect}
-	d.transport.Call(contact, &message.Ping{}, options, func(_ message.Message, err error) {
-		cancelOverdue.Stop()
-		peer.probing, peer.overdue = false, false
-		if err == nil {
-			d.load.recordReply(contact.ID, d.env.Now()-startedAt)
-		} else if !peer.suspect && d.isInconclusive(contact.ID, startedAt, options.Timeout) && peer.inconclusiveCount < maxInconclusiveProbes {
-			peer.inconclusiveCount++
-			d.probe(contact)
+	d.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: d.timing.probe, Once: peer.suspect}, func(_ message.Message, err error) {
+		isHeard := err == nil || d.transport.GetLink(contact.ID).LastReceived > peer.probedAt
+		if isHeard {
+			d.load.recordReply(contact.ID, d.env.Now()-peer.probedAt)
+		}
+		maxPingCount := d.load.getSlowdown()
+		if wasPaused := d.env.Now() > deadline+d.timing.overdue; isHeard || wasPaused {
+			maxPingCount = max(maxPingCount, maxInconclusivePings)
+		}
+		isAlive := err == nil || isHeard && d.load.isOverloaded()
+		if !isAlive && !peer.suspect && pingCount < maxPingCount {
+			d.sendPing(contact, peer, pingCount+1)
 			return
 		}
-		d.setSuspect(peer, err != nil)
+		peer.cancelOverdue.Stop()
+		peer.probing, peer.overdue = false, false
+		d.setSuspect(peer, !isAlive)
 	})
 }
 
-// isInconclusive reports whether an overload or a local pause explains a failed probe.
-func (d *detector) isInconclusive(id identity.ID, startedAt, timeout time.Duration) bool {
-	elapsed := d.env.Now() - startedAt
-	if d.transport.GetLink(id).LastReceived > startedAt {
-		d.load.recordReply(id, elapsed)
-		return true
-	}
-	return elapsed > timeout+d.timing.overdue || d.load.scaleTimeout(d.timing.probe) > timeout
-}
-
 func (d *detector) setSuspect(peer *health, suspect bool) {
-	peer.checkedAt, peer.inconclusiveCount = d.env.Now(), 0
+	peer.checkedAt = d.env.Now()
 	if peer.suspect != suspect {
 		peer.suspect = suspect
 		d.onChange()

@@ -142,7 +142,7 @@ func (m *membership) acquireState() {
 	if !m.ready && m.cancelTakeover == nil && m.isComplete() {
 		m.startTakeover()
 	}
-	if !m.ready && m.cancelLateTakeover == nil && (m.isActive() || m.env.Now()-m.createdAt > m.timing.grace) {
+	if !m.ready && m.cancelLateTakeover == nil && m.isLate() {
 		m.startLateTakeover()
 	}
 	if m.ready && m.cancelCatchUp == nil {
@@ -192,6 +192,12 @@ func (m *membership) startTakeover() {
 			cancel()
 		}
 	}
+}
+
+// isLate reports whether the takeover is overdue, and enough other members have finished theirs.
+func (m *membership) isLate() bool {
+	hasSources := m.isActive() || m.pool.present[ring.ClaimReady].Count() > m.config.FaultLimit()
+	return hasSources && m.env.Now()-m.createdAt > m.load.scaleTimeout(m.timing.grace)
 }
 
 // startLateTakeover merges the state of one honest ready member, which includes that of the

@@ -6,6 +6,9 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -30,9 +33,14 @@ type loadMonitor struct {
 	slowAt map[identity.ID]time.Duration
 }
 
-// recordLateness adds one sample. Its cap keeps a single pause from counting as an overload.
-func (l *loadMonitor) recordLateness(lateness time.Duration) {
-	l.lateness += (min(lateness, maxSlowdown*latenessPerStep) - l.lateness) / (maxSlowdown + 1)
+// startTimer is env.After, and samples the lateness.
+func (l *loadMonitor) startTimer(delay time.Duration, callback func()) env.Cancel {
+	dueAt := l.env.Now() + delay
+	return l.env.After(delay, func() {
+		// The cap keeps a single pause from counting as an overload.
+		l.lateness += (min(l.env.Now()-dueAt, maxSlowdown*latenessPerStep) - l.lateness) / (maxSlowdown + 1)
+		callback()
+	})
 }
 
 // recordReply notes that a peer that is alive took at least delay to answer a probe.
@@ -54,4 +62,16 @@ func (l *loadMonitor) isOverloaded() bool { return l.getSlowdown() > 1 }
 
 func (l *loadMonitor) scaleTimeout(timeout time.Duration) time.Duration {
 	return timeout * time.Duration(l.getSlowdown())
+}
+
+// throttledTransport retransmits no request during an overload. Its callers retry, with backoff.
+type throttledTransport struct {
+	rpc.Transport
+	load *loadMonitor
+}
+
+// Call implements rpc.Transport.
+func (t throttledTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	options.Once = options.Once || !options.Bulk && t.load.isOverloaded()
+	return t.Transport.Call(to, m, options, onReply)
 }

@@ -79,7 +79,7 @@ type Manager struct {
 // New restores the memberships in options.Store and starts them.
 func New(options Options) (*Manager, error) {
 	g := &Manager{
-		env: options.Env, transport: options.Transport, network: options.Network, key: options.Key,
+		env: options.Env, network: options.Network, key: options.Key,
 		store: options.Store, router: options.Router, getContact: options.Contact,
 		timing:     newTiming(options.Network.Timing.Heartbeat),
 		views:      map[message.Tag]*view{},
@@ -90,6 +90,7 @@ func New(options Options) (*Manager, error) {
 	g.ignoredTags, _ = lru.New[message.Tag, time.Duration](maxIgnoredTags)
 	g.earlyInviters, _ = lru.New[message.Tag, []identity.ID](maxPendingDescribes)
 	g.load = &loadMonitor{env: g.env, timing: g.timing, slowAt: map[identity.ID]time.Duration{}}
+	g.transport = throttledTransport{options.Transport, g.load}
 	g.detector = &detector{
 		env: g.env, transport: g.transport, timing: g.timing, load: g.load,
 		onChange: g.scheduleReviews, onOverdue: g.searchForStorms, peers: map[identity.ID]*health{},

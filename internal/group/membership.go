@@ -101,12 +101,11 @@ func (m *membership) scheduleTick(delay time.Duration) {
 		return
 	}
 	m.cancelTick.Stop()
-	m.nextTickAt, m.cancelTick = at, m.env.After(delay, m.tick)
+	m.nextTickAt, m.cancelTick = at, m.load.startTimer(delay, m.tick)
 }
 
 // tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
 func (m *membership) tick() {
-	m.load.recordLateness(m.env.Now() - m.nextTickAt)
 	m.nextTickAt = 0
 	if m.isReplaced() && m.isLingerOver() {
 		m.drop()

@@ -21,7 +21,7 @@ func (g *Manager) computeProgressTimeout() time.Duration {
 }
 
 func (g *Manager) computeRetryDelay(failureCount int) time.Duration {
-	return env.AddJitter(g.env, min(firstRetryDelay<<min(failureCount, 8), max(g.timing.tick, time.Second)))
+	return g.load.scaleTimeout(env.AddJitter(g.env, min(firstRetryDelay<<min(failureCount, 8), max(g.timing.tick, time.Second))))
 }
 
 // listOtherSlots returns the slots of config without that of the local peer.
