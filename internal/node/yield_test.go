@@ -11,11 +11,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// hiddenYield withholds the precommits for the yield of one upper half, and collects them.
+// hiddenYield withholds and collects the precommits for the yield of one upper half. It also
+// withholds the promises to its recovery, and the pulls that would fetch either.
 type hiddenYield struct {
 	upper      *ring.Proof
 	config     *ring.Config
-	precommits map[uint64]map[uint8]*ring.Statement
+	precommits map[int]*ring.Statement
 	isPromised bool
 }
 
@@ -23,34 +24,37 @@ func newHiddenYield(upper *ring.Proof) *hiddenYield {
 	config := *upper.Config()
 	config.Epoch++
 	config.Origin, config.Predecessors = ring.OriginYield, []ring.Hash{upper.Config().Hash()}
-	return &hiddenYield{upper: upper, config: &config, precommits: map[uint64]map[uint8]*ring.Statement{}}
+	return &hiddenYield{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
 }
 
-func (h *hiddenYield) isWithheld(_ *testPeer, m message.Message) bool {
-	tag := message.NewTag(h.upper.Config().Hash())
-	switch m := m.(type) {
-	case *message.Pull:
-		return m.Tag == tag && m.NeedsLock
-	case *message.Update:
-		if m.Tag != tag || len(m.Statements) == 0 || m.Statements[0].Kind != ring.ClaimPrecommit {
-			return false
-		}
-		vote := m.Statements[0]
-		if h.precommits[vote.Round] == nil {
-			h.precommits[vote.Round] = map[uint8]*ring.Statement{}
-		}
-		h.precommits[vote.Round][vote.Slot] = vote
-		return true
-	default:
-		return false
+// findStatement returns the first statement of m, if m is an update and that has the given kind.
+func findStatement(m message.Message, kind ring.ClaimKind) *ring.Statement {
+	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Statements) > 0 && update.Statements[0].Kind == kind {
+		return update.Statements[0]
 	}
+	return nil
+}
+
+func (h *hiddenYield) isWithheld(m message.Message) bool {
+	if vote := findStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
+		if vote.Round == 1 {
+			h.precommits[int(vote.Slot)] = vote
+		}
+		return true
+	}
+	if findStatement(m, ring.ClaimPromise) != nil {
+		h.isPromised = true
+		return true
+	}
+	pull, isPull := m.(*message.Pull)
+	return isPull && pull.Ref == h.upper.Config().Ref && (pull.NeedsLock || h.isPromised)
 }
 
 // describeDecision returns the yield with the precommits of round 1.
 func (h *hiddenYield) describeDecision() *message.Description {
 	certificate := &ring.Certificate{}
 	for slot := range h.config.AllSlots().All() {
-		if vote := h.precommits[1][uint8(slot)]; vote != nil {
+		if vote := h.precommits[slot]; vote != nil {
 			certificate.Claim, certificate.Signers = vote.Claim, certificate.Signers.With(slot)
 			certificate.Signatures = append(certificate.Signatures, vote.Signature)
 		}
@@ -79,28 +83,24 @@ func TestYieldRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t
 	var hidden *hiddenYield
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
-			if hidden == nil && proof.Config().Prefix == lowerPrefix.Sibling() && isPrecommitFor(m, newHiddenYield(proof).config) {
+			vote := findStatement(m, ring.ClaimPrecommit)
+			if hidden == nil && vote != nil && proof.Config().Prefix == lowerPrefix.Sibling() && vote.Subject == newHiddenYield(proof).config.Hash() {
 				hidden = newHiddenYield(proof)
 				n.supervisorHost.Kill()
 			}
 		}
-		if update, isUpdate := m.(*message.Update); isUpdate && hidden != nil && len(update.Statements) > 0 && update.Statements[0].Kind == ring.ClaimPromise {
-			hidden.isPromised = true
-		}
-		return hidden != nil && hidden.isWithheld(peer, m)
+		return hidden != nil && hidden.isWithheld(m)
 	}
 	require.True(t, n.RunUntil(20*time.Minute, func() bool { return hidden != nil && hidden.isPromised }))
+	n.RunFor(20 * time.Second)
 	decision, lower := hidden.describeDecision(), n.findActiveProof(lowerPrefix).Config()
 	require.NoError(t, decision.Proof.Verify(n.parameters))
 	require.True(t, lower.Absorbing)
 	for slot := range lower.Members {
 		n.client.Transport.Send(lower.Contact(slot), decision)
 	}
+	n.RunFor(10 * time.Second)
+	n.isWithheld = nil
 	n.RunFor(5 * time.Minute)
 	n.serveFor(time.Second)
-}
-
-func isPrecommitFor(m message.Message, config *ring.Config) bool {
-	update, isUpdate := m.(*message.Update)
-	return isUpdate && len(update.Statements) > 0 && update.Statements[0].Kind == ring.ClaimPrecommit && update.Statements[0].Subject == config.Hash()
 }
