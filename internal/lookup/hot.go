@@ -65,8 +65,6 @@ func (r *read) reviewHint() {
 	case dueAt > r.env.Now():
 		r.addCleanup(r.env.After(dueAt-r.env.Now(), r.reviewHint))
 	default:
-		// More queries in this round would only add to the congestion.
-		r.window = 0
 		r.askAggregator()
 	}
 }
