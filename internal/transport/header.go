@@ -15,7 +15,7 @@ import (
 type form uint8
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	formMask        = 0x0f
 )
 

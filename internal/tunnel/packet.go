@@ -13,7 +13,7 @@ type packetKind uint8
 
 const (
 	// kindProbe asks for a kindEcho, over UDP or on a stream.
-	kindProbe packetKind = 0x18 + iota
+	kindProbe packetKind = 0x28 + iota
 	kindEcho
 	// kindAddressed carries a datagram on a stream, with its destination or its source.
 	kindAddressed

@@ -163,7 +163,7 @@ func TestLargestDatagramFitsAFrame(t *testing.T) {
 
 func FuzzPacket(f *testing.F) {
 	for kind := kindProbe; kind <= kindInbound; kind++ {
-		f.Add((&packet{kind: kind, address: virtual.MakeAddress(1), circuit: 7, datagram: []byte{0x10, 1}}).encode())
+		f.Add((&packet{kind: kind, address: virtual.MakeAddress(1), circuit: 7, datagram: []byte{0x20, 1}}).encode())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, isPacket := parsePacket(data); isPacket {
