@@ -37,6 +37,7 @@ type testNetwork struct {
 	makeAddress    func(index int) netip.AddrPort
 	parameters     *ring.Network
 	supervisorHost *virtual.Host
+	supervisorDisk *store.MemoryDisk
 	supervisor     *supervise.Supervisor
 	peers          []*testPeer
 	client         *node.Node
@@ -76,7 +77,8 @@ func startNetworkAt(t *testing.T, makeAddress func(int) netip.AddrPort, peerCoun
 	for _, change := range adjust {
 		change(&n.parameters.Timing)
 	}
-	supervisorStore, err := store.Open(store.NewMemoryDisk(n.supervisorHost))
+	n.supervisorDisk = store.NewMemoryDisk(n.supervisorHost)
+	supervisorStore, err := store.Open(n.supervisorDisk)
 	require.NoError(t, err)
 	supervise.AllowGenesis(supervisorStore)
 	n.supervisor, err = supervise.New(supervise.Options{Env: n.supervisorHost, Network: n.parameters, Key: supervisorKey, Store: supervisorStore})

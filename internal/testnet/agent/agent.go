@@ -47,6 +47,8 @@ func (a *Agent) Handle(request world.Request, emit func(world.Reply)) {
 		a.putRecord(request, reply)
 	case world.ActionPreload:
 		a.preloadRecords(request, reply)
+	case world.ActionRegister:
+		a.registerAgain(request.Timeout)
 	case world.ActionStatus:
 		reply(world.Reply{Status: a.getStatus()})
 	case world.ActionRoutes:
@@ -117,7 +119,7 @@ func (a *Agent) preloadRecords(request world.Request, reply func(world.Reply)) {
 
 func (a *Agent) getStatus() *world.Status {
 	nodeStatus := a.node.Status()
-	status := &world.Status{Registered: nodeStatus.Registered, Messages: map[string]world.Traffic{}}
+	status := &world.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]world.Traffic{}}
 	for _, m := range nodeStatus.Memberships {
 		status.Memberships = append(status.Memberships, world.Membership{
 			Ref: m.Config.Ref, GroupSize: m.Config.Size(), Ready: m.Ready, Active: m.Active, Retired: m.Retired,

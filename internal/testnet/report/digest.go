@@ -91,6 +91,7 @@ func (c *Counters) merge(other *Counters) {
 		c.addErrors(cause, other.Errors[cause])
 	}
 	c.PeakNATMappings = max(c.PeakNATMappings, other.PeakNATMappings)
+	c.PeakStoredBytes = max(c.PeakStoredBytes, other.PeakStoredBytes)
 	c.AuditedKeys += other.AuditedKeys
 	c.Supervisor = append(c.Supervisor, other.Supervisor...)
 	c.ProcessFailures = append(c.ProcessFailures, other.ProcessFailures...)

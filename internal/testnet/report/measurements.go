@@ -40,6 +40,8 @@ type Counters struct {
 	AttackActions   map[string]uint64
 	Errors          map[string]int
 	PeakNATMappings int
+	// PeakStoredBytes is the largest size of the records of one honest peer.
+	PeakStoredBytes uint64
 	AuditedKeys     int
 	Supervisor      []Usage
 	ProcessFailures []string

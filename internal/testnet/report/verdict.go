@@ -68,6 +68,7 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	} {
 		r.Brief.add(count.name, "", count.limit, Number(count.value))
 	}
+	r.Brief.add("max_peer_stored_mb", "", expect.MaxPeerStoredMB, Number(d.PeakStoredBytes)/bytesPerMB)
 	if len(r.MissingMachines) > 0 {
 		r.Brief.add("max_missing_machines", "", new(0.0), Number(len(r.MissingMachines)))
 	}

@@ -91,8 +91,9 @@ type Event struct {
 	LookupRate  float64       `key:"lookups_per_peer_s"`
 	WriteRate   float64       `key:"writes_per_key_s"`
 
-	ColluderLookupRate float64 `key:"lookups_per_colluder_s"`
-	ColluderWriteRate  float64 `key:"writes_per_colluder_s"`
+	ColluderLookupRate       float64 `key:"lookups_per_colluder_s"`
+	ColluderWriteRate        float64 `key:"writes_per_colluder_s"`
+	ColluderRegistrationRate float64 `key:"registrations_per_colluder_s"`
 
 	// Factor multiplies the background load during a load_surge.
 	Factor float64 `key:"factor" limit:"positive"`
@@ -123,7 +124,7 @@ var eventSchemas = map[string]eventSchema{
 	EventPopulationRamp:   {"target_share", "select region new_identity_share"},
 	EventUplinkSaturation: {"utilization", selectionKeys + "queue_ms"},
 	EventFlashCrowd:       {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s"},
-	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s"},
+	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s registrations_per_colluder_s"},
 	EventLoadSurge:        {"factor", ""},
 }
 

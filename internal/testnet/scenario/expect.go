@@ -25,6 +25,7 @@ type Expect struct {
 	GroupsFullBy      *time.Duration `key:"groups_full_by_s"`
 	MaxGroupColluders *float64       `key:"max_group_colluders"`
 	MaxPeerMemoryMB   *float64       `key:"max_peer_memory_mb"`
+	MaxPeerStoredMB   *float64       `key:"max_peer_stored_mb"`
 	MaxNATMappings    *float64       `key:"max_nat_mappings"`
 
 	Windows []Window `key:"window"`

@@ -134,8 +134,8 @@ func (d *driver) rejoinColluder(p *process) {
 	d.measured.AttackActions[scenario.StrategyTargetedRejoin]++
 }
 
-// startRequestFlood makes colluders look up honest keys and create keys of their own. These
-// requests have no ID, so their replies are ignored and they are not in the history.
+// startRequestFlood makes colluders look up honest keys, create keys of their own and register.
+// These requests have no ID, so their replies are ignored and they are not in the history.
 func (d *driver) startRequestFlood(event *scenario.Event) {
 	send := func(p *process, request Request) {
 		d.measured.AttackActions[scenario.EventRequestFlood]++
@@ -149,4 +149,15 @@ func (d *driver) startRequestFlood(event *scenario.Event) {
 		name := fmt.Sprintf("flood/%x", d.random.Uint64())
 		send(p, Request{Action: ActionPut, Drafts: []Draft{{Owner: p.number, Name: name, ValueSize: floodValueSize}}})
 	})
+	if event.ColluderRegistrationRate > 0 {
+		d.repeatForColluders(event.At, d.getEnd(event), event.ColluderRegistrationRate, func(p *process) {
+			send(p, Request{Action: ActionRegister})
+		})
+	}
+}
+
+// isRegistrationPending reports whether the join of p must go on. Only in a scenario with a flood
+// of registrations does a join include the registration.
+func (d *driver) isRegistrationPending(p *process) bool {
+	return !p.status.Registered && slices.ContainsFunc(d.scenario.Events, func(e scenario.Event) bool { return e.ColluderRegistrationRate > 0 })
 }

@@ -179,7 +179,7 @@ func (d *driver) measureJoin(p *process) {
 		o := &operation{client: p, keys: []*key{k}, start: d.backend.Now(), onDone: func(reply *Reply) {
 			switch {
 			case d.isFinished:
-			case !reply.isOK():
+			case !reply.isOK() || isRead && d.isRegistrationPending(p):
 				d.backend.After(retryDelay, probe)
 			case isRead:
 				join.Succeeded, join.Latency = true, d.backend.Now()-start

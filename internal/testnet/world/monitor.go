@@ -125,6 +125,7 @@ func (d *driver) recordStatus(p *process, status *Status) {
 		total.Datagrams += traffic.Datagrams - previous.Messages[name].Datagrams
 		d.measured.Messages[name] = total
 	}
+	d.measured.PeakStoredBytes = max(d.measured.PeakStoredBytes, status.StoredBytes)
 	d.measured.PeakNATMappings = max(d.measured.PeakNATMappings, status.Link.PeakMappings)
 }
 

@@ -26,6 +26,8 @@ const (
 	ActionStatus
 	// ActionRoutes returns Reply.Routes.
 	ActionRoutes
+	// ActionRegister renews the registration of a peer. It has no reply.
+	ActionRegister
 )
 
 // Request is one operation for a process.
@@ -82,6 +84,8 @@ type Version struct {
 type Status struct {
 	Registered  bool
 	Memberships []Membership
+	// StoredBytes is the size of the stored records.
+	StoredBytes uint64
 	// Messages counts what the process sent, by message type.
 	Messages map[string]Traffic
 

@@ -1,0 +1,85 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/supervise"
+)
+
+// tagPlaceholder stands for the tag of the current configuration in a fuzzed message.
+var tagPlaceholder = bytes.Repeat([]byte{1}, len(message.Tag{}))
+
+// FuzzHandlers has one member send any message to the supervisor and to all members.
+func FuzzHandlers(f *testing.F) {
+	f.Add(message.Encode(&message.Describe{Tag: message.Tag(tagPlaceholder)}))
+	f.Add(message.Encode(&message.Update{Tag: message.Tag(tagPlaceholder)}))
+	f.Add(message.Encode(&message.Invitation{Tag: message.Tag(tagPlaceholder)}))
+	f.Add(message.Encode(&message.Read{WantValue: true}))
+	f.Add(message.Encode(&message.PuzzleRequest{NeedsHelpers: true}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := message.Decode(data); err != nil {
+			return
+		}
+		n := startNetwork(t, 4, 4, 0)
+		config := n.waitUntilHealthy(time.Second)[0]
+		tag := message.NewTag(config.Hash())
+		m, err := message.Decode(bytes.ReplaceAll(data, tagPlaceholder, tag[:]))
+		if err != nil {
+			return
+		}
+		n.peers[0].Transport.Send(n.parameters.Supervisor, m)
+		for slot := range config.Members {
+			n.peers[0].Transport.Send(config.Contact(slot), m)
+		}
+		n.RunFor(10 * time.Second)
+		n.requireAllSaved()
+	})
+}
+
+// FuzzRestoreState starts a peer and a supervisor after patching one state entry of each. They
+// may refuse to start, but must not panic.
+func FuzzRestoreState(f *testing.F) {
+	for index := range uint8(4) {
+		f.Add(index, uint16(40), []byte{0})
+	}
+	f.Fuzz(func(t *testing.T, entryIndex uint8, offset uint16, patch []byte) {
+		n := startNetwork(t, 4, 4, 0)
+		patchEntry := func(s *store.Store) {
+			names := s.StateNames("")
+			name := names[int(entryIndex)%len(names)]
+			value := s.State(name)
+			start := int(offset) % len(value)
+			s.SetState(name, slices.Concat(value[:start], patch, value[min(len(value), start+len(patch)):]))
+		}
+		peer := n.peers[0]
+		crashPeers(n.peers[:1])
+		peer.host = n.AddHost("patched peer", peer.host.Address())
+		peer.disk.SetEnv(peer.host)
+		peerStore, err := store.Open(peer.disk)
+		require.NoError(t, err)
+		patchEntry(peerStore)
+		key := node.LoadKey(peerStore, peer.host.Random())
+		if started, err := node.New(node.Options{Env: peer.host, Network: n.parameters, Key: key, Store: peerStore}); err == nil {
+			peer.host.SetReceiver(started.Receive)
+		}
+
+		n.supervisorHost.Kill()
+		host := n.AddHost("patched supervisor", n.supervisorHost.Address())
+		n.supervisorDisk.SetEnv(host)
+		supervisorStore, err := store.Open(n.supervisorDisk)
+		require.NoError(t, err)
+		patchEntry(supervisorStore)
+		if started, err := supervise.New(supervise.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: supervisorStore}); err == nil {
+			host.SetReceiver(started.Receive)
+		}
+		n.RunFor(10 * time.Second)
+	})
+}
