@@ -12,10 +12,6 @@ import (
 	"pollen.example/pollen/internal/voter"
 )
 
-// maxRepairCount limits the records of one anti-entropy session, and so what two colluders can
-// inject together.
-const maxRepairCount = 64
-
 func (g *Manager) computeProgressTimeout() time.Duration {
 	return max(g.timing.heartbeat, 2*callTimeout)
 }
@@ -52,7 +48,7 @@ func (g *Manager) pullFromRandomMember(v *view, isRunning *bool) {
 	source, others := v.config.FindSlot(member.ID), g.listOtherSlots(v.config)
 	supplier := g.pickSlot(cmp.Or(others.Without(source)&^g.detector.listSuspects(v.config), others))
 	session := g.describeSession(v.config, source, supplier, buildCopyScope(v), v.config.Prefix)
-	session.MaxRecordCount, *isRunning = maxRepairCount, true
+	session.MaxRecordCount, *isRunning = reconcile.MaxRepairCount, true
 	g.reconciler.Pull(session, func(reconcile.Result) { *isRunning = false })
 }
 

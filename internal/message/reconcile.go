@@ -17,8 +17,10 @@ func init() {
 }
 
 const (
-	// MaxSummaryEntries limits the entries of a Summary and the records of a RecordBatch.
-	MaxSummaryEntries  = 64
+	// MaxSummaryEntries limits the entries of a Summary.
+	MaxSummaryEntries = 256
+	// MaxKeyCount limits the known entries of a SummaryRequest and the records of a RecordBatch.
+	MaxKeyCount        = 64
 	maxSummaryChildren = 16
 )
 
@@ -75,7 +77,7 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 	m.Prefix.Code(c)
 	c.Fixed(m.Salt[:])
 	m.Digest.Code(c)
-	wire.Slice(c, &m.Known, MaxSummaryEntries)
+	wire.Slice(c, &m.Known, MaxKeyCount)
 	c.Flags(&m.Bulk)
 }
 
@@ -137,7 +139,7 @@ type RecordBatchRequest struct {
 
 // Code implements wire.Value.
 func (m *RecordBatchRequest) Code(c *wire.Codec) {
-	wire.Slice(c, &m.Keys, MaxSummaryEntries)
+	wire.Slice(c, &m.Keys, MaxKeyCount)
 	c.Flags(&m.Bulk)
 }
 
@@ -149,7 +151,7 @@ type RecordBatch struct {
 
 // Code implements wire.Value.
 func (m *RecordBatch) Code(c *wire.Codec) {
-	wire.SliceFunc(c, &m.Records, MaxSummaryEntries, wire.Ref[record.Record])
+	wire.SliceFunc(c, &m.Records, MaxKeyCount, wire.Ref[record.Record])
 }
 
 // BulkRecordBatch is a RecordBatch with bulk priority.

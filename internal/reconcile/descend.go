@@ -38,6 +38,12 @@ type subtree struct {
 	message.ChildSummary
 }
 
+// isListed reports whether the summary of a prefix with recordCount records has entries instead
+// of children. A requester without records there needs all entries, so it gets more at once.
+func isListed(prefix keyspace.Prefix, recordCount uint64, isRequesterEmpty bool) bool {
+	return store.IsLeaf(prefix, recordCount) || isRequesterEmpty && recordCount <= message.MaxSummaryEntries
+}
+
 // requestNextSummary reports whether it found a subtree that still differs.
 func (p *session) requestNextSummary() bool {
 	for len(p.subtrees) > 0 {
@@ -53,18 +59,19 @@ func (p *session) requestNextSummary() bool {
 
 func (p *session) requestSummary(target subtree) {
 	request := &message.SummaryRequest{Scope: p.Scope, Prefix: target.prefix, Salt: p.salt, Digest: p.fingerprintPrefix(p.salt, target.prefix)}
-	replySize := childrenSummarySize
+	c, replySize := new(call), childrenSummarySize
 	switch recordCount := int(target.RecordCount); {
 	case p.summaryCount == 0:
 		// The usual reply is empty, so padding for a larger one would be wasted.
 		replySize = 0
-	case recordCount <= store.MaxLeafSize:
+	case isListed(target.prefix, uint64(target.RecordCount), p.countRecords(target.prefix) == 0):
 		request.Known = p.listKnownEntries(target.prefix)
-		replySize = max(recordCount-len(request.Known), 1) * entrySummarySize
+		c.expectedEntryCount = max(recordCount-len(request.Known), 0)
+		replySize = max(c.expectedEntryCount, 1) * entrySummarySize
 	}
 	request.Bulk = p.chooseBulk(replySize)
 	p.summaryCount++
-	p.send(new(call), request, replySize, func(reply message.Message) error {
+	p.send(c, request, replySize, func(reply message.Message) error {
 		summary, err := unwrapSummary(reply)
 		if err != nil {
 			return err
@@ -85,7 +92,7 @@ func unwrapSummary(reply message.Message) (*message.Summary, error) {
 
 func (p *session) listKnownEntries(prefix keyspace.Prefix) (known []message.Fingerprint) {
 	for entry := range p.store.Entries(prefix) {
-		if known = append(known, fingerprintEntry(p.salt, entry)); len(known) == message.MaxSummaryEntries {
+		if known = append(known, fingerprintEntry(p.salt, entry)); len(known) == message.MaxKeyCount {
 			break
 		}
 	}

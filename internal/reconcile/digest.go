@@ -2,15 +2,32 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
 )
 
-// maxFrozenDigests limits the digests that wait for their merge. A lost one costs a request.
-const maxFrozenDigests = 256
+const (
+	// maxFrozenDigests limits the digests that wait for their merge. A lost one costs a request.
+	maxFrozenDigests = 256
+	// digestTimeout is how long a merge waits for pushed digests before it asks the sources, and
+	// repairTimeout how long it waits for its repair session.
+	digestTimeout = 600 * time.Millisecond
+	repairTimeout = 1500 * time.Millisecond
+)
+
+// digestComparison is the part of a merge that uses pushed digests.
+type digestComparison struct {
+	cancelDigestTimer env.Cancel
+	// cancelRepair is set once the one repair session has started.
+	cancelRepair env.Cancel
+	isRepairing  bool
+}
 
 type digestKey struct {
 	source identity.ID
@@ -29,10 +46,17 @@ func (s *Service) handleFrozenDigest(request *rpc.Request, m *message.FrozenDige
 	}
 }
 
-// compareDigests completes each source whose pushed digest equals the local one, and returns
-// the others that have pushed one.
-func (j *merge) compareDigests() (differing ring.Slots) {
+func (j *merge) awaitDigests(timeout time.Duration) {
+	j.cancelDigestTimer.Stop()
+	j.cancelDigestTimer = j.env.After(timeout, func() { j.requestSources(j.Sources.AllSlots()) })
+}
+
+// reviewDigests completes each source whose pushed digest equals the local one. While the rest can
+// still reach the threshold, a source that differs is not worth a session.
+func (j *merge) reviewDigests() {
 	scope, localDigest := j.BuildScope(), j.store.Digest(j.Prefix)
+	var differing, commonest ring.Slots
+	holders := map[store.Digest]ring.Slots{}
 	for slot := range (j.Sources.AllSlots() &^ j.compared).All() {
 		switch pushed, exists := j.frozenDigests.Peek(digestKey{j.Sources.Members[slot].ID, scope}); {
 		case !exists:
@@ -40,8 +64,30 @@ func (j *merge) compareDigests() (differing ring.Slots) {
 			j.resetSource(slot)
 			j.markCompared(slot, pushed.Grade)
 		default:
-			differing = differing.With(slot)
+			differing, holders[pushed.Digest] = differing.With(slot), holders[pushed.Digest].With(slot)
+			if holders[pushed.Digest].Count() > commonest.Count() {
+				commonest = holders[pushed.Digest]
+			}
 		}
 	}
-	return differing
+	switch {
+	case j.isRepairing:
+	case j.cancelRepair == nil && j.requested == 0 && commonest.Count() > max(j.Sources.FaultLimit(), 1):
+		j.repairFrom(slices.Collect(commonest.All()))
+	case differing.Count() > j.Sources.Size()-j.Threshold && (j.cancelRepair != nil || j.compared.Count() >= commonest.Count()):
+		j.requestSources(differing)
+	}
+}
+
+// repairFrom pulls from two of slots, which have pushed the same digest. That usually makes the
+// local digest equal to theirs, and saves a session with each.
+func (j *merge) repairFrom(slots []int) {
+	order := j.env.Random().Perm(len(slots))
+	session, supplier := j.describeSession(slots[order[0]]), j.Sources.Contact(slots[order[1]])
+	session.Supplier, session.MaxRecordCount, j.isRepairing = &supplier, MaxRepairCount, true
+	j.awaitDigests(repairTimeout)
+	j.cancelRepair = j.Pull(session, func(Result) {
+		j.isRepairing = false
+		j.advance()
+	})
 }

@@ -70,7 +70,7 @@ func (p *session) requestNextBatch() bool {
 		return false
 	}
 	batch, batchSize := p.takeBatch(&p.missing, 0)
-	if len(batch) == 0 && len(p.subtrees) > 0 {
+	if len(batch) == 0 && p.canDescend() {
 		// The queue held only stored or deferred records, so the descent can resume.
 		return true
 	}
@@ -86,7 +86,7 @@ func (p *session) requestNextBatch() bool {
 // takeBatch removes the records of one request from queue. It drops stored records, and defers
 // those with more than maxRequestCount running requests.
 func (p *session) takeBatch(queue *[]message.EntrySummary, maxRequestCount int) (batch []message.EntrySummary, batchSize int) {
-	for ; len(*queue) > 0 && len(batch) < message.MaxSummaryEntries; *queue = (*queue)[1:] {
+	for ; len(*queue) > 0 && len(batch) < message.MaxKeyCount; *queue = (*queue)[1:] {
 		switch entry := (*queue)[0]; {
 		case p.isStored(entry):
 		case p.requestCounts[entry.Key] > maxRequestCount:

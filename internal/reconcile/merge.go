@@ -19,9 +19,6 @@ const (
 	GradeRunning
 )
 
-// digestTimeout is how long a merge waits for pushed digests before it asks the sources.
-const digestTimeout = 500 * time.Millisecond
-
 // Merge describes a merge of the state of enough members of one configuration.
 type Merge struct {
 	Sources    *ring.Config
@@ -46,14 +43,15 @@ type merge struct {
 	*Service
 	Merge
 	confirmation
+	digestComparison
 	onDone func()
 	isDone bool
 	// cancels holds the session or timer of each source.
 	cancels []env.Cancel
 	// requested are the sources that were asked. Those in compared have been compared completely,
 	// and those in running had GradeRunning then.
-	requested, compared, running        ring.Slots
-	cancelDigestTimer, cancelGraceTimer env.Cancel
+	requested, compared, running ring.Slots
+	cancelGraceTimer             env.Cancel
 }
 
 // Merge calls onDone once the store holds every record that options.Threshold sources held,
@@ -68,7 +66,7 @@ func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
 	}
 	s.merges = append(s.merges, j)
 	j.cancelDigestTimer = s.env.After(0, func() {
-		j.cancelDigestTimer = s.env.After(digestTimeout, func() { j.requestSources(options.Sources.AllSlots()) })
+		j.awaitDigests(digestTimeout)
 		j.advance()
 	})
 	return j.stop
@@ -134,10 +132,7 @@ func (j *merge) advance() {
 		return
 	}
 	if j.AreSourcesFrozen {
-		// While the other sources can still reach the threshold, a difference is not worth a session.
-		if differing := j.compareDigests(); differing.Count() > j.Sources.Size()-j.Threshold {
-			j.requestSources(differing)
-		}
+		j.reviewDigests()
 	}
 	if (j.compared | j.overflowed).Count() < j.Threshold {
 		return
@@ -160,7 +155,7 @@ func (j *merge) finish() {
 
 func (j *merge) stop() {
 	j.isDone = true
-	for _, cancel := range slices.Concat(j.cancels, j.cancelFetches, []env.Cancel{j.cancelDigestTimer, j.cancelGraceTimer, j.cancelForceTimer}) {
+	for _, cancel := range slices.Concat(j.cancels, j.cancelFetches, []env.Cancel{j.cancelDigestTimer, j.cancelRepair, j.cancelGraceTimer, j.cancelForceTimer}) {
 		cancel.Stop()
 	}
 	j.merges = slices.DeleteFunc(j.merges, func(other *merge) bool { return other == j })

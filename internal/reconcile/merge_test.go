@@ -72,6 +72,16 @@ func TestEqualDigestsNeedNoRequests(t *testing.T) {
 	require.False(t, slices.ContainsFunc(sources, func(p *peer) bool { return p.requestCount > 0 }))
 }
 
+func TestLaggingMemberNeedsOneSession(t *testing.T) {
+	records := signRecords(t, 3, 1, 10)
+	sources, member := newCluster(t).addGroup()
+	putIntoAll(sources, records...)
+	pushDigests(sources, member)
+	member.mergeFrom(sources)
+	requireHolds(t, member, records...)
+	require.Len(t, slices.DeleteFunc(sources, func(p *peer) bool { return p.requestCount == 0 }), 2)
+}
+
 // Of the 43 members that acknowledged, 21 collude and hide the write. Of the 22 honest ones, up
 // to 21 are silent.
 func TestMergeKeepsASavedWrite(t *testing.T) {

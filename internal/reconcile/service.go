@@ -34,6 +34,10 @@ var (
 	ErrSupplier = errors.New("supplier failed")
 )
 
+// MaxRepairCount is the MaxRecordCount of a session that repairs a store which is nearly current.
+// It bounds what a colluding source and supplier can inject.
+const MaxRepairCount = 64
+
 // Scope is opaque to this package. It is sent with each summary request.
 type Scope = message.Scope
 

@@ -47,6 +47,8 @@ type session struct {
 type call struct {
 	cancel  env.Cancel
 	entries []message.EntrySummary
+	// expectedEntryCount is the number of missing records that a summary will probably list.
+	expectedEntryCount int
 }
 
 // Pull starts a session. Unless it is cancelled, onDone runs once, and never from inside the
@@ -102,7 +104,15 @@ func (p *session) advance() {
 // startCall reports whether there was something to request. It descends only when few records
 // are queued, which bounds memory and lets later comparisons see what other sessions stored.
 func (p *session) startCall() bool {
-	return len(p.missing) < maxMissingCount && p.requestNextSummary() || p.requestNextBatch()
+	return p.canDescend() && p.requestNextSummary() || p.requestNextBatch()
+}
+
+func (p *session) canDescend() bool {
+	missingCount := len(p.missing)
+	for _, c := range p.calls {
+		missingCount += c.expectedEntryCount
+	}
+	return missingCount < maxMissingCount && len(p.subtrees) > 0
 }
 
 func (p *session) getCallLimit() int {

@@ -19,7 +19,7 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 	}
 	switch {
 	case summary.Grade == GradeRefused || s.fingerprintPrefix(m.Salt, m.Prefix) == m.Digest:
-	case store.IsLeaf(m.Prefix, s.countRecords(m.Prefix)):
+	case isListed(m.Prefix, s.countRecords(m.Prefix), m.Digest == computeFingerprint(m.Salt, new(store.Digest)[:])):
 		summary.Entries = s.summarizeEntries(m)
 	default:
 		summary.Children = s.summarizeChildren(m)

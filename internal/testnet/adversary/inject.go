@@ -57,9 +57,9 @@ func injectRecords(c *Colluder, request *rpc.Request) bool {
 	switch m := request.Message.(type) {
 	case *message.SummaryRequest:
 		keys := slices.DeleteFunc(slices.Clone(c.loadRecordPool().keys), func(key keyspace.Key) bool { return !m.Prefix.Contains(key) })
-		keys = keys[c.env.Random().IntN(1+max(0, len(keys)-message.MaxSummaryEntries)):]
+		keys = keys[c.env.Random().IntN(1+max(0, len(keys)-message.MaxKeyCount)):]
 		summary := &message.Summary{Grade: reconcile.GradeRunning}
-		for _, key := range keys[:min(len(keys), message.MaxSummaryEntries)] {
+		for _, key := range keys[:min(len(keys), message.MaxKeyCount)] {
 			summary.Entries = append(summary.Entries, message.EntrySummary{Key: key, Version: c.signInjectedRecord(key).Version()})
 		}
 		request.Reply(summary)
