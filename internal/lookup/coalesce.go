@@ -18,6 +18,7 @@ const (
 // waiter is one Get that waits for the result of a read.
 type waiter struct {
 	onDone        func(GetResult)
+	deadline      time.Duration
 	cancelTimeout env.Cancel
 }
 
@@ -51,7 +52,7 @@ func (r *read) hasAsked() bool { return r.hasBegun() || r.isAggregated }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
 func (r *read) addWaiter(timeout time.Duration, onDone func(GetResult)) env.Cancel {
-	w := &waiter{onDone: onDone}
+	w := &waiter{onDone: onDone, deadline: r.env.Now() + timeout}
 	w.cancelTimeout = r.env.After(timeout, func() {
 		r.removeWaiter(w)
 		onDone(GetResult{Err: r.buildError("timeout")})

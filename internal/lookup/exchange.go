@@ -80,7 +80,7 @@ func (c *call) send(a assignment) *exchange {
 
 func (x *exchange) handleReply(reply message.Message, err error) {
 	if _, isHot := reply.(*message.KeyHot); isHot {
-		x.noteHotKey()
+		x.noteHotKey(x.slot)
 		return
 	}
 	if batch, isBatch := reply.(*message.BallotBatch); isBatch && len(batch.Sets) > 0 {

@@ -15,15 +15,16 @@ import (
 const (
 	// maxHotKeys limits the keys for which a client remembers an aggregator.
 	maxHotKeys = 64
-	// After a KeyHot reply, a read asks an aggregator once it is hintDelay old, plus
-	// hintDelayPerVote for each vote that it has. So a false hint rarely costs anything.
+	// After KeyHot replies of two members, a read asks an aggregator once it is hintDelay old, plus
+	// hintDelayPerVote for each vote that it has. One reply is often false, and needs singleHintDelay.
 	hintDelay        = 250 * time.Millisecond
+	singleHintDelay  = 600 * time.Millisecond
 	hintDelayPerVote = 10 * time.Millisecond
 	// For hotLifetime after an attestation, reads go to an aggregator first. A key that is already
 	// hot stays so only if the path has minCrowdPathLength hashes, which shows other readers.
 	hotLifetime        = 10 * time.Second
 	minCrowdPathLength = 5
-	// fallbackDelay is the time after which such a read asks the members too.
+	// fallbackDelay is the time after which such a read asks the members too, unless its timeout is short.
 	fallbackDelay = 2500 * time.Millisecond
 	// hotReadInterval is the shortest time between two overlapping reads of a hot key.
 	hotReadInterval = 450 * time.Millisecond
@@ -50,22 +51,32 @@ func (c *Client) isHot(key keyspace.Key) bool {
 	return found && c.env.Now() < hot.hotUntil
 }
 
-// noteHotKey handles a KeyHot reply. Any member can send one, so the call goes on.
-func (c *call) noteHotKey() {
-	if r, isRead := c.operation.(*read); isRead && !r.hasHint && !r.isDone {
-		r.hasHint = true
-		r.reviewHint()
+// noteHotKey handles a KeyHot reply from slot. Any member can send one, so the call goes on.
+func (c *call) noteHotKey(slot int) {
+	if r, isRead := c.operation.(*read); isRead && !r.isDone && !r.hinted.Has(slot) {
+		r.hinted = r.hinted.With(slot)
+		r.reviewHints()
 	}
 }
 
-func (r *read) reviewHint() {
-	dueAt := r.startedAt + hintDelay + time.Duration(r.target.voted.Count())*hintDelayPerVote
+func (r *read) reviewHints() {
+	delay := hintDelay
+	if r.hinted.Count() == 1 {
+		delay = singleHintDelay
+	}
+	dueAt := r.startedAt + delay + time.Duration(r.target.voted.Count())*hintDelayPerVote
+	r.cancelReview.Stop()
 	switch {
 	case r.isAggregated:
 	case dueAt > r.env.Now():
-		r.addCleanup(r.env.After(dueAt-r.env.Now(), r.reviewHint))
+		r.cancelReview = r.env.After(dueAt-r.env.Now(), r.reviewHints)
+		r.addCleanup(r.cancelReview)
 	default:
-		r.askAggregator()
+		hot := r.askAggregator()
+		hot.hotUntil = max(hot.hotUntil, r.env.Now()+fallbackDelay)
+		if next := r.latestReads[r.key]; next != nil && next.resume != nil {
+			next.resume()
+		}
 	}
 }
 
@@ -78,11 +89,11 @@ func (r *read) awaitMemberTurn(target *route, onReady func()) {
 	}
 	r.startedAt = r.env.Now()
 	r.askAggregator()
-	r.addCleanup(r.env.After(fallbackDelay, onReady))
+	r.addCleanup(r.env.After(min(fallbackDelay, (r.waiters[0].deadline-r.env.Now())/2), onReady))
 }
 
 // askAggregator fetches an attestation for a new nonce, and decides r from it.
-func (r *read) askAggregator() {
+func (r *read) askAggregator() *hotKey {
 	hot, found := r.hotKeys.Get(r.key)
 	if !found {
 		hot = &hotKey{nonceQueue: r.newUpstreamQueue(r.key, message.TierLeaf, hotReadInterval)}
@@ -95,7 +106,7 @@ func (r *read) askAggregator() {
 	r.isAggregated = true
 	r.trace.emit(TraceQuery, identity.ID{}, "key is hot, ask an aggregator")
 	r.addCleanup(hot.addNonce(nonce, func(result attested, _ []ring.Hash) {
-		if r.hasHint || len(result.Path) >= minCrowdPathLength {
+		if r.hinted != 0 || len(result.Path) >= minCrowdPathLength {
 			hot.hotUntil = r.env.Now() + hotLifetime
 		}
 		r.offer(result.record)
@@ -106,10 +117,5 @@ func (r *read) askAggregator() {
 			r.decide(result.tally)
 		}
 	}))
-	if r.hasHint {
-		hot.hotUntil = max(hot.hotUntil, r.env.Now()+fallbackDelay)
-		if next := r.latestReads[r.key]; next != nil && next.resume != nil {
-			next.resume()
-		}
-	}
+	return hot
 }

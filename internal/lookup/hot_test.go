@@ -237,7 +237,10 @@ func TestHotReadFallsBackToMembers(t *testing.T) {
 		p.intercept = nil
 	}
 	require.True(t, reader.client.isHot(saved.Key()))
-	h.requireRecord(reader, saved)
+	result := await(h.cluster, func(onDone func(GetResult)) {
+		reader.client.Get(saved.Key(), GetOptions{Timeout: fallbackDelay}, onDone)
+	})
+	require.Equal(t, GetResult{Record: saved}, result)
 }
 
 func TestHotReadFollowsReconfiguration(t *testing.T) {
@@ -276,14 +279,15 @@ func TestHotBlobIsCachedOutsideItsGroup(t *testing.T) {
 	require.LessOrEqual(t, groupReplyCount, uint64(len(h.aggregators)), "each aggregator fetches the blob once")
 }
 
-func TestFalseHintsCostColdReadsNothing(t *testing.T) {
+func TestFalseHintDoesNotInvolveAggregators(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
-	shedAllReads(h.members[ring.MaxAnchors:24])
-	reader := h.addReader(h.proofs...)
-	for range 20 {
-		h.requireRecord(reader, saved)
+	shedAllReads(h.members[:1])
+	h.members[0].delay = time.Millisecond
+	for range 50 {
+		h.requireRecord(h.addReader(h.proofs...), saved)
 	}
-	require.Zero(t, countSent([]*testPeer{reader}, "attest_request"))
+	require.NotZero(t, countSent(h.members, "key_hot"))
+	require.Zero(t, countSent(h.aggregators, "attest_ack"))
 }
 
 func TestNonceTreePathsLeadToRoot(t *testing.T) {

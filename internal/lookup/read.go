@@ -56,8 +56,11 @@ type read struct {
 	previousDueAt time.Duration
 	// resume, unless it is nil, ends that delay.
 	resume func()
-	// hasHint is set once a member has called the key hot, and isAggregated once an aggregator was asked.
-	hasHint, isAggregated bool
+	// hinted holds the members that have called the key hot, and cancelReview the timer of reviewHints.
+	hinted       ring.Slots
+	cancelReview env.Cancel
+	// isAggregated is set once an aggregator was asked.
+	isAggregated bool
 
 	// complete is the newest record with a value, and pruned the newest without one.
 	complete, pruned candidate

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 )
 
@@ -22,9 +23,9 @@ type link struct {
 	knewLinkAt       time.Duration
 	rtt              rttEstimate
 	failureCount     int
-	requestRate      bucket
-	forwardRate      bucket
-	largeForwardRate bucket
+	requestRate      env.Bucket
+	forwardRate      env.Bucket
+	largeForwardRate env.Bucket
 	// queuedBytes is the size of the datagrams for this peer in the uplink queues.
 	queuedBytes int
 

@@ -96,6 +96,6 @@ func TestRelayLimitsOneSender(t *testing.T) {
 		client.Send(contact, &message.Ack{})
 	}
 	n.RunFor(5 * time.Second)
-	assert.Len(t, server.requests, forwardRate.burst)
-	assert.Equal(t, uint64(1000-forwardRate.burst), relay.Stats().Drops[dropRateLimit])
+	assert.Len(t, server.requests, forwardRate.Burst)
+	assert.Equal(t, uint64(1000-forwardRate.Burst), relay.Stats().Drops[dropRateLimit])
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -20,7 +21,7 @@ const (
 )
 
 // punchRate limits the probes to all peers, and so their NAT mappings: 124 in 5 minutes.
-var punchRate = rate{5 * time.Second, 64}
+var punchRate = env.Rate{Interval: 5 * time.Second, Burst: 64}
 
 // punchState decides when to replace the relayed path to one peer.
 type punchState struct {
@@ -61,7 +62,7 @@ func (t *Endpoint) introducePeers(request *rpc.Request, targetID identity.ID) {
 	if !request.Verified || requester == nil || target == nil || !target.isVerifiedAt(target.address, now) {
 		return
 	}
-	if requester.forwardRate.take(now, forwardRate) {
+	if requester.forwardRate.Take(now, forwardRate) {
 		t.Send(ring.Contact{ID: target.id}, &message.Introduction{Peer: ring.Member{ID: requester.id, Address: requester.address}})
 		t.Send(ring.Contact{ID: requester.id}, &message.Introduction{Peer: ring.Member{ID: target.id, Address: target.address}})
 	}
@@ -75,7 +76,7 @@ func (t *Endpoint) sendPunchProbe(request *rpc.Request, introduced ring.Member) 
 		peer.relayed.address != request.Address || !rpc.IsInScope(request.Address.Addr(), introduced.Address.Addr()) {
 		return
 	}
-	if state := &peer.relayed.punch; !isRecent(state.probedAt, now, minPunchInterval) && t.limits.punches.take(now, punchRate) {
+	if state := &peer.relayed.punch; !isRecent(state.probedAt, now, minPunchInterval) && t.limits.punches.Take(now, punchRate) {
 		state.probedAt, peer.lastSent = now, now
 		// The long header earns the credit for an answer and for a challenge in return.
 		t.queueChallenge(peer, introduced.Address, t.buildHeader(peer, kindControl, t.newExchangeID(), true))

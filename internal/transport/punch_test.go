@@ -48,7 +48,7 @@ func TestIntroductionDrawsAtMostOneSmallerDatagram(t *testing.T) {
 
 func TestProbesStayWithinTheirRate(t *testing.T) {
 	n, _, relay, server, contact := newRelayedSetup(t, 0)
-	for range 2 * punchRate.burst {
+	for range 2 * punchRate.Burst {
 		client := n.addPeer(0)
 		client.Send(contact, &message.Ack{})
 		n.After(testRTT, func() {
@@ -57,5 +57,5 @@ func TestProbesStayWithinTheirRate(t *testing.T) {
 	}
 	n.RunFor(2 * time.Second)
 	_, probeCount := n.sumTraffic(server.host.Address(), virtual.MakeAddress(999))
-	assert.Equal(t, punchRate.burst, probeCount)
+	assert.Equal(t, punchRate.Burst, probeCount)
 }

@@ -55,7 +55,7 @@ func (t *Endpoint) authenticate(in *incoming, h *header, datagram []byte, header
 		return dropMalformed
 	}
 	in.peer = t.links.retain(in.peer)
-	if in.call == nil && !in.peer.requestRate.take(t.env.Now(), linkRate) {
+	if in.call == nil && !in.peer.requestRate.Take(t.env.Now(), linkRate) {
 		return dropRateLimit
 	}
 	return ""

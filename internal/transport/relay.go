@@ -20,7 +20,7 @@ func (t *Endpoint) handleForward(in *incoming) {
 		t.stats.Drops[dropNoPath]++
 		return
 	}
-	if !in.peer.forwardRate.take(t.env.Now(), forwardRate) {
+	if !in.peer.forwardRate.Take(t.env.Now(), forwardRate) {
 		t.stats.Drops[dropRateLimit]++
 		return
 	}
@@ -31,7 +31,7 @@ func (t *Endpoint) handleForward(in *incoming) {
 	}
 	// A relay cannot read the datagrams, so it recognizes state transfer by size and volume.
 	c := classRelay
-	if len(in.payload) > fragmentSize && !in.peer.largeForwardRate.take(t.env.Now(), largeForwardRate) {
+	if len(in.payload) > fragmentSize && !in.peer.largeForwardRate.Take(t.env.Now(), largeForwardRate) {
 		c.priority = message.PriorityBulk
 	}
 	t.sendSingleFrame(target, via, c, t.newExchangeID(), frame{kind: kindForwarded, payload: in.payload[idSize:]})

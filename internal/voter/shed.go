@@ -3,51 +3,39 @@ package voter
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// A key is hot for hotDuration after its reads exceed one per hotReadInterval by hotReadBurst.
-	hotReadInterval = 15 * time.Millisecond
-	hotReadBurst    = 32
-	hotDuration     = time.Second
+	// A key is hot for hotDuration after its reads exceed hotReadRate.
+	hotDuration = time.Second
 	// Reads of a hot key are shed while the upload queue holds more than minShedDelay.
 	minShedDelay = 50 * time.Millisecond
-	// Shed reads get one KeyHot reply per hintInterval, with a burst of hintBurst: 26 kB/s.
-	hintInterval = 2500 * time.Microsecond
-	hintBurst    = 100
 )
 
-// leakyBucket is a rate limiter in one word: the time at which it is empty.
-type leakyBucket time.Duration
-
-// add counts one event that drains in interval, unless the bucket holds burst events. It reports
-// whether there was room.
-func (b *leakyBucket) add(now, interval time.Duration, burst int) bool {
-	emptyAt := max(time.Duration(*b), now) + interval
-	if emptyAt-now > interval*time.Duration(burst) {
-		return false
-	}
-	*b = leakyBucket(emptyAt)
-	return true
-}
+var (
+	hotReadRate = env.Rate{Interval: 15 * time.Millisecond, Burst: 32}
+	// hintRate limits the KeyHot replies to 26 kB/s. Other shed reads get no reply.
+	hintRate = env.Rate{Interval: time.Second / 400, Burst: 100}
+)
 
 // readMeter finds hot keys without state per key.
 type readMeter struct {
 	// Keys with the same last byte share a bucket. hotUntil is when they are cold again.
 	keys [256]struct {
-		reads    leakyBucket
+		reads    env.Bucket
 		hotUntil time.Duration
 	}
-	hints leakyBucket
+	hints env.Bucket
 }
 
 // countRead records a read of key, and reports whether key is hot.
 func (m *readMeter) countRead(key keyspace.Key, now time.Duration) bool {
 	state := &m.keys[key[len(key)-1]]
-	if !state.reads.add(now, hotReadInterval, hotReadBurst) {
+	if !state.reads.Take(now, hotReadRate) {
 		state.hotUntil = now + hotDuration
 	}
 	return now < state.hotUntil
@@ -60,7 +48,7 @@ func (v *Voter) shedHotRead(request *rpc.Request, read *message.Read) bool {
 	if !v.reads.countRead(read.Key, now) || read.IsForwarded() || v.transport.GetQueueDelay() <= minShedDelay {
 		return false
 	}
-	if v.reads.hints.add(now, hintInterval, hintBurst) {
+	if v.reads.hints.Take(now, hintRate) {
 		request.Reply(&message.KeyHot{})
 	}
 	return true

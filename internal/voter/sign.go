@@ -3,23 +3,21 @@ package voter
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
-// A member opens one NAT mapping to an aggregator every mappingInterval, with a burst of mappingBurst.
-const (
-	mappingInterval = time.Second
-	mappingBurst    = 128
-)
+// mappingRate limits the NAT mappings that a member opens to aggregators.
+var mappingRate = env.Rate{Interval: time.Second, Burst: 128}
 
 // signer answers root aggregators. One signed vote serves all readers of a batch.
 type signer struct {
 	*Voter
 	key      *identity.Key
-	mappings leakyBucket
+	mappings env.Bucket
 }
 
 // ServeSignedVotes registers in mux the handler that signs votes with key; see docs/hot-keys.md.
@@ -51,7 +49,7 @@ func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
 			return
 		}
 	}
-	if s.mappings.add(s.env.Now(), mappingInterval, mappingBurst) {
+	if s.mappings.Take(s.env.Now(), mappingRate) {
 		s.transport.Send(aggregator, &message.Heartbeat{})
 	}
 }
