@@ -6,9 +6,9 @@ const (
 	// With more than burstThreshold reads in progress, a client delegates each even if it can
 	// reach a quorum itself. That spares its uplink and its NAT table.
 	burstThreshold = 4
-	// A read probes up to maxProbeCount anchors, and all reads of a burst about burstProbeCount.
-	maxProbeCount   = 5
-	burstProbeCount = 200
+	// A read probes up to maxProbeCount anchors, and a read of a burst one plus its share of burstProbeCount.
+	maxProbeCount   = 6
+	burstProbeCount = 120
 	// A client runs readsPerAnchor reads in one group for each anchor, or minGroupReads if that is more.
 	readsPerAnchor = 2
 	minGroupReads  = 16
@@ -34,7 +34,7 @@ func (c *Client) countProbes() int {
 		c.burstSize = 1
 	}
 	c.burstSize = max(c.burstSize, demand)
-	return min(max(burstProbeCount/c.burstSize, 1), maxProbeCount)
+	return min(1+burstProbeCount/c.burstSize, maxProbeCount)
 }
 
 // awaitBurstTurn runs onReady once the anchors of target have capacity for another read.

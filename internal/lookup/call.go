@@ -281,6 +281,7 @@ func (c *call) setTarget(next *tally) {
 		members[slot].hasAnswered = next.voted.Has(slot)
 	}
 	c.target, c.members = next, members
+	c.delegation.forgetProbes()
 	c.usefulCount = c.operation.listUseful(next).Count()
 	if !next.wasTarget {
 		next.wasTarget, c.window = true, firstRoundAttempts*next.config.Size()

@@ -63,6 +63,13 @@ func (d *delegation) findEarlyForwarder(config *ring.Config) int {
 	return config.FindSlot(d.early.receiver)
 }
 
+// forgetProbes starts again in another configuration, unless a probe has found a member.
+func (d *delegation) forgetProbes() {
+	if len(d.responses) == 0 {
+		d.probed, d.probesDueAt, d.waveCount = 0, 0, 0
+	}
+}
+
 // countEqual returns the number of responses with the same vote as r.
 func (d *delegation) countEqual(r response) (count int) {
 	for _, other := range d.responses {
@@ -108,7 +115,7 @@ func (c *call) findDelegate() bool {
 		c.scheduleWake(d.current.dueAt)
 		return true
 	}
-	isOverdue := now >= d.probesDueAt || c.fastestReply != 0 && !c.isAnyPending(d.probed)
+	isOverdue := now >= d.probesDueAt || len(d.responses) > 0 && !c.isAnyPending(d.probed)
 	for _, r := range d.responses {
 		if equalCount := d.countEqual(r); unused.Has(r.slot) && (equalCount > 1 || d.probeCount < minComparedProbes || isOverdue) {
 			return c.delegate(r.slot, equalCount)

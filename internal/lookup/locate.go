@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// staleRouteDelay is the time after which a call with few votes suspects its route.
 	staleRouteDelay = 400 * time.Millisecond
+	// walkAllowance is how long a delegation sends no probes while a walk replaces its route.
+	walkAllowance = 700 * time.Millisecond
 	// A call asks at most maxAbstainerFetches abstaining members for their route, and makes at
 	// most maxFetches such requests in all.
 	maxAbstainerFetches = 2
@@ -51,8 +54,9 @@ func (l *locator) park(vote parkedVote) {
 }
 
 // chooseSource returns a voter that was not asked yet, with the most common Ref and preferably
-// an address, or nil. Abstentions matter only if there are more than minAbstentions.
-func (l *locator) chooseSource(minAbstentions int) (source *parkedVote) {
+// an address, or nil. Only a Ref with more than minVotes votes matters, and abstentions only if
+// there are also more than minAbstentions.
+func (l *locator) chooseSource(minVotes, minAbstentions int) (source *parkedVote) {
 	counts, bestScore, usesAbstainers := map[ring.Ref]int{}, 0, l.fetchCount < maxAbstainerFetches
 	for _, vote := range l.parked {
 		counts[vote.Ref]++
@@ -62,7 +66,7 @@ func (l *locator) chooseSource(minAbstentions int) (source *parkedVote) {
 		if vote.requested.reachable.Has(vote.slot) {
 			score++
 		}
-		if !vote.isAsked && score > bestScore && (vote.Status != message.VoteAbstain || usesAbstainers && counts[vote.Ref] > minAbstentions) {
+		if !vote.isAsked && score > bestScore && counts[vote.Ref] > minVotes && (vote.Status != message.VoteAbstain || usesAbstainers && counts[vote.Ref] > minAbstentions) {
 			source, bestScore = &l.parked[index], score
 		}
 	}
@@ -95,23 +99,36 @@ func (c *call) replayParkedVotes() {
 func (c *call) locateConfigurations() time.Duration {
 	l, now := &c.locator, c.env.Now()
 	if len(l.parked) > 0 && now >= l.dueAt && l.fetchCount < maxFetches {
-		if source := l.chooseSource(c.target.config.FaultLimit() / 3); source != nil {
+		// In the first round, a few votes elsewhere are more likely to be false than to lead to a quorum.
+		minVotes := 0
+		if c.round == 0 {
+			minVotes = c.target.voted.Count() / 4
+		}
+		if source := l.chooseSource(minVotes, c.target.config.FaultLimit()/3); source != nil {
 			c.fetchConfiguration(source)
 		}
 	}
 	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
-	if c.policy.savesUpload || c.delegation.isActive() {
+	// After a long absence, most saved routes have lost all their members.
+	isDoubtful := c.delegation.isActive() && c.target.isDoubtful(now)
+	if isDoubtful && c.delegation.current == nil {
+		staleAt = c.startedAt + unknownTimeout + 2*c.router.getQueueDelay()
+	} else if c.policy.savesUpload || c.delegation.isActive() {
 		staleAt += forwardDelay
 	}
 	c.scheduleWake(staleAt)
 	// A member that votes in a known configuration shows that the route leads somewhere, and so
 	// does another call that succeeds there.
-	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum()) &&
+	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum()) && len(c.delegation.responses) < 2 &&
 		!isRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
 	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
 		l.hasRefreshed = true
-		c.chargeRetries(maxRefreshRequests)
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
+		if isDoubtful {
+			options.walkWidth = c.countProbes()
+			c.delegation.probesDueAt = now + walkAllowance
+		}
+		c.chargeRetries(cmp.Or(options.walkWidth, maxRefreshRequests))
 		c.addCleanup(c.router.startSearch(c.key, options, func(*route, error) { c.adoptNewestRoute() }))
 	}
 	return l.dueAt

@@ -96,6 +96,17 @@ func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keys
 	r.outdated[digit] = append(r.outdated[digit], r.certify(prefix.String(), 1, previous))
 }
 
+// certifyObsoleteRoutes returns routes to all records that have no member in common with the current ones.
+func (r *modelRing) certifyObsoleteRoutes() (routes []*ring.Proof) {
+	former := r.addModelMembers()
+	killPeers(former[:len(former)/2])
+	addRoutes(former, r.fingers)
+	for _, saved := range r.records {
+		routes = append(routes, r.certify(saved.Key().Prefix(r.network.GenesisDepth).String(), 0, former))
+	}
+	return routes
+}
+
 func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*testPeer) {
 	for range count {
 		p := r.addReader(routes...)
@@ -131,9 +142,9 @@ func (r *modelRing) measureReads(b *testing.B, name string, clients []*testPeer,
 	reads.report(b, name)
 }
 
-// measureLogins reports simultaneous reads of clients that know only the bootstrap addresses.
-func (r *modelRing) measureLogins(b *testing.B, clientCount, readCount int) {
-	name, clients, mappingCount := fmt.Sprint("login", readCount), r.addClients(clientCount), 0
+// measureLogins reports simultaneous reads of each client.
+func (r *modelRing) measureLogins(b *testing.B, kind string, clients []*testPeer, readCount int) {
+	name, mappingCount := fmt.Sprint(kind, readCount), 0
 	r.measureReads(b, name, clients, readCount, time.Second+time.Duration(readCount)*10*time.Millisecond, 0)
 	for _, p := range clients {
 		mappingCount = max(mappingCount, len(r.destinations[p.Address()]))
@@ -143,7 +154,8 @@ func (r *modelRing) measureLogins(b *testing.B, clientCount, readCount int) {
 
 // BenchmarkRing reports the virtual latency and the total traffic of reads, routing included: of
 // peers that have only their fingers ("miss") and then the route ("hit"), of new clients ("cold"),
-// and of logins. Run it with -benchtime 1x.
+// of logins, and of logins whose saved routes are obsolete ("return").
+// Run it with -benchtime 1x.
 func BenchmarkRing(b *testing.B) {
 	for _, c := range []struct {
 		scenario    string
@@ -155,15 +167,21 @@ func BenchmarkRing(b *testing.B) {
 			require.NoError(b, err)
 			r := startModelRing(newModelCluster(b, s, 1), c.depth, c.recordCount)
 			if c.scenario == "login" {
-				r.measureLogins(b, 10, c.recordCount)
+				r.measureLogins(b, "login", r.addClients(10), c.recordCount)
 				return
 			}
-			peers := r.addClients(100, r.fingers...)
+			peers := r.addClients(100)
+			for _, p := range peers {
+				for _, finger := range r.fingers {
+					p.router.Add(finger)
+				}
+			}
 			r.measureReads(b, "miss", peers, 25, 10*time.Millisecond, time.Second)
 			r.measureReads(b, "hit", peers, 25, 10*time.Millisecond, time.Second)
 			r.measureReads(b, "cold", r.addClients(600), 1, 30*time.Millisecond, 0)
-			r.measureLogins(b, 25, 30)
-			r.measureLogins(b, 12, c.recordCount)
+			r.measureLogins(b, "login", r.addClients(25), 30)
+			r.measureLogins(b, "login", r.addClients(12), c.recordCount)
+			r.measureLogins(b, "return", r.addClients(12, r.certifyObsoleteRoutes()...), 30)
 		})
 	}
 }

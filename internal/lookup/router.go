@@ -53,6 +53,8 @@ type Router struct {
 	table     table
 	// bootstrap is Network.Bootstrap with the IDs that were discovered.
 	bootstrap []ring.Contact
+	// bootstrapRanks is a random order of bootstrap that all walks share, so that they share discoveries.
+	bootstrapRanks []int
 	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
 	discoveries map[int][]func(error)
 	// contactRTT is the smoothed round-trip time of referrals, which was last updated at contactedAt.

@@ -53,6 +53,9 @@ func (r *route) isConfirmedSince(start time.Duration) bool {
 	return r.confirmedAt != 0 && r.confirmedAt >= start
 }
 
+// isDoubtful reports whether the route comes from an earlier run, or has long been unconfirmed.
+func (r *route) isDoubtful(now time.Duration) bool { return !r.isConfirmedSince(now - staleRouteAge) }
+
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.
 type table struct {
 	capacity int

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,8 +18,11 @@ const (
 	maxWalkRequests = 24
 	// maxHopWidth limits the peers that a walk asks at once before its last hop.
 	maxHopWidth = 3
-	// spareAnchorCount is the number of anchors that a referral names beyond those asked first.
-	spareAnchorCount = 3
+	// discoveryCount is the number of bootstrap peers from which a walk takes the nearest.
+	discoveryCount = 6
+	// A referral names spareAnchorCount anchors beyond those asked first, and at least minAnchorCount.
+	minAnchorCount   = 4
+	spareAnchorCount = 2
 	// anchorSize is the usual size of one anchor in a Referral, in bytes.
 	anchorSize = 40
 	// walkTimeout is the time after which a peer without a known round-trip time is overdue.
@@ -75,12 +79,30 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 
 func (s *search) startWalk() {
 	w := &walk{search: s, closestLength: -1}
-	w.leads = []*lead{{commonLength: -1, peers: s.env.Random().Perm(len(s.bootstrap))}}
-	if group := s.chooseGroup(); group != nil {
-		w.leads = append(w.leads, &lead{commonLength: s.countCommonBits(group), group: group, peers: s.rankUnasked(group)})
+	w.leads = []*lead{{commonLength: -1, peers: s.rankBootstrapPeers()}}
+	now, closest := s.env.Now(), s.chooseGroup()
+	if closest != nil && closest.isDoubtful(now) && s.baseline == nil {
+		w.addGroup(closest, s.getHopWidth())
+	}
+	if confirmed := s.table.findBest(func(group *route) int {
+		if group.isDoubtful(now) {
+			return -1
+		}
+		return s.countCommonBits(group)
+	}); confirmed != nil {
+		w.addGroup(confirmed, ring.MaxGroupSize)
 	}
 	w.askNextPeers()
 }
+
+// addGroup adds a lead to at most peerCount members of group.
+func (w *walk) addGroup(group *route, peerCount int) {
+	peers := w.rankUnasked(group)
+	w.leads = append(w.leads, &lead{commonLength: w.countCommonBits(group), group: group, peers: peers[:min(len(peers), peerCount)]})
+}
+
+// getHopWidth returns the number of peers that a walk asks at once before its last hop.
+func (s *search) getHopWidth() int { return min((s.walkWidth+1)/2, maxHopWidth) }
 
 // chooseLead returns the closest lead, or nil. Each request lowers the priority of a lead.
 func (w *walk) chooseLead() (best *lead) {
@@ -101,13 +123,16 @@ func (w *walk) askNextPeers() {
 		return
 	}
 	if l == nil || w.stallCount >= maxWalkStalls || w.sentCount >= maxWalkRequests {
-		w.hasGivenWay = true
-		w.startFirstHop()
+		w.giveWay()
 		return
 	}
 	width, timeout := w.walkWidth, walkTimeout
+	if width == 1 {
+		// In a large burst, a needless request costs a NAT mapping.
+		timeout += walkTimeout / 2
+	}
 	if !l.isOwner {
-		width = min((width+1)/2, maxHopWidth)
+		width = w.getHopWidth()
 	}
 	if l.group != nil {
 		if rtt := w.getRTT(l.group, l.peers[l.askedCount]); rtt != 0 && (rtt < nearRTT || width == 1) {
@@ -115,17 +140,70 @@ func (w *walk) askNextPeers() {
 		}
 	}
 	w.closestLength = max(w.closestLength, l.commonLength)
-	for _, peer := range l.peers[l.askedCount:min(l.askedCount+width, len(l.peers))] {
-		l.askedCount, w.sentCount, w.outstandingCount = l.askedCount+1, w.sentCount+1, w.outstandingCount+1
+	w.awaitReplies(timeout)
+	if l.commonLength < 0 {
+		w.askBootstrapPeers(l, width)
+		return
+	}
+	for _, peer := range l.takePeers(width) {
 		w.askPeer(l, peer)
 	}
-	w.awaitReplies(timeout)
+}
+
+func (l *lead) takePeers(count int) []int {
+	taken := l.peers[l.askedCount:min(l.askedCount+count, len(l.peers))]
+	l.askedCount += len(taken)
+	return taken
+}
+
+// rankBootstrapPeers returns the indexes of the bootstrap peers, the nearest known ones first.
+func (r *Router) rankBootstrapPeers() []int {
+	if r.bootstrapRanks == nil {
+		r.bootstrapRanks = r.env.Random().Perm(len(r.bootstrap))
+	}
+	getRTT := func(index int) time.Duration {
+		return cmp.Or(r.transport.GetLink(r.bootstrap[index].ID).RTT, assumedRTT)
+	}
+	return slices.SortedStableFunc(slices.Values(r.bootstrapRanks), func(a, b int) int { return cmp.Compare(getRTT(a), getRTT(b)) })
+}
+
+// askBootstrapPeers discovers several bootstrap peers and asks the first count that answer. The
+// walks of a burst skip some, so that they do not all load one peer.
+func (w *walk) askBootstrapPeers(l *lead, count int) {
+	peers, skipCount := l.takePeers(discoveryCount), 0
+	if count < maxHopWidth {
+		skipCount = w.env.Random().IntN((len(peers) + 1) / 2)
+	}
+	for _, index := range peers {
+		w.outstandingCount++
+		w.identifyBootstrap(index, w.trace, func(err error) {
+			w.outstandingCount--
+			if err != nil || w.isDone || w.hasGivenWay || w.closestLength >= 0 {
+				return
+			}
+			if skipCount--; skipCount < 0 && -skipCount <= count {
+				w.requestReferral(w.bootstrap[index], func(bool) {}, l)
+			}
+		})
+	}
+}
+
+// giveWay ends the walk, and continues its search with proofs.
+func (w *walk) giveWay() {
+	if !w.hasGivenWay {
+		w.hasGivenWay = true
+		w.startFirstHop()
+	}
 }
 
 // awaitReplies takes the next step after timeout, unless a reply leads to one sooner.
 func (w *walk) awaitReplies(timeout time.Duration) {
 	w.cancelHedge.Stop()
-	w.cancelHedge = w.env.After(timeout<<(w.stallCount/2)+2*w.getQueueDelay(), func() {
+	if !isRecent(w.contactedAt, w.env.Now(), recentSuccessAge) {
+		// If no walk gets replies, the cause is not the choice of peers.
+		timeout <<= w.stallCount / 2
+	}
+	w.cancelHedge = w.env.After(timeout+2*w.getQueueDelay(), func() {
 		w.trace.emit(TraceTimeout, identity.ID{}, "no referral")
 		w.stallCount++
 		w.takeNextStep()
@@ -141,34 +219,26 @@ func (w *walk) takeNextStep() {
 }
 
 func (w *walk) askPeer(l *lead, peer int) {
-	switch {
-	case l.group != nil:
-		w.requestReferral(l.group.config.Contact(peer), func(isHelpful bool) {
-			countOutcome(&l.group.stats[peer].failureCount, isHelpful)
-			w.saveRTT(l.group, peer)
-		}, l)
-	case l.anchors != nil:
+	if l.group == nil {
 		w.requestReferral(ring.Contact{ID: l.anchors[peer].ID, Address: l.anchors[peer].Address}, func(bool) {}, l)
-	default:
-		w.identifyBootstrap(peer, w.trace, func(err error) {
-			if err != nil || w.isDone || w.closestLength >= 0 {
-				w.outstandingCount--
-				return
-			}
-			w.requestReferral(w.bootstrap[peer], func(bool) {}, l)
-		})
+		return
 	}
+	w.requestReferral(l.group.config.Contact(peer), func(isHelpful bool) {
+		countOutcome(&l.group.stats[peer].failureCount, isHelpful)
+		w.saveRTT(l.group, peer)
+	}, l)
 }
 
 // requestReferral asks a peer of l, and tells onOutcome whether its answer was progress.
 func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bool), l *lead) {
 	w.trace.emit(TraceRoute, contact.ID, "request referral from %s", contact.Address)
-	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), AnchorCount: uint8(w.walkWidth + spareAnchorCount)}
+	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), AnchorCount: uint8(max(w.walkWidth+spareAnchorCount, minAnchorCount))}
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true}
 	if !l.isOwner {
 		options.ReplySize = anchorSize * int(request.AnchorCount+1)
 	}
 	sentAt := w.env.Now()
+	w.sentCount, w.outstandingCount = w.sentCount+1, w.outstandingCount+1
 	rpc.Call(w.transport, contact, request, options, func(referral *message.Referral, err error) {
 		if err == nil {
 			w.addContactRTT(w.env.Now() - sentAt)
@@ -210,11 +280,14 @@ func (w *walk) fetchRoute() {
 	requestNumber := w.sentCount
 	w.trace.emit(TraceRoute, source.ID, "request route from %s", source.Address)
 	w.fetch(source, w.key, nil, func(found *route, err error) {
-		if err == nil && found.config.Prefix.Contains(w.key) {
+		switch {
+		case w.baseline != nil && !w.isDone && (found == w.baseline || errors.Is(err, errNoBetterRoute)):
+			w.giveWay()
+		case err == nil && found.config.Prefix.Contains(w.key):
 			if slot := found.config.FindSlot(source.ID); slot >= 0 {
 				found.stats[slot].hasForwarded = true
 			}
-		} else if !w.isDone && !w.hasGivenWay && w.sentCount == requestNumber {
+		case !w.isDone && !w.hasGivenWay && w.sentCount == requestNumber:
 			w.takeNextStep()
 		}
 	})

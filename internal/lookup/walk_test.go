@@ -93,3 +93,14 @@ func TestGetNeverSharesEarlyVotesThatPrecedeIt(t *testing.T) {
 	c.storeRecord(latest, members)
 	c.requireRecord(reader, latest)
 }
+
+func TestBurstReplacesSavedRouteWhoseMembersAreGone(t *testing.T) {
+	c, members, proof, _ := startHomeGroup(t)
+	c.network.Bootstrap = []ring.Contact{{Address: proof.Config().Contact(0).Address}}
+	former := c.addMembers(64)
+	putBehindNAT(former[24:]...)
+	killPeers(former[10:])
+	burst := c.startBurst(c.addReader(c.certify("*", 0, former)), members)
+	c.RunFor(DefaultTimeout + time.Second)
+	burst.requireRecords(c)
+}

@@ -31,7 +31,7 @@ func (t *Endpoint) shedLateRequest(m message.Message) bool {
 		return m.Forward != 0 && t.shedIfLate(maxFanoutDelay) || t.shedIfLate(maxQueryDelay)
 	case *message.AttestRequest:
 		return t.shedIfLate(maxFanoutDelay)
-	case *message.RouteRequest, *message.SignRequest:
+	case *message.RouteRequest, *message.ReferralRequest, *message.SignRequest:
 		return t.shedIfLate(maxQueryDelay)
 	}
 	return false

@@ -18,7 +18,7 @@ const (
 	// another anchor is then faster.
 	maxSelectionQueueDelay = 100 * time.Millisecond
 	// spareCount is the number of members that a selection keeps outstanding beyond its need.
-	spareCount = 2
+	spareCount = 4
 	// A member whose round-trip time is unknown ranks as assumedRTT, is overdue after
 	// unknownTimeout, and is expected to vote in time with unknownConfidence.
 	assumedRTT        = 100 * time.Millisecond

@@ -160,15 +160,14 @@ func (p *peer) stop() {
 	p.host, p.node, p.store = nil, nil, nil
 }
 
-// loadRoutes gives the router its own group and its finger towards target, at a random age.
+// loadRoutes gives the router its own or former group and its finger towards target, at a random age.
 func (p *peer) loadRoutes(target keyspace.Prefix) {
 	if p.group == nil {
 		return
 	}
 	p.node.Router.Add(p.group.findFinger(target).getProof(p.study.drawDuration(maxFingerAge)))
-	if seat, isMember := p.findSeat(); isMember {
-		p.node.Router.Add(p.group.epochs[seat.Config.Epoch].proof)
-	}
+	p.group.advance()
+	p.node.Router.Add(p.group.getProof(0))
 }
 
 func (p *peer) findSeat() (voter.Seat, bool) {
