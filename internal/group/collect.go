@@ -10,31 +10,37 @@ import (
 
 // A member sends each statement to a few anchors, the collectors. Each collector forwards the
 // statements in batches to its shard of the recipients. Statements are signed, so a collector can
-// only withhold them: its shard then pulls, and the signers broadcast what has had no effect.
+// only withhold them: its shard then polls other collectors, and the signers broadcast what has had
+// no effect.
 const (
 	maxShardCount = 8
 	// minShardSize and minCollectingSize keep collectors to the groups in which they save datagrams.
 	minShardSize      = 3
 	minCollectingSize = 10
-	// maxCollectedRound is the last agreement round that uses collectors.
-	maxCollectedRound = 2
-	// broadcastDelay is the time after which a vote without a quorum is sent to all recipients.
-	broadcastDelay = 3 * time.Second
-	// pullDelay gives the collectors time to answer a vote, before a pull fetches the same statements.
+	// A member whose vote has no quorum after firstPollDelay asks pollWidth other collectors.
+	firstPollDelay = 450 * time.Millisecond
+	pollInterval   = 350 * time.Millisecond
+	pollWidth      = 2
+	maxPollCount   = 4
+	// pullDelay suspends the pulls from random members, which would fetch the same statements.
 	pullDelay = 600 * time.Millisecond
 )
+
+func hasCollectors(config *ring.Config) bool {
+	return config.Size() >= minCollectingSize && config.Anchors() != 0
+}
 
 // isCollected reports whether statement travels through the collectors of config. Those of a
 // recovery or of a failing agreement do not.
 func isCollected(config *ring.Config, statement *ring.Statement) bool {
-	if config.Size() < minCollectingSize || config.Anchors() == 0 {
+	if !hasCollectors(config) {
 		return false
 	}
 	switch statement.Kind {
 	case ring.ClaimReport:
 		return statement.Report.Stall == nil
 	case ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit:
-		return statement.Round <= maxCollectedRound
+		return statement.Round == 1
 	default:
 		return statement.Kind == ring.ClaimReady || statement.Kind == ring.ClaimRetire
 	}
@@ -56,28 +62,58 @@ func listCollectors(config *ring.Config, kind ring.ClaimKind, suspects ring.Slot
 	return collectors
 }
 
-// sendToCollectors sends update, which holds the member's own statement, to the collectors.
-func (m *membership) sendToCollectors(update *message.Update) {
-	statement := update.Statements[0]
-	var collectors ring.Slots
-	for _, slot := range listCollectors(m.config, statement.Kind, m.detector.listSuspects(m.config)) {
+// listOtherCollectors returns the collectors of kind without the member itself.
+func (m *membership) listOtherCollectors(kind ring.ClaimKind) (collectors ring.Slots) {
+	for _, slot := range listCollectors(m.config, kind, m.detector.listSuspects(m.config)) {
 		collectors = collectors.With(slot)
 	}
-	for slot := range collectors.Without(m.slot).All() {
+	return collectors.Without(m.slot)
+}
+
+// sendToCollectors sends update, which holds the member's own statement, to the collectors.
+func (m *membership) sendToCollectors(update *message.Update) {
+	kind := update.Statements[0].Kind
+	for slot := range m.listOtherCollectors(kind).All() {
 		m.transport.Send(m.config.Contact(slot), update)
 	}
-	delay := broadcastDelay
-	if statement.Kind == ring.ClaimReport {
+	if kind == ring.ClaimReport {
 		// The other members review the report, probe and report in turn.
-		delay += m.timing.tick + m.timing.probe
+		m.awaitSupport(update, m.timing.probe+m.timing.tick/2, m.timing.tick/4, 0)
 	} else {
 		m.delayPulls()
+		m.awaitSupport(update, firstPollDelay, pollInterval, 0)
 	}
+}
+
+// awaitSupport polls collectors while the member's statement in update lacks support. After
+// maxPollCount polls it sends update to all recipients.
+func (m *membership) awaitSupport(update *message.Update, delay, interval time.Duration, pollCount int) {
+	own := update.Statements[0]
 	m.env.After(m.load.scaleTimeout(delay), func() {
-		if !m.dropped && m.pool.get(statement.Kind, m.slot) == statement && m.lacksSupport(statement) {
-			m.sendToMembers(m.listRecipients(statement.Kind), update)
+		switch {
+		case m.dropped || m.pool.get(own.Kind, m.slot) != own || !m.lacksSupport(own):
+		case pollCount == maxPollCount:
+			m.sendToMembers(m.listRecipients(own.Kind), update)
+		default:
+			m.pollCollectors(own.Kind)
+			m.awaitSupport(update, interval, interval, pollCount+1)
 		}
 	})
+}
+
+// pollCollectors pulls the statements of kind from pollWidth random collectors. A member that is
+// late in an agreement also asks for the later votes.
+func (m *membership) pollCollectors(kind ring.ClaimKind) {
+	kinds := []ring.ClaimKind{kind}
+	for later := kind + 1; kind != ring.ClaimReport && later <= ring.ClaimPrecommit; later++ {
+		kinds = append(kinds, later)
+	}
+	collectors := m.listOtherCollectors(kind)
+	for range min(pollWidth, collectors.Count()) {
+		slot := m.pickSlot(collectors)
+		collectors = collectors.Without(slot)
+		m.pullFrom(m.config.Contact(slot), m.view, kinds)
+	}
 }
 
 // delayPulls applies pullDelay to the memberships on both sides of a handoff.

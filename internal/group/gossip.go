@@ -85,7 +85,18 @@ func (g *Manager) listOtherMembers(configs []*ring.Config) iter.Seq2[*ring.Confi
 }
 
 func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
+	m := g.findMembership(update.Tag)
+	lackedProposal := m != nil && !m.hasFirstProposal()
 	g.applyUpdate(buildSenderContact(request), update)
+	// A proposal needs no collector. A member that cannot vote for it has missed what precedes it.
+	if lackedProposal && m.hasFirstProposal() && m.prevote.Round == 0 && m.isOpen() && hasCollectors(m.config) {
+		m.pollCollectors(ring.ClaimReport)
+		m.pollCollectors(ring.ClaimRound)
+	}
+}
+
+func (m *membership) hasFirstProposal() bool {
+	return m.pool.present[ring.ClaimPrevote].Has(m.config.FindProposer(1))
 }
 
 func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
@@ -169,10 +180,12 @@ func (m *membership) pullFacts() {
 
 // pull asks one random member of v for statements of the given kinds.
 func (g *Manager) pull(v *view, kinds ...ring.ClaimKind) {
-	member, found := g.pickMember(v.config)
-	if !found {
-		return
+	if member, found := g.pickMember(v.config); found {
+		g.pullFrom(member, v, kinds)
 	}
+}
+
+func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind) {
 	request := &message.Pull{
 		Tag: v.tag, Ref: v.config.Ref, Salt: uint8(g.env.Random().Uint32()),
 		NeedsActivation:       !v.isActive() && v.isComplete(),
