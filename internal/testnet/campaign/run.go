@@ -114,16 +114,14 @@ func (r *run) runPhases() {
 	}
 }
 
-// waitUntil runs the network and the monitor, and reports whether isDone held before timeout and
-// before any violation.
-func (r *run) waitUntil(timeout time.Duration, isDone func() bool) bool {
+// waitUntil runs the network and the monitor until isDone holds, timeout passes or a violation occurs.
+func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {
 	for deadline := r.network.Now() + timeout; r.network.Now() < deadline && r.monitor.Findings().Violation == ""; {
 		r.network.RunFor(sweepInterval)
 		if r.monitor.Sweep(); isDone() {
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // waitForConvergence waits until each part of the ring has once had a configuration in which all

@@ -138,8 +138,8 @@ func (r *run) runAudit() (failed []keyspace.Prefix) {
 	pending := slices.Clone(r.names)
 	for _, name := range r.names {
 		r.retry(r.read, name, func() {
-r.retry(r.write, name, func() { pending = slices.DeleteFunc(pending, func(other string) bool { return other == name }) })
-})
+			r.retry(r.write, name, func() { pending = slices.DeleteFunc(pending, func(other string) bool { return other == name }) })
+		})
 	}
 	r.waitUntil(auditTimeout, func() bool { return len(pending) == 0 })
 	for _, name := range pending {
