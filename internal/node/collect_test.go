@@ -32,13 +32,6 @@ func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOpt
 	return w.Transport.Call(to, m, options, onReply)
 }
 
-func (n *testNetwork) countUpdateDatagrams() (datagramCount int) {
-	for _, peer := range n.peers {
-		datagramCount += int(peer.Transport.Stats().Sent["update"].Datagrams)
-	}
-	return datagramCount
-}
-
 // replaceLastMember crashes the member in the last slot, and returns the next healthy configuration.
 func (n *testNetwork) replaceLastMember(config *ring.Config, timeout time.Duration) *ring.Config {
 	for _, peer := range n.listMembers(config) {
@@ -52,9 +45,9 @@ func (n *testNetwork) replaceLastMember(config *ring.Config, timeout time.Durati
 func TestEpochCostsFewerUpdatesThanTwoAllToAllExchanges(t *testing.T) {
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
-	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countUpdateDatagrams()
+	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countDatagrams("update")
 	require.Equal(t, config.Epoch+1, n.replaceLastMember(config, 2*time.Minute).Epoch)
-	require.Less(t, n.countUpdateDatagrams()-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
+	require.Less(t, n.countDatagrams("update")-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
 }
 
 func TestEpochCompletesWhenAllAnchorsWithholdVotes(t *testing.T) {
