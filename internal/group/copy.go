@@ -115,6 +115,10 @@ func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
 	if usable.Count() < 2 {
 		usable, c.failed = cmp.Or(others, config.AllSlots()), 0
 	}
+	// After a storm the members that have just sent an invitation or a digest are the live ones.
+	if heard := usable & c.listHeardSince(config, c.env.Now()-c.timing.repair); heard.Count() > config.FaultLimit() {
+		usable = heard
+	}
 	var direct ring.Slots
 	for slot := range usable.All() {
 		if c.hasDirectPath(config, slot) {

@@ -51,16 +51,21 @@ func (m *membership) listAccused() ring.Slots {
 
 // listSilentNewcomers returns the members that got their slot in this epoch and have sent nothing
 // since. They probably failed as candidates.
-func (m *membership) listSilentNewcomers() (silent ring.Slots) {
+func (m *membership) listSilentNewcomers() ring.Slots {
 	if len(m.predecessors) == 0 || m.env.Now()-m.createdAt < m.timing.overdue {
 		return 0
 	}
-	for slot := range listNewcomers(m.predecessors[0].config, m.config).Without(m.slot).All() {
-		if m.transport.GetLink(m.config.Members[slot].ID).LastReceived < m.createdAt {
-			silent = silent.With(slot)
+	return listNewcomers(m.predecessors[0].config, m.config) &^ m.listHeardSince(m.config, m.createdAt)
+}
+
+// listHeardSince returns the members of config from which a datagram has arrived after since.
+func (g *Manager) listHeardSince(config *ring.Config, since time.Duration) (heard ring.Slots) {
+	for slot, member := range config.Members {
+		if g.transport.GetLink(member.ID).LastReceived > max(since, 0) {
+			heard = heard.With(slot)
 		}
 	}
-	return silent
+	return heard
 }
 
 // searchForStorms widens the probing while probes are overdue, so that simultaneous failures are
