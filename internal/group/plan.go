@@ -53,9 +53,10 @@ func (m *membership) reviewPlan() {
 	next, now := uncapped.next, m.env.Now()
 	hasTransition := m.chooseTransition() != message.TransitionMembers
 	// A few new addresses wait for the batch interval. So do a few failures in a new epoch, because
-	// an epoch costs each member about 90 kB and a storm brings more.
+	// an epoch costs each member about 90 kB and a storm brings more. A candidate that had already
+	// failed is left over from the previous batch.
 	batchSize := 1
-	if now-m.createdAt < m.timing.batch {
+	if now-m.createdAt < m.timing.batch && proposal.Vacant&m.listSilentNewcomers() == 0 {
 		batchSize = max(1, m.config.Size()/listsPerTerm)
 	}
 	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize || m.hasManyMoves(proposal)
@@ -81,7 +82,9 @@ func (m *membership) reviewPlan() {
 		// After genesis every group has new addresses. Their epochs must not coincide.
 		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}
-	if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
+	if m.isSweeping() && !hasTransition {
+		m.scheduleTick(m.timing.overdue)
+	} else if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
 		m.dueSince = now
 	}
 }

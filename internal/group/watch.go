@@ -95,6 +95,11 @@ func (m *membership) searchForStorm() {
 	}
 }
 
+// isSweeping reports whether the results of probing all members may still be on their way.
+func (m *membership) isSweeping() bool {
+	return m.sweptAt != 0 && m.env.Now()-m.sweptAt < m.timing.probe+2*m.timing.overdue
+}
+
 // handleAlarm verifies the claim of another member with a few probes of its own.
 func (g *Manager) handleAlarm(request *rpc.Request, alarm *message.Alarm) {
 	m := g.findMembership(alarm.Tag)
