@@ -98,3 +98,29 @@ also probes the peer that was heard last.
 |---|---|---|---|---|---|
 | Share of peers | 26.8% | 9.8% | 47.3% | 14.0% | 2.0% |
 | Share of slots | 27.7% | 9.7% | 46.3% | 14.6% | 1.7% |
+
+## Result
+
+`home_networks`, seed 1, with these changes and with delegated reads and smaller epochs, whose share we did not separate:
+
+| Peers | Lookup p99 | Symmetric NAT or UDP block | Peak NAT mappings |
+|---|---|---|---|
+| 256, real | 868 ms | 862 ms | 223 |
+| 500 | 890 ms | 1,010 ms | 322 |
+| 2,000 | 1,080 ms | 1,240 ms | **1,408** |
+
+With 25% blocked UDP and half of the lookups cold, 408 and 428 cold blocked clients had a p99 of 1,451 and 1,383 ms
+(256 peers, seeds 1 and 2).
+
+The limit of 500 mappings is missed at 2,000 peers, by 63 of the 187 peers behind a full-cone NAT. They publish an
+address and get a mapping for each client. No other peer has more than 268. We tried the scenario with their NATs
+made port-restricted, which is what publishing no address would do (500 peers, seeds 1 and 2):
+
+| | Full cone publishes | It does not |
+|---|---|---|
+| Peak NAT mappings | 322, 459 | 168, 157 |
+| Lookup p99, ms | 890, 923 | 961, 952 |
+| Upload p99, kB/s | 29.3, 26.9 | 37.8, 37.2 |
+
+It would also raise the colluders' share of the reachable peers from 13% to 17%, and a peer cannot reliably tell a
+full-cone NAT from a forwarded port. So they still publish.
