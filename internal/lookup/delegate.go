@@ -115,6 +115,9 @@ func (c *call) findDelegate() bool {
 		c.scheduleWake(d.current.dueAt)
 		return true
 	}
+	if x := d.current; x != nil && !x.isFinal {
+		x.wasOverdue, x.requested.stats[x.slot].hasForwarded = true, false
+	}
 	isOverdue := now >= d.probesDueAt || len(d.responses) > 0 && !c.isAnyPending(d.probed)
 	for _, r := range d.responses {
 		if equalCount := d.countEqual(r); unused.Has(r.slot) && (equalCount > 1 || d.probeCount < minComparedProbes || isOverdue) {

@@ -41,8 +41,9 @@ type exchange struct {
 	missing, forged ring.Slots
 	sentAt, dueAt   time.Duration
 	cancel          env.Cancel
-	// isFinal is set once the forwarder has sent its final batch.
-	isFinal bool
+	// isFinal is set once the forwarder has sent its final batch, and wasOverdue once the call has
+	// looked for another one.
+	isFinal, wasOverdue bool
 }
 
 // send starts an exchange.
@@ -137,6 +138,8 @@ func (x *exchange) addBatch(batch *message.BallotBatch) {
 		}
 	}
 	switch {
+	case x.voteCount > 0 && 2*x.forged.Count() > (x.forward&^x.missing).Count():
+		x.setDueTime(0)
 	case batch.IsFinal && !x.isFinal:
 		// The forwarder's own vote, with a large value, may still be on its way.
 		x.isFinal = true
@@ -211,9 +214,9 @@ func (x *exchange) moveDueTime(slot int, dueAt time.Duration) {
 	}
 }
 
-// hasForwarded reports whether at least half of the requested votes have arrived.
+// hasForwarded reports whether at least half of the requested votes have arrived in time.
 func (x *exchange) hasForwarded() bool {
-	return 2*(x.forward&^x.missing&^x.forged).Count() >= cmp.Or(x.voteCount, x.forward.Count())
+	return !x.wasOverdue && 2*(x.forward&^x.missing&^x.forged).Count() >= cmp.Or(x.voteCount, x.forward.Count())
 }
 
 // close ends the exchange and blames the missing votes on the members or on the forwarder.

@@ -214,6 +214,7 @@ func (r *read) decide(t *tally) bool {
 func (r *read) reviewVoters(t *tally, decided record.Version) {
 	for slot := range t.filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
 		countOutcome(&t.stats[slot].failureCount, false)
+		t.stats[slot].hasForwarded = false
 		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.votes[slot].Version.Sequence)
 	}
 }

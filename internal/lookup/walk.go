@@ -54,7 +54,7 @@ type walk struct {
 	leads []*lead
 	// sources are the peers that have offered the route and were not yet asked for it.
 	sources []ring.Contact
-	// closestLength is the highest commonLength of the leads that were asked.
+	// closestLength is the commonLength of the lead that was asked last.
 	closestLength           int
 	sentCount, stallCount   int
 	outstandingCount        int
@@ -139,7 +139,7 @@ func (w *walk) askNextPeers() {
 			width, timeout = 1, addTimeoutMargin(rtt)
 		}
 	}
-	w.closestLength = max(w.closestLength, l.commonLength)
+	w.closestLength = l.commonLength
 	w.awaitReplies(timeout)
 	if l.commonLength < 0 {
 		w.askBootstrapPeers(l, width)
@@ -257,7 +257,8 @@ func (w *walk) addReferral(from ring.Contact, referral *message.Referral) {
 		anchors: referral.Anchors,
 	}
 	for index, anchor := range referral.Anchors {
-		if !slices.ContainsFunc(w.leads, func(l *lead) bool { return slices.Contains(l.anchors, anchor) }) {
+		isNew := !slices.ContainsFunc(w.leads, func(l *lead) bool { return slices.Contains(l.anchors, anchor) })
+		if isNew && rpc.IsInScope(from.Address.Addr(), anchor.Address.Addr()) {
 			added.peers = append(added.peers, index)
 		}
 	}
