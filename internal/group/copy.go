@@ -14,8 +14,8 @@ import (
 const (
 	// copyPartBits cuts a range into 16 parts, which are copied from different members.
 	copyPartBits = 4
-	// copyPassCount is the number of members from which each part is copied. The second pass
-	// costs one digest, unless the first source withheld records.
+	// copyPassCount is the number of times that all parts are copied. The second pass fetches what
+	// was withheld or written during the first.
 	copyPassCount = 2
 	// maxCopyCount is the number of records after which a part continues with other members. It
 	// spreads the upload, and bounds what two colluders can inject together.
@@ -32,10 +32,11 @@ const (
 type rangeCopy struct {
 	*Manager
 	// running holds the current session or timer of each part.
-	running        []env.Cancel
-	prefix         keyspace.Prefix
-	subscribers    []*copySubscriber
-	remainingCount int
+	running     []env.Cancel
+	prefix      keyspace.Prefix
+	subscribers []*copySubscriber
+	// remainingCount is the number of parts that the current pass has not copied.
+	passCount, remainingCount int
 	// failed is shared by the parts, so that each unusable source costs one timeout at most.
 	failed ring.Slots
 	// tried are the suppliers that have had a session.
@@ -55,12 +56,10 @@ func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Co
 	} else {
 		c = &rangeCopy{
 			Manager: g, running: make([]env.Cancel, 1<<copyPartBits),
-			prefix: prefix, subscribers: []*copySubscriber{subscriber}, remainingCount: 1 << copyPartBits,
+			prefix: prefix, subscribers: []*copySubscriber{subscriber},
 		}
 		g.copies[prefix] = c
-		for part := range c.running {
-			c.copyPart(part, 0, 0)
-		}
+		c.startPass()
 	}
 	return func() { c.unsubscribe(subscriber) }
 }
@@ -75,11 +74,14 @@ func (c *rangeCopy) unsubscribe(subscriber *copySubscriber) {
 	}
 }
 
-func (c *rangeCopy) copyPart(part, passCount, failureCount int) {
-	if passCount == copyPassCount {
-		c.finishPart()
-		return
+func (c *rangeCopy) startPass() {
+	c.passCount, c.remainingCount = c.passCount+1, len(c.running)
+	for part := range c.running {
+		c.copyPart(part, 0)
 	}
+}
+
+func (c *rangeCopy) copyPart(part, failureCount int) {
 	// After a failure the next subscriber's sources are tried: those of a learner retire.
 	config, scope := c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)].buildSource()
 	source, supplier := c.choosePair(config)
@@ -91,10 +93,10 @@ func (c *rangeCopy) copyPart(part, passCount, failureCount int) {
 	c.running[part] = c.reconciler.Pull(session, func(result reconcile.Result) {
 		switch isUnconfirmed := errors.Is(result.Err, reconcile.ErrUnconfirmed); {
 		case result.Err == nil || isUnconfirmed && failureCount >= maxCopyFailures:
-			c.copyPart(part, passCount+1, 0)
+			c.finishPart()
 			return
 		case errors.Is(result.Err, reconcile.ErrWorkLimit) && result.FetchedCount > 0:
-			c.copyPart(part, passCount, 0)
+			c.copyPart(part, 0)
 			return
 		case errors.Is(result.Err, reconcile.ErrSupplier):
 			c.failed = c.failed.With(supplier)
@@ -103,7 +105,7 @@ func (c *rangeCopy) copyPart(part, passCount, failureCount int) {
 		default:
 			c.failed = c.failed.With(source)
 		}
-		c.running[part] = c.env.After(c.computeRetryDelay(failureCount), func() { c.copyPart(part, passCount, failureCount+1) })
+		c.running[part] = c.env.After(c.computeRetryDelay(failureCount), func() { c.copyPart(part, failureCount+1) })
 	})
 }
 
@@ -139,6 +141,10 @@ func (g *Manager) hasDirectPath(config *ring.Config, slot int) bool {
 
 func (c *rangeCopy) finishPart() {
 	if c.remainingCount--; c.remainingCount > 0 {
+		return
+	}
+	if c.passCount < copyPassCount {
+		c.startPass()
 		return
 	}
 	delete(c.copies, c.prefix)

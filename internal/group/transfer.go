@@ -85,17 +85,21 @@ type mergeRequest struct {
 // sources held.
 func (g *Manager) mergeFromQuorum(request mergeRequest, onDone func()) env.Cancel {
 	var cancelCopy, cancelMerge env.Cancel
-	startMerge := func() {
+	startMerge := func(onLargeDifference func()) {
 		cancelMerge = g.reconciler.Merge(reconcile.Merge{
 			Sources: request.sources, BuildScope: request.buildScope, Prefix: request.prefix, Threshold: request.threshold,
 			WaitsForAll: request.waitsForAll, AreSourcesFrozen: isTakeover(request.buildScope()) && !request.waitsForAll,
-			Grace: g.timing.grace, ProgressTimeout: g.computeProgressTimeout(), ComputeRetryDelay: g.computeRetryDelay,
+			Grace: g.timing.grace, OnLargeDifference: onLargeDifference, ComputeRetryDelay: g.computeRetryDelay,
 		}, onDone)
 	}
+	copyAndMerge := func() {
+		buildSource := func() (*ring.Config, reconcile.Scope) { return request.sources, request.buildScope() }
+		cancelCopy = g.copyRange(request.prefix, buildSource, func() { startMerge(nil) })
+	}
 	if g.holdsCopy(request.prefix) {
-		startMerge()
+		startMerge(copyAndMerge)
 	} else {
-		cancelCopy = g.copyRange(request.prefix, func() (*ring.Config, reconcile.Scope) { return request.sources, request.buildScope() }, startMerge)
+		copyAndMerge()
 	}
 	return func() {
 		cancelCopy.Stop()

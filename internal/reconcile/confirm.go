@@ -14,9 +14,10 @@ const (
 	maxUnconfirmedCount = 8192
 	// overflowRetryDelay separates two sessions with a source that exceeds that limit.
 	overflowRetryDelay = 10 * time.Second
-	// A merge that unconfirmed records hold up fetches forcedFetchCount of them from each source
-	// every forcedFetchInterval: 20 a second, as many as a member acknowledges without work.
-	forcedFetchCount    = 10
+	// A merge that unconfirmed records hold up fetches some from each source every
+	// forcedFetchInterval. The number doubles from minForcedCount to maxForcedCount.
+	minForcedCount      = 8
+	maxForcedCount      = 128
 	forcedFetchInterval = 500 * time.Millisecond
 )
 
@@ -94,15 +95,17 @@ func (j *merge) startForcedFetches() {
 	if j.cancelForceTimer != nil {
 		return
 	}
+	limit := minForcedCount
 	j.cancelForceTimer = env.Repeat(j.env, forcedFetchInterval, func() {
 		for slot := range (j.compared | j.overflowed).All() {
-			j.forceFetch(slot)
+			j.forceFetch(slot, limit)
 		}
+		limit = min(2*limit, maxForcedCount)
 	})
 }
 
-func (j *merge) forceFetch(slot int) {
-	blocking := j.listBlockingRecords(slot, forcedFetchCount)
+func (j *merge) forceFetch(slot, limit int) {
+	blocking := j.listBlockingRecords(slot, limit)
 	if len(blocking) == 0 || j.cancelFetches[slot] != nil {
 		return
 	}

@@ -30,6 +30,8 @@ type descent struct {
 	summaryCount uint64
 	// shouldFetch, if set, decides whether to fetch or skip an advertised record.
 	shouldFetch func(message.EntrySummary) bool
+	// onSummary, if set, runs after each valid summary, and may stop the session.
+	onSummary func()
 }
 
 // subtree is a prefix with the source's summary of it. The root has a zero summary.
@@ -73,10 +75,13 @@ func (p *session) requestSummary(target subtree) {
 	p.summaryCount++
 	p.send(c, request, replySize, func(reply message.Message) error {
 		summary, err := unwrapSummary(reply)
-		if err != nil {
-			return err
+		if err == nil {
+			err = p.handleSummary(target.prefix, summary)
 		}
-		return p.handleSummary(target.prefix, summary)
+		if err == nil && p.onSummary != nil {
+			p.onSummary()
+		}
+		return err
 	})
 }
 

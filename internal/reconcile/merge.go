@@ -32,8 +32,10 @@ type Merge struct {
 	// must have been final when the sources sent them.
 	AreSourcesFrozen bool
 	// Grace is the extra wait for running sources.
-	Grace           time.Duration
-	ProgressTimeout time.Duration
+	Grace time.Duration
+	// OnLargeDifference, if set, runs in place of onDone once more than FaultLimit sources differ in
+	// many records. Confirming each of those would take far longer than a copy.
+	OnLargeDifference func()
 	// ComputeRetryDelay returns the backoff after the given number of earlier failures of a source.
 	ComputeRetryDelay func(failureCount int) time.Duration
 }
@@ -51,7 +53,9 @@ type merge struct {
 	// requested are the sources that were asked. Those in compared have been compared completely,
 	// and those in running had GradeRunning then.
 	requested, compared, running ring.Slots
-	cancelGraceTimer             env.Cancel
+	// distant are the sources that differ in many records.
+	distant          ring.Slots
+	cancelGraceTimer env.Cancel
 }
 
 // Merge calls onDone once the store holds every record that options.Threshold sources held,
@@ -80,7 +84,7 @@ func (j *merge) requestSources(slots ring.Slots) {
 }
 
 func (j *merge) describeSession(slot int) Session {
-	return Session{Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix, ProgressTimeout: j.ProgressTimeout}
+	return Session{Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix}
 }
 
 func (j *merge) compareSource(slot, failureCount int) {
@@ -99,9 +103,20 @@ func (j *merge) compareSource(slot, failureCount int) {
 	})
 	if !j.WaitsForAll {
 		p.shouldFetch = func(entry message.EntrySummary) bool { return j.confirmRecord(slot, entry) }
+		p.onSummary = func() { j.checkDifference(slot, p) }
 	}
 	p.requestSummary(subtree{prefix: j.Prefix})
 	j.cancels[slot] = p.stop
+}
+
+func (j *merge) checkDifference(slot int, p *session) {
+	if p.isBulk || p.skippedCount+len(p.missing) > maxUrgentDeficit {
+		j.distant = j.distant.With(slot)
+	}
+	if j.OnLargeDifference != nil && j.distant.Count() > j.Sources.FaultLimit() {
+		j.stop()
+		j.OnLargeDifference()
+	}
 }
 
 func (j *merge) retrySource(slot, failureCount int) {

@@ -29,16 +29,21 @@ func (c *cluster) addGroup(records ...*record.Record) (sources []*peer, member *
 	return sources, c.addPeer(records...)
 }
 
-// mergeFrom returns the duration of a takeover from sources.
-func (p *peer) mergeFrom(sources []*peer) time.Duration {
-	config, isDone, startedAt := new(ring.Config), false, p.cluster.Now()
+func describeTakeover(sources []*peer) Merge {
+	config := new(ring.Config)
 	for _, source := range sources {
 		config.Members = append(config.Members, ring.Member{ID: source.contact.ID, Address: source.contact.Address})
 	}
-	p.Merge(Merge{
+	return Merge{
 		Sources: config, BuildScope: func() Scope { return takeoverScope }, Threshold: quorum, AreSourcesFrozen: true,
 		Grace: testGrace, ComputeRetryDelay: func(int) time.Duration { return time.Second },
-	}, func() { isDone = true })
+	}
+}
+
+// mergeFrom returns the duration of a takeover from sources.
+func (p *peer) mergeFrom(sources []*peer) time.Duration {
+	isDone, startedAt := false, p.cluster.Now()
+	p.Merge(describeTakeover(sources), func() { isDone = true })
 	require.True(p.cluster.t, p.cluster.RunUntil(10*time.Minute, func() bool { return isDone }))
 	require.Empty(p.cluster.t, p.sessions)
 	require.Empty(p.cluster.t, p.merges)
@@ -80,6 +85,20 @@ func TestLaggingMemberNeedsOneSession(t *testing.T) {
 	member.mergeFrom(sources)
 	requireHolds(t, member, records...)
 	require.Len(t, slices.DeleteFunc(sources, func(p *peer) bool { return p.requestCount == 0 }), 2)
+}
+
+func TestLargeDifferenceNeedsMoreThanFaultLimitSources(t *testing.T) {
+	for aheadCount, expected := range map[int]string{faultLimit: "done", faultLimit + 1: "large difference"} {
+		c, outcomes := newCluster(t), []string{}
+		sources, member := c.addGroup()
+		putIntoAll(sources[:aheadCount], signRecords(t, 100, 1, 10)...)
+		options := describeTakeover(sources)
+		options.OnLargeDifference = func() { outcomes = append(outcomes, "large difference") }
+		member.Merge(options, func() { outcomes = append(outcomes, "done") })
+		c.RunFor(time.Minute)
+		require.Equal(t, []string{expected}, outcomes)
+		require.Empty(t, member.sessions)
+	}
 }
 
 // Of the 43 members that acknowledged, 21 collude and hide the write. Of the 22 honest ones, up
@@ -140,14 +159,14 @@ func TestMergeRefutesEachKeySeparately(t *testing.T) {
 }
 
 // The source may be the one honest holder of saved writes, or a colluder.
-func TestIndispensableSourceSuppliesAtTheFreeRate(t *testing.T) {
+func TestIndispensableSourceSuppliesAtALimitedRate(t *testing.T) {
 	records := signRecords(t, maxUnconfirmedCount+200, 1, 0)
 	sources, member := newCluster(t).addGroup()
 	silencePeers(sources[quorum:])
 	sources[0].putRecords(records...)
 	duration := member.mergeFrom(sources)
 	requireHolds(t, member, records...)
-	require.InEpsilon(t, forcedFetchCount/forcedFetchInterval.Seconds(), float64(len(records))/duration.Seconds(), 0.1)
+	require.Less(t, float64(len(records))/duration.Seconds(), maxForcedCount/forcedFetchInterval.Seconds())
 }
 
 func TestSessionStoresOnlyWhatItsSupplierHolds(t *testing.T) {

@@ -73,13 +73,12 @@ func (s *Service) addSession(options Session, onDone func(Result)) *session {
 
 // watchProgress fails a slow session. What it has fetched is kept, so a slow source only delays.
 func (p *session) watchProgress() {
-	countProgress := func() uint64 { return p.countRecords(p.Prefix) + uint64(p.skippedCount) }
-	previousCount := countProgress()
+	previousCount := p.countRecords(p.Prefix)
 	p.cancelProgressTimer = env.Repeat(p.env, p.ProgressTimeout, func() {
-		if countProgress() < previousCount+minProgressCount {
+		if p.countRecords(p.Prefix) < previousCount+minProgressCount {
 			p.finish(rpc.ErrTimeout)
 		}
-		previousCount = countProgress()
+		previousCount = p.countRecords(p.Prefix)
 	})
 }
 
