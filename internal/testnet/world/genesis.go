@@ -27,6 +27,8 @@ const (
 	// stragglerTimeout limits the wait for the last members once every group has a quorum.
 	stragglerTimeout  = 30 * time.Second
 	setupPollInterval = 4 * time.Second
+	// assignmentTimeout is the time without a new slot after which a machine expects no more.
+	assignmentTimeout = 7 * time.Second
 )
 
 // countInitialPeers returns the numbers of peers with which a machine starts.
@@ -118,7 +120,11 @@ func (d *driver) assessGenesis() (isServing, isComplete bool, summary string) {
 			}
 		}
 	}
-	return 3*activeCount > 2*slotCount || d.shard.WorkerIndex() < 0, activeCount == slotCount, fmt.Sprintf(
+	if slotCount > d.genesisSlotCount {
+		d.genesisSlotCount, d.lastAssignedAt = slotCount, d.backend.Now()
+	}
+	isAssigned := d.backend.Now()-d.lastAssignedAt >= assignmentTimeout
+	return isAssigned && 3*activeCount > 2*slotCount || d.shard.WorkerIndex() < 0, activeCount == slotCount, fmt.Sprintf(
 		"%d peers registered, %d slots, %d active", len(registered), slotCount, activeCount)
 }
 

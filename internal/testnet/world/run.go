@@ -100,7 +100,10 @@ type driver struct {
 	// origin is the backend time at which the measurement starts. It is set with the warm-up.
 	origin     time.Duration
 	isFinished bool
-	err        error
+	// genesisSlotCount is the most slots that this machine has seen at genesis, first at lastAssignedAt.
+	genesisSlotCount int
+	lastAssignedAt   time.Duration
+	err              error
 
 	population
 	colluderState
