@@ -24,17 +24,25 @@ func (r *read) choosePath(target *route) {
 		return
 	}
 	r.policy.savesUpload, r.valueQuota = isBurst, 0
-	r.delegation.probeCount = max(min(r.countProbes(), target.anchors.Count()/max(target.reads.used, 1)), 1)
+	r.delegation.probeCount = max(min(countProbes(r.updateBurstSize()), target.anchors.Count()/max(target.reads.used, 1)), 1)
 }
 
-// countProbes returns how many peers a new call may ask at once to find a near one.
-func (c *Client) countProbes() int {
+// updateBurstSize returns the highest number of reads in progress since there were only a few.
+func (c *Client) updateBurstSize() int {
 	demand := c.reads.getDemand()
 	if demand <= burstThreshold {
 		c.burstSize = 1
 	}
 	c.burstSize = max(c.burstSize, demand)
-	return min(1+burstProbeCount/c.burstSize, maxProbeCount)
+	return c.burstSize
+}
+
+// countProbes returns how many peers each of callCount simultaneous calls may ask to find a near one.
+func countProbes(callCount int) int { return min(1+burstProbeCount/callCount, maxProbeCount) }
+
+// chooseWalkWidth returns the searchOptions.walkWidth of a new search. Reads of one group share theirs.
+func (c *Client) chooseWalkWidth() int {
+	return countProbes(min(c.updateBurstSize(), 1<<c.router.estimateDepth()))
 }
 
 // awaitBurstTurn runs onReady once the anchors of target have capacity for another read.

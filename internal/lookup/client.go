@@ -51,8 +51,7 @@ type Client struct {
 	cache         *versionCache
 	reads, writes semaphore
 	retryBudget   retryBudget
-	// burstSize is the highest number of reads in progress since there were only a few.
-	burstSize int
+	burstSize     int
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
@@ -100,7 +99,7 @@ func (c *Client) awaitRoute(key keyspace.Key, options searchOptions, onFound fun
 			cancel = c.env.After(computeBackoff(c.env, attempt+1), func() { runSearch(attempt + 1) })
 		})
 	}
-	options.walkWidth = c.countProbes()
+	options.walkWidth = c.chooseWalkWidth()
 	runSearch(0)
 	return func() { cancel() }
 }

@@ -125,7 +125,7 @@ func (c *call) locateConfigurations() time.Duration {
 		l.hasRefreshed = true
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
 		if isDoubtful {
-			options.walkWidth = c.countProbes()
+			options.walkWidth = c.chooseWalkWidth()
 			c.delegation.probesDueAt = now + walkAllowance
 		}
 		c.chargeRetries(cmp.Or(options.walkWidth, maxRefreshRequests))

@@ -96,16 +96,22 @@ func (r *Router) startSearch(key keyspace.Key, options searchOptions, onDone fun
 	}
 }
 
+// estimateDepth returns the usual length of a group's prefix.
+func (r *Router) estimateDepth() uint8 {
+	if len(r.table.routes) == 0 {
+		return r.network.GenesisDepth
+	}
+	return r.table.routes[0].config.Prefix.Length
+}
+
 // startIfUnblocked starts a waiting search, unless a running one will probably find its route.
 func (s *search) startIfUnblocked() {
 	if len(s.running) >= int(maxRunningSearches*usualContactRTT/(usualContactRTT+s.getQueueDelay()))+1 {
 		return
 	}
-	depth := s.network.GenesisDepth
+	depth := s.estimateDepth()
 	if s.baseline != nil {
 		depth = s.baseline.config.Prefix.Length
-	} else if routes := s.table.routes; len(routes) > 0 {
-		depth = routes[0].config.Prefix.Length
 	}
 	if slices.ContainsFunc(s.running, func(other *search) bool {
 		return other.key.Prefix(depth).Contains(s.key) && (s.isBackground || !other.isBackground)
