@@ -11,9 +11,9 @@ import (
 
 const (
 	// A delegation uses at most maxDelegates forwarders, one after the other, and sends probes at
-	// most maxProbeWaves times.
-	maxDelegates  = 3
-	maxProbeWaves = 4
+	// most maxProbeAttempts times.
+	maxDelegates     = 3
+	maxProbeAttempts = 4
 	// With at least minComparedProbes probes, a forwarder must have voted like another anchor.
 	minComparedProbes = 4
 	// progressTimeout is the time from a forwarder's own vote to its first batch, and
@@ -34,12 +34,12 @@ type response struct {
 // which knows the nearest reliable ones. Probes, which are direct queries to a few anchors, find
 // a near forwarder and verify the client's address to it. The zero delegation is inactive.
 type delegation struct {
-	// probeCount is the number of probes in a wave. It is zero once the phase is over.
-	probeCount, waveCount int
-	probed, delegates     ring.Slots
+	// probeCount is the number of probes in one attempt. It is zero once the phase is over.
+	probeCount, attemptCount int
+	probed, delegates        ring.Slots
 	// responses are in order of arrival.
 	responses []response
-	// probesDueAt is when the latest wave is overdue.
+	// probesDueAt is when the latest probes are overdue.
 	probesDueAt time.Duration
 	// current is the exchange with the latest forwarder, or nil.
 	current *exchange
@@ -66,7 +66,7 @@ func (d *delegation) findEarlyForwarder(config *ring.Config) int {
 // forgetProbes starts again in another configuration, unless a probe has found a member.
 func (d *delegation) forgetProbes() {
 	if len(d.responses) == 0 {
-		d.probed, d.probesDueAt, d.waveCount = 0, 0, 0
+		d.probed, d.probesDueAt, d.attemptCount = 0, 0, 0
 	}
 }
 
@@ -129,13 +129,13 @@ func (c *call) findDelegate() bool {
 		return true
 	}
 	anchors := c.rankForwarders(unused &^ d.probed)
-	if len(anchors) == 0 || d.waveCount == maxProbeWaves || c.window <= 0 {
+	if len(anchors) == 0 || d.attemptCount == maxProbeAttempts || c.window <= 0 {
 		return false
 	}
 	if !c.needsProbe(anchors[0]) {
 		return c.delegate(anchors[0], 1)
 	}
-	c.sendProbes(anchors[:min(len(anchors), max(d.probeCount, d.waveCount+1))])
+	c.sendProbes(anchors[:min(len(anchors), max(d.probeCount, d.attemptCount+1))])
 	return true
 }
 
@@ -155,13 +155,13 @@ func (c *call) isAnyPending(slots ring.Slots) bool {
 
 func (c *call) sendProbes(anchors []int) {
 	d := &c.delegation
-	d.waveCount++
+	d.attemptCount++
 	c.trace.emit(TraceQuery, identity.ID{}, "probe %d anchors", len(anchors))
 	for _, slot := range anchors {
 		d.probed, d.probesDueAt = d.probed.With(slot), max(d.probesDueAt, c.send(assignment{slot: slot}).dueAt)
 	}
 	if c.fastestReply == 0 {
-		d.probesDueAt += time.Duration(d.waveCount-1) * unknownTimeout
+		d.probesDueAt += time.Duration(d.attemptCount-1) * unknownTimeout
 	}
 	c.scheduleWake(d.probesDueAt)
 }

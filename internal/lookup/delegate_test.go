@@ -49,14 +49,14 @@ func TestDelegatedReadAsksLittleMoreThanQuorum(t *testing.T) {
 
 func TestForwarderAvoidsFailedMembers(t *testing.T) {
 	c, members, proof, saved := startHomeGroup(t)
-	liars, reader := members[54:], c.addReader(proof)
-	corrupt(liars, claimRecord(nil))
+	faulty, reader := members[54:], c.addReader(proof)
+	corrupt(faulty, claimRecord(nil))
 	query := &message.Read{QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize}, Key: saved.Key()}
 	var askedCounts []uint64
 	for range 4 {
 		reader.endpoint.Call(proof.Config().Contact(0), query, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
-		askedCounts = append(askedCounts, countSent(liars, "ballot"))
+		askedCounts = append(askedCounts, countSent(faulty, "ballot"))
 	}
 	require.NotZero(t, askedCounts[0])
 	require.Equal(t, askedCounts[2], askedCounts[3])

@@ -57,7 +57,7 @@ func (c *call) send(a assignment) *exchange {
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
 		receiver.forwardCount++
-		stats.owedCount += uint16(a.forward.Count())
+		stats.forwardingCount += uint16(a.forward.Count())
 	}
 	x.query = c.operation.buildQuery(header, x.dueAt)
 	if c.digest == (ring.Hash{}) {
@@ -223,7 +223,7 @@ func (x *exchange) hasForwarded() bool {
 func (x *exchange) close(err error) {
 	x.cancel.Stop()
 	x.setDueTime(0)
-	x.requested.stats[x.slot].owedCount -= uint16(x.forward.Count())
+	x.requested.stats[x.slot].forwardingCount -= uint16(x.forward.Count())
 	if errors.Is(err, rpc.ErrOverloaded) {
 		return
 	}

@@ -110,8 +110,8 @@ func (c *call) locateConfigurations() time.Duration {
 	}
 	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
 	// After a long absence, most saved routes have lost all their members.
-	isDoubtful := c.delegation.isActive() && c.target.isDoubtful(now)
-	if isDoubtful && c.delegation.current == nil {
+	isUnconfirmed := c.delegation.isActive() && c.target.isUnconfirmed(now)
+	if isUnconfirmed && c.delegation.current == nil {
 		staleAt = c.startedAt + unknownTimeout + 2*c.router.getQueueDelay()
 	} else if c.policy.savesUpload || c.delegation.isActive() {
 		staleAt += forwardDelay
@@ -124,7 +124,7 @@ func (c *call) locateConfigurations() time.Duration {
 	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
 		l.hasRefreshed = true
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
-		if isDoubtful {
+		if isUnconfirmed {
 			options.walkWidth = c.chooseWalkWidth()
 			c.delegation.probesDueAt = now + walkAllowance
 		}

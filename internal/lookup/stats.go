@@ -32,12 +32,14 @@ type memberStats struct {
 	failureCount, forwardFailureCount uint8
 	// hasForwarded is set if the member delivered the votes of its latest forwarded query.
 	hasForwarded bool
-	// owedCount is the number of members to which it is forwarding queries of this process.
-	owedCount uint16
+	// forwardingCount is the number of members to which it is forwarding queries of this process.
+	forwardingCount uint16
 }
 
 // getBacklog returns how long a new query waits behind the earlier ones that the member forwards.
-func (s *memberStats) getBacklog() time.Duration { return time.Duration(s.owedCount) * forwardCost }
+func (s *memberStats) getBacklog() time.Duration {
+	return time.Duration(s.forwardingCount) * forwardCost
+}
 
 // saveRTT copies the transport's estimate for a member, because routes outlive links.
 func (r *Router) saveRTT(to *route, slot int) {

@@ -43,7 +43,7 @@ func (r *route) inheritStats(previous *route) {
 	for slot := range min(len(r.stats), len(previous.stats)) {
 		if r.config.Members[slot] == previous.config.Members[slot] {
 			r.stats[slot] = previous.stats[slot]
-			r.stats[slot].owedCount = 0
+			r.stats[slot].forwardingCount = 0
 		}
 	}
 }
@@ -53,8 +53,10 @@ func (r *route) isConfirmedSince(start time.Duration) bool {
 	return r.confirmedAt != 0 && r.confirmedAt >= start
 }
 
-// isDoubtful reports whether the route comes from an earlier run, or has long been unconfirmed.
-func (r *route) isDoubtful(now time.Duration) bool { return !r.isConfirmedSince(now - staleRouteAge) }
+// isUnconfirmed reports whether the route comes from an earlier run, or has long been unconfirmed.
+func (r *route) isUnconfirmed(now time.Duration) bool {
+	return !r.isConfirmedSince(now - staleRouteAge)
+}
 
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.
 type table struct {

@@ -81,11 +81,11 @@ func (s *search) startWalk() {
 	w := &walk{search: s, closestLength: -1}
 	w.leads = []*lead{{commonLength: -1, peers: s.rankBootstrapPeers()}}
 	now, closest := s.env.Now(), s.chooseGroup()
-	if closest != nil && closest.isDoubtful(now) && s.baseline == nil {
+	if closest != nil && closest.isUnconfirmed(now) && s.baseline == nil {
 		w.addGroup(closest, s.getHopWidth())
 	}
 	if confirmed := s.table.findBest(func(group *route) int {
-		if group.isDoubtful(now) {
+		if group.isUnconfirmed(now) {
 			return -1
 		}
 		return s.countCommonBits(group)

@@ -14,14 +14,14 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// serveReferral makes peers the fastest, and answer every ReferralRequest with the result of lie.
-func serveReferral(peers []*testPeer, lie func(target keyspace.Prefix) *message.Referral) {
+// serveReferral makes peers the fastest, and answer every ReferralRequest with the result of buildReferral.
+func serveReferral(peers []*testPeer, buildReferral func(target keyspace.Prefix) *message.Referral) {
 	for _, p := range peers {
 		previous := p.intercept
 		p.delay = time.Millisecond
 		p.intercept = func(request *rpc.Request) bool {
 			if m, isRequest := request.Message.(*message.ReferralRequest); isRequest {
-				request.Reply(lie(m.Target))
+				request.Reply(buildReferral(m.Target))
 				return true
 			}
 			return previous != nil && previous(request)
@@ -43,7 +43,7 @@ func TestWalkFetchesOnlyTheLastRoute(t *testing.T) {
 }
 
 func TestReadSurvivesFalseReferrals(t *testing.T) {
-	lies := map[string]func(c *cluster, target keyspace.Prefix) *message.Referral{
+	referrals := map[string]func(c *cluster, target keyspace.Prefix) *message.Referral{
 		"empty":     func(*cluster, keyspace.Prefix) *message.Referral { return &message.Referral{} },
 		"own route": func(*cluster, keyspace.Prefix) *message.Referral { return &message.Referral{HasRoute: true} },
 		"no address": func(*cluster, keyspace.Prefix) *message.Referral {
@@ -57,7 +57,7 @@ func TestReadSurvivesFalseReferrals(t *testing.T) {
 			return referral
 		},
 	}
-	for name, lie := range lies {
+	for name, buildReferral := range referrals {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			proofs, groups := c.startRing(3)
@@ -65,7 +65,7 @@ func TestReadSurvivesFalseReferrals(t *testing.T) {
 			c.storeRecord(saved, slices.Concat(groups...))
 			for _, members := range groups {
 				corrupt(members[:1], claimRecord(nil))
-				serveReferral(members[:1], func(target keyspace.Prefix) *message.Referral { return lie(c, target) })
+				serveReferral(members[:1], func(target keyspace.Prefix) *message.Referral { return buildReferral(c, target) })
 			}
 			for _, start := range proofs {
 				c.requireRecord(c.addReader(start), saved)
