@@ -28,6 +28,8 @@ type descent struct {
 	// subtrees is a stack of the source's subtrees that have not been compared.
 	subtrees     []subtree
 	summaryCount uint64
+	// isFarBehind is set once the source is more than maxUrgentDeficit records ahead.
+	isFarBehind bool
 	// shouldFetch, if set, decides whether to fetch or skip an advertised record.
 	shouldFetch func(message.EntrySummary) bool
 	// onSummary, if set, runs after each valid summary, and may stop the session.
@@ -144,7 +146,9 @@ func (p *session) queueChildren(prefix keyspace.Prefix, summaries []message.Chil
 			p.subtrees = append(p.subtrees, subtree{children[index], summary})
 		}
 	}
-	p.isBulk = p.isBulk || sourceCount > p.countRecords(prefix)+maxUrgentDeficit
+	p.isFarBehind = p.isFarBehind || sourceCount > p.countRecords(prefix)+maxUrgentDeficit
+	// A session that may skip the records stays urgent until it has used maxUrgentSize.
+	p.isBulk = p.isBulk || p.isFarBehind && p.shouldFetch == nil
 	return nil
 }
 

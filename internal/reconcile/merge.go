@@ -19,6 +19,10 @@ const (
 	GradeRunning
 )
 
+// maxCheapConfirmations is the number of sources up to which it costs less to have each list a large
+// difference than to copy it.
+const maxCheapConfirmations = 8
+
 // Merge describes a merge of the state of enough members of one configuration.
 type Merge struct {
 	Sources    *ring.Config
@@ -110,10 +114,10 @@ func (j *merge) compareSource(slot, failureCount int) {
 }
 
 func (j *merge) checkDifference(slot int, p *session) {
-	if p.isBulk || p.skippedCount+len(p.missing) > maxUrgentDeficit {
+	if p.isBulk || p.isFarBehind || p.skippedCount+len(p.missing) > maxUrgentDeficit {
 		j.distant = j.distant.With(slot)
 	}
-	if j.OnLargeDifference != nil && j.distant.Count() > j.Sources.FaultLimit() {
+	if j.OnLargeDifference != nil && j.distant.Count() > max(j.Sources.FaultLimit(), maxCheapConfirmations) {
 		j.stop()
 		j.OnLargeDifference()
 	}
