@@ -96,7 +96,8 @@ func (r *read) awaitMemberTurn(target *route, onReady func()) {
 func (r *read) askAggregator() *hotKey {
 	hot, found := r.hotKeys.Get(r.key)
 	if !found {
-		hot = &hotKey{nonceQueue: r.newUpstreamQueue(r.key, message.TierLeaf, hotReadInterval)}
+		// The queue needs no interval, because findSharedRead spaces the reads.
+		hot = &hotKey{nonceQueue: r.newUpstreamQueue(r.key, message.TierLeaf, 0)}
 		r.hotKeys.Add(r.key, hot)
 	}
 	var nonce ring.Hash

@@ -13,7 +13,7 @@ import (
 
 // nonceQueue obtains attestations of one key for many nonces, with one batch per interval. Readers,
 // leaves and roots all use it. A batch covers every unanswered nonce, so it also replaces earlier
-// batches that are late, and failures do not raise the request rate.
+// batches that are late, and no request is ever repeated.
 type nonceQueue struct {
 	*Client
 	key      keyspace.Key

@@ -20,8 +20,10 @@ const (
 	aggregatorSampleCount = 2
 	// maxAggregatorDraws limits the draws for that sample.
 	maxAggregatorDraws = 16
-	// The first fastRetryCount failures in a row start the next batch at once.
+	// The first fastRetryCount failures in a row start the next batch at once, and later ones
+	// after slowRetryDelay.
 	fastRetryCount = 4
+	slowRetryDelay = 400 * time.Millisecond
 )
 
 // tierGroupCounts holds the number of groups whose anchors form each tier. One root feeds about
@@ -103,7 +105,7 @@ func (u *upstream) listGroups(home keyspace.Prefix) (groups []*route) {
 			if len(groups) == 0 && found != nil {
 				u.scheduleBatch(0)
 			} else if len(groups) == 0 {
-				u.scheduleBatch(u.interval)
+				u.scheduleBatch(slowRetryDelay)
 			}
 		})
 	}
@@ -126,6 +128,6 @@ func (u *upstream) replaceAggregator(id identity.ID) {
 	if u.failureCount++; u.failureCount <= fastRetryCount {
 		u.scheduleBatch(0)
 	} else {
-		u.scheduleBatch(env.AddJitter(u.env, u.interval))
+		u.scheduleBatch(env.AddJitter(u.env, slowRetryDelay))
 	}
 }
