@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A walk gives way to a search with proofs after maxWalkStalls timeouts or maxWalkRequests requests.
+	// A walk falls back to a search with proofs after maxWalkStalls timeouts or maxWalkRequests requests.
 	maxWalkStalls   = 6
 	maxWalkRequests = 24
 	// maxHopWidth limits the peers that a walk asks at once before its last hop.
@@ -31,8 +31,8 @@ const (
 	nearRTT = 50 * time.Millisecond
 )
 
-// lead is a list of peers that a walk can ask: bootstrap peers, or members of one group.
-type lead struct {
+// peerList holds peers that a walk can ask: bootstrap peers, or members of one group.
+type peerList struct {
 	// commonLength is the number of bits that the group shares with the key, or -1.
 	commonLength int
 	// isOwner says that the group is believed to hold the key.
@@ -51,14 +51,14 @@ type lead struct {
 // referral costs a timeout.
 type walk struct {
 	*search
-	leads []*lead
+	lists []*peerList
 	// sources are the peers that have offered the route and were not yet asked for it.
 	sources []ring.Contact
-	// closestLength is the commonLength of the lead that was asked last.
-	closestLength           int
-	sentCount, stallCount   int
-	outstandingCount        int
-	isFetching, hasGivenWay bool
+	// closestLength is the commonLength of the list that was asked last.
+	closestLength             int
+	sentCount, stallCount     int
+	outstandingCount          int
+	isFetching, hasFallenBack bool
 }
 
 func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
@@ -79,7 +79,7 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 
 func (s *search) startWalk() {
 	w := &walk{search: s, closestLength: -1}
-	w.leads = []*lead{{commonLength: -1, peers: s.rankBootstrapPeers()}}
+	w.lists = []*peerList{{commonLength: -1, peers: s.rankBootstrapPeers()}}
 	now, closest := s.env.Now(), s.chooseGroup()
 	if closest != nil && closest.isUnconfirmed(now) && s.baseline == nil {
 		w.addGroup(closest, s.getHopWidth())
@@ -95,19 +95,19 @@ func (s *search) startWalk() {
 	w.askNextPeers()
 }
 
-// addGroup adds a lead to at most peerCount members of group.
+// addGroup adds a list of at most peerCount members of group.
 func (w *walk) addGroup(group *route, peerCount int) {
 	peers := w.rankUnasked(group)
-	w.leads = append(w.leads, &lead{commonLength: w.countCommonBits(group), group: group, peers: peers[:min(len(peers), peerCount)]})
+	w.lists = append(w.lists, &peerList{commonLength: w.countCommonBits(group), group: group, peers: peers[:min(len(peers), peerCount)]})
 }
 
 // getHopWidth returns the number of peers that a walk asks at once before its last hop.
 func (s *search) getHopWidth() int { return min((s.walkWidth+1)/2, maxHopWidth) }
 
-// chooseLead returns the closest lead, or nil. Each request lowers the priority of a lead.
-func (w *walk) chooseLead() (best *lead) {
-	computeScore := func(l *lead) int { return l.commonLength - l.askedCount }
-	for _, l := range w.leads {
+// chooseList returns the closest list, or nil. Each request lowers the priority of a list.
+func (w *walk) chooseList() (best *peerList) {
+	computeScore := func(l *peerList) int { return l.commonLength - l.askedCount }
+	for _, l := range w.lists {
 		if l.askedCount < len(l.peers) && (best == nil || computeScore(l) > computeScore(best)) {
 			best = l
 		}
@@ -115,15 +115,15 @@ func (w *walk) chooseLead() (best *lead) {
 	return best
 }
 
-// askNextPeers sends one wave of requests, or ends the walk.
+// askNextPeers sends the next requests, or ends the walk.
 func (w *walk) askNextPeers() {
-	l := w.chooseLead()
+	l := w.chooseList()
 	if l == nil && w.outstandingCount > 0 && w.stallCount < maxWalkStalls/2 {
 		w.awaitReplies(walkTimeout)
 		return
 	}
 	if l == nil || w.stallCount >= maxWalkStalls || w.sentCount >= maxWalkRequests {
-		w.giveWay()
+		w.fallBack()
 		return
 	}
 	width, timeout := w.walkWidth, walkTimeout
@@ -150,7 +150,7 @@ func (w *walk) askNextPeers() {
 	}
 }
 
-func (l *lead) takePeers(count int) []int {
+func (l *peerList) takePeers(count int) []int {
 	taken := l.peers[l.askedCount:min(l.askedCount+count, len(l.peers))]
 	l.askedCount += len(taken)
 	return taken
@@ -169,7 +169,7 @@ func (r *Router) rankBootstrapPeers() []int {
 
 // askBootstrapPeers discovers several bootstrap peers and asks the first count that answer. The
 // walks of a burst skip some, so that they do not all load one peer.
-func (w *walk) askBootstrapPeers(l *lead, count int) {
+func (w *walk) askBootstrapPeers(l *peerList, count int) {
 	peers, skipCount := l.takePeers(discoveryCount), 0
 	if count < maxHopWidth {
 		skipCount = w.env.Random().IntN((len(peers) + 1) / 2)
@@ -178,7 +178,7 @@ func (w *walk) askBootstrapPeers(l *lead, count int) {
 		w.outstandingCount++
 		w.identifyBootstrap(index, w.trace, func(err error) {
 			w.outstandingCount--
-			if err != nil || w.isDone || w.hasGivenWay || w.closestLength >= 0 {
+			if err != nil || w.isDone || w.hasFallenBack || w.closestLength >= 0 {
 				return
 			}
 			if skipCount--; skipCount < 0 && -skipCount <= count {
@@ -188,10 +188,10 @@ func (w *walk) askBootstrapPeers(l *lead, count int) {
 	}
 }
 
-// giveWay ends the walk, and continues its search with proofs.
-func (w *walk) giveWay() {
-	if !w.hasGivenWay {
-		w.hasGivenWay = true
+// fallBack ends the walk, and continues its search with proofs.
+func (w *walk) fallBack() {
+	if !w.hasFallenBack {
+		w.hasFallenBack = true
 		w.startFirstHop()
 	}
 }
@@ -218,7 +218,7 @@ func (w *walk) takeNextStep() {
 	}
 }
 
-func (w *walk) askPeer(l *lead, peer int) {
+func (w *walk) askPeer(l *peerList, peer int) {
 	if l.group == nil {
 		w.requestReferral(ring.Contact{ID: l.anchors[peer].ID, Address: l.anchors[peer].Address}, func(bool) {}, l)
 		return
@@ -230,7 +230,7 @@ func (w *walk) askPeer(l *lead, peer int) {
 }
 
 // requestReferral asks a peer of l, and tells onOutcome whether its answer was progress.
-func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bool), l *lead) {
+func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bool), l *peerList) {
 	w.trace.emit(TraceRoute, contact.ID, "request referral from %s", contact.Address)
 	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), AnchorCount: uint8(max(w.walkWidth+spareAnchorCount, minAnchorCount))}
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true}
@@ -245,24 +245,24 @@ func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bo
 		}
 		w.outstandingCount--
 		onOutcome(err == nil && (referral.HasRoute || int(referral.Prefix.CommonLength(request.Target)) > l.commonLength))
-		if err == nil && !w.isDone && !w.hasGivenWay {
+		if err == nil && !w.isDone && !w.hasFallenBack {
 			w.addReferral(contact, referral)
 		}
 	})
 }
 
 func (w *walk) addReferral(from ring.Contact, referral *message.Referral) {
-	added := &lead{
+	added := &peerList{
 		commonLength: int(referral.Prefix.CommonLength(w.key.Prefix(ring.MaxDepth))), isOwner: referral.Prefix.Contains(w.key),
 		anchors: referral.Anchors,
 	}
 	for index, anchor := range referral.Anchors {
-		isNew := !slices.ContainsFunc(w.leads, func(l *lead) bool { return slices.Contains(l.anchors, anchor) })
+		isNew := !slices.ContainsFunc(w.lists, func(l *peerList) bool { return slices.Contains(l.anchors, anchor) })
 		if isNew && rpc.IsInScope(from.Address.Addr(), anchor.Address.Addr()) {
 			added.peers = append(added.peers, index)
 		}
 	}
-	w.leads = append(w.leads, added)
+	w.lists = append(w.lists, added)
 	if referral.HasRoute {
 		w.sources = append(w.sources, from)
 	}
@@ -283,12 +283,12 @@ func (w *walk) fetchRoute() {
 	w.fetch(source, w.key, nil, func(found *route, err error) {
 		switch {
 		case w.baseline != nil && !w.isDone && (found == w.baseline || errors.Is(err, errNoBetterRoute)):
-			w.giveWay()
+			w.fallBack()
 		case err == nil && found.config.Prefix.Contains(w.key):
 			if slot := found.config.FindSlot(source.ID); slot >= 0 {
 				found.stats[slot].hasForwarded = true
 			}
-		case !w.isDone && !w.hasGivenWay && w.sentCount == requestNumber:
+		case !w.isDone && !w.hasFallenBack && w.sentCount == requestNumber:
 			w.takeNextStep()
 		}
 	})
