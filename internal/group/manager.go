@@ -114,6 +114,7 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, g.handleInvitation)
 	rpc.Handle(mux, g.handleLearnerStatus)
 	rpc.Handle(mux, g.handleOrderRequest)
+	rpc.Handle(mux, g.handleOrderReply)
 	rpc.Handle(mux, g.handleRecoveryStatusRequest)
 	rpc.Handle(mux, g.handleAlarm)
 	rpc.Handle(mux, g.detector.handleDeparture)

@@ -10,6 +10,12 @@ import (
 // applyOrder handles a recovery that is ordered and not yet proven. The peer promises in each
 // predecessor where it holds a slot, also one that it has not heard of before.
 func (g *Manager) applyOrder(successor *view) {
+	for _, m := range g.memberships {
+		// The operator repeats an order that the upper half has missed to the stalled lower half.
+		if m.yielded != nil && m.stalled && !successor.succeeds(m.view) && successor.succeeds(m.yielded.predecessors[0]) {
+			g.notifyOne(m.yielded.config, m.yielded.config.AllSlots(), successor)
+		}
+	}
 	for _, predecessor := range successor.predecessors {
 		m := g.join(predecessor)
 		// An equally new order is the operator's rival to the arbiter's. The next plan must cover both.

@@ -238,8 +238,13 @@ func (m *membership) requestOrder(request *ring.RecoveryRequest) {
 		member := arbiter.Config().Contact(m.pickSlot(arbiter.Config().AllSlots()))
 		options := rpc.CallOptions{Timeout: callTimeout}
 		rpc.Call(m.transport, member, &message.OrderRequest{RecoveryRequest: *request}, options, func(reply *message.OrderReply, err error) {
-			if err == nil && !m.dropped {
-				m.acceptOrder(reply.Order)
+			if err != nil || m.dropped {
+				return
+			}
+			m.acceptOrder(reply.Order)
+			if reply.Order != nil && m.yielded != nil {
+				// The order may be for the upper half, which stopped asking when it learned its yield.
+				m.transport.Send(m.yielded.config.Contact(m.pickSlot(m.yielded.config.AllSlots())), reply)
 			}
 		})
 	})
@@ -252,6 +257,15 @@ func (m *membership) acceptOrder(order *ring.OrderProof) {
 	}
 	if plan := m.findRecoveryPlan(order.Arbiter.Config().Order.SuccessorHash); plan != nil && order.Verify(m.network, plan.Config) == nil {
 		m.learn(&message.Description{Succession: *plan, Order: order})
+	}
+}
+
+// handleOrderReply accepts an order that the lower half has passed on.
+func (g *Manager) handleOrderReply(_ *rpc.Request, reply *message.OrderReply) {
+	for _, m := range slices.Clone(g.memberships) {
+		if !m.dropped && m.awaitsMerge() && m.ordered == nil {
+			m.acceptOrder(reply.Order)
+		}
 	}
 }
 

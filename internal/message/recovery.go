@@ -31,7 +31,8 @@ type OrderRequest struct {
 	ring.RecoveryRequest
 }
 
-// OrderReply answers OrderRequest with the arbiter's latest order for that range, or nil.
+// OrderReply answers OrderRequest with the arbiter's latest order for that range, or nil. A lower
+// half passes it on, one-way, to an upper half that has yielded.
 type OrderReply struct {
 	Order *ring.OrderProof
 }

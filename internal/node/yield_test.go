@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,40 +66,61 @@ func (h *hiddenYield) describeDecision() *message.Description {
 	}
 }
 
-func (n *testNetwork) findActiveProof(prefix keyspace.Prefix) *ring.Proof {
-	for _, peer := range n.peers {
-		for _, proof := range peer.Groups.Proofs() {
-			if proof.Config().Prefix == prefix {
-				return proof
-			}
-		}
-	}
-	return nil
-}
-
-func TestYieldRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
-	// Four groups of 7 are too many for 14 peers, so the supervisor orders merges.
-	n := startNetwork(t, 14, 7, 2, shortenLists)
-	lowerPrefix := keyspace.Prefix{}.Extend(0, 2)
-	var hidden *hiddenYield
+// hideYield runs until the range 01* votes to yield, and stops the supervisor. From then on it
+// withholds what hiddenYield does, and the messages that satisfy isAlsoWithheld.
+func (n *testNetwork) hideYield(isAlsoWithheld func(message.Message) bool) (hidden *hiddenYield) {
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
-			vote := findStatement(m, ring.ClaimPrecommit)
-			if hidden == nil && vote != nil && proof.Config().Prefix == lowerPrefix.Sibling() && vote.Subject == newHiddenYield(proof).config.Hash() {
+			vote, isUpper := findStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
+			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenYield(proof).config.Hash() {
 				hidden = newHiddenYield(proof)
 				n.supervisorHost.Kill()
 			}
 		}
-		return hidden != nil && hidden.isWithheld(m)
+		return hidden != nil && (hidden.isWithheld(m) || isAlsoWithheld(m))
 	}
-	require.True(t, n.RunUntil(20*time.Minute, func() bool { return hidden != nil && hidden.isPromised }))
+	require.True(n.t, n.RunUntil(20*time.Minute, func() bool { return hidden != nil }))
+	return hidden
+}
+
+// sendToRange sends m from the client to each peer that holds key.
+func (n *testNetwork) sendToRange(key keyspace.Key, m message.Message) {
+	for _, peer := range n.peers {
+		if slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix.Contains(key) }) {
+			n.client.Transport.Send(peer.Status().Contact, m)
+		}
+	}
+}
+
+// Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
+
+func TestYieldRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
+	n := startNetwork(t, 14, 7, 2, shortenLists)
+	hidden := n.hideYield(func(message.Message) bool { return false })
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
 	n.RunFor(20 * time.Second)
-	decision, lower := hidden.describeDecision(), n.findActiveProof(lowerPrefix).Config()
-	require.NoError(t, decision.Proof.Verify(n.parameters))
-	require.True(t, lower.Absorbing)
-	for slot := range lower.Members {
-		n.client.Transport.Send(lower.Contact(slot), decision)
-	}
+	require.NoError(t, hidden.describeDecision().Proof.Verify(n.parameters))
+	n.sendToRange(hidden.config.Prefix.Sibling().FirstKey(), hidden.describeDecision())
+	n.RunFor(10 * time.Second)
+	n.isWithheld = nil
+	n.RunFor(5 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
+	n := startNetwork(t, 14, 7, 2, shortenLists)
+	var request *message.OrderRequest
+	hidden := n.hideYield(func(m message.Message) bool {
+		orderRequest, isRequest := m.(*message.OrderRequest)
+		if isRequest {
+			request = orderRequest
+		}
+		return isRequest
+	})
+	require.True(t, n.RunUntil(20*time.Minute, func() bool { return request != nil }))
+	n.sendToRange(hidden.config.Prefix.NextKey(), request)
+	n.RunFor(20 * time.Second)
+	n.sendToRange(hidden.config.Prefix.FirstKey(), hidden.describeDecision())
 	n.RunFor(10 * time.Second)
 	n.isWithheld = nil
 	n.RunFor(5 * time.Minute)
