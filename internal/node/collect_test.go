@@ -26,7 +26,7 @@ func (w withholder) Send(to ring.Contact, m message.Message) {
 }
 
 func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	if w.network.isWithheld != nil && w.network.isWithheld(w.peer, m) {
+	if n := w.network; n.isWithheld != nil && n.isWithheld(w.peer, m) || n.isCallDropped != nil && n.isCallDropped(w.peer, to, m) {
 		return func() {}
 	}
 	return w.Transport.Call(to, m, options, onReply)

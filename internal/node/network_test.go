@@ -46,6 +46,8 @@ type testNetwork struct {
 	writeCount int
 	// isWithheld, if set, selects the one-way messages that a peer does not send.
 	isWithheld func(*testPeer, message.Message) bool
+	// isCallDropped, if set, selects requests by their receiver. They get no reply.
+	isCallDropped func(*testPeer, ring.Contact, message.Message) bool
 }
 
 type testPeer struct {
