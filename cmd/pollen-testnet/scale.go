@@ -13,9 +13,9 @@ type scaleCommand struct {
 	Uniform     bool          `help:"Read uniform keys, instead of the scenario's distribution."`
 	Clients     int           `default:"32" help:"Long-running peers that read at the scenario's rate."`
 	Warmup      time.Duration `default:"30m" help:"Their time before the measurement."`
-	Duration    time.Duration `default:"30m" help:"Their measured time."`
-	Logins      int           `default:"50" help:"New peers that read load.login_lookups keys at once."`
-	ColdClients int           `default:"1000" help:"New clients that read one key, with and without saved routes."`
+	Duration    time.Duration `default:"15m" help:"Their measured time."`
+	Logins      int           `default:"30" help:"New peers that read load.login_lookups keys at once."`
+	ColdClients int           `default:"500" help:"New clients that read one key, with and without saved routes."`
 	Seed        *uint64       `placeholder:"S" help:"Random seed, instead of the scenario's."`
 }
 
