@@ -1,5 +1,7 @@
 # Read path: direct, forwarded or both
 
+[Delegation](delegation.md) has since replaced the forwarded reads, leaders and pacing of this entry.
+
 ## Problem
 
 A read needs 43 authenticated votes, about 40 of the 64 members are behind NAT, and colluders are reachable and
