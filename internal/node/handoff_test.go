@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -59,4 +60,20 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 			require.Equal(t, test.isExpectedReady, current.Ready)
 		})
 	}
+}
+
+func TestMemberThatPushedItsDigestIsFrozenAfterACrash(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	members, hasPushed := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		_, isDigest := m.(*message.FrozenDigest)
+		hasPushed = hasPushed || isDigest && peer == members[1]
+		return false
+	}
+	members[0].Leave()
+	require.True(t, n.RunUntil(time.Minute, func() bool { return hasPushed }))
+	crashPeers(members[1:2])
+	n.restartPeers(members[1:2])
+	require.True(t, slices.ContainsFunc(members[1].Groups.Statuses(), func(status group.Status) bool { return status.Frozen }))
 }
