@@ -110,3 +110,5 @@ We made four more two-round runs to diagnose it, and one failed in the same way,
 second, that was the fault that kills f members with the supervisor down, directly after the pause. The group then had 6 usable votes of 10, with a quorum
 of 7, for over 30 s, and healed afterwards. So a fourth member was not voting. An unverified explanation: a handoff that the pause caused was still running, and
 its new member could not become ready with only 6 sources left. The cause is not established, and neither the code nor the test was changed.
+
+The cause was found later: see "A late member could not complete the quorum" in [Reconfiguration](reconfiguration.md).

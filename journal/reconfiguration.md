@@ -93,7 +93,7 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
   more than n/8 new addresses, all did.
 - **A saturated machine does not recover.** Two networks of 2,000 processes in a storm, and a linter, shared 32 cores. Latency passed the
   probe timeouts, success fell to 0% and stayed there for 5 minutes, until we stopped the runs. The same happens with 2,000 processes on 8
-  cores. Peers have no signal for their own lack of CPU, so they suspect each other and add load. This is open.
+  cores. Peers have no signal for their own lack of CPU, so they suspect each other and add load. See [Overload](overload.md).
 
 ## Found by an independent review
 
@@ -102,5 +102,57 @@ None of the three broke safety; each left a range stalled for good (3 deadlock c
   comes from the epoch.
 - A recovery order replayed after its handoff had completed sealed a healthy group for 3 minutes.
 - An order that nobody fetched before a slow handoff ended blocked the next epoch's recovery. Members now inherit such plans.
-- Left open: a yield that only colluders have seen, shown to the lower half after the upper half was recovered and before the
+- Fixed later, see below: a yield that only colluders have seen, shown to the lower half after the upper half was recovered and before the
   lower half has heard of that, stalls the lower half's writes until an operator reopens the range.
+
+## A late member could not complete the quorum
+
+The promise check failed P6 in two of five runs, with 6 usable votes of 7 after f crashes. A random search on virtual time with the same
+faults failed in 24 of 200 seeds, and a real run with debug logs showed the first of these causes.
+
+| Cause | Change | Seeds with a read unavailable |
+|---|---|---|
+| A member that missed the handoff needed a quorum of ready members. After f crashes, quorum − 1 are left | It needs f + 1: one honest ready member holds the predecessors' state | 11 of 120, for 5 s |
+| Nobody told a member about its slot after the activation, if its one request for the description went to a crashed peer | Members notify those that are not ready, for 60 s | 6 of 120, for 10 s |
+
+The remaining seeds that we read waited for a copy from a crashed source, which ends by a timeout. With both changes one of five real runs still
+failed, although the group healed in 15 s: three reads held 6 votes of the old epoch, never asked those voters again, and ignored the
+route that their own process had learned. With that fixed, 8 of 8 two-round runs passed.
+
+## Finding a storm in one timeout
+
+Anchors noticed silence after 30 s, then swept, then reported, and only then did the others probe. Three probe timeouts in a row made the
+first decision take 39 s after a 20% loss. Now an overdue probe widens to 8 members and then to all, and an unsigned alarm starts
+everybody's sweep at once. A colluder's alarm costs each member three pings in 20 s. All figures are simulated, one seed each.
+
+| | Before | After |
+|---|---|---|
+| Recovery of a group that lost 23 of 64, until it is active | 62 s | 28 s |
+| `storm_instant`, 512 peers: first decisions after the loss | 38 to 58 s | 19 to 31 s |
+| The same: every group has been full (limit 210 s) | 220 s | 120 s |
+
+Faster detection exposed three more delays. A group decided on the first three vacancies, a second before the other 13 were reported; it
+now waits for the sweep. Learners copied from crashed members; they now prefer those that have just sent something. A candidate that had
+already crashed waited out the batch interval; it is now probed and replaced at once. In the reference scenario pings are 1.2% of the datagrams.
+
+## The race between a merge and a recovery
+
+| Option | Verdict |
+|---|---|
+| The lower half abandons a merge once it sees the upper half's recovery | By reading, the decided merge can outrank that recovery, whose members would then drop it |
+| A member that is locked on a yield refuses a recovery of its half alone | Safe, but a crash between lock and decision would leave no way to recover |
+| Members that signed no recovery confirm the yield, and the merge needs a quorum of them | Chosen. Without the quorum, the arbiter already chooses between the two recoveries |
+
+We guessed that the last needed no new path for liveness. A campaign seed showed otherwise: the arbiter had ordered the upper half's
+recovery, the upper half learned its yield and stopped asking, and the parent's recovery could not follow that order. The lower half now
+passes the order on.
+
+A test in which all 20 anchors withhold had passed by luck: they are consecutive proposers, and a locked value waited for an honest one.
+A lock from the previous round is now prevoted at once.
+
+## Upload in a gradual storm
+
+`storm_gradual` allows twice the normal upload. With 256 simulated peers it is 3.0 times, and 905 MB of about 1,500 MB are the records
+that replacements copy. 20% of 64 members in 600 s, at 10 MB each, are 3.5 kB/s per peer, and normal upload is 3.5 kB/s: the copies
+alone reach the limit. Batches of 120 s instead of 60 s would save about 0.5 kB/s (an estimate), and would break the 3-minute refill.
+We left the batch interval as it is.

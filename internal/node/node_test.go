@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func shortenLists(timing *ring.Timing) {
@@ -202,4 +203,22 @@ func TestLateMemberCompletesTheQuorumAfterFaultLimitCrashes(t *testing.T) {
 	}
 	n.RunFor(20 * time.Second)
 	n.requireAllSaved()
+}
+
+func TestReadWithoutAQuorumMovesToTheRouteThatItsRouterLearns(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	crashPeers(members[:3])
+	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if sender != members[3].host || packet.To != n.makeAddress(1) {
+			n.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	var result *lookup.GetResult
+	n.client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{Timeout: 3 * time.Minute}, func(r lookup.GetResult) { result = &r })
+	n.waitUntilHealthy(2 * time.Minute)
+	n.client.Router.Add(members[4].Groups.Proofs()[0])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return result != nil }))
+	require.NoError(t, result.Err)
 }
