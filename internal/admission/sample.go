@@ -50,6 +50,10 @@ func (r *Registry) SampleHelpers(count int, random *rand.Rand, now time.Duration
 		if entry == nil || !entry.IsLive(now) || entry.isSilent || !entry.IsDirect() {
 			continue
 		}
+		if entry.Contact.IsTranslated && attempt < count*attemptsPerHelper/2 {
+			// Each peer that it helps costs its router a mapping, so others go first.
+			continue
+		}
 		if !slices.ContainsFunc(helpers, func(helper ring.Contact) bool { return helper.ID == entry.Contact.ID }) {
 			helpers = append(helpers, entry.Contact)
 		}

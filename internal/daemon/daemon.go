@@ -41,6 +41,8 @@ type Options struct {
 	Clock         eventloop.Clock
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
+	// IsLocalAddress replaces the list of interfaces for a daemon with a Socket. It may be nil.
+	IsLocalAddress func(address netip.Addr) bool
 	// MapPort asks the home router to forward the port of a peer, if the network is public.
 	MapPort bool
 	// UploadLimit is in bytes per second. Zero selects the transport's default.
@@ -78,7 +80,10 @@ func (d *Daemon) start(options Options) (err error) {
 	nodeOptions := node.Options{
 		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
 		Network: d.network, Key: key, Store: d.store, Routes: append(cache.load(), options.Routes...),
-		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress,
+		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress,
+	}
+	if options.Socket == nil {
+		nodeOptions.IsLocalAddress = isInterfaceAddress
 	}
 	if d.address.Addr().IsLoopback() && !options.ClientOnly {
 		nodeOptions.PublicAddress = cmp.Or(options.PublicAddress, d.address)

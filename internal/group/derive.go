@@ -45,7 +45,8 @@ type assignment struct {
 func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: map[identity.ID]bool{}}
 	for _, move := range proposal.Moves {
-		a.next.Members[move.Slot].Address = move.Address
+		member := &a.next.Members[move.Slot]
+		member.Address, member.IsTranslated = move.Address, move.IsTranslated
 	}
 	if list == nil {
 		a.unfilled = proposal.Vacant
@@ -150,5 +151,5 @@ func (a *assignment) take(index int) (ring.Member, bool) {
 	}
 	a.excluded[candidate.ID] = true
 	a.chosen = append(a.chosen, uint16(index))
-	return ring.Member{ID: candidate.ID, Address: candidate.Address}, true
+	return candidate.ToMember(), true
 }

@@ -52,19 +52,20 @@ func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []ui
 // publishReport pushes the member's view if it differs from the last report, or from what the
 // configuration already implies.
 func (m *membership) publishReport() {
-	address := m.config.Members[m.slot].Address
-	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Address: address}}
+	self := m.config.Members[m.slot]
+	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Address: self.Address, IsTranslated: self.IsTranslated}}
 	if held := m.pool.get(ring.ClaimReport, m.slot); held != nil {
 		previous = held
 	}
 	if contact, determined := m.getContact(); determined {
-		address = contact.Address
+		self = contact.ToMember()
 	}
 	report := &ring.Report{
 		Suspects:         m.detector.listSuspects(m.config),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
 		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
-		Address:          address,
+		Address:          self.Address,
+		IsTranslated:     self.IsTranslated,
 		Stall:            m.stall,
 	}
 	hash := report.Hash()

@@ -36,6 +36,9 @@ func (c *call) rankForwarders(slots ring.Slots) []int {
 		if !stats.hasForwarded {
 			penalty += untestedPenalty
 		}
+		if !t.reachable.Has(slot) {
+			penalty += undeliveredPenalty
+		}
 		if !useful.Has(slot) {
 			penalty += reusePenalty
 		}
@@ -48,7 +51,7 @@ func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) 
 	if indirect == 0 {
 		return nil
 	}
-	anchors, fanout := c.rankForwarders(c.target.anchors), c.policy.fanout
+	anchors, fanout := c.rankForwarders(c.target.config.Anchors()), c.policy.fanout
 	if c.round > 0 && indirect.Count() <= probeCount {
 		// Probes test forwarders as well as members.
 		fanout = 1

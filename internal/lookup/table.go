@@ -15,8 +15,9 @@ const maxRetiredRoutes = 16
 
 // route is a proven configuration and what the local process has observed of its members.
 type route struct {
-	proof              *ring.Proof
-	config             *ring.Config
+	proof  *ring.Proof
+	config *ring.Config
+	// reachable and anchors hold frontends only. The other anchors forward when those fail.
 	reachable, anchors ring.Slots
 	stats              []memberStats
 	// confirmedAt is when the route was last seen to be current, or zero.
@@ -33,7 +34,7 @@ type route struct {
 func newRoute(proof *ring.Proof) *route {
 	config := proof.Config()
 	return &route{
-		proof: proof, config: config, reachable: config.Reachable(), anchors: config.Anchors(),
+		proof: proof, config: config, reachable: config.Frontends(), anchors: config.Anchors() & config.Frontends(),
 		stats: make([]memberStats, config.Size()),
 	}
 }

@@ -90,8 +90,9 @@ type Proposal struct {
 
 // Move is a new address that a member reported for itself.
 type Move struct {
-	Slot    uint8
-	Address netip.AddrPort
+	Slot         uint8
+	Address      netip.AddrPort
+	IsTranslated bool
 }
 
 // Code implements wire.Value.
@@ -102,7 +103,7 @@ func (m *Proposal) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &m.Skipped, ring.MaxCandidates, wire.Uint[uint16])
 	wire.SliceFunc(c, &m.Moves, ring.MaxGroupSize, func(c *wire.Codec, move *Move) {
 		wire.Uint(c, &move.Slot)
-		c.Address(&move.Address)
+		c.FlaggedAddress(&move.Address, &move.IsTranslated)
 	})
 }
 

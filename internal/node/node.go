@@ -37,6 +37,8 @@ type Options struct {
 	UploadLimit int
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
+	// IsLocalAddress reports whether an interface of the host has address. Nil accepts all.
+	IsLocalAddress func(address netip.Addr) bool
 	// WrapTransport, if set, decorates the transport that the state machines use.
 	WrapTransport func(rpc.Transport) rpc.Transport
 }
@@ -119,8 +121,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.Client.ServeAggregation(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
 	n.enrollment = enroll.New(e, messenger, mux, network, enroll.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
 	n.monitor = reach.New(e, messenger, mux, reach.Options{
-		PublicAddress: options.PublicAddress,
-		IsTunnelled:   n.tunnel.IsActive,
+		PublicAddress:  options.PublicAddress,
+		IsLocalAddress: options.IsLocalAddress,
+		IsTunnelled:    n.tunnel.IsActive,
 		FindHelpers: func(count int) []ring.Contact {
 			helpers := append(n.Router.SampleContacts(count), n.enrollment.Helpers()...)
 			helpers = append(helpers, network.Supervisor)

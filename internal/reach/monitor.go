@@ -32,6 +32,9 @@ type Options struct {
 	FindHelpers func(count int) []ring.Contact
 	// IsTunnelled, if set, reports whether UDP is blocked, which makes the peer unreachable.
 	IsTunnelled func() bool
+	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other
+	// address is published as translated.
+	IsLocalAddress func(address netip.Addr) bool
 	// OnChange, if set, runs after each check that changes the contact.
 	OnChange func(ring.Contact)
 }
@@ -127,6 +130,8 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	contact := ring.Contact{ID: m.contact.ID, Address: address}
 	if !contact.IsReachable() {
 		contact.Relays = listHelpers(partners)
+	} else if m.options.IsLocalAddress != nil {
+		contact.IsTranslated = !m.options.IsLocalAddress(address.Addr())
 	}
 	if settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays) {
 		m.check, m.checkInterval = nil, 0
@@ -146,7 +151,7 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 }
 
 func isSameContact(a, b ring.Contact) bool {
-	return a.ID == b.ID && a.Address == b.Address && slices.EqualFunc(a.Relays, b.Relays, isSameContact)
+	return a.ToMember() == b.ToMember() && slices.EqualFunc(a.Relays, b.Relays, isSameContact)
 }
 
 func listHelpers(observations []observation) (helpers []ring.Contact) {

@@ -38,6 +38,7 @@ type testPeer struct {
 	host        *virtual.Host
 	endpoint    *transport.Endpoint
 	mux         *rpc.Mux
+	nat         link.NAT
 	changeCount int
 }
 
@@ -66,8 +67,8 @@ func newTestNetwork(seed uint64, helperCount int) *testNetwork {
 
 // addEndpoint starts a peer without a Monitor.
 func (n *testNetwork) addEndpoint(natType link.NATType) *testPeer {
-	p := &testPeer{site: link.Site{Host: len(n.peers)}}
-	profile := link.Profile{Site: p.site, LossShare: n.lossShare, NAT: link.NAT{Type: natType, Timeout: 30 * time.Second}}
+	p := &testPeer{site: link.Site{Host: len(n.peers)}, nat: link.NAT{Type: natType, Timeout: 30 * time.Second}}
+	profile := link.Profile{Site: p.site, LossShare: n.lossShare, NAT: p.nat}
 	p.link = link.New(n.topology, profile, n.Random().Uint64())
 	n.peers = append(n.peers, p)
 	n.startEndpoint(p)
@@ -89,7 +90,8 @@ func (n *testNetwork) startMonitor(p *testPeer) *testPeer {
 			}
 			return helpers
 		},
-		OnChange: func(ring.Contact) { p.changeCount++ },
+		IsLocalAddress: p.nat.IsLocalAddress,
+		OnChange:       func(ring.Contact) { p.changeCount++ },
 	})
 	return p
 }
@@ -121,6 +123,7 @@ func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 			require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
 			decidedAt := n.Now()
 			assert.Equal(t, isReachable, p.contact.IsReachable())
+			assert.Equal(t, natType == link.FullCone, p.contact.IsTranslated)
 			if !isReachable {
 				assert.Len(t, p.contact.Relays, ring.MaxRelays)
 			}

@@ -17,6 +17,8 @@ const (
 	MaxPredecessors = 8
 	// MaxAnchors limits the members of a group that receive heartbeats and forward.
 	MaxAnchors = 20
+	// minFrontends is the number of untranslated addresses that can serve the clients of a group.
+	minFrontends = 8
 
 	configDomain = "pollen configuration v1\x00"
 )
@@ -78,12 +80,14 @@ type Member struct {
 	ID identity.ID
 	// Address is zero for a member behind NAT.
 	Address netip.AddrPort
+	// IsTranslated is that of the member's Contact.
+	IsTranslated bool
 }
 
 // Code implements wire.Value.
 func (m *Member) Code(c *wire.Codec) {
 	m.ID.Code(c)
-	c.Address(&m.Address)
+	c.FlaggedAddress(&m.Address, &m.IsTranslated)
 }
 
 // Order is the latest recovery that a group ordered as the arbiter of the range before it.
@@ -177,12 +181,29 @@ func (c *Config) Reachable() (reachable Slots) {
 	return reachable
 }
 
-// Anchors returns the first MaxAnchors reachable members. Every member sends them heartbeats,
-// so they detect failures first and can forward to members behind NAT.
+// Frontends returns the reachable members that clients contact first. Those with a translated
+// address would hold a NAT mapping for each client, so they count only if the others are too few.
+func (c *Config) Frontends() Slots {
+	var public Slots
+	for slot, member := range c.Members {
+		if member.Address.IsValid() && !member.IsTranslated {
+			public = public.With(slot)
+		}
+	}
+	if public.Count() < minFrontends {
+		return c.Reachable()
+	}
+	return public
+}
+
+// Anchors returns the first MaxAnchors reachable members, frontends first. Every member sends them
+// heartbeats, so they detect failures first and can forward to members behind NAT.
 func (c *Config) Anchors() (anchors Slots) {
-	for slot := range c.Reachable().All() {
-		if anchors.Count() < MaxAnchors {
-			anchors = anchors.With(slot)
+	for _, class := range [...]Slots{c.Frontends(), c.Reachable()} {
+		for slot := range class.All() {
+			if anchors.Count() < MaxAnchors {
+				anchors = anchors.With(slot)
+			}
 		}
 	}
 	return anchors

@@ -80,12 +80,20 @@ type Contact struct {
 	ID identity.ID
 	// Address accepts unsolicited datagrams. It is zero for a peer behind NAT.
 	Address netip.AddrPort
+	// IsTranslated is set if Address belongs to a full-cone NAT or a forwarded port. That router
+	// holds a mapping for each remote peer.
+	IsTranslated bool
 	// Relays are reachable peers that hold a NAT mapping of this peer. They have no relays.
 	Relays []Contact
 }
 
 // IsReachable reports whether the peer accepts unsolicited datagrams.
 func (p Contact) IsReachable() bool { return p.Address.IsValid() }
+
+// ToMember returns the peer as the holder of a slot.
+func (p Contact) ToMember() Member {
+	return Member{ID: p.ID, Address: p.Address, IsTranslated: p.IsTranslated}
+}
 
 // Code implements wire.Value.
 func (p *Contact) Code(c *wire.Codec) {
@@ -97,5 +105,5 @@ func (p *Contact) Code(c *wire.Codec) {
 
 func (p *Contact) codeDirect(c *wire.Codec) {
 	p.ID.Code(c)
-	c.Address(&p.Address)
+	c.FlaggedAddress(&p.Address, &p.IsTranslated)
 }

@@ -126,6 +126,8 @@ type Report struct {
 	FailedCandidates []uint16
 	// Address is the current address of the member, or zero behind NAT.
 	Address netip.AddrPort
+	// IsTranslated is that of the member's Contact.
+	IsTranslated bool
 	// Stall is the member's ClaimStall statement while its group cannot form a quorum.
 	Stall *Statement
 }
@@ -138,7 +140,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Suspects)
 	wire.Uint(c, &r.ListNumber)
 	wire.SliceFunc(c, &r.FailedCandidates, MaxCandidates, wire.Uint[uint16])
-	c.Address(&r.Address)
+	c.FlaggedAddress(&r.Address, &r.IsTranslated)
 	wire.Optional(c, &r.Stall)
 }
 

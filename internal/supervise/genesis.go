@@ -75,7 +75,7 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.Entry) *ring.Config {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix}, NetworkID: s.network.ID, ListNumber: s.allocateListNumber()}
 	for _, entry := range entries {
-		config.Members = append(config.Members, ring.Member{ID: entry.Contact.ID, Address: entry.Contact.Address})
+		config.Members = append(config.Members, entry.Contact.ToMember())
 	}
 	return config
 }

@@ -150,13 +150,28 @@ const maxAddressSize = 18
 
 // Address codes an IPv4 or IPv6 socket address, or the zero address.
 func (c *Codec) Address(field *netip.AddrPort) {
-	data := make([]byte, 0, maxAddressSize)
+	var flag bool
+	c.FlaggedAddress(field, &flag)
+	c.Require(!flag, "unexpected address flag")
+}
+
+// FlaggedAddress codes an address and a flag, which is false for the zero address. A set flag is
+// an extra byte after the port, so the encoding without it is that of Address.
+func (c *Codec) FlaggedAddress(field *netip.AddrPort, flag *bool) {
+	data := make([]byte, 0, maxAddressSize+1)
 	if field.IsValid() {
 		data = binary.BigEndian.AppendUint16(append(data, field.Addr().Unmap().AsSlice()...), field.Port())
+		if *flag {
+			data = append(data, 1)
+		}
 	}
-	data = data[:c.codeLength(len(data), maxAddressSize)]
+	data = data[:c.codeLength(len(data), maxAddressSize+1)]
 	c.Fixed(data)
 	if c.IsDecoding() && len(data) > 0 {
+		if *flag = len(data)%2 == 1; *flag {
+			c.Require(data[len(data)-1] == 1, "invalid address flag")
+			data = data[:len(data)-1]
+		}
 		portOffset := max(len(data)-2, 0)
 		address, valid := netip.AddrFromSlice(data[:portOffset])
 		c.Require(valid, "invalid address")

@@ -55,7 +55,7 @@ func (s *supervisor) createGroup(prefix keyspace.Prefix) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 1}, NetworkID: s.run.ring.ID}
 	colluders, honest := s.shuffleRunning(config)
 	for _, contact := range slices.Concat(colluders[:s.run.colluderSlots], honest)[:s.run.groupSize] {
-		config.Members = append(config.Members, ring.Member{ID: contact.ID, Address: contact.Address})
+		config.Members = append(config.Members, contact.ToMember())
 	}
 	config.ListNumber = s.signList(config).Number
 	proof := ring.Countersign(s.key, config)

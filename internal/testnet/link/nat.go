@@ -38,6 +38,11 @@ type NAT struct {
 	MaxMappings int
 }
 
+func (n NAT) isPublic() bool { return n.Type == Public || n.Type == "" }
+
+// IsLocalAddress reports whether an interface of the host has the address that its peers observe.
+func (n NAT) IsLocalAddress(netip.Addr) bool { return n.isPublic() }
+
 type mapping struct {
 	expiresAt time.Duration
 	port      uint16
@@ -52,8 +57,6 @@ type natTable struct {
 	nextSweepAt time.Duration
 	peakCount   int
 }
-
-func (n *natTable) isPublic() bool { return n.Type == Public || n.Type == "" }
 
 // packEndpoint returns a compact map key for an IPv4 endpoint.
 func packEndpoint(endpoint netip.AddrPort) uint64 {

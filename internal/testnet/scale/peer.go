@@ -63,7 +63,7 @@ func (s *study) addPeer(profile link.Profile) *peer {
 	if slices.Contains([]link.NATType{"", link.Public, link.FullCone}, profile.NAT.Type) {
 		p.link.SetBypass(true)
 		packet, _ := p.link.Send(s.clock.Now(), s.network.Supervisor.Address, 0)
-		p.Address = packet.From
+		p.Address, p.IsTranslated = packet.From, profile.NAT.Type == link.FullCone
 	}
 	s.peers = append(s.peers, p)
 	return p

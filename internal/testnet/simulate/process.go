@@ -83,7 +83,10 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
 	p := m.process
 	p.peer, err = StartPeer(PeerOptions{
-		Node: node.Options{Network: b.setup.Network, Streams: p.streams, Routes: agent.DecodeRoutes(spec.Routes)},
+		Node: node.Options{
+			Network: b.setup.Network, Streams: p.streams, Routes: agent.DecodeRoutes(spec.Routes),
+			IsLocalAddress: spec.Profile.NAT.IsLocalAddress,
+		},
 		Host: p.host, Disk: m.disk, IsColluder: spec.Profile.Role == link.Colluder, Monitor: b.monitor,
 	})
 	if err != nil {
