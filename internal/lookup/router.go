@@ -156,36 +156,6 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 
 func hasID(contact ring.Contact) bool { return contact.ID != ring.Contact{}.ID }
 
-func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteRequest) {
-	var proof *ring.Proof
-	if answer := r.chooseAnswer(m); answer != nil {
-		proof = answer.proof
-	}
-	request.Reply(m.BuildReply(proof))
-}
-
-// chooseAnswer returns the route that helps the sender of m most, or nil.
-func (r *Router) chooseAnswer(m *message.RouteRequest) *route {
-	if m.Exact != nil {
-		return r.table.findRef(*m.Exact)
-	}
-	staleBefore := r.env.Now() - staleRouteAge
-	owner := r.table.find(m.Target)
-	switch {
-	case owner != nil && m.Held != nil && owner.config.Compare(*m.Held) <= 0 && owner.isConfirmedSince(staleBefore):
-		return nil
-	case owner != nil && (owner.isConfirmedSince(staleBefore) || owner.config.FindSlot(r.transport.Self()) >= 0):
-		return owner
-	}
-	return r.table.findBest(func(other *route) int {
-		score := int(other.config.Prefix.CommonLength(m.Target))
-		if other.isConfirmedSince(staleBefore) {
-			score += ring.MaxDepth + 1
-		}
-		return score
-	})
-}
-
 // fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
 // receives a verified route, which need not contain key.
 func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*route, error)) {

@@ -96,66 +96,12 @@ func (r *Router) startSearch(key keyspace.Key, options searchOptions, onDone fun
 	}
 }
 
-// estimateDepth returns the usual length of a group's prefix.
-func (r *Router) estimateDepth() uint8 {
-	if len(r.table.routes) == 0 {
-		return r.network.GenesisDepth
-	}
-	return r.table.routes[0].config.Prefix.Length
-}
-
-// startIfUnblocked starts a waiting search, unless a running one will probably find its route.
-func (s *search) startIfUnblocked() {
-	if len(s.running) >= int(maxRunningSearches*usualContactRTT/(usualContactRTT+s.getQueueDelay()))+1 {
-		return
-	}
-	depth := s.estimateDepth()
-	if s.baseline != nil {
-		depth = s.baseline.config.Prefix.Length
-	}
-	if slices.ContainsFunc(s.running, func(other *search) bool {
-		return other.key.Prefix(depth).Contains(s.key) && (s.isBackground || !other.isBackground)
-	}) {
-		return
-	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(other *search) bool { return other == s })
-	s.running = append(s.running, s)
-	s.asked, s.bootstrapOrder = map[keyspace.Prefix]ring.Slots{}, append(s.env.Random().Perm(len(s.bootstrap)), len(s.bootstrap))
-	if s.isBackground && s.options.ListHelpers != nil {
-		if helpers := s.options.ListHelpers(); len(helpers) >= minHelperCount {
-			s.helpers, s.bootstrapOrder = helpers, s.env.Random().Perm(len(helpers))[:minHelperCount]
-		}
-	}
-	if s.walkWidth > 0 {
-		s.startWalk()
-	} else {
-		s.startFirstHop()
-	}
-}
-
 func (s *search) startFirstHop() {
 	s.closestLength = -1
 	if closest := s.chooseGroup(); closest != nil {
 		s.closestLength = s.countCommonBits(closest)
 	}
 	s.startHop()
-}
-
-func (r *Router) startWaitingSearches() {
-	for _, s := range slices.Clone(r.waiting) {
-		if !s.isDone && s.asked == nil {
-			s.startIfUnblocked()
-		}
-	}
-}
-
-// finishSatisfiedSearches ends the searches that a new route of prefix answers.
-func (r *Router) finishSatisfiedSearches(prefix keyspace.Prefix) {
-	for _, s := range slices.Concat(r.waiting, r.running) {
-		if prefix.Contains(s.key) && r.findRoute(s.key) != s.baseline {
-			s.finish()
-		}
-	}
 }
 
 // stop ends the search without a result.
@@ -271,55 +217,6 @@ func (s *search) askMember(group *route) time.Duration {
 	return s.estimateTimeout(group, slot)
 }
 
-func (s *search) askBootstrap() {
-	index := s.bootstrapOrder[0]
-	s.bootstrapOrder = s.bootstrapOrder[1:]
-	if s.helpers != nil {
-		s.ask(s.helpers[index], func(bool) {})
-		return
-	}
-	if index == len(s.bootstrap) {
-		s.ask(s.network.Supervisor, func(bool) {})
-		return
-	}
-	s.identifyBootstrap(index, s.trace, func(err error) {
-		if err != nil || s.isDone {
-			s.handleResult(identity.ID{}, nil, err)
-			return
-		}
-		s.ask(s.bootstrap[index], func(isHelpful bool) {
-			// A bootstrap peer that lost its disk has a new ID, so a failure leads to discovery.
-			if !isHelpful {
-				s.bootstrap[index].ID = identity.ID{}
-			}
-		})
-	})
-}
-
-// identifyBootstrap runs onDone, at once or later, when the ID of the bootstrap peer with index is
-// known. Concurrent searches share one discovery.
-func (r *Router) identifyBootstrap(index int, trace tracer, onDone func(error)) {
-	contact := &r.bootstrap[index]
-	if hasID(*contact) {
-		onDone(nil)
-		return
-	}
-	trace.emit(TraceRoute, identity.ID{}, "discover bootstrap peer %s", contact.Address)
-	if r.discoveries[index] = append(r.discoveries[index], onDone); len(r.discoveries[index]) > 1 {
-		return
-	}
-	r.transport.Discover(contact.Address, routeTimeout, func(id identity.ID, err error) {
-		waiting := r.discoveries[index]
-		delete(r.discoveries, index)
-		if err == nil {
-			contact.ID = id
-		}
-		for _, onDone := range waiting {
-			onDone(err)
-		}
-	})
-}
-
 // ask sends one request, and tells onOutcome whether the answer was valid.
 func (s *search) ask(contact ring.Contact, onOutcome func(isHelpful bool)) {
 	s.trace.emit(TraceRoute, contact.ID, "request route from %s", contact.Address)
@@ -352,15 +249,4 @@ func (s *search) handleResult(from identity.ID, found *route, err error) {
 	} else {
 		s.askNext()
 	}
-}
-
-// confirmBaseline ends this search and those that wait to refresh the same route.
-func (s *search) confirmBaseline() {
-	s.baseline.confirmedAt = s.env.Now()
-	for _, other := range slices.Clone(s.waiting) {
-		if other.baseline == s.baseline {
-			other.finish()
-		}
-	}
-	s.finish()
 }

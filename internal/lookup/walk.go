@@ -61,22 +61,6 @@ type walk struct {
 	isFetching, hasFallenBack bool
 }
 
-func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
-	referral := new(message.Referral)
-	if answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target}); answer != nil {
-		config := answer.config
-		referral.Prefix = config.Prefix
-		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.anchors == 0 || config.FindSlot(r.transport.Self()) >= 0)
-		slots := slices.Collect(answer.anchors.All())
-		for _, index := range r.env.Random().Perm(len(slots)) {
-			if !referral.HasRoute && len(referral.Anchors) < min(int(m.AnchorCount), message.MaxReferralAnchors) {
-				referral.Anchors = append(referral.Anchors, config.Members[slots[index]])
-			}
-		}
-	}
-	request.Reply(referral)
-}
-
 func (s *search) startWalk() {
 	w := &walk{search: s, closestLength: -1}
 	w.lists = []*peerList{{commonLength: -1, peers: s.rankBootstrapPeers()}}
@@ -154,38 +138,6 @@ func (l *peerList) takePeers(count int) []int {
 	taken := l.peers[l.askedCount:min(l.askedCount+count, len(l.peers))]
 	l.askedCount += len(taken)
 	return taken
-}
-
-// rankBootstrapPeers returns the indexes of the bootstrap peers, the nearest known ones first.
-func (r *Router) rankBootstrapPeers() []int {
-	if r.bootstrapRanks == nil {
-		r.bootstrapRanks = r.env.Random().Perm(len(r.bootstrap))
-	}
-	getRTT := func(index int) time.Duration {
-		return cmp.Or(r.transport.GetLink(r.bootstrap[index].ID).RTT, assumedRTT)
-	}
-	return slices.SortedStableFunc(slices.Values(r.bootstrapRanks), func(a, b int) int { return cmp.Compare(getRTT(a), getRTT(b)) })
-}
-
-// askBootstrapPeers discovers several bootstrap peers and asks the first count that answer. The
-// walks of a burst skip some, so that they do not all load one peer.
-func (w *walk) askBootstrapPeers(l *peerList, count int) {
-	peers, skipCount := l.takePeers(discoveryCount), 0
-	if count < maxHopWidth {
-		skipCount = w.env.Random().IntN((len(peers) + 1) / 2)
-	}
-	for _, index := range peers {
-		w.outstandingCount++
-		w.identifyBootstrap(index, w.trace, func(err error) {
-			w.outstandingCount--
-			if err != nil || w.isDone || w.hasFallenBack || w.closestLength >= 0 {
-				return
-			}
-			if skipCount--; skipCount < 0 && -skipCount <= count {
-				w.requestReferral(w.bootstrap[index], func(bool) {}, l)
-			}
-		})
-	}
 }
 
 // fallBack ends the walk, and continues its search with proofs.
