@@ -2,16 +2,12 @@ package group
 
 import (
 	"slices"
-	"time"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
-
-// firstAnnouncerCount is the number of members that announce a configuration as it activates.
-const firstAnnouncerCount = 2
 
 // fastListRequestCount is the number of failed list requests after which a member waits for its
 // next tick. A new ring waits minutes for its first lists.
@@ -106,65 +102,6 @@ func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.L
 		reply.List = m.findList()
 	}
 	request.Reply(reply)
-}
-
-// contactSupervisor announces the configuration while it lacks a countersignature or a current
-// list. Members take turns at random, so that a group announces a few times per heartbeat.
-func (m *membership) contactSupervisor() {
-	list := m.findList()
-	if number := getListNumber(list); number != m.seenListNumber || m.listSeenAt == 0 {
-		m.seenListNumber, m.listSeenAt = number, m.env.Now()
-	}
-	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2
-	isUrgent, interval := len(m.proof.Steps) > 0 || m.config.IsListExhausted() || m.lacksCandidates, m.timing.tick*3/4
-	if !isUrgent {
-		// The supervisor pushes a list as soon as it has one.
-		interval = m.timing.heartbeat * 3 / 4
-	}
-	if (isUrgent || list == nil || isOverdue) && len(m.successors) == 0 && m.isDue(&m.announcedAt, interval) && m.env.Random().IntN(m.config.Size()) == 0 {
-		m.announce()
-	}
-}
-
-// isFirstAnnouncer reports whether the member announces the configuration as it activates.
-func (m *membership) isFirstAnnouncer() bool {
-	return (m.slot+int(m.hash[0]))%m.config.Size() < firstAnnouncerCount
-}
-
-func (m *membership) announce() {
-	announcement := &message.Announcement{Proof: m.proof, ListNumber: getListNumber(m.findList())}
-	announcement.RecordCount, announcement.ByteCount = m.store.Usage(m.config.Prefix)
-	options := rpc.CallOptions{Timeout: 2 * time.Second}
-	rpc.Call(m.transport, m.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
-		if err != nil || m.dropped {
-			return
-		}
-		hadSteps := len(m.proof.Steps) > 0
-		m.acceptAssignment(assignment)
-		if hadSteps && len(m.proof.Steps) == 0 {
-			m.sendToMembers([]*ring.Config{m.config}, &message.Update{Tag: m.tag, Countersignature: &m.proof.Signature})
-		}
-	})
-}
-
-func (g *Manager) handleAssignment(request *rpc.Request, assignment *message.Assignment) {
-	g.acceptAssignment(assignment)
-	request.Reply(&message.Ack{})
-}
-
-func (g *Manager) acceptAssignment(assignment *message.Assignment) {
-	g.acceptCountersigned(assignment.Proof)
-	g.acceptList(assignment.List)
-}
-
-func (g *Manager) acceptCountersigned(proof *ring.Proof) {
-	if proof.Verify(g.network) != nil {
-		return
-	}
-	g.Learn(proof)
-	if m := g.findMembership(message.NewTag(proof.Config().Hash())); m != nil {
-		m.save()
-	}
 }
 
 // findAgreedTime returns the latest list time, in Unix seconds, and the highest era among the

@@ -1,0 +1,154 @@
+package message
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+const voteDomain = "pollen vote v1\x00"
+
+// VoteStatus is the meaning of a Vote.
+type VoteStatus uint8
+
+// The statuses.
+const (
+	// VoteAbstain says that the peer may not vote on the key now. The Ref is zero.
+	VoteAbstain VoteStatus = iota
+	// VoteVersion answers a Read with the stored version.
+	VoteVersion
+	// VoteSaved says that all records of a Write are on disk.
+	VoteSaved
+	// VotePaused says that the member accepts no writes now.
+	VotePaused
+	// VoteSuperseded says that the member holds a conflicting record, which it attaches.
+	VoteSuperseded
+	// VoteNeedsWork demands a proof of work of WorkBits.
+	VoteNeedsWork
+	// VoteFull says that the range is at its hard cap.
+	VoteFull
+	// VoteInvalid says that a record is malformed, pruned or of another era.
+	VoteInvalid
+)
+
+// Vote is one member's answer to a Query.
+type Vote struct {
+	Status VoteStatus
+	// Ref is the configuration in which the vote counts. It may differ from the requested one.
+	Ref ring.Ref
+	// Version and Expired are set with VoteVersion. Expired follows the member's clock.
+	Version record.Version
+	Expired bool
+	// WorkBits is set with VoteNeedsWork.
+	WorkBits uint8
+}
+
+// Code implements wire.Value.
+func (v *Vote) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Status)
+	c.Require(v.Status <= VoteInvalid, "unknown vote status")
+	if v.Status != VoteAbstain {
+		v.Ref.Code(c)
+	}
+	if v.Status == VoteVersion {
+		v.Version.Code(c)
+		c.Flags(&v.Expired)
+	}
+	if v.Status == VoteNeedsWork {
+		wire.Uint(c, &v.WorkBits)
+	}
+}
+
+// VoteMAC authenticates a forwarded vote from the member to the client.
+type VoteMAC [8]byte
+
+// Code implements wire.Value.
+func (m *VoteMAC) Code(c *wire.Codec) { c.Fixed(m[:]) }
+
+// ComputeMAC returns the truncated HMAC-SHA-256 of v under the vote key of voter and the client.
+// It covers voter, because both parties hold that key and can be members of the same group.
+func (v *Vote) ComputeMAC(voteKey [32]byte, voter identity.ID, nonce [8]byte, queryDigest ring.Hash) VoteMAC {
+	input := append(append(make([]byte, 0, 160), voteDomain...), voter[:]...)
+	mac := hmac.New(sha256.New, voteKey[:])
+	mac.Write(wire.Append(append(append(input, nonce[:]...), queryDigest[:]...), v))
+	return VoteMAC(mac.Sum(input[:0]))
+}
+
+// Ballot carries the vote of its sender.
+type Ballot struct {
+	Vote
+	// MAC is set if the query was forwarded.
+	MAC *VoteMAC
+}
+
+// Code implements wire.Value.
+func (m *Ballot) Code(c *wire.Codec) {
+	m.Vote.Code(c)
+	wire.Optional(c, &m.MAC)
+}
+
+// RecordBallot is a Ballot with the sender's stored record.
+type RecordBallot struct {
+	Ballot
+	Record *record.Record
+}
+
+// Code implements wire.Value.
+func (m *RecordBallot) Code(c *wire.Codec) {
+	m.Ballot.Code(c)
+	wire.Ref(c, &m.Record)
+}
+
+// PackBallot returns ballot as a message, with r unless that is nil.
+func PackBallot(ballot Ballot, r *record.Record) Message {
+	if r == nil {
+		return &ballot
+	}
+	return &RecordBallot{ballot, r}
+}
+
+// UnpackBallot is the inverse of PackBallot. It returns a nil ballot for any other message.
+func UnpackBallot(m Message) (*Ballot, *record.Record) {
+	if withRecord, matches := m.(*RecordBallot); matches {
+		return &withRecord.Ballot, withRecord.Record
+	}
+	ballot, _ := m.(*Ballot)
+	return ballot, nil
+}
+
+// VoteSet is one vote that several members cast.
+type VoteSet struct {
+	Vote
+	// Voters are slots of the requested configuration, or of a later one if the forwarder has
+	// forgotten that. MACs are in slot order.
+	Voters ring.Slots
+	MACs   []VoteMAC
+}
+
+// Code implements wire.Value.
+func (s *VoteSet) Code(c *wire.Codec) {
+	s.Vote.Code(c)
+	wire.Uint(c, &s.Voters)
+	wire.Slice(c, &s.MACs, ring.MaxGroupSize)
+	c.Require(len(s.MACs) == s.Voters.Count(), "voter and MAC counts differ")
+}
+
+// BallotBatch carries votes that a forwarder collected. An empty batch is a refusal to forward.
+type BallotBatch struct {
+	Sets []VoteSet
+	// Record is a conflicting record that a voter attached, or nil.
+	Record *record.Record
+	// IsFinal says that the forwarder has the VoteCount of the query, or expects no more votes.
+	IsFinal bool
+}
+
+// Code implements wire.Value.
+func (m *BallotBatch) Code(c *wire.Codec) {
+	c.Flags(&m.IsFinal)
+	wire.Slice(c, &m.Sets, ring.MaxGroupSize)
+	wire.Optional(c, &m.Record)
+}
