@@ -48,6 +48,8 @@ type Client struct {
 	cancelStep env.Cancel
 	retryDelay time.Duration
 	hasLeft    bool
+	// isUnanswered tells that the latest puzzle request failed.
+	isUnanswered bool
 
 	expiresAt time.Duration
 	source    netip.AddrPort
@@ -101,12 +103,13 @@ func (c *Client) requestPuzzle() {
 	for _, proof := range proofs {
 		request.Known = append(request.Known, proof.Config().Ref)
 	}
-	options := rpc.CallOptions{Timeout: callTimeout}
+	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
+	options := rpc.CallOptions{Timeout: callTimeout, Once: c.isUnanswered}
 	if request.NeedsHelpers {
 		options.ReplySize = puzzleReplySize
 	}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
-		if err != nil {
+		if c.isUnanswered = err != nil; c.isUnanswered {
 			c.scheduleRetry()
 			return
 		}

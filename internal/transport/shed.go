@@ -9,7 +9,8 @@ import (
 // A process that falls behind its socket drops the work that its senders have already hedged or
 // repeated. Doing it late would only keep the processor busy; see journal/hot-keys.md.
 const (
-	// maxFanoutDelay applies to a read that asks the receiver to query other members.
+	// maxFanoutDelay applies to a request that causes further messages: a read to forward, or the
+	// start of a registration.
 	maxFanoutDelay = 400 * time.Millisecond
 	// maxQueryDelay applies to other reads, route requests and datagrams to relay.
 	maxQueryDelay = time.Second
@@ -29,7 +30,7 @@ func (t *Endpoint) shedLateRequest(m message.Message) bool {
 	switch m := m.(type) {
 	case *message.Read:
 		return m.Forward != 0 && t.shedIfLate(maxFanoutDelay) || t.shedIfLate(maxQueryDelay)
-	case *message.AttestRequest:
+	case *message.AttestRequest, *message.PuzzleRequest:
 		return t.shedIfLate(maxFanoutDelay)
 	case *message.RouteRequest, *message.ReferralRequest, *message.SignRequest:
 		return t.shedIfLate(maxQueryDelay)

@@ -75,7 +75,7 @@ func (q *delayQueue) popIfDue() (datagram envelope, isDue bool) {
 		return envelope{}, false
 	}
 	datagram = q.datagrams[0]
-	q.datagrams = slices.Delete(q.datagrams, 0, 1)
+	q.datagrams[0], q.datagrams = envelope{}, q.datagrams[1:]
 	return datagram, true
 }
 

@@ -23,10 +23,12 @@ type childHandle struct {
 	isExitExpected atomic.Bool
 }
 
-func startChild(arguments []string, logFile *os.File, onReply func(world.Reply), onFailure func(error)) (*childHandle, error) {
+func startChild(arguments []string, kind world.ProcessKind, logFile *os.File, onReply func(world.Reply), onFailure func(error)) (*childHandle, error) {
 	cmd := exec.Command(arguments[0], arguments[1:]...) //nolint:gosec,noctx // The runner starts itself, and kills every child.
-	// With one processor the runtime starts fewer threads and does not spin to look for work.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	if kind != world.KindSupervisor {
+		// With one processor the runtime starts fewer threads and does not spin to look for work.
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	}
 	cmd.Stderr = logFile
 	input, err := cmd.StdinPipe()
 	if err != nil {
