@@ -32,6 +32,9 @@ Copies now use members behind NAT too. The p99 of upload fell from 48 to 37 kB/s
 66 kB/s in the whole scenario. It misses 20 kB/s: four learners that copy 12 MB each within a minute need 16 kB/s
 from each of 50 members, even if the load is even. A slower copy would meet the target, and delay every replacement.
 
+On 80 saturated one-core machines, handoffs did not end: sessions timed out and started again. A merge now repeats the
+call instead, and backs off further after a timeout. That was not measured under saturation.
+
 ## Not done, and wrong guesses
 
 - **Pushed digests alone saved almost nothing at full size:** 402,000 requests and 144,000 pushes, against 438,000

@@ -40,7 +40,7 @@ func (s *Service) handleFrozenDigest(request *rpc.Request, m *message.FrozenDige
 	}
 	s.frozenDigests.Add(digestKey{request.From, m.Scope}, m)
 	for _, job := range slices.Clone(s.merges) {
-		if job.BuildScope() == m.Scope {
+		if job.BuildScope() == m.Scope && job.Sources.FindSlot(request.From) >= 0 {
 			job.advance()
 		}
 	}

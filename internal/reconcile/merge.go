@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 // Grades of a source.
@@ -19,9 +20,16 @@ const (
 	GradeRunning
 )
 
-// maxCheapConfirmations is the number of sources up to which it costs less to have each list a large
-// difference than to copy it.
-const maxCheapConfirmations = 8
+const (
+	// maxCheapConfirmations is the number of sources up to which it costs less to have each list a
+	// large difference than to copy it.
+	maxCheapConfirmations = 8
+	// maxMergeTimeouts is the number of calls that a session of a merge repeats, so that an overload
+	// does not discard its progress.
+	maxMergeTimeouts = 2 * maxUrgentCallCount
+	// timeoutBackoffSteps makes a timeout, which may mean an overload, count as that many more failures.
+	timeoutBackoffSteps = 4
+)
 
 // Merge describes a merge of the state of enough members of one configuration.
 type Merge struct {
@@ -98,13 +106,17 @@ func (j *merge) compareSource(slot, failureCount int) {
 		if errors.Is(result.Err, ErrUnconfirmed) {
 			j.overflowed = j.overflowed.With(slot)
 		}
-		if result.Err == nil {
+		switch {
+		case result.Err == nil:
 			j.markCompared(slot, result.Grade)
-		} else {
+		case errors.Is(result.Err, rpc.ErrTimeout):
+			j.retrySource(slot, failureCount+timeoutBackoffSteps)
+		default:
 			j.retrySource(slot, failureCount)
 		}
 		j.advance()
 	})
+	p.maxTimeoutCount = maxMergeTimeouts
 	if !j.WaitsForAll {
 		p.shouldFetch = func(entry message.EntrySummary) bool { return j.confirmRecord(slot, entry) }
 		p.onSummary = func() { j.checkDifference(slot, p) }

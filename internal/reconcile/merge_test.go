@@ -35,7 +35,7 @@ func describeTakeover(sources []*peer) Merge {
 		config.Members = append(config.Members, ring.Member{ID: source.contact.ID, Address: source.contact.Address})
 	}
 	return Merge{
-		Sources: config, BuildScope: func() Scope { return takeoverScope }, Threshold: quorum, AreSourcesFrozen: true,
+		Sources: config, BuildScope: func() Scope { return takeoverScope }, Threshold: config.Quorum(), AreSourcesFrozen: true,
 		Grace: testGrace, ComputeRetryDelay: func(int) time.Duration { return time.Second },
 	}
 }
@@ -99,6 +99,19 @@ func TestLargeDifferenceNeedsMoreThanFaultLimitSources(t *testing.T) {
 		require.Equal(t, []string{expected}, outcomes)
 		require.Empty(t, member.sessions)
 	}
+}
+
+func TestMergeSessionContinuesAfterATimeout(t *testing.T) {
+	c, records := newCluster(t), signRecords(t, 100, 1, 10)
+	source, member := c.addPeer(records...), c.addPeer(records[1:]...)
+	salts, stallEnd := map[salt]bool{}, c.Now()+digestTimeout+callTimeout+time.Second
+	source.editSummary = func(request *message.SummaryRequest, _ *message.Summary) bool {
+		salts[request.Salt] = true
+		return request.Prefix == wholeRing || c.Now() > stallEnd
+	}
+	require.Greater(t, member.mergeFrom([]*peer{source}), callTimeout)
+	requireHolds(t, member, records...)
+	require.Len(t, salts, 1, "each session has its own salt")
 }
 
 // Of the 43 members that acknowledged, 21 collude and hide the write. Of the 22 honest ones, up

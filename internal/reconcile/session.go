@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	maxUrgentSize = 24 << 10
 	// maxUrgentCallCount limits the concurrent calls of a session that does not use bulk calls.
 	maxUrgentCallCount = 16
+	// maxSlowCallCount limits them after a timeout.
+	maxSlowCallCount = 2
 	// maxBulkCallCount is one more than the transport runs per source, so the next call is ready.
 	maxBulkCallCount = 5
 	// minProgressCount is the number of new records per ProgressTimeout that keep a session alive.
@@ -39,6 +42,8 @@ type session struct {
 	isBulk     bool
 	urgentSize int
 	calls      []*call
+	// Up to maxTimeoutCount calls, after the first summary, are repeated once after a timeout.
+	timeoutCount, maxTimeoutCount int
 	// cancelProgressTimer is nil without a ProgressTimeout.
 	cancelProgressTimer env.Cancel
 }
@@ -49,6 +54,7 @@ type call struct {
 	entries []message.EntrySummary
 	// expectedEntryCount is the number of missing records that a summary will probably list.
 	expectedEntryCount int
+	isRepeated         bool
 }
 
 // Pull starts a session. Unless it is cancelled, onDone runs once, and never from inside the
@@ -115,6 +121,9 @@ func (p *session) canDescend() bool {
 }
 
 func (p *session) getCallLimit() int {
+	if p.timeoutCount > 0 {
+		return maxSlowCallCount
+	}
 	if p.isBulk {
 		return maxBulkCallCount
 	}
@@ -143,6 +152,11 @@ func (p *session) send(c *call, m message.Message, replySize int, handleReply fu
 	c.cancel = p.transport.Call(peer, m, options, func(reply message.Message, err error) {
 		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 		p.countRequests(c.entries, -1)
+		if errors.Is(err, rpc.ErrTimeout) && p.summaryCount > 1 && !c.isRepeated && p.timeoutCount < p.maxTimeoutCount {
+			c.isRepeated, p.timeoutCount = true, p.timeoutCount+1
+			p.send(c, m, replySize, handleReply)
+			return
+		}
 		if err == nil {
 			err = handleReply(reply)
 		}
