@@ -18,7 +18,9 @@ const (
 	// attestationSize is the usual size of an Attestation without its record, in bytes.
 	attestationSize = 3200
 	// maxPendingNonces limits the unanswered requests for one key, whatever the upload limit.
-	maxPendingNonces = 128
+	maxPendingNonces = 1 << maxTreeDepth
+	// maxTreeDepth is the number of hashes that one tier can add to a path.
+	maxTreeDepth = 7
 	// maxAggregatedKeys limits the pairs of key and tier for which a peer keeps a record.
 	maxAggregatedKeys = 64
 	// aggregationPercent is the share of the upload limit that a peer spends as an aggregator.
@@ -67,6 +69,10 @@ func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
 }
 
 func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {
+	// An aggregator has an address, so a relayed request is misdirected.
+	if !request.Address.IsValid() && request.From != a.transport.Self() {
+		return
+	}
 	if max(a.busyUntil-a.env.Now(), a.transport.GetQueueDelay()) > maxBacklogs[m.Tier] {
 		if a.transport.GetQueueDelay() < maxRefusalDelay {
 			request.Reply(&message.AttestAck{})

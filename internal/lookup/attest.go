@@ -138,6 +138,9 @@ func (x *attestCall) handleAttestation(attestation *message.Attestation, mayFetc
 // verifyAttestation checks that a quorum signed, after the nonce was chosen, for the attached or
 // the held record or an older version.
 func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attested, error) {
+	if limit := int(x.tier+1) * maxTreeDepth; len(attestation.Path) > limit {
+		return attested{}, fmt.Errorf("attestation path has %d hashes, limit is %d", len(attestation.Path), limit)
+	}
 	result := attested{Attestation: attestation, record: x.known}
 	if getVersion(attestation.Record).Compare(x.request.Known) > 0 {
 		if err := x.verifyRecord(x.key, attestation.Record); err != nil {

@@ -301,3 +301,25 @@ func TestNonceTreePathsLeadToRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestLeafRejectsPaddedPath(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	padding := make([]ring.Hash, maxTreeDepth+1)
+	alterAttestations(h.aggregators, func(request *message.AttestRequest, a message.Attestation) *message.Attestation {
+		require.Equal(t, message.TierRoot, request.Tier, "a leaf passed on a padded path")
+		padded, config := *request, h.proofs[0].Config()
+		padded.Nonce = computeRoot(request.Nonce, padding)
+		return &message.Attestation{Path: padding, Sets: h.signAbsence(config, config.AllSlots(), &padded), Record: a.Record}
+	})
+	shedAllReads(h.members)
+	require.ErrorIs(t, h.get(h.addReader(h.proofs...), saved.Key()).Err, ErrUnavailable)
+	require.NotZero(t, countSent(h.aggregators, "attestation"))
+}
+
+func TestPeerBehindNATDoesNotAggregate(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	h.addReader().endpoint.Call(h.proofs[0].Config().Contact(63), &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(message.Message, error) {})
+	h.RunFor(DefaultTimeout)
+	require.NotZero(t, countSent(h.members, "relay"))
+	require.Zero(t, countSent(h.members, "sign_request"))
+}

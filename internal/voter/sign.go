@@ -10,8 +10,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// mappingRate limits the NAT mappings that a member opens to aggregators.
-var mappingRate = env.Rate{Interval: time.Second, Burst: 128}
+// mappingRate limits the NAT mappings that a member opens to aggregators: 188 in 5 minutes.
+var mappingRate = env.Rate{Interval: 5 * time.Second, Burst: 128}
 
 // signer answers root aggregators. One signed vote serves all readers of a batch.
 type signer struct {

@@ -1,0 +1,82 @@
+# Hot keys: aggregators outside the group
+
+## Problem
+
+One key must take 4,000 lookups/s from about 2,000 clients while it is rewritten every second, with p99 at most 2 s
+and no loss of freshness. Every read reached about 50 members. Without NAT, 1,000 reads a second overloaded the group.
+With the links and colluders of `reference.toml` it was far worse than assumed: 50 a second held (p99 559 ms over all lookups),
+but at 150 a second 13% of all lookups timed out, because the anchors forward for 40 members. The top key of
+the 50,000-peer run is in that range.
+
+All figures are simulated, with one seed and one run, unless they say otherwise. "Short" runs have a crowd of 10 to
+20 s, so their p99 is mostly the onset. Other protocol changes landed between runs, so only pairs named together share a base.
+
+## Roofline
+
+A group has about 20 anchors at 125 kB/s, and a quarter of them can be colluders: 1.9 MB/s.
+
+| Design | Bytes for one read | Work in the group | Verdict |
+|---|---|---|---|
+| MACs, nonces batched | 43 × 8 to the reader; each member needs each reader's 32-byte ID | Grows with the readers: 7 MB/s and 4,000 key derivations a second for each member, if all readers differ | No |
+| Ed25519 over a Merkle root | 2,750 + 250 of path + 1,100 of record about every second time | Constant | **Chosen** |
+| BLS aggregate | About 400 + record | Constant | A third of the bytes. But it needs a second key with a proof of possession for each member: 13 kB and 64 pairing checks for each new reader, or a larger configuration for every cold key. Not built |
+| Leases | Record only | Constant | Freshness would depend on clocks |
+
+At 3.9 kB, an aggregator with 75% of 1 Mbit/s sends 24 attestations a second. 2,000 clients that share reads among their
+`Get` calls ask 3,100 times a second at 4,000 lookups/s, and at most 4,400 times at any rate. That needs 130 to 185 saturated
+leaves; 16 groups give about 250 distinct honest ones. They ask roots 700 times a second. A root spends 28 kB/s on the members
+and serves 17 requests a second, so 52 honest roots carry 880. Each member signs 180 votes a second, 32 kB/s.
+
+A signature check took 71 µs on the loaded test machine, so 3,100 reads a second are about 9.5 cores, and leaves and roots add 2.7.
+That fits 32 cores. Batch verification would save about half, for a dependency and a second verification rule. Not built.
+
+## Attempts
+
+| Attempt | Result |
+|---|---|
+| Three tiers, with the group's own anchors as roots, because only they reach members behind NAT | Failed at 150 a second: 18% of lookups timed out. The budget had counted 20 anchors. The 15 honest ones needed 112 kB/s each, their queues stood at 500 ms, and hedges fed on that |
+| Roots outside the group; members behind NAT open a mapping to them | 150 a second: p99 735 ms, none fails. 4,000 a second, short: p99 6,490 ms |
+| Each batch covers all unanswered nonces, instead of hedging each request | 4,000 a second, short: 2,650 ms, and 1,460 after the first 5 s. Attestations fell from 208 to 135 MB |
+| A heartbeat after the acknowledgement proves the address, instead of padding | 6 MB of padding gone from that run; 2,410 ms |
+| Hints only while the member's queue is below 150 ms | With reference links, a third of the readers got no hint for seconds, and 2.3% of lookups failed |
+| Hints at a fixed rate, signed votes count as reads, and a hint releases the `Get` that waits behind the read | The same run: none fails, 2,440 ms. The three were not measured separately |
+| Shed at a queue of 120 ms instead of 50 | Worse: 1,530 against 1,400 ms at 150 a second, 1,430 against 1,150 at 80. Not kept |
+| Stop asking members once an aggregator is asked | 1,350 against 1,100 ms at 80 a second, no change at 150. Removed |
+| One hint waits 600 ms, two wait 250 | No change (1,480 against 1,460 ms at 150). Kept, because one colluder could send many cold reads to the aggregators |
+| Space a client's reads once, not before and again inside its nonce queue | 20,000 a second for 90 s: p50 1,140 to 887 ms, p99 2,040 to 1,770 |
+| 550 ms between a client's reads instead of 450 | The same run: 922 and 1,750 ms, with 10% fewer bytes. Not kept |
+
+Shedding by rate alone was rejected on paper: a cheap flood would then make a key less available than it had been. A member
+sheds only while its uplink is congested.
+
+A review found three faults, none of them a wrong answer. A root could pad its path until readers could not decode the
+leaf's reply and blamed the leaf. A peer behind NAT could be used as a root through its relay. And one client could make a member open
+428 NAT mappings in 5 minutes. Paths now have a limit for each tier, relayed requests are ignored, and that count is 188.
+
+## What is still slow
+
+- **80 to 150 reads a second** is the worst range for the design. Anchors shed, but 60 roots have almost nothing to
+  batch, and a one-time reader has not learned which aggregators withhold. The key's p99 is 1.1 to 1.4 s. It was 735 ms at 150 before reads were
+  delegated to one forwarder, which sends 7 kB at once for each.
+- **The onset.** All readers first ask the group, and the roots' first requests cross the congested anchors. The first 5 s have a p99 of 2.1 to 2.4 s.
+- **20% colluders** are over 40% of the reachable peers. At 4,000 a second with reference links no answer was wrong and 0.02% failed, but p99 was 3,750 ms,
+  and 3,260 for other keys.
+- **A crash of 8% of the peers** during the crowd caused 24 reconfigurations, whose traffic shares the aggregators' uplinks: 2,630 ms over 40 s.
+- **Real processes** ran only once: 256 peers with reference links, 500 a second, on a machine with a load average of 750. No answer was wrong and 0.09% failed, but p99
+  was 6.1 s, and 7.0 s for other keys. The simulator gives 1,610 ms for that scenario. The run says nothing about speed.
+
+## Shedding at the receiver
+
+On a saturated core, a network stayed down after its load had gone: members served queries that had waited for seconds in
+the socket and had long been hedged. The event loop now reads the kernel's receive timestamp, and the transport drops late reads.
+
+Real processes: 192 peers with reference links pinned to one core of a busy machine, and 30 times the load from second 5 to 20.
+Two runs of each, with the cores swapped. The table has the share of successful lookups in the second pair.
+
+| Seconds | 5-15 | 15-20 | 20-30 | 30-45 | 45-50 | Whole run, both pairs |
+|---|---|---|---|---|---|---|
+| Before | Under 2% | 0 | 0 | 38 to 52% | 69% | 6% and 11% |
+| **Late reads dropped** | Under 4% | 98% | 100% | 100% | 100% | 22% and 38% |
+
+The load generator shared the core, and issued a different number of lookups in each run. Shedding shortens the recovery, and does not
+keep lookups working during such an overload. Writes are not dropped, because a preload relies on slow ones.
