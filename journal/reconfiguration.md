@@ -127,7 +127,7 @@ everybody's sweep at once. A colluder's alarm costs each member three pings in 2
 
 | | Before | After |
 |---|---|---|
-| Recovery of a group that lost 23 of 64, until it is active | 62 s | 28 s |
+| Recovery of a group that lost 23 of 64, until it is active | 62 s | 28 s; 33 to 37 s in three seeds of a later build |
 | `storm_instant`, 512 peers: first decisions after the loss | 38 to 58 s | 19 to 31 s |
 | The same: every group has been full (limit 210 s) | 220 s | 120 s |
 
@@ -149,6 +149,20 @@ passes the order on.
 
 A test in which all 20 anchors withhold had passed by luck: they are consecutive proposers, and a locked value waited for an honest one.
 A lock from the previous round is now prevoted at once.
+
+## Growth
+
+A split keeps its members, so after fast growth the first 130 peers held most slots of 16 groups. Eight splits at once then delayed their
+replies by seconds. The table has simulated runs of `growth`, one each; those at full size were stopped at 2,000 peers or earlier, for lack of time.
+
+| Build | 100 to 2,000 peers: worst 30 s | 25, 500, 125 peers: worst minute |
+|---|---|---|
+| Eight open orders | 83% succeed (an earlier build); p99 6,640 ms by 1,500 peers | 98.3% succeed |
+| A quarter of the slots rotates after a split | The copies never finished, and handoffs stalled | |
+| No invitations before a split, two open orders | p99 5,890 ms by 1,650 peers | |
+| The same with one open order (chosen) | All succeed, p99 2,030 ms | 99.97% succeed, p99 918 ms |
+
+The cost: below 64 groups, a group that ignores its order delays other resizes for four list intervals.
 
 ## Upload in a gradual storm
 

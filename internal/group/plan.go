@@ -49,9 +49,15 @@ func (m *membership) reviewPlan() {
 	if m.isDeferringChanges(proposal) {
 		return
 	}
-	laggingCount, haveAnswered := m.inviteCandidates(list, proposal, uncapped.chosen)
+	transition := m.chooseTransition()
+	hasTransition := transition != message.TransitionMembers
+	var laggingCount int
+	var haveAnswered bool
+	// Each half of a split gets its own candidates, so a copy of the whole range would be wasted.
+	if transition != message.TransitionSplit || m.stalled {
+		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
+	}
 	next, now := uncapped.next, m.env.Now()
-	hasTransition := m.chooseTransition() != message.TransitionMembers
 	// A few new addresses wait for the batch interval. So do a few failures in a new epoch, because
 	// an epoch costs each member about 90 kB and a storm brings more. A candidate that had already
 	// failed is left over from the previous batch.

@@ -17,8 +17,8 @@ const (
 	splitBytes      = 64 << 20
 	maxSlotsPerPeer = 4
 
-	// A ring has at most minOrderLimit open orders, or one for every groupsPerOrder groups.
-	minOrderLimit  = 8
+	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
+	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
 	// orderLifetimeLists is the number of list intervals after which an order that a group has
 	// not carried out is withdrawn, so that stalled groups do not block the others.
@@ -36,7 +36,7 @@ func (s *Supervisor) reviewResizes() {
 		}
 	}
 	for _, g := range s.groups {
-		if openCount < max(minOrderLimit, len(s.groups)/groupsPerOrder) && g.order == ring.ResizeNone {
+		if openCount < max(1, len(s.groups)/groupsPerOrder) && g.order == ring.ResizeNone {
 			openCount += s.issueOrder(g)
 		}
 	}
