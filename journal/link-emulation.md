@@ -19,9 +19,9 @@ Only the last option was built. The others were rejected on paper.
 
 `internal/testnet/link` does no I/O. The sender's link decides whether and when a packet arrives, and the receiver's
 link applies its NAT filter and the partitions at that time. A process sends at once, with an envelope that holds the
-emulated addresses and the arrival time. The receiver's read call waits with a deadline, so the delay needs no
-goroutine, and NAT mappings and address changes need no further sockets. The price is two wake-ups for each received
-datagram where a real network has one.
+emulated addresses and the arrival time. The receiver queues the datagram until then, so NAT
+mappings and address changes need no further sockets. The price is two wake-ups for each received datagram where a real
+network has one; [wake-ups.md](wake-ups.md) describes how they became cheaper.
 
 The round-trip time of a pair is a hash of the seed and both hosts, mapped through the scenario's quantile function.
 With region shares s, pairs within a region take the lowest Σs² of the quantiles, so all pairs together keep the
