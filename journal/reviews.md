@@ -31,6 +31,10 @@ that could have one. **No wrong answer and no lost write was found.**
 | 5 | A digest from any peer makes a running merge scan its unconfirmed records | Reading | Fixed |
 | 6 | Yield confirmations exclude a recovery only with at most 11 colluders (43 + 33 − 64 − 1), the limit of recovery itself. With more, the lower half can still freeze | Counting; `yield.pml` has 1 colluder of 7 | Open, and documented |
 | 7 | A relay tells any verified peer the address of any peer that it has a link with | Reading | Open. A peer reveals its address to any sustained sender anyway |
+| 8 | With a heartbeat of 4 s or less, a sweep lasts until the next may start. Three colluders that raise alarms and answer late could then postpone every agreement. The default of 20 s leaves a gap of 12.5 s | Reading; not tested | Open |
+
+One suspicion was wrong: that a UDP-blocked peer, which after 099552a sends each puzzle request only once, might never
+register again. After a 15-minute supervisor outage all 11 such peers of 32 did within 280 s, and the others within 190 s.
 
 ### Does the campaign still find bugs?
 
@@ -60,7 +64,7 @@ their action counters with older tactics, so no counter shows that they ran; `Te
 | `matchStatement` and `mirrorVotes` for batches | The withholding tactics now also suppress a collector's batches, which is stronger. Mirroring is weaker but works; see above |
 | `TestMinorityCannotChooseTheAddress` | As strict. It skips a new random postponement, and the assertion is the same |
 | b46f610, timeouts of first requests | Stricter for success, because the product gets less time. A slow start is now "unavailable" instead of "unanswered", and still counts as infinite latency |
-| 65cee7e, the demo seeds 3 colluders | Stricter. But the demo can now have up to 5 colluders besides 3 crashes, so its header's argument that no group exceeds f no longer holds |
+| 65cee7e, the demo seeds 3 colluders | Stricter. But it allowed up to 5 colluders besides 3 crashes, beyond f, so the demo could fail by chance. It now seeds its 2 colluders and samples none, which is the original fault count; 24 of 24 simulated seeds pass |
 | `TestForwardingIsLimitedPerSource`, one query fewer | Stricter. The old count let the last query exceed the limit |
 | Campaign: a liveness failure is excused only in the range that lost its majority | Stricter |
 | Planted `lock_ignored` also disables the new prevote | The same bug; found at seed 2 |
