@@ -41,8 +41,6 @@ type rangeCopy struct {
 	failed ring.Slots
 	// tried are the suppliers that have had a session.
 	tried ring.Slots
-	// supplied are the members whose turn is over until all other suppliers have had one.
-	supplied ring.Slots
 }
 
 type copySubscriber struct {
@@ -90,8 +88,6 @@ func (c *rangeCopy) copyPart(part, failureCount int) {
 	session := c.describeSession(config, source, supplier, scope, c.prefix.Extend(uint64(part), copyPartBits))
 	if session.MaxRecordCount = maxCopyCount; !c.hasDirectPath(config, supplier) {
 		session.MaxRecordCount = maxTrialCount
-	} else {
-		c.supplied = c.supplied.With(supplier)
 	}
 	c.tried = c.tried.With(supplier)
 	c.running[part] = c.reconciler.Pull(session, func(result reconcile.Result) {
@@ -135,13 +131,7 @@ func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
 		direct = usable
 	}
 	source = c.pickSlot(direct)
-	suppliers := cmp.Or((direct | usable&^c.tried).Without(source), usable)
-	if suppliers&^c.supplied == 0 {
-		c.supplied = 0
-	}
-	suppliers &^= c.supplied
-	// Frontends already forward the reads and writes of all clients.
-	return source, c.pickSlot(cmp.Or(suppliers&^config.Frontends(), suppliers))
+	return source, c.pickSlot(cmp.Or((direct | usable&^c.tried).Without(source), usable))
 }
 
 func (g *Manager) hasDirectPath(config *ring.Config, slot int) bool {
