@@ -24,10 +24,22 @@ All on 32 shared cores. Latencies are lookup p50 / p99 without faults, in ms.
 | 512 nodes, 20 operations/s, aborted | p50 146 | p50 567 | did not start | did not start | |
 | 256 nodes, 20 operations/s | 139 / 177 | 539 / 790 | 460 / 4,602 | 1,779 / timeout | 22% and 54% |
 | 256 nodes, 10 operations/s, no connection limit, load average up to 990 | 145 / 182 | 518 / 795 | 500 / timeout | 1,077 / timeout | 67% and 65% |
-| The same again (published) | 140 / 184 | 483 / 773 | 432 / 1,359 | 975 / 1,967 | 0% to 8.5% by condition |
+| The same again (published for libp2p) | 140 / 184 | 483 / 773 | 432 / 1,359 | 975 / 1,967 | 0% to 8.5% by condition |
 
 The last run was repeated because of the late datagrams, which harmed only libp2p. Its warm-up met another load spike
 (52% and 94% late), and both libp2p networks had recovered before the first reported phase.
+
+Two runs after the work on [wake-ups](wake-ups.md) and the read path:
+
+| Load average | Pollen | BEP 44 | CPU ms per lookup, Pollen / BEP 44 | Pollen with 20% dead: lookup p99, write p99, kB | libp2p rows with over 80% late datagrams |
+|---|---|---|---|---|---|
+| 30 to 58 | 140 / 186 | 493 / 796 | 15.7 / 25.2 | 389, 1,281, 62 | 4 of 8 |
+| 13 to 30 (published for these two) | 140 / 185 | 485 / 788 | 22.0 / 34.2 | 427, 880, 83 | 6 of 8 |
+
+libp2p saturated its six cores in both, and we did not find out why it had recovered before. The published table
+therefore keeps its earlier rows. Where it had CPU time in the second run, quorum 16 took 402 / 934 ms without faults.
+The cheaper wake-ups do not show here: the CPU ratio to BEP 44 is 0.62 and 0.64, against 0.54 before. This harness has
+no sockets, and all nodes share one process.
 
 ## Wrong guesses
 
@@ -43,7 +55,7 @@ The last run was repeated because of the late datagrams, which harmed only libp2
   and at 10 operations/s 18.1 ms with 6 and 12.8 ms with 1. BEP 44 took 22.4, 33.6 and 19.0 ms. Scheduler wake-ups and
   maintenance are a large part; neither was profiled. The ratio stayed between 0.51 and 0.67.
 
-## What it shows about Pollen
+## What the first published run showed
 
 Without faults the latency targets are met: 200 / 400 ms for lookups, half of the best other, and 600 ms for write
 p99. The cost targets of 12 kB and 5 ms per lookup are missed, with 14.5 kB (11.6 without maintenance) and 18.1 ms.
