@@ -53,10 +53,15 @@ A review found three faults, none of them a wrong answer. A root could pad its p
 leaf's reply and blamed the leaf. A peer behind NAT could be used as a root through its relay. And one client could make a member open
 428 NAT mappings in 5 minutes. Paths now have a limit for each tier, relayed requests are ignored, and that count is 188.
 
+With NAT at 4,000 a second, a run with a 4 s warm-up and 6 reconfigurations gave 1,590 ms for the key and 1,120 for its group. A later one, after these
+fixes and with a 30 s warm-up and 12 reconfigurations, gave 1,680 and 1,770, and one peer reached its upload limit. The manual has the later one.
+A 10 s crowd with reference links on that code had 3,400 ms for the group's other keys, from about 90 lookups. `load_surge.toml` held before the
+fixes: p99 191 ms from 10 s after the surge.
+
 ## What is still slow
 
 - **80 to 150 reads a second** is the worst range for the design. Anchors shed, but 60 roots have almost nothing to
-  batch, and a one-time reader has not learned which aggregators withhold. The key's p99 is 1.1 to 1.4 s. It was 735 ms at 150 before reads were
+  batch, and a one-time reader has not learned which aggregators withhold. The key's p99 is 1.1 to 1.5 s. It was 735 ms at 150 before reads were
   delegated to one forwarder, which sends 7 kB at once for each.
 - **The onset.** All readers first ask the group, and the roots' first requests cross the congested anchors. The first 5 s have a p99 of 2.1 to 2.4 s.
 - **20% colluders** are over 40% of the reachable peers. At 4,000 a second with reference links no answer was wrong and 0.02% failed, but p99 was 3,750 ms,
