@@ -1,0 +1,63 @@
+# One scenario on many machines
+
+## Problem
+
+50,000 peer processes do not fit on one machine, and the scenario driver was one thread with a table of every process and
+key. Machines may not take commands from each other.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every machine runs the whole driver and acts on its own share | Not built. The driver's random draws depend on replies, so the copies diverge, and each would hold 8.3 million keys |
+| One independent driver for each machine, with derived keys | Built. A key is a function of its kind and rank, and an event's share is applied locally with dithered rounding |
+| Fixed times for the phases | Not built. The preload took between 160 s and never, so any fixed time either wastes the machines or starts too early |
+| A barrier after genesis, the preload and the audit | Built. It carries an index one way and a time the other |
+
+Without dithering, every machine would have rounded 2.5 colluders the same way, and killed its storm victims at the same instants.
+
+## Runs
+
+All are `reference.toml` with real processes on virtual machines with AMD EPYC cores; all but the last two have 300 s of
+measurement with a 6% storm. Signature checks ran up to 2.5 times slower on some machines than on others.
+
+| Commit | Machines × cores | Peers | Result |
+|---|---|--:|---|
+| b51c24b | 10 × 1, MTU 1,500 | 500 | The preload collapsed: 256 records for each loader in 100 s, with receive buffers overflowing |
+| 51fe883 | 10 × 1, MTU 1,500, 2 records per peer | 500 | 50 to 95% busy. The first epoch change saturated all machines, and success stayed at 4 to 19% |
+| e97f34c | 10 × 1 | 500 | Preload in 175 s, then 22 to 80% busy with every lookup successful. Four minutes in, all went to 100% within 20 s, and success to 0 |
+| e97f34c | 3 × 4 | 600 | Held: p99 629 ms, 15 to 45% busy |
+| a1e620e | 80 × 1 | 4,000 | The preload saturated the machines. Groups entered their first handoff and had not finished it 3 minutes later. We stopped the run |
+| 7de0e77 | 15 × 4 | 3,000 | Held: preload in 166 s, p99 686 ms, median machine 41% busy and the worst 69% |
+| eaf2a1c | 230 × 5, supervisor on 2 | 50,000 | Failed: all peers registered, but there was no ring after 9 minutes. We stopped the run |
+| 099552a | 215 × 5, supervisor on 8 | 50,000 | See [Performance](../docs/performance.md) |
+
+## Why not one-core machines
+
+A saturated one-core machine sent 2,500 to 3,500 datagrams a second. The peers got about half of its time: the host withheld 20 to 25%, the
+network tunnel took 16%, and other system processes 15 to 20%. On four cores the system processes take the same absolute amount.
+
+Once a core is saturated, the kernel gives each process an equal share. Anchors need several times the mean, so their queues
+grow to seconds, and hedges, probes and pulls keep the core saturated. Five changes address that: fewer wake-ups
+([wake-ups](wake-ups.md)), collectors ([statements](statements.md)), a load monitor ([reconfiguration](reconfiguration.md)), shedding of
+late reads ([hot keys](hot-keys.md)) and later hedges of large writes. They halved the CPU time of a peer, and the run on 80
+machines still failed: its profile showed merges that restarted their sessions after each timeout. Merges now keep their progress, but
+that has not been run on one-core machines.
+
+## The first run with 50,000 peers
+
+We had modelled the supervisor at 150 µs for each datagram, and the model reached genesis. The real one received 6,000 datagrams a second
+and answered 3,500, nearly all of them puzzle requests. Its profile had a surprise: 28% of the machine was in the link emulation, which
+moved a queue of 16,384 datagrams to remove the first. That backlog was longer than the 4 s timeout of a registration, so every peer kept
+retransmitting. No smaller run had filled that queue.
+
+We changed four things at once, so their separate gains are unknown: removal in constant time, more threads and cores for the supervisor,
+shedding of late puzzle requests, and no retransmission of a retry. The supervisor's machine then stayed under 20% busy.
+
+## Wrong guesses and mistakes
+
+- We first blamed the preload's collapse on hedged writes. On one local core they added only about 40%. Larger savings came from sending
+  the fragments of a write as one real datagram while link emulation is off.
+- A machine called its ring ready when its first six slots were active. It now waits until no new slot has come for 7 s.
+- The audit of a collapsed network took 10 s for each key. One key now holds up the next for at most 1 s.
+- Reading one profile on the failing 50,000-peer cluster took almost four minutes, with 1,152 cores waiting.
