@@ -123,4 +123,4 @@ made port-restricted, which is what publishing no address would do (500 peers, s
 | Upload p99, kB/s | 29.3, 26.9 | 37.8, 37.2 |
 
 It would also raise the colluders' share of the reachable peers from 13% to 17%, and a peer cannot reliably tell a
-full-cone NAT from a forwarded port. So they still publish.
+full-cone NAT from a forwarded port. So they still published; [a flag](nat-mappings.md) solved it later.

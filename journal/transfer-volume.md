@@ -24,6 +24,54 @@ calculation, normal upload is 3.3 kB/s, of which 1.3 are copies. Replacing a fif
 even if the same peers shared it, so the ratio is at least 2.2, and cheaper lookups raise it. Only slots that stay vacant
 beyond the storm would lower it, at the cost of the quorum's slack. We did not do that.
 
+## The storm against the steady state
+
+We moved the storm of `storm_gradual.toml` to 2,040 s, so that the baseline spans two list intervals. With 256 peers
+and seed 1, in bytes per second and peer:
+
+| Interval | Reads and writes | Copies | Membership and the rest | Total |
+|---|---|---|---|---|
+| First minute | 1,993 | 895 | 264 | 3,154 |
+| Last minute before the storm | 1,837 | 5,710 | 601 | 8,149 |
+| 0 to 900 s | 2,001 | 1,729 | 309 | 4,041 |
+| Steady state, 0 to 2,040 s | 1,974 | 1,843 | 319 | 4,137 |
+| Storm | 2,025 | 7,473 | 1,006 | 10,505 |
+
+**The ratio is 2.54, and 3.11 with seed 2** (3,741 and 11,639). Wrong guess: we expected a longer baseline to excuse the miss.
+One minute is merely arbitrary: the first gives 3.3 and 5.7, and the last would pass both storms at 1.3 and 1.9.
+A baseline needs a whole list interval of 900 s.
+
+No safe change reaches 2. By calculation from seed 1:
+
+| Change | Ratio | Assessment |
+|---|---|---|
+| No rotation during the storm, which is 11 of its 70 copies | 2.3 | A group learns of a storm halfway through, which halves the gain |
+| Copies with no summaries, requests or headers, and free epochs | 2.3 | The bound for ranges of 11.4 MB |
+| Both | 2.1 | |
+| Replacements count towards the rotation | 2.5 or more | Steady upload falls too. Unsafe: honest churn would cancel the rotation that removes colluders |
+| About 5 slots of each group stay vacant until the storm ends | 2.0 | The same bytes, only later, for a quarter of the slack |
+
+We built none of them.
+
+## Who sends the most
+
+The target for upload p99, over per-peer minutes, is 20 kB/s. In the calm phase of `reference.toml` it was 53.5 kB/s (500 peers,
+420 s) and 57.1 kB/s (256 peers, 900 s). In the second run, the top 2% are nearly all public peers, with 2.3 slots on
+average. They send 34 kB/s of record batches, 11 of forwarded reads and writes, 2.5 of updates, 2 of summaries and 2 of relayed
+datagrams. Without any copy traffic, p99 would still be 27 to 29 kB/s: slots are drawn independently, so some frontends hold three.
+
+Commit 12ca00a lets the suppliers of a copy take turns, with frontends last. With 256 peers and seed 1:
+
+| | Random suppliers | Turns |
+|---|---|---|
+| Calm: upload p99 | 57.1 kB/s | 39.9 kB/s |
+| Calm: lookup p99 | 482 ms | 470 ms |
+| 20% killed at once: lookup p50 and p99 | 334 and 2,880 ms | 384 and 3,180 ms |
+| The same: all groups full within 3 minutes | Yes | No |
+
+It was reverted, because repair matters more and the target stays out of reach. We suspect relayed trials and thin uplinks.
+Turns only while at most 7 members are missing looked no better in the first 80 s of that storm, where we stopped it.
+
 ## Longer terms
 
 Rotation is 25% of the slots per hour, beside 15% churn. Terms of 8 hours would save about 0.4 kB/s per peer.
