@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -22,8 +23,8 @@ type planning struct {
 	// ask for agreement on it. Both are zero without a change.
 	pendingSince, dueSince time.Duration
 	overloadedSince        time.Duration
-	// reportDebt is when the reports sent so far are paid off.
-	reportedAt, reportDebt time.Duration
+	reportedAt             time.Duration
+	reportBucket           ratelimit.Bucket
 	reportCount            int
 
 	candidates      candidateSet

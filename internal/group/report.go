@@ -75,7 +75,7 @@ func (m *membership) publishReport() {
 	// A report costs every member a datagram and a signature check. When suspicions flap because
 	// peers are overloaded, more reports would add to the load.
 	now := m.env.Now()
-	if wait := m.reportDebt - now - reportBurst*m.timing.tick; wait > 0 {
+	if wait := m.reportBucket.GetBacklog(now) - reportBurst*m.timing.tick; wait > 0 {
 		m.scheduleTick(wait)
 		return
 	}
@@ -83,7 +83,7 @@ func (m *membership) publishReport() {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}
-	m.reportDebt = max(m.reportDebt, now) + min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat)
+	m.reportBucket.Charge(now, min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat))
 	m.reportCount++
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/voter"
@@ -17,7 +18,7 @@ func (g *Manager) computeProgressTimeout() time.Duration {
 }
 
 func (g *Manager) computeRetryDelay(failureCount int) time.Duration {
-	return g.load.scaleTimeout(env.AddJitter(g.env, min(firstRetryDelay<<min(failureCount, 8), max(g.timing.tick, time.Second))))
+	return g.load.scaleTimeout(env.AddJitter(g.env, ratelimit.ComputeBackoff(firstRetryDelay, max(g.timing.tick, time.Second), failureCount)))
 }
 
 // listOtherSlots returns the slots of config without that of the local peer.

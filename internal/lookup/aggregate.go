@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -40,10 +41,10 @@ var (
 // aggregator serves the readers of hot keys with one attestation for each batch of requests.
 type aggregator struct {
 	*Client
-	// byteRate is the upload budget in bytes per second. busyUntil is when the accepted work ends at that rate.
-	byteRate  int
-	busyUntil time.Duration
-	batchers  *simplelru.LRU[batcherKey, *batcher]
+	// uploadRate is the upload budget, and upload holds the accepted work at that rate.
+	uploadRate ratelimit.ByteRate
+	upload     ratelimit.Bucket
+	batchers   *simplelru.LRU[batcherKey, *batcher]
 }
 
 type batcherKey struct {
@@ -64,7 +65,7 @@ type batcher struct {
 func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
 	// The constructor fails only for a size below 1.
 	batchers, _ := simplelru.NewLRU[batcherKey, *batcher](maxAggregatedKeys, nil)
-	a := &aggregator{Client: c, byteRate: max(uploadLimit/100*aggregationPercent, 1), batchers: batchers}
+	a := &aggregator{Client: c, uploadRate: ratelimit.ByteRate{PerSecond: max(uploadLimit/100*aggregationPercent, 1)}, batchers: batchers}
 	rpc.Handle(mux, a.handleRequest)
 }
 
@@ -73,7 +74,7 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if !request.Address.IsValid() && request.From != a.transport.Self() {
 		return
 	}
-	if max(a.busyUntil-a.env.Now(), a.transport.GetQueueDelay()) > maxBacklogs[m.Tier] {
+	if max(a.upload.GetBacklog(a.env.Now()), a.transport.GetQueueDelay()) > maxBacklogs[m.Tier] {
 		if a.transport.GetQueueDelay() < maxRefusalDelay {
 			request.Reply(&message.AttestAck{})
 		}
@@ -99,7 +100,7 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 }
 
 func (a *aggregator) chargeBytes(byteCount int) {
-	a.busyUntil = max(a.busyUntil, a.env.Now()) + time.Duration(byteCount)*time.Second/time.Duration(a.byteRate)
+	a.upload.Charge(a.env.Now(), a.uploadRate.ComputeCost(byteCount))
 }
 
 func (a *aggregator) openBatcher(id batcherKey) *batcher {

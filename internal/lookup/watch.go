@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -141,7 +142,7 @@ func (w *watch) subscribe(s *subscription) {
 	s.cancelCall.Stop()
 	s.cancelTimer.Stop()
 	s.failureCount++
-	s.cancelTimer = w.env.After(min(subscribeTimeout<<min(s.failureCount-1, 8), renewalInterval), func() { w.subscribe(s) })
+	s.cancelTimer = w.env.After(ratelimit.ComputeBackoff(subscribeTimeout, renewalInterval, s.failureCount-1), func() { w.subscribe(s) })
 	group := w.router.findRoute(w.key)
 	if group == nil {
 		return

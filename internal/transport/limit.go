@@ -7,18 +7,19 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 var (
 	// linkRate limits the datagrams of one peer, other than responses.
-	linkRate = env.Rate{Interval: time.Second / 2000, Burst: 2000}
+	linkRate = ratelimit.Rate{Interval: time.Second / 2000, Burst: 2000}
 	// sourceRate limits the key derivations and stateless answers for one IPv4 address or one
 	// IPv6 /56. Many peers can share an address behind carrier-grade NAT.
-	sourceRate = env.Rate{Interval: time.Second / minStrangersPerSecond, Burst: 1000}
+	sourceRate = ratelimit.Rate{Interval: time.Second / minStrangersPerSecond, Burst: 1000}
 	// forwardRate limits the datagrams relayed for one sender.
-	forwardRate = env.Rate{Interval: time.Second / 200, Burst: 400}
+	forwardRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 400}
 	// largeForwardRate is the part of that for which full datagrams keep normal priority.
-	largeForwardRate = env.Rate{Interval: time.Second / 2, Burst: 24}
+	largeForwardRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 24}
 )
 
 const (
@@ -32,15 +33,15 @@ const (
 type limits struct {
 	env          env.Env
 	salt         uint64
-	sources      [sourceBucketCount]env.Bucket
-	strangers    env.Bucket
-	strangerRate env.Rate
-	punches      env.Bucket
+	sources      [sourceBucketCount]ratelimit.Bucket
+	strangers    ratelimit.Bucket
+	strangerRate ratelimit.Rate
+	punches      ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
 	perSecond := max(maxLinks/2, minStrangersPerSecond)
-	return &limits{env: e, salt: e.Random().Uint64(), strangerRate: env.Rate{Interval: time.Second / time.Duration(perSecond), Burst: perSecond}}
+	return &limits{env: e, salt: e.Random().Uint64(), strangerRate: ratelimit.Rate{Interval: time.Second / time.Duration(perSecond), Burst: perSecond}}
 }
 
 // admitStranger reports whether to spend work on an unauthenticated datagram from source.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 // shortHeaderLifetime is how long after its latest datagram a peer is assumed to know the link ID.
@@ -23,9 +23,9 @@ type link struct {
 	knewLinkAt       time.Duration
 	rtt              rttEstimate
 	failureCount     int
-	requestRate      env.Bucket
-	forwardRate      env.Bucket
-	largeForwardRate env.Bucket
+	requestRate      ratelimit.Bucket
+	forwardRate      ratelimit.Bucket
+	largeForwardRate ratelimit.Bucket
 	// queuedBytes is the size of the datagrams for this peer in the uplink queues.
 	queuedBytes int
 

@@ -3,9 +3,9 @@ package transport
 import (
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -21,7 +21,7 @@ const (
 )
 
 // punchRate limits the probes to all peers, and so their NAT mappings: 124 in 5 minutes.
-var punchRate = env.Rate{Interval: 5 * time.Second, Burst: 64}
+var punchRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 64}
 
 // punchState decides when to replace the relayed path to one peer.
 type punchState struct {

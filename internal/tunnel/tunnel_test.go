@@ -153,7 +153,7 @@ func TestGatewayLimitsTheRateOfOneClient(t *testing.T) {
 	for range 10_000 {
 		handler.HandleFrame(frame)
 	}
-	assert.InEpsilon(t, circuitRate.burst, peers[0].transport.Stats().TotalSent().Bytes, 0.1)
+	assert.InEpsilon(t, circuitRate.Burst, peers[0].transport.Stats().TotalSent().Bytes, 0.1)
 }
 
 func TestLargestDatagramFitsAFrame(t *testing.T) {

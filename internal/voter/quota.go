@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
@@ -40,11 +41,10 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// quota holds a leaky bucket for each range that was written recently.
+// quota holds a token bucket for each range that was written recently.
 type quota struct {
-	limits Limits
-	// emptyAt is the time at which each bucket will have drained.
-	emptyAt map[keyspace.Prefix]time.Duration
+	limits  Limits
+	buckets map[keyspace.Prefix]ratelimit.Bucket
 }
 
 func (c change) computeCost() float64 {
@@ -52,9 +52,10 @@ func (c change) computeCost() float64 {
 }
 
 // computeWorkBits returns the proof of work that planned needs. It rises from minWorkBits to
-// message.MaxWorkBits as the bucket grows from one burst to two, or new keys approach the cap.
+// message.MaxWorkBits as the backlog grows from one burst to two, or new keys approach the cap.
 func (q *quota) computeWorkBits(now time.Duration, prefix keyspace.Prefix, fill float64, planned change) uint8 {
-	pressure := (q.emptyAt[prefix]-now).Seconds()*q.limits.FreeRate/q.limits.FreeBurst - 1
+	bucket := q.buckets[prefix]
+	pressure := bucket.GetBacklog(now).Seconds()*q.limits.FreeRate/q.limits.FreeBurst - 1
 	if planned.addsKey {
 		pressure = max(pressure, (fill-freeFill)/(1-freeFill))
 	}
@@ -66,9 +67,11 @@ func (q *quota) computeWorkBits(now time.Duration, prefix keyspace.Prefix, fill 
 }
 
 func (q *quota) charge(now time.Duration, prefix keyspace.Prefix, applied change) {
-	if q.emptyAt == nil {
-		q.emptyAt = map[keyspace.Prefix]time.Duration{}
+	if q.buckets == nil {
+		q.buckets = map[keyspace.Prefix]ratelimit.Bucket{}
 	}
-	maps.DeleteFunc(q.emptyAt, func(_ keyspace.Prefix, emptyAt time.Duration) bool { return emptyAt <= now })
-	q.emptyAt[prefix] = max(q.emptyAt[prefix], now) + time.Duration(applied.computeCost()/q.limits.FreeRate*float64(time.Second))
+	maps.DeleteFunc(q.buckets, func(_ keyspace.Prefix, bucket ratelimit.Bucket) bool { return bucket.GetBacklog(now) == 0 })
+	bucket := q.buckets[prefix]
+	bucket.Charge(now, time.Duration(applied.computeCost()/q.limits.FreeRate*float64(time.Second)))
+	q.buckets[prefix] = bucket
 }

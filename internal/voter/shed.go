@@ -3,9 +3,9 @@ package voter
 import (
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -17,19 +17,19 @@ const (
 )
 
 var (
-	hotReadRate = env.Rate{Interval: 15 * time.Millisecond, Burst: 32}
+	hotReadRate = ratelimit.Rate{Interval: 15 * time.Millisecond, Burst: 32}
 	// hintRate limits the KeyHot replies to 26 kB/s. Other shed reads get no reply.
-	hintRate = env.Rate{Interval: time.Second / 400, Burst: 100}
+	hintRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 100}
 )
 
 // readMeter finds hot keys without state per key.
 type readMeter struct {
 	// Keys with the same last byte share a bucket. hotUntil is when they are cold again.
 	keys [256]struct {
-		reads    env.Bucket
+		reads    ratelimit.Bucket
 		hotUntil time.Duration
 	}
-	hints env.Bucket
+	hints ratelimit.Bucket
 }
 
 // countRead records a read of key, and reports whether key is hot.

@@ -3,21 +3,21 @@ package voter
 import (
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 // mappingRate limits the NAT mappings that a member opens to aggregators: 188 in 5 minutes.
-var mappingRate = env.Rate{Interval: 5 * time.Second, Burst: 128}
+var mappingRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 128}
 
 // signer answers root aggregators. One signed vote serves all readers of a batch.
 type signer struct {
 	*Voter
 	key      *identity.Key
-	mappings env.Bucket
+	mappings ratelimit.Bucket
 }
 
 // ServeSignedVotes registers in mux the handler that signs votes with key; see docs/hot-keys.md.
