@@ -10,11 +10,10 @@ import (
 	"slices"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/ring"
@@ -87,8 +86,8 @@ func New(options Options) (*Manager, error) {
 		describing: map[message.Tag]identity.ID{},
 		releasedAt: options.Env.Now(),
 	}
-	g.ignoredTags, _ = lru.New[message.Tag, time.Duration](maxIgnoredTags)
-	g.earlyInviters, _ = lru.New[message.Tag, []identity.ID](maxPendingDescribes)
+	g.ignoredTags = lru.New[message.Tag, time.Duration](maxIgnoredTags)
+	g.earlyInviters = lru.New[message.Tag, []identity.ID](maxPendingDescribes)
 	g.load = &loadMonitor{env: g.env, timing: g.timing, slowAt: map[identity.ID]time.Duration{}}
 	g.transport = throttledTransport{options.Transport, g.load}
 	g.detector = &detector{

@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
@@ -44,7 +43,7 @@ type aggregator struct {
 	// uploadRate is the upload budget, and upload holds the accepted work at that rate.
 	uploadRate ratelimit.ByteRate
 	upload     ratelimit.Bucket
-	batchers   *simplelru.LRU[batcherKey, *batcher]
+	batchers   *lru.Cache[batcherKey, *batcher]
 }
 
 type batcherKey struct {
@@ -63,8 +62,7 @@ type batcher struct {
 // ServeAggregation registers in mux the handler with which the peer acts as an aggregator, within
 // a share of uploadLimit bytes per second.
 func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
-	// The constructor fails only for a size below 1.
-	batchers, _ := simplelru.NewLRU[batcherKey, *batcher](maxAggregatedKeys, nil)
+	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
 	a := &aggregator{Client: c, uploadRate: ratelimit.ByteRate{PerSecond: max(uploadLimit/100*aggregationPercent, 1)}, batchers: batchers}
 	rpc.Handle(mux, a.handleRequest)
 }

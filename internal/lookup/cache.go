@@ -1,9 +1,8 @@
 package lookup
 
 import (
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -15,14 +14,13 @@ const (
 
 // versionCache remembers the newest version of each key that the client has returned or saved.
 type versionCache struct {
-	floors  *simplelru.LRU[keyspace.Key, record.Version]
-	records *simplelru.LRU[keyspace.Key, *record.Record]
+	floors  *lru.Cache[keyspace.Key, record.Version]
+	records *lru.Cache[keyspace.Key, *record.Record]
 }
 
 func newVersionCache() *versionCache {
-	// The constructors fail only for a size below 1.
-	floors, _ := simplelru.NewLRU[keyspace.Key, record.Version](maxFloors, nil)
-	records, _ := simplelru.NewLRU[keyspace.Key, *record.Record](maxCachedRecords, nil)
+	floors := lru.New[keyspace.Key, record.Version](maxFloors)
+	records := lru.New[keyspace.Key, *record.Record](maxCachedRecords)
 	return &versionCache{floors, records}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -56,7 +57,7 @@ type Client struct {
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
 	latestReads map[keyspace.Key]*read
-	hotKeys     *hotKeyTable
+	hotKeys     *lru.Cache[keyspace.Key, *hotKey]
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts       map[keyspace.Key][]*put
 	watchCount int
@@ -65,7 +66,7 @@ type Client struct {
 // NewClient returns a Client.
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *Router) *Client {
 	return &Client{
-		env: e, transport: t, network: network, router: router, cache: newVersionCache(), hotKeys: newHotKeyTable(),
+		env: e, transport: t, network: network, router: router, cache: newVersionCache(), hotKeys: lru.New[keyspace.Key, *hotKey](maxHotKeys),
 		reads:  semaphore{env: e, capacity: maxRunningReads},
 		writes: semaphore{env: e, capacity: maxRunningWriteBytes},
 		puts:   map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -35,15 +33,6 @@ type hotKey struct {
 	*nonceQueue
 	// hotUntil is when reads go to the members again.
 	hotUntil time.Duration
-}
-
-// hotKeyTable holds the most recent hot keys of a client.
-type hotKeyTable = simplelru.LRU[keyspace.Key, *hotKey]
-
-func newHotKeyTable() *hotKeyTable {
-	// The constructor fails only for a size below 1.
-	table, _ := simplelru.NewLRU[keyspace.Key, *hotKey](maxHotKeys, nil)
-	return table
 }
 
 func (c *Client) isHot(key keyspace.Key) bool {

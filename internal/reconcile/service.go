@@ -8,10 +8,9 @@ import (
 	"errors"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -94,7 +93,7 @@ type Service struct {
 // New returns a Service and registers its handlers in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, s *store.Store, networkID [32]byte, host Host) *Service {
 	service := &Service{env: e, transport: t, store: s, networkID: networkID, host: host, requestCounts: map[keyspace.Key]int{}}
-	service.frozenDigests, _ = lru.New[digestKey, *message.FrozenDigest](maxFrozenDigests)
+	service.frozenDigests = lru.New[digestKey, *message.FrozenDigest](maxFrozenDigests)
 	rpc.Handle(mux, service.handleFrozenDigest)
 	rpc.Handle(mux, service.handleSummaryRequest)
 	rpc.Handle(mux, service.handleBatchRequest)

@@ -10,12 +10,11 @@ import (
 	"net/netip"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/reach"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -97,7 +96,7 @@ func New(options Options) (*Supervisor, error) {
 	})
 	s.tunnel.Attach(s.Transport)
 	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)
-	s.invalidProofs, _ = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
+	s.invalidProofs = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
 	mux := new(rpc.Mux)
 	s.Transport.SetHandler(mux.Dispatch)
 	s.router = lookup.NewRouter(e, s.Transport, mux, network, lookup.RouterOptions{MaxRoutes: maxRoutes, OnLearn: s.learn})

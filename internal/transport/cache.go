@@ -4,9 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/lru"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 // cache holds short-lived values within a byte limit. It has a timer only while it has entries.
 type cache[K comparable, V any] struct {
 	env            env.Env
-	entries        *simplelru.LRU[K, cacheEntry[V]]
+	entries        *lru.Cache[K, cacheEntry[V]]
 	size, maxSize  int
 	onEvict        func(V)
 	sweepScheduled bool
@@ -34,15 +33,7 @@ type cacheEntry[V any] struct {
 
 // newCache returns an empty cache. onEvict, if set, receives the values that expire or overflow.
 func newCache[K comparable, V any](e env.Env, maxSize int, onEvict func(V)) *cache[K, V] {
-	return &cache[K, V]{env: e, entries: newLRU[K, cacheEntry[V]](math.MaxInt, nil), maxSize: maxSize, onEvict: onEvict}
-}
-
-func newLRU[K comparable, V any](capacity int, onEvict func(K, V)) *simplelru.LRU[K, V] {
-	entries, err := simplelru.NewLRU(capacity, onEvict)
-	if err != nil {
-		panic(err) // Every caller passes a positive capacity.
-	}
-	return entries
+	return &cache[K, V]{env: e, entries: lru.New[K, cacheEntry[V]](math.MaxInt), maxSize: maxSize, onEvict: onEvict}
 }
 
 func (c *cache[K, V]) get(key K) (V, bool) {

@@ -4,9 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ratelimit"
 )
 
@@ -57,13 +56,13 @@ func isRecent(eventTime, now, lifetime time.Duration) bool {
 // linkTable is the LRU cache of links.
 type linkTable struct {
 	deriver  *keyDeriver
-	byID     *simplelru.LRU[identity.ID, *link]
+	byID     *lru.Cache[identity.ID, *link]
 	byLinkID map[linkID]*link
 }
 
 func newLinkTable(deriver *keyDeriver, capacity int) *linkTable {
 	table := &linkTable{deriver: deriver, byLinkID: map[linkID]*link{}}
-	table.byID = newLRU(capacity, func(_ identity.ID, evicted *link) {
+	table.byID = lru.NewWithEviction(capacity, func(_ identity.ID, evicted *link) {
 		if table.byLinkID[evicted.keys.linkID] == evicted {
 			delete(table.byLinkID, evicted.keys.linkID)
 		}

@@ -5,9 +5,8 @@ import (
 	"encoding/binary"
 	"net/netip"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/lru"
 )
 
 const (
@@ -29,11 +28,11 @@ type circuit struct {
 // An alias means nothing to another process, and never reaches a socket.
 type aliasTable struct {
 	salt     uint64
-	circuits *simplelru.LRU[netip.AddrPort, circuit]
+	circuits *lru.Cache[netip.AddrPort, circuit]
 }
 
 func newAliasTable(e env.Env) *aliasTable {
-	circuits, _ := simplelru.NewLRU[netip.AddrPort, circuit](maxAliases, nil) // The size is positive.
+	circuits := lru.New[netip.AddrPort, circuit](maxAliases)
 	return &aliasTable{salt: e.Random().Uint64(), circuits: circuits}
 }
 

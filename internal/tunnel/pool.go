@@ -5,8 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -28,12 +27,12 @@ type pool struct {
 	*Tunnel
 	salt    uint64
 	streams []*outgoingStream
-	pins    *simplelru.LRU[netip.AddrPort, pin]
+	pins    *lru.Cache[netip.AddrPort, pin]
 	onOpen  func(remote netip.AddrPort)
 }
 
 func newPool(t *Tunnel, onOpen func(netip.AddrPort)) *pool {
-	pins, _ := simplelru.NewLRU[netip.AddrPort, pin](maxPins, nil) // The size is positive.
+	pins := lru.New[netip.AddrPort, pin](maxPins)
 	return &pool{Tunnel: t, salt: t.Random().Uint64(), pins: pins, onOpen: onOpen}
 }
 

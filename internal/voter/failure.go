@@ -3,9 +3,8 @@ package voter
 import (
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lru"
 )
 
 const (
@@ -24,12 +23,12 @@ type failure struct {
 
 // failureTable holds the failures that a forwarder has seen. It affects only speed.
 type failureTable struct {
-	byID *simplelru.LRU[identity.ID, failure]
+	byID *lru.Cache[identity.ID, failure]
 }
 
 func (t *failureTable) get(id identity.ID) failure {
 	if t.byID == nil {
-		t.byID, _ = simplelru.NewLRU[identity.ID, failure](maxFailures, nil) // It fails only for a size below 1.
+		t.byID = lru.New[identity.ID, failure](maxFailures)
 	}
 	found, _ := t.byID.Get(id)
 	return found

@@ -3,10 +3,9 @@ package adversary
 import (
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -43,8 +42,8 @@ type memory struct {
 
 func newMemory() memory {
 	m := memory{oldReplies: map[message.Kind][]message.Message{}}
-	m.colludes, _ = lru.New[identity.ID, bool](maxKnownPeers)
-	m.oldRecords, _ = lru.New[keyspace.Key, *record.Record](maxOldRecords)
+	m.colludes = lru.New[identity.ID, bool](maxKnownPeers)
+	m.oldRecords = lru.New[keyspace.Key, *record.Record](maxOldRecords)
 	return m
 }
 
