@@ -32,9 +32,7 @@ type routeList []*ring.Proof
 
 // Code implements wire.Value.
 func (l *routeList) Code(c *wire.Codec) {
-	version := uint8(routeCacheVersion)
-	wire.Uint(c, &version)
-	c.Require(version == routeCacheVersion, "unsupported route cache version")
+	c.Version(routeCacheVersion, "unsupported route cache version")
 	wire.SliceFunc(c, (*[]*ring.Proof)(l), maxCachedRoutes, wire.Ref[ring.Proof])
 }
 

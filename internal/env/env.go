@@ -43,6 +43,11 @@ func (c Cancel) Stop() {
 	}
 }
 
+// IsRecent reports whether eventTime, a value of Env.Now or zero for never, is less than maxAge before now.
+func IsRecent(eventTime, now, maxAge time.Duration) bool {
+	return eventTime != 0 && now-eventTime < maxAge
+}
+
 // AddJitter returns a uniform random duration between 0.75 and 1.25 times interval.
 func AddJitter(e Env, interval time.Duration) time.Duration {
 	return time.Duration(float64(interval) * (0.75 + e.Random().Float64()/2))

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -69,7 +70,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	err := replaceFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) })
 	if err == nil {
-		syncDirectory(filepath.Dir(path))
+		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	}
 	return err
 }
@@ -113,7 +114,7 @@ func Create(path string, data []byte, mode os.FileMode) error {
 	if err := writeAndClose(file, data); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	syncDirectory(filepath.Dir(path))
+	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	return nil
 }
 
@@ -122,10 +123,14 @@ func writeAndClose(file *os.File, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// syncDirectory ignores errors, because Windows cannot sync a directory.
-func syncDirectory(path string) {
-	if directory, err := os.Open(path); err == nil {
-		_ = directory.Sync()
-		_ = directory.Close()
+// SyncDirectory makes the creation and removal of files durable. Windows has no such call.
+func SyncDirectory(directory string) error {
+	if runtime.GOOS == "windows" {
+		return nil
 	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -146,7 +146,7 @@ func (m *membership) review() {
 
 // isDue reports whether interval has passed since *last, and if so sets *last to now.
 func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
-	if *last != 0 && g.env.Now()-*last < interval {
+	if env.IsRecent(*last, g.env.Now(), interval) {
 		return false
 	}
 	*last = g.env.Now()

@@ -48,5 +48,5 @@ func (g *Manager) GradeSource(request *rpc.Request, scope reconcile.Scope, prefi
 // agreed time has passed its expiry, and may not plant records of a future era.
 func (g *Manager) AcceptRecord(r *record.Record) bool {
 	agreedTime, era := g.findAgreedTime(r.Key())
-	return (!r.Pruned || r.ExpiresAt <= agreedTime) && r.Sequence>>record.EraShift <= uint64(era)
+	return (!r.Pruned || r.ExpiresAt <= agreedTime) && r.Era() <= era
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -97,7 +98,7 @@ func (m *membership) searchForStorm() {
 
 // isSweeping reports whether the results of probing all members may still be on their way.
 func (m *membership) isSweeping() bool {
-	return m.sweptAt != 0 && m.env.Now()-m.sweptAt < m.timing.probe+2*m.timing.overdue
+	return env.IsRecent(m.sweptAt, m.env.Now(), m.timing.probe+2*m.timing.overdue)
 }
 
 // handleAlarm verifies the claim of another member with a few probes of its own.

@@ -56,7 +56,7 @@ func (u *upstream) fetchAttestation(home *route, root ring.Hash, onDone func(att
 	u.latest = to.ID
 	ackTimeout := unknownTimeout
 	if rtt := u.transport.GetLink(to.ID).RTT; rtt != 0 {
-		ackTimeout = rtt + rtt/2 + 2*timeoutMargin
+		ackTimeout = rtt + rtt/2 + 2*rpc.TimeoutMargin
 	}
 	x := &attestCall{upstream: u, to: to, known: u.held, onDone: onDone, dueAt: u.env.Now() + ackTimeout + estimateBatchDelay(u.tier)}
 	x.request = &message.AttestRequest{Key: u.key, Tier: u.tier, Nonce: root, Known: getVersion(u.held)}
@@ -66,20 +66,12 @@ func (u *upstream) fetchAttestation(home *route, root ring.Hash, onDone func(att
 	return x.stop
 }
 
-// getVersion returns the version of r, or that of an absent key if r is nil.
-func getVersion(r *record.Record) record.Version {
-	if r == nil {
-		return record.Version{}
-	}
-	return r.Version()
-}
-
 // estimateBatchDelay returns the time within which an aggregator of tier answers most requests.
 func estimateBatchDelay(tier message.Tier) time.Duration {
 	if tier == message.TierRoot {
 		return batchIntervals[tier] + collectionDelay
 	}
-	return batchIntervals[tier] + assumedRTT + estimateBatchDelay(message.TierRoot)
+	return batchIntervals[tier] + rpc.AssumedRTT + estimateBatchDelay(message.TierRoot)
 }
 
 func (x *attestCall) stop() {
@@ -175,9 +167,7 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	return result, nil
 }
 
-func isBlob(r *record.Record) bool { return r != nil && r.Kind == record.KindBlob && !r.Pruned }
-
 // isAttested reports whether the votes of t allow a read to return r, which is nil for an absent key.
 func isAttested(t *tally, r *record.Record) bool {
-	return t.isQuorum(listAtMost(t, getVersion(r))) && (r == nil || getEra(r) <= t.config.Era && (!r.Pruned || hasExpired(t, r)))
+	return t.isQuorum(listAtMost(t, getVersion(r))) && (r == nil || r.Era() <= t.config.Era && (!r.Pruned || hasExpired(t, r)))
 }

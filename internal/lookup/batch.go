@@ -87,7 +87,7 @@ func (b *batch) acceptRoute(target *route) {
 		return
 	}
 	for index, e := range b.entries {
-		if e.record.Kind != record.KindBlob && getEra(e.record) < target.config.Era {
+		if e.record.Kind != record.KindBlob && e.record.Era() < target.config.Era {
 			b.dropEntry(index, fmt.Errorf("%w: range %s was reopened, so record %q needs a sequence of at least %d",
 				ErrSuperseded, target.config.Prefix, e.record.Name, uint64(target.config.Era)<<record.EraShift))
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/rpc"
 )
 
 func (s *search) askBootstrap() {
@@ -63,7 +64,7 @@ func (r *Router) rankBootstrapPeers() []int {
 		r.bootstrapRanks = r.env.Random().Perm(len(r.bootstrap))
 	}
 	getRTT := func(index int) time.Duration {
-		return cmp.Or(r.transport.GetLink(r.bootstrap[index].ID).RTT, assumedRTT)
+		return cmp.Or(r.transport.GetLink(r.bootstrap[index].ID).RTT, rpc.AssumedRTT)
 	}
 	return slices.SortedStableFunc(slices.Values(r.bootstrapRanks), func(a, b int) int { return cmp.Compare(getRTT(a), getRTT(b)) })
 }

@@ -153,7 +153,7 @@ func (x *collection) addRecord(attachment *record.Record) {
 	if attachment != nil && attachment.Pruned {
 		held = &x.pruned
 	}
-	if getVersion(attachment).Compare(getVersion(*held)) > 0 && getEra(attachment) <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
+	if getVersion(attachment).Compare(getVersion(*held)) > 0 && attachment.Era() <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
 		*held = attachment
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -143,7 +144,7 @@ func (c *call) findDelegate() bool {
 func (c *call) needsProbe(slot int) bool {
 	t := c.target
 	lastReceived := c.transport.GetLink(t.config.Members[slot].ID).LastReceived
-	if isRecent(lastReceived, c.env.Now(), recentSuccessAge) && t.stats[slot].failureCount == 0 {
+	if env.IsRecent(lastReceived, c.env.Now(), recentSuccessAge) && t.stats[slot].failureCount == 0 {
 		return false
 	}
 	return !t.stats[slot].hasForwarded || t.failedAt != 0 || c.router.getRTT(t.route, slot) > maxTestedRTT && !c.policy.savesUpload
@@ -186,7 +187,7 @@ func (c *call) delegate(slot, equalCount int) bool {
 		if c.isRetryCharged() {
 			c.chargeRetries(a.voteCount)
 		}
-	} else if isRecent(t.failedAt, c.env.Now(), failureMemory) {
+	} else if env.IsRecent(t.failedAt, c.env.Now(), failureMemory) {
 		c.window = 0
 	}
 	c.trace.emit(TraceQuery, t.config.Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 )
@@ -194,7 +195,7 @@ func (c *call) dispatch(chosen []int) {
 // isRetryCharged reports whether the next queries need the retry budget. The hedges of the first
 // round do not while other calls succeed, or else a burst of reads would exhaust the budget.
 func (c *call) isRetryCharged() bool {
-	return c.sentBytes > 0 && (c.round > 0 || !isRecent(c.retryBudget.succeededAt, c.env.Now(), recentSuccessAge))
+	return c.sentBytes > 0 && (c.round > 0 || !env.IsRecent(c.retryBudget.succeededAt, c.env.Now(), recentSuccessAge))
 }
 
 // chargeWindow accounts for asking memberCount members.
@@ -202,7 +203,7 @@ func (c *call) chargeWindow(memberCount int, isRetry bool) {
 	c.window -= memberCount
 	if c.isRetryCharged() {
 		c.chargeRetries(memberCount)
-	} else if !isRetry && isRecent(c.target.failedAt, c.env.Now(), failureMemory) {
+	} else if !isRetry && env.IsRecent(c.target.failedAt, c.env.Now(), failureMemory) {
 		c.window = 0
 	}
 }

@@ -100,7 +100,7 @@ func (r *read) askAggregator() *hotKey {
 			hot.hotUntil = r.env.Now() + hotLifetime
 		}
 		r.offer(result.record)
-		if r.hasBlob() {
+		if isBlob(r.complete.record) {
 			r.finish(GetResult{Record: r.complete.record})
 		} else {
 			// If the record is below the client's floor, the members decide the read.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -120,7 +121,7 @@ func (c *call) locateConfigurations() time.Duration {
 	// A member that votes in a known configuration shows that the route leads somewhere, and so
 	// does another call that succeeds there.
 	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum()) && len(c.delegation.responses) < 2 &&
-		!isRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
+		!env.IsRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
 	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
 		l.hasRefreshed = true
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}

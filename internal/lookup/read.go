@@ -123,7 +123,7 @@ func (r *read) addRecord(from identity.ID, query message.Query, attachment *reco
 		return
 	}
 	r.trace.emit(TraceRecord, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
-	if getEra(attachment) <= r.target.config.Era {
+	if attachment.Era() <= r.target.config.Era {
 		r.offer(attachment)
 	}
 }
@@ -135,8 +135,6 @@ func (c *Client) verifyRecord(key keyspace.Key, r *record.Record) error {
 	}
 	return r.Verify(c.network.ID)
 }
-
-func getEra(r *record.Record) uint16 { return uint16(r.Sequence >> record.EraShift) }
 
 // offer keeps verified, which may be nil, if it is the newest record of its form.
 func (r *read) offer(verified *record.Record) {
@@ -152,12 +150,8 @@ func (r *read) offer(verified *record.Record) {
 	}
 }
 
-func (r *read) hasBlob() bool {
-	return r.complete.record != nil && r.complete.record.Kind == record.KindBlob
-}
-
 func (r *read) evaluate() time.Duration {
-	if r.hasBlob() {
+	if isBlob(r.complete.record) {
 		r.finish(GetResult{Record: r.complete.record})
 		return 0
 	}
@@ -234,3 +228,13 @@ func (r *read) finish(result GetResult) {
 	}
 	r.notifyWaiters(result)
 }
+
+// getVersion returns the version of r, or that of an absent key if r is nil.
+func getVersion(r *record.Record) record.Version {
+	if r == nil {
+		return record.Version{}
+	}
+	return r.Version()
+}
+
+func isBlob(r *record.Record) bool { return r != nil && r.Kind == record.KindBlob && !r.Pruned }

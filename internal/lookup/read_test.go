@@ -246,7 +246,7 @@ func TestReopenedRangeServesOnlyItsEra(t *testing.T) {
 	require.ErrorIs(t, c.write(reader, c.signValue("presence", 2<<record.EraShift)), record.ErrInvalid)
 
 	saved := c.put(c.addReader(closed), record.Record{Name: "presence"})
-	require.EqualValues(t, 1, getEra(saved))
+	require.EqualValues(t, 1, saved.Era())
 	c.requireRecord(c.addReader(proof), saved)
 }
 

@@ -5,16 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// assumedRTT ranks a member that was never measured, and unknownTimeout is its timeout.
-	assumedRTT     = 100 * time.Millisecond
+	// unknownTimeout applies to a member whose round-trip time was never measured.
 	unknownTimeout = 250 * time.Millisecond
-	// timeoutMargin covers jitter and processing.
-	timeoutMargin = 25 * time.Millisecond
 	// failurePenalty is added to the rank of a member for each recent failure.
 	failurePenalty  = 120 * time.Millisecond
 	maxFailureCount = 4
@@ -48,9 +46,6 @@ func (r *Router) saveRTT(to *route, slot int) {
 	}
 }
 
-// isRecent reports whether at, which is zero for never, is less than maxAge before now.
-func isRecent(at, now, maxAge time.Duration) bool { return at != 0 && now-at < maxAge }
-
 // countOutcome raises count after a failure and halves it after a success.
 func countOutcome(count *uint8, succeeded bool) {
 	if succeeded {
@@ -62,8 +57,8 @@ func countOutcome(count *uint8, succeeded bool) {
 
 // addContactRTT records the round-trip time of a request to a random peer.
 func (r *Router) addContactRTT(rtt time.Duration) {
-	if !isRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
-		r.contactRTT = assumedRTT
+	if !env.IsRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
+		r.contactRTT = rpc.AssumedRTT
 	}
 	r.contactRTT, r.contactedAt = r.contactRTT+(rtt-r.contactRTT)/16, r.env.Now()
 }
@@ -72,7 +67,7 @@ func (r *Router) addContactRTT(rtt time.Duration) {
 // modem of a link that is slower than that.
 func (r *Router) getQueueDelay() time.Duration {
 	delay := r.transport.GetQueueDelay()
-	if isRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
+	if env.IsRecent(r.contactedAt, r.env.Now(), recentSuccessAge) {
 		delay = max(delay, r.contactRTT-usualContactRTT)
 	}
 	return delay
@@ -95,13 +90,11 @@ func (r *Router) getRTT(to *route, slot int) time.Duration {
 	return r.transport.GetLink(to.config.Members[slot].ID).RTT
 }
 
-func addTimeoutMargin(rtt time.Duration) time.Duration { return rtt + rtt/4 + timeoutMargin }
-
 // estimateTimeout returns the time after which a direct reply from a member is overdue.
 func (r *Router) estimateTimeout(to *route, slot int) time.Duration {
 	timeout := unknownTimeout
 	if rtt := r.getRTT(to, slot); rtt != 0 {
-		timeout = addTimeoutMargin(rtt)
+		timeout = rpc.AddTimeoutMargin(rtt)
 	}
 	// Other traffic takes a share of the uplink, and a request without padding is challenged.
 	if delay := r.getQueueDelay(); delay > 0 {
@@ -116,9 +109,9 @@ func (r *Router) rankMembers(to *route, slots ring.Slots, computePenalty func(sl
 	var costs [ring.MaxGroupSize]time.Duration
 	ranked := slices.AppendSeq(make([]int, 0, slots.Count()), slots.All())
 	for _, slot := range ranked {
-		cost := 2 * assumedRTT
+		cost := 2 * rpc.AssumedRTT
 		if to.reachable.Has(slot) {
-			cost = cmp.Or(r.getRTT(to, slot), assumedRTT)
+			cost = cmp.Or(r.getRTT(to, slot), rpc.AssumedRTT)
 		}
 		if computePenalty != nil {
 			cost += computePenalty(slot)

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -82,7 +83,7 @@ func (u *upstream) chooseAggregator(home keyspace.Prefix) (ring.Contact, bool) {
 		return ring.Contact{}, false
 	}
 	estimateRTT := func(contact ring.Contact) time.Duration {
-		return cmp.Or(u.transport.GetLink(contact.ID).RTT, assumedRTT)
+		return cmp.Or(u.transport.GetLink(contact.ID).RTT, rpc.AssumedRTT)
 	}
 	return slices.MinFunc(sample, func(a, b ring.Contact) int { return cmp.Compare(estimateRTT(a), estimateRTT(b)) }), true
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -120,7 +121,7 @@ func (w *walk) askNextPeers() {
 	}
 	if l.group != nil {
 		if rtt := w.getRTT(l.group, l.peers[l.askedCount]); rtt != 0 && (rtt < nearRTT || width == 1) {
-			width, timeout = 1, addTimeoutMargin(rtt)
+			width, timeout = 1, rpc.AddTimeoutMargin(rtt)
 		}
 	}
 	w.closestLength = l.commonLength
@@ -151,7 +152,7 @@ func (w *walk) fallBack() {
 // awaitReplies takes the next step after timeout, unless a reply leads to one sooner.
 func (w *walk) awaitReplies(timeout time.Duration) {
 	w.cancelHedge.Stop()
-	if !isRecent(w.contactedAt, w.env.Now(), recentSuccessAge) {
+	if !env.IsRecent(w.contactedAt, w.env.Now(), recentSuccessAge) {
 		// If no walk gets replies, the cause is not the choice of peers.
 		timeout <<= w.stallCount / 2
 	}
@@ -248,5 +249,5 @@ func (w *walk) fetchRoute() {
 		w.onSource(source)
 		w.onSource = nil
 	}
-	w.awaitReplies(addTimeoutMargin(cmp.Or(w.transport.GetLink(source.ID).RTT, walkTimeout)) + timeoutMargin)
+	w.awaitReplies(rpc.AddTimeoutMargin(cmp.Or(w.transport.GetLink(source.ID).RTT, walkTimeout)) + rpc.TimeoutMargin)
 }

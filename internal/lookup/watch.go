@@ -195,7 +195,7 @@ func (w *watch) handleNotification(pushed *record.Record) {
 	}
 	group := w.router.findRoute(w.key)
 	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && w.computeRemainingLifetime(pushed) <= 0 ||
-		group == nil || pushed.Kind != record.KindBlob && getEra(pushed) != group.config.Era ||
+		group == nil || pushed.Kind != record.KindBlob && pushed.Era() != group.config.Era ||
 		pushed.Version().Compare(w.cache.getFloor(w.key)) < 0
 	if needsQuorum {
 		w.schedulePoll(minPollDelay)

@@ -248,5 +248,5 @@ func getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
 
 // isMappingPossible reports whether a NAT may still hold the mapping of a datagram at eventTime.
 func isMappingPossible(e env.Env, eventTime time.Duration) bool {
-	return eventTime != 0 && e.Now()-eventTime < maxMappingLifetime
+	return env.IsRecent(eventTime, e.Now(), maxMappingLifetime)
 }

@@ -195,6 +195,9 @@ func (r *Record) Version() Version {
 	return Version{r.Sequence, [16]byte(hash[:16])}
 }
 
+// Era returns the era of the sequence number of r.
+func (r *Record) Era() uint16 { return uint16(r.Sequence >> EraShift) }
+
 // Prune returns a copy of r without its value.
 func (r *Record) Prune() *Record {
 	pruned := *r
@@ -204,9 +207,7 @@ func (r *Record) Prune() *Record {
 
 // Code implements wire.Value.
 func (r *Record) Code(c *wire.Codec) {
-	version := uint8(formatVersion)
-	wire.Uint(c, &version)
-	c.Require(version == formatVersion, "unsupported record format version")
+	c.Version(formatVersion, "unsupported record format version")
 	wire.Uint(c, &r.Kind)
 	r.Owner.Code(c)
 	c.String(&r.Name, MaxNameSize)

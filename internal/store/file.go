@@ -6,19 +6,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"pollen.example/pollen/internal/fileio"
 )
 
 const (
 	lockFileName   = "store.lock"
 	headerFileName = "store.header"
-	fileMode       = 0o600
-	directoryMode  = 0o700
 	// maxHeaderFileSize is one sector, the most that a disk writes atomically.
 	maxHeaderFileSize    = 512
 	fileGarbageAllowance = 2 * segmentSize
@@ -45,7 +44,7 @@ type FileDisk struct {
 func OpenFileDisk(directory string, post func(func())) (*FileDisk, error) {
 	d := &FileDisk{
 		post: post,
-		lock: flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileMode)),
+		lock: flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileio.PrivateMode)),
 		log:  &segmentSet{directory: directory, files: map[int64]*os.File{}},
 	}
 	if err := d.openFiles(directory); err != nil {
@@ -65,7 +64,7 @@ func (d *FileDisk) openFiles(directory string) error {
 	if !isLocked {
 		return ErrLocked
 	}
-	if d.header, err = os.OpenFile(filepath.Join(directory, headerFileName), os.O_RDWR|os.O_CREATE, fileMode); err != nil {
+	if d.header, err = os.OpenFile(filepath.Join(directory, headerFileName), os.O_RDWR|os.O_CREATE, fileio.PrivateMode); err != nil {
 		return err
 	}
 	return d.log.openExisting()
@@ -161,20 +160,8 @@ func createDirectory(directory string) error {
 	if err := createDirectory(parent); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := os.MkdirAll(directory, fileio.DirectoryMode); err != nil {
 		return err
 	}
-	return syncDirectory(parent)
-}
-
-// syncDirectory makes the creation and removal of files durable. Windows has no such call.
-func syncDirectory(directory string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return fileio.SyncDirectory(parent)
 }

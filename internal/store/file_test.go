@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/keyspace"
 )
 
@@ -73,7 +74,7 @@ func TestGoldenFiles(t *testing.T) {
 		actual, err := os.ReadFile(filepath.Join(directory, name))
 		require.NoError(t, err)
 		if *updateGolden {
-			require.NoError(t, os.WriteFile(filepath.Join(goldenDirectory, name), actual, fileMode))
+			require.NoError(t, os.WriteFile(filepath.Join(goldenDirectory, name), actual, fileio.PrivateMode))
 		}
 		expected, err := os.ReadFile(filepath.Join(goldenDirectory, name))
 		require.NoError(t, err)
@@ -89,7 +90,7 @@ func TestGoldenFiles(t *testing.T) {
 func TestUnknownVersionIsNotOverwritten(t *testing.T) {
 	directory := t.TempDir()
 	path, future := filepath.Join(directory, headerFileName), []byte(headerMagic+"\x02 another layout")
-	require.NoError(t, os.WriteFile(path, future, fileMode))
+	require.NoError(t, os.WriteFile(path, future, fileio.PrivateMode))
 	disk, err := OpenFileDisk(directory, nil)
 	require.NoError(t, err)
 	_, err = Open(disk)
@@ -115,7 +116,7 @@ func TestDirectoryIsLockedAndPrivate(t *testing.T) {
 	for _, entry := range entries {
 		info, err := entry.Info()
 		require.NoError(t, err)
-		require.True(t, info.Mode() == fileMode || runtime.GOOS == "windows", "%s has mode %s", entry.Name(), info.Mode())
+		require.True(t, info.Mode() == fileio.PrivateMode || runtime.GOOS == "windows", "%s has mode %s", entry.Name(), info.Mode())
 	}
 }
 
@@ -137,7 +138,7 @@ func TestFileDamage(t *testing.T) {
 		change    func(log *segmentSet) error
 		isDamaged bool
 	}{
-		"torn tail":             {func(log *segmentSet) error { return os.WriteFile(log.buildPath(2), []byte("torn"), fileMode) }, false},
+		"torn tail":             {func(log *segmentSet) error { return os.WriteFile(log.buildPath(2), []byte("torn"), fileio.PrivateMode) }, false},
 		"first segment removed": {func(log *segmentSet) error { return os.Remove(log.buildPath(0)) }, true},
 		"last segment removed":  {func(log *segmentSet) error { return os.Remove(log.buildPath(1)) }, true},
 		"segment truncated":     {func(log *segmentSet) error { return os.Truncate(log.buildPath(1), 1000) }, true},
@@ -166,7 +167,7 @@ func TestFileDamage(t *testing.T) {
 func TestFileCommitIsRetriedAfterAnError(t *testing.T) {
 	f := openFileFixture(t, t.TempDir())
 	obstacle := f.files.log.buildPath(1)
-	require.NoError(t, os.Mkdir(obstacle, directoryMode))
+	require.NoError(t, os.Mkdir(obstacle, fileio.DirectoryMode))
 	putRecords(t, f.Store, 700, 1, 4000)
 	isDurable := false
 	f.Sync(func() { isDurable = true })

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"pollen.example/pollen/internal/fileio"
 )
 
 const (
@@ -61,7 +63,7 @@ func (s *segmentSet) openFile(index int64) (*os.File, error) {
 	if file := s.getFile(index); file != nil {
 		return file, nil
 	}
-	file, err := os.OpenFile(s.buildPath(index), os.O_RDWR|os.O_CREATE, fileMode)
+	file, err := os.OpenFile(s.buildPath(index), os.O_RDWR|os.O_CREATE, fileio.PrivateMode)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +172,7 @@ func (s *segmentSet) remove(indexes []int64) error {
 }
 
 func (s *segmentSet) syncNames() error {
-	err := syncDirectory(s.directory)
+	err := fileio.SyncDirectory(s.directory)
 	s.hasUnsyncedName = err != nil
 	return err
 }

@@ -8,9 +8,7 @@ import (
 
 func addFormatVersion(expected uint8, value wire.Value) wire.Value {
 	return wire.Func(func(c *wire.Codec) {
-		version := expected
-		wire.Uint(c, &version)
-		c.Require(version == expected, "state was written by a newer release")
+		c.Version(expected, "state was written by a newer release")
 		value.Code(c)
 	})
 }

@@ -195,7 +195,7 @@ func (t *Endpoint) expireCall(c *call) {
 	expired := []*call{c}
 	if c.peer != nil && !c.responded {
 		c.peer.failureCount++
-		if c.options.Bulk && !isRecent(c.peer.lastReceived, t.env.Now(), c.options.Timeout) {
+		if c.options.Bulk && !env.IsRecent(c.peer.lastReceived, t.env.Now(), c.options.Timeout) {
 			expired = append(expired, t.bulk.takeWaiting(c.peer.id)...)
 		}
 	}

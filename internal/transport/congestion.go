@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 )
 
@@ -44,7 +45,7 @@ func (c *congestion) addSample(now time.Duration, peer identity.ID, queueDelay t
 }
 
 func (c *congestion) halveBulkShare(now time.Duration) {
-	if !isRecent(c.decreasedAt, now, minDecreaseInterval) {
+	if !env.IsRecent(c.decreasedAt, now, minDecreaseInterval) {
 		c.delayedCount, c.decreasedShare, c.decreasedAt = 0, max(minBulkShare, c.getBulkShare(now)/2), now
 	}
 }

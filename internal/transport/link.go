@@ -48,11 +48,6 @@ type link struct {
 	relayCursor uint8
 }
 
-// isRecent reports whether the event at eventTime has happened and is younger than lifetime.
-func isRecent(eventTime, now, lifetime time.Duration) bool {
-	return eventTime != 0 && now-eventTime < lifetime
-}
-
 // linkTable is the LRU cache of links.
 type linkTable struct {
 	deriver  *keyDeriver

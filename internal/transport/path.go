@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -30,7 +31,7 @@ type relayedPath struct {
 
 // isRelayed reports whether a datagram of the peer has arrived through a relay within pathLifetime.
 func (l *link) isRelayed(now time.Duration) bool {
-	return l.relayed != nil && isRecent(l.relayed.seenAt, now, pathLifetime)
+	return l.relayed != nil && env.IsRecent(l.relayed.seenAt, now, pathLifetime)
 }
 
 // getNextHop returns the link to the owner of p.address.
@@ -61,7 +62,7 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	}
 	now, verified := t.env.Now(), path{address: peer.address}
 	isOwnClient := slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.self })
-	if isOwnClient || isRecent(peer.addressSeenAt, now, pathLifetime) {
+	if isOwnClient || env.IsRecent(peer.addressSeenAt, now, pathLifetime) {
 		add(verified)
 	}
 	add(path{address: unmapAddress(contact.Address)})
@@ -97,7 +98,7 @@ func (t *Endpoint) findRelayPath(peer *link, relay ring.Contact) path {
 	if hop == nil {
 		return path{}
 	}
-	if isRecent(hop.addressSeenAt, t.env.Now(), pathLifetime) {
+	if env.IsRecent(hop.addressSeenAt, t.env.Now(), pathLifetime) {
 		return path{address: hop.address, relay: hop}
 	}
 	return path{address: unmapAddress(relay.Address), relay: hop}

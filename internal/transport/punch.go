@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
@@ -46,7 +47,7 @@ func (t *Endpoint) recordRelayedDatagram(in *incoming) {
 		state.failureCount = 0
 	}
 	peer.relayed.path, peer.relayed.seenAt = in.via, now
-	if isRecent(peer.addressSeenAt, now, minPunchInterval) || isRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
+	if env.IsRecent(peer.addressSeenAt, now, minPunchInterval) || env.IsRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
 		return
 	}
 	if state.datagramCount++; state.datagramCount >= punchThreshold<<(2*state.failureCount) {
@@ -76,7 +77,7 @@ func (t *Endpoint) sendPunchProbe(request *rpc.Request, introduced ring.Member) 
 		peer.relayed.address != request.Address || !rpc.IsInScope(request.Address.Addr(), introduced.Address.Addr()) {
 		return
 	}
-	if state := &peer.relayed.punch; !isRecent(state.probedAt, now, minPunchInterval) && t.limits.punches.Take(now, punchRate) {
+	if state := &peer.relayed.punch; !env.IsRecent(state.probedAt, now, minPunchInterval) && t.limits.punches.Take(now, punchRate) {
 		state.probedAt, peer.lastSent = now, now
 		// The long header earns the credit for an answer and for a challenge in return.
 		t.queueChallenge(peer, introduced.Address, t.buildHeader(peer, kindControl, t.newExchangeID(), true))

@@ -1,6 +1,9 @@
 package transport
 
-import "pollen.example/pollen/internal/message"
+import (
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+)
 
 // class is the statistics label and the priority of a datagram.
 type class struct {
@@ -88,7 +91,7 @@ func (t *Endpoint) buildHeader(peer *link, kind frameKind, exchange exchangeID, 
 	switch {
 	case kind.isResponse():
 		return header{form: formResponse, exchange: exchange}
-	case !forceLong && isRecent(peer.knewLinkAt, t.env.Now(), shortHeaderLifetime):
+	case !forceLong && env.IsRecent(peer.knewLinkAt, t.env.Now(), shortHeaderLifetime):
 		return header{form: formShort, linkID: peer.keys.linkID, exchange: exchange}
 	default:
 		return header{form: formLong, sender: t.self, exchange: exchange}

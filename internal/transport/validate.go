@@ -59,15 +59,17 @@ func (c *cookieIssuer) verify(echo cookie, id identity.ID, address netip.AddrPor
 }
 
 func (l *link) isVerifiedAt(address netip.AddrPort, now time.Duration) bool {
-	return l.address == address && isRecent(l.verifiedAt, now, verificationLifetime)
+	return l.address == address && env.IsRecent(l.verifiedAt, now, verificationLifetime)
 }
 
 func (l *link) needsProofAt(address netip.AddrPort, now time.Duration) bool {
-	return l.address != address || !isRecent(l.verifiedAt, now, verificationLifetime/2)
+	return l.address != address || !env.IsRecent(l.verifiedAt, now, verificationLifetime/2)
 }
 
 // isAccepted reports whether the peer has verified the local address or will on the next echo.
-func (l *link) isAccepted(now time.Duration) bool { return isRecent(l.acceptedAt, now, cookiePeriod) }
+func (l *link) isAccepted(now time.Duration) bool {
+	return env.IsRecent(l.acceptedAt, now, cookiePeriod)
+}
 
 // spendCredit deducts size from the credit of address if at least reserve remains.
 func (l *link) spendCredit(address netip.AddrPort, size, reserve int) bool {
@@ -116,7 +118,7 @@ func (t *Endpoint) challengeIfUseful(in *incoming) {
 
 func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
 	now := t.env.Now()
-	if isRecent(peer.challengedAt, now, challengeInterval) {
+	if env.IsRecent(peer.challengedAt, now, challengeInterval) {
 		return
 	}
 	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, getIPSize(address, challengeSize), 0) {

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -16,13 +17,10 @@ const (
 	maxSelectionQueueDelay = 100 * time.Millisecond
 	// spareCount is the number of members that a selection keeps outstanding beyond its need.
 	spareCount = 4
-	// A member whose round-trip time is unknown ranks as assumedRTT, is overdue after
+	// A member whose round-trip time is unknown ranks as rpc.AssumedRTT, is overdue after
 	// unknownTimeout, and is expected to vote in time with unknownConfidence.
-	assumedRTT        = 100 * time.Millisecond
 	unknownTimeout    = 200 * time.Millisecond
 	unknownConfidence = 0.75
-	// timeoutMargin covers jitter and processing.
-	timeoutMargin = 25 * time.Millisecond
 	// Members send heartbeats to anchors, so one that is silent for maxSilence has probably left.
 	maxSilence = 30 * time.Second
 	// failurePenalty ranks a member behind all that work.
@@ -73,10 +71,10 @@ func (c *collector) startSelection(slots ring.Slots, voteCount int) {
 
 func (s *selection) rateMember(slot int) candidate {
 	id := s.config.Members[slot].ID
-	rated := candidate{slot: slot, rank: assumedRTT, timeout: unknownTimeout, confidence: unknownConfidence}
+	rated := candidate{slot: slot, rank: rpc.AssumedRTT, timeout: unknownTimeout, confidence: unknownConfidence}
 	link := s.transport.GetLink(id)
 	if link.RTT != 0 {
-		rated.rank, rated.timeout, rated.confidence = link.RTT, link.RTT+link.RTT/4+timeoutMargin, 1
+		rated.rank, rated.timeout, rated.confidence = link.RTT, rpc.AddTimeoutMargin(link.RTT), 1
 	}
 	if link.LastReceived == 0 || s.env.Now()-link.LastReceived > maxSilence {
 		rated.rank += failurePenalty

@@ -44,7 +44,7 @@ func (v *Voter) voteOnWrite(write *message.Write) (message.Vote, *record.Record)
 func (v *Voter) checkRecords(seat Seat, records []*record.Record) message.VoteStatus {
 	isOutside := func(r *record.Record) bool { return !seat.Config.Prefix.Contains(r.Key()) }
 	isInvalid := func(r *record.Record) bool {
-		return r.Pruned || r.Kind != record.KindBlob && r.Sequence>>record.EraShift != uint64(seat.Config.Era)
+		return r.Pruned || r.Kind != record.KindBlob && r.Era() != seat.Config.Era
 	}
 	switch {
 	case !seat.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):

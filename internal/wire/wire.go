@@ -71,6 +71,13 @@ func (c *Codec) Require(condition bool, reason string) {
 	}
 }
 
+// Version codes a format version. Decoding fails with reason unless it is expected.
+func (c *Codec) Version(expected uint8, reason string) {
+	version := expected
+	Uint(c, &version)
+	c.Require(version == expected, reason)
+}
+
 // Fixed codes exactly len(field) bytes.
 func (c *Codec) Fixed(field []byte) {
 	if !c.decoding {
