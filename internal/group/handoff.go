@@ -146,8 +146,8 @@ func (m *membership) acquireState() {
 		m.startLateTakeover()
 	}
 	if m.ready && m.cancelCatchUp == nil {
-		m.cancelCatchUp = m.mergeFromQuorum(mergeRequest{
-			sources: m.config, buildScope: m.buildCatchUpScope, prefix: m.config.Prefix, threshold: m.config.Quorum(),
+		m.cancelCatchUp = m.mergeFromQuorum(reconcile.Merge{
+			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
 		}, m.finishCatchUp)
 	}
 }
@@ -167,17 +167,17 @@ func (m *membership) startTakeover() {
 	remainingCount := len(m.predecessors)
 	for _, predecessor := range m.predecessors {
 		scope := reconcile.Scope{Source: predecessor.tag, Successor: m.tag}
-		request := mergeRequest{
-			sources: predecessor.config, buildScope: func() reconcile.Scope { return scope },
-			prefix: m.config.Prefix, threshold: predecessor.config.Quorum(),
+		request := reconcile.Merge{
+			Sources: predecessor.config, BuildScope: func() reconcile.Scope { return scope },
+			Prefix: m.config.Prefix, Threshold: predecessor.config.Quorum(),
 		}
-		if request.prefix.Covers(predecessor.config.Prefix) {
-			request.prefix = predecessor.config.Prefix
+		if request.Prefix.Covers(predecessor.config.Prefix) {
+			request.Prefix = predecessor.config.Prefix
 		}
 		if m.config.Origin == ring.OriginRecovery {
-			request.threshold, request.waitsForAll = predecessor.config.Majority(), true
+			request.Threshold, request.WaitsForAll = predecessor.config.Majority(), true
 			if m.order != nil {
-				request.threshold = m.order.Threshold(predecessor.config)
+				request.Threshold = m.order.Threshold(predecessor.config)
 			}
 		}
 		cancels = append(cancels, m.mergeFromQuorum(request, func() {
@@ -204,9 +204,9 @@ func (m *membership) isLate() bool {
 // predecessors. Those are dropped after a while. An active configuration has enough such sources
 // even if FaultLimit members have failed.
 func (m *membership) startLateTakeover() {
-	m.cancelLateTakeover = m.mergeFromQuorum(mergeRequest{
-		sources: m.config, buildScope: func() reconcile.Scope { return buildCopyScope(m.view) },
-		prefix: m.config.Prefix, threshold: m.config.FaultLimit() + 1,
+	m.cancelLateTakeover = m.mergeFromQuorum(reconcile.Merge{
+		Sources: m.config, BuildScope: func() reconcile.Scope { return buildCopyScope(m.view) },
+		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1,
 	}, func() {
 		m.finishTakeover()
 		m.Manager.advance()

@@ -72,32 +72,21 @@ func (m *membership) pushDigests() {
 	}
 }
 
-// mergeRequest describes a merge of the state of enough members of one configuration.
-type mergeRequest struct {
-	sources    *ring.Config
-	buildScope func() reconcile.Scope
-	prefix     keyspace.Prefix
-	threshold  int
-	// waitsForAll gives the remaining members a grace period after the threshold is reached.
-	waitsForAll bool
-}
-
-// mergeFromQuorum calls onDone once the store holds every saved record that request.threshold
-// sources held.
-func (g *Manager) mergeFromQuorum(request mergeRequest, onDone func()) env.Cancel {
+// mergeFromQuorum calls onDone once the store holds every saved record that request.Threshold
+// sources held. The caller sets Sources, BuildScope, Prefix, Threshold and WaitsForAll.
+func (g *Manager) mergeFromQuorum(request reconcile.Merge, onDone func()) env.Cancel {
+	request.AreSourcesFrozen = isTakeover(request.BuildScope()) && !request.WaitsForAll
+	request.Grace, request.ComputeRetryDelay = g.timing.grace, g.computeRetryDelay
 	var cancelCopy, cancelMerge env.Cancel
 	startMerge := func(onLargeDifference func()) {
-		cancelMerge = g.reconciler.Merge(reconcile.Merge{
-			Sources: request.sources, BuildScope: request.buildScope, Prefix: request.prefix, Threshold: request.threshold,
-			WaitsForAll: request.waitsForAll, AreSourcesFrozen: isTakeover(request.buildScope()) && !request.waitsForAll,
-			Grace: g.timing.grace, OnLargeDifference: onLargeDifference, ComputeRetryDelay: g.computeRetryDelay,
-		}, onDone)
+		request.OnLargeDifference = onLargeDifference
+		cancelMerge = g.reconciler.Merge(request, onDone)
 	}
 	copyAndMerge := func() {
-		buildSource := func() (*ring.Config, reconcile.Scope) { return request.sources, request.buildScope() }
-		cancelCopy = g.copyRange(request.prefix, buildSource, func() { startMerge(nil) })
+		buildSource := func() (*ring.Config, reconcile.Scope) { return request.Sources, request.BuildScope() }
+		cancelCopy = g.copyRange(request.Prefix, buildSource, func() { startMerge(nil) })
 	}
-	if g.holdsCopy(request.prefix) {
+	if g.holdsCopy(request.Prefix) {
 		startMerge(copyAndMerge)
 	} else {
 		copyAndMerge()
