@@ -54,7 +54,7 @@ type Options struct {
 }
 
 // Daemon runs a node on its own event loop. Its methods are safe for concurrent use, but must
-// not be called from that loop, except Post.
+// not be called from that loop.
 type Daemon struct {
 	*host
 
@@ -139,9 +139,6 @@ func (d *Daemon) leave() error {
 
 // Network returns the network of the daemon.
 func (d *Daemon) Network() *ring.Network { return d.network }
-
-// Post queues action for the event loop, whose queue is limited. Prefer Do.
-func (d *Daemon) Post(action func(*node.Node)) { d.loop.Post(func() { action(d.node) }) }
 
 // Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.
 func (d *Daemon) Do(action func(*node.Node)) { _ = d.loop.Do(func() { action(d.node) }) }

@@ -89,12 +89,6 @@ func (h *host) StoreError() error {
 	return h.store.Err()
 }
 
-// Env returns the environment of the event loop. Only code on the loop may use it.
-func (h *host) Env() env.Env { return h.loop }
-
-// LocalAddress returns the address that the daemon bound, or zero if it was given a socket.
-func (h *host) LocalAddress() netip.AddrPort { return h.address }
-
 // await runs start on the event loop and waits until it passes a result to finish, which it may
 // do once. If ctx ends first, await cancels the operation.
 func await[T any](ctx context.Context, h *host, start func(finish func(T, error)) env.Cancel) (result T, err error) {

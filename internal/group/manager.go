@@ -134,7 +134,7 @@ func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bo
 	if best == nil {
 		return voter.Seat{}, false
 	}
-	return voter.Seat{Config: best.config, Slot: best.slot, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
+	return voter.Seat{Config: best.config, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
 }
 
 // FindConfig implements voter.Authority.

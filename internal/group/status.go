@@ -15,17 +15,13 @@ type Status struct {
 // Counters count the configurations that became active with the local peer as a member.
 type Counters struct {
 	// Handoffs includes splits, merges and recoveries.
-	Handoffs, Splits, Merges, Recoveries uint64
+	Handoffs, Recoveries uint64
 }
 
 func (c *Counters) count(origin ring.Origin) {
 	switch origin {
 	case ring.OriginGenesis, ring.OriginReopening:
 		return
-	case ring.OriginSplit:
-		c.Splits++
-	case ring.OriginMerge:
-		c.Merges++
 	case ring.OriginRecovery:
 		c.Recoveries++
 	default:

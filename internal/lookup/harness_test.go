@@ -150,7 +150,7 @@ func seatMembers(proof *ring.Proof, members []*testPeer, isWritable bool) {
 	unseatMembers(proof, members)
 	for _, p := range members {
 		p.router.Add(proof)
-		p.seats = append(p.seats, voter.Seat{Config: config, Slot: config.FindSlot(p.endpoint.Self()), Writable: isWritable})
+		p.seats = append(p.seats, voter.Seat{Config: config, Writable: isWritable})
 		p.configs = append(p.configs, config)
 		sendHeartbeats := func() {
 			for slot := range config.Anchors().All() {

@@ -38,19 +38,6 @@ type Supervisor struct {
 	PreviousKeys []string `toml:"previous_keys,omitempty"`
 }
 
-// Load reads the network file at path and resolves its host names.
-func Load(path string) (*ring.Network, error) {
-	file, err := Read(path)
-	if err != nil {
-		return nil, err
-	}
-	resolved, err := file.Resolve()
-	if err != nil {
-		return nil, err
-	}
-	return resolved.Network(), nil
-}
-
 // Save writes network to path, replacing any file there.
 func Save(path string, network *ring.Network) error { return Describe(network).Write(path) }
 

@@ -45,9 +45,11 @@ func TestResolveKeepsIDsAndAppliesDefaults(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network.toml")
 	network.PreviousSupervisorKeys = []identity.ID{{1}}
 	require.NoError(t, netfile.Save(path, network))
-	loaded, err := netfile.Load(path)
+	saved, err := netfile.Read(path)
 	require.NoError(t, err)
-	require.Equal(t, network, loaded)
+	reloaded, err := saved.Resolve()
+	require.NoError(t, err)
+	require.Equal(t, network, reloaded.Network())
 }
 
 func TestParseAcceptsWindowsFiles(t *testing.T) {

@@ -52,9 +52,6 @@ type GroupStatus struct {
 	Size, RegisteredCount int
 	// Age is the time since the configuration became known.
 	Age time.Duration
-	// AnnouncementAge and ListAge are the times since the last announcement and list. They are
-	// negative if there was none since the supervisor started.
-	AnnouncementAge, ListAge time.Duration
 	// Resize is "split", "merge" or empty.
 	Resize string
 	// RecordCount and ByteCount are the medians of the members' estimates.
@@ -101,14 +98,8 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, estimate := s.env.Now(), g.config(), g.estimateUsage()
 	status := GroupStatus{
 		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), Age: now - g.learnedAt,
-		AnnouncementAge: -1, ListAge: -1, Resize: resizeNames[g.order],
+		Resize:      resizeNames[g.order],
 		RecordCount: estimate.recordCount, ByteCount: estimate.byteCount,
-	}
-	if g.announcedAt != 0 {
-		status.AnnouncementAge = now - g.announcedAt
-	}
-	if g.list != nil {
-		status.ListAge = now - g.builtAt
 	}
 	for _, member := range config.Members {
 		if entry := s.registry.Find(member.ID); entry != nil && entry.IsLive(now) {

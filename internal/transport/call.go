@@ -125,9 +125,6 @@ func (t *Endpoint) transmitRequest(c *call) {
 }
 
 func (t *Endpoint) recordAttempt(c *call, via path) {
-	if c.attemptCount > 0 {
-		t.stats.Retransmissions++
-	}
 	isFirst := c.attemptCount == 0 && !c.wasReset
 	if via.relay == nil && (isFirst || c.onlyAddress == via.address) {
 		c.onlyAddress = via.address

@@ -113,7 +113,6 @@ func (t *Endpoint) handleMissing(in *incoming) {
 	if c.request.queuedCount == 0 && c.repairCount < maxRequestRepairs && c.attemptCount > 0 {
 		c.repairCount++
 		c.silenceCount = 0
-		t.stats.Retransmissions++
 		t.sendTransfer(c.peer, in.via, c.request, parseFragmentSet(in.payload))
 	}
 	t.awaitResponse(c)

@@ -138,7 +138,7 @@ func (t *Endpoint) handleFetch(in *incoming) {
 // resendFragments does nothing while an earlier copy waits in a queue or has only just left.
 func (t *Endpoint) resendFragments(in *incoming, reply *transfer, selected fragmentSet) {
 	isInTransit := reply.queuedCount > 0 || env.IsRecent(reply.sentAt, t.env.Now(), reorderDelay/2)
-	if !isInTransit && t.sendTransfer(in.peer, in.via, reply, selected) {
-		t.stats.Retransmissions++
+	if !isInTransit {
+		t.sendTransfer(in.peer, in.via, reply, selected)
 	}
 }

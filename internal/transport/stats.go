@@ -11,8 +11,6 @@ type Stats struct {
 	Received Traffic
 	// Drops counts discarded datagrams and messages by reason.
 	Drops map[string]uint64
-	// Retransmissions counts repeated requests and repairs of fragmented messages.
-	Retransmissions uint64
 }
 
 // Traffic counts datagrams and their bytes at the IP layer.

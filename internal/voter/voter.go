@@ -27,7 +27,6 @@ type Authority interface {
 // Seat is the right to vote in one configuration.
 type Seat struct {
 	Config *ring.Config
-	Slot   int
 	// Writable reports whether the member may acknowledge writes.
 	Writable bool
 }

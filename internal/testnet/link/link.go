@@ -50,7 +50,6 @@ type Packet struct {
 type Stats struct {
 	// SentBytes is at the IP layer. It and SentPackets include the packets that were dropped later.
 	SentBytes, SentPackets uint64
-	ReceivedPackets        uint64
 	// LossDrops are random losses, QueueDrops are uplink overflows, FaultDrops are due to stalls and
 	// partitions, and NATDrops are due to filtering, a full table or an outdated address.
 	LossDrops, QueueDrops, FaultDrops, NATDrops uint64
@@ -175,7 +174,6 @@ func (l *Link) Receive(packet Packet) (isDelivered bool) {
 	if !l.acceptDestination(packet) {
 		return countDrop(&l.stats.NATDrops)
 	}
-	l.stats.ReceivedPackets++
 	return true
 }
 

@@ -69,7 +69,6 @@ func (l *Link) ReceiveSegment(packet Packet) (isDelivered bool) {
 	if packet.To.Addr() != l.Address().Addr() {
 		return countDrop(&l.stats.NATDrops)
 	}
-	l.stats.ReceivedPackets++
 	l.stats.SentPackets++
 	l.stats.SentBytes += SegmentHeaderBytes
 	return true

@@ -172,8 +172,7 @@ func (p *peer) loadRoutes(target keyspace.Prefix) {
 
 func (p *peer) findSeat() (voter.Seat, bool) {
 	p.group.advance()
-	slot := slices.Index(p.group.members, p)
-	return voter.Seat{Config: p.group.getProof(0).Config(), Slot: slot}, slot >= 0
+	return voter.Seat{Config: p.group.getProof(0).Config()}, slices.Contains(p.group.members, p)
 }
 
 // FindSeat implements voter.Authority. It also stores the record of key on first use.

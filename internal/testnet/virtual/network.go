@@ -77,9 +77,6 @@ func (n *Network) SetLogOutput(output io.Writer, level slog.Level) {
 	n.logOutput, n.logLevel = output, level
 }
 
-// FindHost returns the live host at address, or nil.
-func (n *Network) FindHost(address netip.AddrPort) *Host { return n.hosts[address] }
-
 // After runs callback after delay, independently of any host.
 func (n *Network) After(delay time.Duration, callback func()) env.Cancel {
 	return n.schedule(delay, &event{callback: callback})
