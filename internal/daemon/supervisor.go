@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"path/filepath"
 
 	"pollen.example/pollen/internal/env"
@@ -112,14 +111,6 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	}
 	s.run(s.state.Receive)
 	return nil
-}
-
-// selectBindAddress returns address if it is on loopback, and else its port on all interfaces.
-func selectBindAddress(address netip.AddrPort) string {
-	if address.Addr().IsLoopback() {
-		return address.String()
-	}
-	return fmt.Sprintf(":%d", address.Port())
 }
 
 // Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.

@@ -153,28 +153,6 @@ func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
 	return true
 }
 
-// pickMember returns a random other member of config that is not a suspect, if there is one.
-// It prefers anchors, which need no relay.
-func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
-	others := g.listOtherSlots(config)
-	responsive := others &^ g.detector.listSuspects(config)
-	preferred := responsive
-	if g.env.Random().IntN(4) != 0 {
-		preferred &= config.Anchors()
-	}
-	for _, slots := range []ring.Slots{preferred, responsive, others} {
-		if slots != 0 {
-			return config.Contact(g.pickSlot(slots)), true
-		}
-	}
-	return ring.Contact{}, false
-}
-
-// pickSlot returns a random element of slots, which is not empty.
-func (g *Manager) pickSlot(slots ring.Slots) int {
-	return slices.Collect(slots.All())[g.env.Random().IntN(slots.Count())]
-}
-
 // checkForNewerConfiguration asks other groups whether the range has moved on, while the
 // member has not caught up or a transition takes long.
 func (m *membership) checkForNewerConfiguration() {

@@ -21,14 +21,6 @@ func (g *Manager) computeRetryDelay(failureCount int) time.Duration {
 	return g.load.scaleTimeout(env.AddJitter(g.env, ratelimit.ComputeBackoff(firstRetryDelay, max(g.timing.tick, time.Second), failureCount)))
 }
 
-// listOtherSlots returns the slots of config without that of the local peer.
-func (g *Manager) listOtherSlots(config *ring.Config) ring.Slots {
-	if own := config.FindSlot(g.key.ID()); own >= 0 {
-		return config.AllSlots().Without(own)
-	}
-	return config.AllSlots()
-}
-
 // describeSession returns a session that stores only what both source and supplier hold, so that
 // one colluder cannot inject records.
 func (g *Manager) describeSession(config *ring.Config, source, supplier int, scope reconcile.Scope, prefix keyspace.Prefix) reconcile.Session {

@@ -1,0 +1,37 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// pickMember returns a random other member of config that is not a suspect, if there is one.
+// It prefers anchors, which need no relay.
+func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
+	others := g.listOtherSlots(config)
+	responsive := others &^ g.detector.listSuspects(config)
+	preferred := responsive
+	if g.env.Random().IntN(4) != 0 {
+		preferred &= config.Anchors()
+	}
+	for _, slots := range []ring.Slots{preferred, responsive, others} {
+		if slots != 0 {
+			return config.Contact(g.pickSlot(slots)), true
+		}
+	}
+	return ring.Contact{}, false
+}
+
+// pickSlot returns a random element of slots, which is not empty.
+func (g *Manager) pickSlot(slots ring.Slots) int {
+	return slices.Collect(slots.All())[g.env.Random().IntN(slots.Count())]
+}
+
+// listOtherSlots returns the slots of config without that of the local peer.
+func (g *Manager) listOtherSlots(config *ring.Config) ring.Slots {
+	if own := config.FindSlot(g.key.ID()); own >= 0 {
+		return config.AllSlots().Without(own)
+	}
+	return config.AllSlots()
+}
