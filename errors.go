@@ -25,7 +25,8 @@ var (
 	ErrReopened = lookup.ErrReopened
 	// ErrSuperseded means that the network holds a newer version than the record to publish.
 	ErrSuperseded = lookup.ErrSuperseded
-	// ErrQuota means that the group of the address is full or limits its write rate.
+	// ErrQuota means that the group of the address is full, or that a watch
+	// exceeds MaxWatches.
 	ErrQuota = lookup.ErrQuota
 	// ErrValueTooLarge means that a value has more than MaxValueSize bytes.
 	ErrValueTooLarge = record.ErrValueTooLarge

@@ -53,7 +53,7 @@ var knownCauses = []commandError{
 	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered, and a write may still take effect; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},
 	{pollen.ErrValueTooLarge, exitError, "split the value, or save a pointer to it"},
-	{pollen.ErrQuota, exitError, "the group of this record is full or busy; try again later"},
+	{pollen.ErrQuota, exitError, "the group of this record is full; try again later"},
 	{peer.ErrLocked, exitError, "stop that daemon, or give each one its own --data-dir"},
 	{syscall.EADDRINUSE, exitError, "stop the program on that port, or choose another with --listen or --api-listen"},
 }

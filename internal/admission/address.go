@@ -113,7 +113,7 @@ func (r *Registry) countAddressEntries(ip netip.Addr) int {
 	return 0
 }
 
-func (r *Registry) hasRoom(ip netip.Addr) bool {
+func (r *Registry) hasCapacity(ip netip.Addr) bool {
 	block := r.usages[getBlockPrefix(ip)]
 	return r.entryCount < MaxEntries && r.countAddressEntries(ip) < MaxAddressEntries &&
 		(block == nil || block.entryCount < MaxBlockEntries)

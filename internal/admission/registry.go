@@ -88,7 +88,7 @@ func (r *Registry) findAt(id identity.ID, ip netip.Addr) *Entry {
 func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now time.Duration) (*Entry, error) {
 	entry := r.findAt(contact.ID, source.Addr())
 	if entry == nil {
-		if !r.hasRoom(source.Addr()) {
+		if !r.hasCapacity(source.Addr()) {
 			return nil, ErrFull
 		}
 		r.Abandon(contact.ID)

@@ -77,7 +77,7 @@ func (c *Client) Refresh() {
 	}
 }
 
-// Leave ends the registration for good.
+// Leave ends the registration permanently.
 func (c *Client) Leave() {
 	c.cancelStep.Stop()
 	c.hasLeft, c.expiresAt = true, 0

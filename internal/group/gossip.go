@@ -102,7 +102,7 @@ func (m *membership) hasFirstProposal() bool {
 func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	v := g.views[update.Tag]
 	for _, tag := range update.Related {
-		// A promise repeats the tag of its unproven recovery; only a proof would be news.
+		// A promise repeats the tag of its unproven recovery; only a proof would be new.
 		if related := g.views[tag]; g.isFullyKnown(tag) {
 			g.applyProven(related)
 		} else if related == nil || related.order == nil || len(update.Statements) == 0 {

@@ -119,8 +119,8 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, g.detector.handleDeparture)
 }
 
-// FindSeat implements voter.Authority.
-func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bool) {
+// SelectMembership implements voter.Authority.
+func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (voter.Membership, bool) {
 	var best *membership
 	for _, m := range g.memberships {
 		if !m.config.Prefix.Contains(key) || !m.answersReads() {
@@ -132,9 +132,9 @@ func (g *Manager) FindSeat(key keyspace.Key, preferred ring.Ref) (voter.Seat, bo
 		}
 	}
 	if best == nil {
-		return voter.Seat{}, false
+		return voter.Membership{}, false
 	}
-	return voter.Seat{Config: best.config, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
+	return voter.Membership{Config: best.config, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
 }
 
 // FindConfig implements voter.Authority.

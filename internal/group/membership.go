@@ -44,7 +44,7 @@ func (g *Manager) addMembership(v *view) *membership {
 	return m
 }
 
-// drop forgets the membership for good.
+// drop forgets the membership permanently.
 func (m *membership) drop() {
 	m.dropped, m.member = true, nil
 	m.cancelTick.Stop()

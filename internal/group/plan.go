@@ -80,7 +80,7 @@ func (m *membership) reviewPlan() {
 	timeout := m.timing.batch
 	switch {
 	case 2*proposal.Vacant.Count() > m.config.FaultLimit() && len(uncapped.chosen) > 0:
-		// Half of the slack is gone. The learners copy no faster for waiting, while the quorum erodes.
+		// Half of the slack is gone. The learners copy no faster for waiting, and more members may fail.
 		areCopied, timeout = haveAnswered, m.timing.repair
 	case next.Size() > m.config.Size() && laggingCount > next.FaultLimit():
 		// Writes would pause until enough of the added members have finished their copy.

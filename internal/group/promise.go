@@ -34,7 +34,7 @@ func (g *Manager) applyOrder(successor *view) {
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
-	// An order that arrives after the handoff that it was meant to rescue could never be proven.
+	// An order that arrives after the handoff that it was meant to replace could never be proven.
 	if m.isActive() && slices.ContainsFunc(m.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(successor.config.Predecessors, hash) }) {
 		return false
 	}

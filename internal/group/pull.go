@@ -107,8 +107,8 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 func (g *Manager) listNewerTags(pull *message.Pull) (tags []message.Tag) {
 	for _, m := range g.memberships {
 		for _, v := range append(m.listRelatedViews(), m.view) {
-			isNews := m.tag == pull.Tag && v != m.view || v.config.Supersedes(pull.Ref)
-			if isNews && (v.proof != nil || v.order != nil) && !slices.Contains(tags, v.tag) && len(tags) < message.MaxRelatedTags {
+			isNew := m.tag == pull.Tag && v != m.view || v.config.Supersedes(pull.Ref)
+			if isNew && (v.proof != nil || v.order != nil) && !slices.Contains(tags, v.tag) && len(tags) < message.MaxRelatedTags {
 				tags = append(tags, v.tag)
 			}
 		}

@@ -45,7 +45,7 @@ func (g *Manager) GradeSource(request *rpc.Request, scope reconcile.Scope, prefi
 }
 
 // AcceptRecord implements reconcile.Host. A source may prune a value only after the group's
-// agreed time has passed its expiry, and may not plant records of a future era.
+// agreed time has passed its expiry, and may not supply records of a future era.
 func (g *Manager) AcceptRecord(r *record.Record) bool {
 	agreedTime, era := g.findAgreedTime(r.Key())
 	return (!r.Pruned || r.ExpiresAt <= agreedTime) && r.Era() <= era

@@ -27,7 +27,7 @@ const (
 	minWriteLatency   = 30 * time.Millisecond
 	assumedUploadRate = 125_000
 	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
-	// the size of the query. The hedge of a full query costs as much as the query, and so would feed
+	// the size of the query. The hedge of a full query costs as much as the query, and so would prolong
 	// the overload that delays it.
 	minLatencyFactor, maxLatencyFactor = 0.25, 2.0
 )

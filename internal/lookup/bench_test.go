@@ -108,7 +108,7 @@ func (m *modelCluster) settle(groups ...[]*testPeer) {
 	for range 2 {
 		m.RunFor(2 * time.Second)
 		for _, members := range groups {
-			config := members[0].seats[0].Config
+			config := members[0].memberships[0].Config
 			for slot := range config.Anchors().All() {
 				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot), VoteCount: uint8(config.Quorum())}
 				m.After(time.Duration(slot)*10*time.Millisecond, func() {

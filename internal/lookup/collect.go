@@ -99,7 +99,7 @@ func (x *collection) isNewer(slot int) bool {
 }
 
 func (x *collection) askMember(slot int, withRecord bool) {
-	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, WantValue: withRecord, Known: getVersion(x.complete)}
+	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: getVersion(x.complete)}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
 	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(ballot *message.SignedBallot, err error) {
 		if err == nil {

@@ -93,7 +93,7 @@ func TestVotesOfNewMembersWaitForTheirConfiguration(t *testing.T) {
 	c, members, outdated, saved := startHomeGroup(t)
 	newcomers := c.addMembers(30)
 	c.storeRecord(saved, newcomers)
-	unseatMembers(outdated, members)
+	removeMemberships(outdated, members)
 	c.startGroup("*", 2, slices.Concat(members[:34], newcomers))
 	c.requireRecord(c.addReader(outdated), saved)
 }

@@ -97,7 +97,7 @@ func (c *call) resetWindow() {
 }
 
 // extendDueTime postpones dueAt, unless it is zero, if even the fastest reply was late. That shows an
-// overload, which hedges would feed, and faulty members cannot feign it.
+// overload, which hedges would prolong, and faulty members cannot feign it.
 func (c *call) extendDueTime(dueAt time.Duration) time.Duration {
 	if dueAt == 0 || c.fastestReply < overloadRTT+c.policy.latency {
 		return dueAt

@@ -32,7 +32,7 @@ func (r *read) sendEarlyQuery(receiver ring.Contact) {
 	r.offer(r.cache.getRecord(r.key))
 	query := &message.Read{
 		QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize, Nonce: r.nonce},
-		Key:         r.key, WantValue: true, Known: r.complete.version,
+		Key:         r.key, NeedsValue: true, Known: r.complete.version,
 	}
 	q := &earlyQuery{env: r.env, receiver: receiver.ID}
 	r.trace.emit(TraceQuery, receiver.ID, "collect a quorum of votes")

@@ -63,7 +63,7 @@ func (c *call) send(a assignment) *exchange {
 	if c.digest == (ring.Hash{}) {
 		c.digest = x.query.Digest()
 	}
-	if read, isRead := x.query.(*message.Read); isRead && read.WantValue {
+	if read, isRead := x.query.(*message.Read); isRead && read.NeedsValue {
 		options.ReplySize += recordReplySize
 	}
 	for slot := range x.missing.All() {
@@ -219,7 +219,7 @@ func (x *exchange) hasForwarded() bool {
 	return !x.wasOverdue && 2*(x.forward&^x.missing&^x.forged).Count() >= cmp.Or(x.voteCount, x.forward.Count())
 }
 
-// close ends the exchange and blames the missing votes on the members or on the forwarder.
+// close ends the exchange and attributes the missing votes to the members or to the forwarder.
 func (x *exchange) close(err error) {
 	x.cancel.Stop()
 	x.setDueTime(0)
@@ -227,16 +227,16 @@ func (x *exchange) close(err error) {
 	if errors.Is(err, rpc.ErrOverloaded) {
 		return
 	}
-	blamed := x.missing | x.forged
+	failed := x.missing | x.forged
 	if x.forward != 0 {
 		hasForwarded := x.hasForwarded()
 		x.requested.stats[x.slot].hasForwarded = hasForwarded
 		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
 		if !hasForwarded || x.voteCount > 0 {
-			blamed &^= x.forward
+			failed &^= x.forward
 		}
 	}
-	for slot := range blamed.All() {
+	for slot := range failed.All() {
 		countOutcome(&x.requested.stats[slot].failureCount, false)
 	}
 }

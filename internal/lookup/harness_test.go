@@ -27,7 +27,7 @@ import (
 // testTimeout is the virtual time within which every operation must call back.
 const testTimeout = 5 * time.Minute
 
-// cluster is a set of real voters on virtual time. The test assigns their seats.
+// cluster is a set of real voters on virtual time. The test assigns their memberships.
 type cluster struct {
 	*virtual.Network
 	t          testing.TB
@@ -49,8 +49,8 @@ type testPeer struct {
 	disk     *store.MemoryDisk
 	voter    *voter.Voter
 
-	seats   []voter.Seat
-	configs []*ring.Config
+	memberships []voter.Membership
+	configs     []*ring.Config
 	// intercept, if set, sees each request first, and returns true to consume it.
 	intercept func(*rpc.Request) bool
 	// delay is this peer's share of the one-way delay.
@@ -118,7 +118,7 @@ func (c *cluster) addMembers(count int) []*testPeer {
 	return members
 }
 
-// certify returns a countersigned configuration in which nobody has a seat yet.
+// certify returns a countersigned configuration in which nobody has a membership yet.
 func (c *cluster) certify(prefix string, epoch uint64, members []*testPeer, edits ...func(*ring.Config)) *ring.Proof {
 	parsed, err := keyspace.ParsePrefix(prefix)
 	require.NoError(c.t, err)
@@ -139,18 +139,18 @@ func (c *cluster) certify(prefix string, epoch uint64, members []*testPeer, edit
 // startGroup certifies a configuration and makes it active.
 func (c *cluster) startGroup(prefix string, epoch uint64, members []*testPeer, edits ...func(*ring.Config)) *ring.Proof {
 	proof := c.certify(prefix, epoch, members, edits...)
-	seatMembers(proof, members, true)
+	addMemberships(proof, members, true)
 	c.RunFor(time.Second)
 	return proof
 }
 
-// seatMembers lets members vote in the configuration of proof, besides their other seats.
-func seatMembers(proof *ring.Proof, members []*testPeer, isWritable bool) {
+// addMemberships lets members vote in the configuration of proof, besides their other memberships.
+func addMemberships(proof *ring.Proof, members []*testPeer, isWritable bool) {
 	config := proof.Config()
-	unseatMembers(proof, members)
+	removeMemberships(proof, members)
 	for _, p := range members {
 		p.router.Add(proof)
-		p.seats = append(p.seats, voter.Seat{Config: config, Writable: isWritable})
+		p.memberships = append(p.memberships, voter.Membership{Config: config, Writable: isWritable})
 		p.configs = append(p.configs, config)
 		sendHeartbeats := func() {
 			for slot := range config.Anchors().All() {
@@ -162,9 +162,9 @@ func seatMembers(proof *ring.Proof, members []*testPeer, isWritable bool) {
 	}
 }
 
-func unseatMembers(proof *ring.Proof, members []*testPeer) {
+func removeMemberships(proof *ring.Proof, members []*testPeer) {
 	for _, p := range members {
-		p.seats = slices.DeleteFunc(p.seats, func(seat voter.Seat) bool { return seat.Config.Ref == proof.Config().Ref })
+		p.memberships = slices.DeleteFunc(p.memberships, func(membership voter.Membership) bool { return membership.Config.Ref == proof.Config().Ref })
 	}
 }
 
@@ -180,14 +180,14 @@ func killPeers(peers []*testPeer) {
 	}
 }
 
-func (p *testPeer) FindSeat(key keyspace.Key, preferred ring.Ref) (best voter.Seat, found bool) {
-	for _, seat := range p.seats {
+func (p *testPeer) SelectMembership(key keyspace.Key, preferred ring.Ref) (best voter.Membership, found bool) {
+	for _, membership := range p.memberships {
 		switch {
-		case !seat.Config.Prefix.Contains(key):
-		case seat.Config.Ref == preferred:
-			return seat, true
-		case !found || seat.Config.Compare(best.Config.Ref) > 0:
-			best, found = seat, true
+		case !membership.Config.Prefix.Contains(key):
+		case membership.Config.Ref == preferred:
+			return membership, true
+		case !found || membership.Config.Compare(best.Config.Ref) > 0:
+			best, found = membership, true
 		}
 	}
 	return best, found

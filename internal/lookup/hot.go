@@ -19,9 +19,9 @@ const (
 	singleHintDelay  = 600 * time.Millisecond
 	hintDelayPerVote = 10 * time.Millisecond
 	// For hotLifetime after an attestation, reads go to an aggregator first. A key that is already
-	// hot stays so only if the path has minCrowdPathLength hashes, which shows other readers.
-	hotLifetime        = 10 * time.Second
-	minCrowdPathLength = 5
+	// hot stays so only if the path has minSharedPathLength hashes, which shows other readers.
+	hotLifetime         = 10 * time.Second
+	minSharedPathLength = 5
 	// fallbackDelay is the time after which such a read asks the members too, unless its timeout is short.
 	fallbackDelay = 2500 * time.Millisecond
 	// hotReadInterval is the shortest time between two overlapping reads of a hot key.
@@ -96,7 +96,7 @@ func (r *read) askAggregator() *hotKey {
 	r.isAggregated = true
 	r.trace.emit(TraceQuery, identity.ID{}, "key is hot, ask an aggregator")
 	r.addCleanup(hot.addNonce(nonce, func(result attested, _ []ring.Hash) {
-		if r.hinted != 0 || len(result.Path) >= minCrowdPathLength {
+		if r.hinted != 0 || len(result.Path) >= minSharedPathLength {
 			hot.hotUntil = r.env.Now() + hotLifetime
 		}
 		r.offer(result.record)

@@ -248,7 +248,7 @@ func TestHotReadFollowsReconfiguration(t *testing.T) {
 	shedAllReads(h.members)
 	reader := h.addReader(h.proofs...)
 	h.requireRecord(reader, saved)
-	unseatMembers(h.proofs[0], h.members)
+	removeMemberships(h.proofs[0], h.members)
 	h.startGroup(h.proofs[0].Config().Prefix.String(), 2, h.members)
 	h.requireRecord(reader, saved)
 	require.EqualValues(t, 2, reader.router.Find(saved.Key()).Config().Epoch)

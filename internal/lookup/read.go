@@ -107,7 +107,7 @@ func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) messa
 	query := &message.Read{QueryHeader: header, Key: r.key}
 	if r.valueQuota > 0 || header.VoteCount > 0 {
 		r.valueQuota = 0
-		query.WantValue, query.Known = true, r.complete.version
+		query.NeedsValue, query.Known = true, r.complete.version
 		r.valueRequests[query] = valueRequest{dueAt, r.expectedVersion}
 	}
 	return query

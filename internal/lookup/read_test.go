@@ -138,11 +138,11 @@ func TestGetHasNoGapDuringHandoff(t *testing.T) {
 		c.requireRecord(c.addReader(next), saved)
 	}
 	for count := 0; count <= 64; count += 16 {
-		seatMembers(next, after[:count], false)
+		addMemberships(next, after[:count], false)
 		requireReadable()
 	}
 	for count := 16; count <= 64; count += 16 {
-		unseatMembers(current, before[:count])
+		removeMemberships(current, before[:count])
 		requireReadable()
 	}
 }
@@ -151,8 +151,8 @@ func TestVotesOfTwoConfigurationsDoNotAddUp(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(16)
 	current, next := c.certify("*", 1, members), c.certify("*", 2, members)
-	seatMembers(current, members[:8], true)
-	seatMembers(next, members[8:], true)
+	addMemberships(current, members[:8], true)
+	addMemberships(next, members[8:], true)
 	saved := c.signValue("presence", 1)
 	require.ErrorIs(t, c.get(c.addReader(current), saved.Key()).Err, ErrUnavailable)
 	require.ErrorIs(t, c.write(c.addReader(current), saved), ErrUnavailable)
@@ -318,7 +318,7 @@ func TestUnavailableReadCostsAtMostTwoReads(t *testing.T) {
 	faults := map[string]func(members []*testPeer, proof *ring.Proof){
 		"all dead":    func(members []*testPeer, _ *ring.Proof) { killPeers(members) },
 		"half dead":   func(members []*testPeer, _ *ring.Proof) { killPeers(slices.Concat(members[:12], members[44:])) },
-		"all abstain": func(members []*testPeer, proof *ring.Proof) { unseatMembers(proof, members) },
+		"all abstain": func(members []*testPeer, proof *ring.Proof) { removeMemberships(proof, members) },
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {

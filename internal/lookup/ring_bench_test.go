@@ -42,7 +42,7 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 			groups[prefix] = m.addModelMembers()
 			active = append(active, groups[prefix])
 			proof := m.certify(prefix.String(), 2, groups[prefix])
-			seatMembers(proof, groups[prefix], true)
+			addMemberships(proof, groups[prefix], true)
 			r.addRoute(routers, digit, groups[prefix], proof)
 		}
 		m.storeRecord(saved, groups[prefix])

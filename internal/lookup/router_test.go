@@ -89,7 +89,7 @@ func (c *cluster) startRing(depth int) (proofs []*ring.Proof, groups [][]*testPe
 	for index := range 1 << depth {
 		groups = append(groups, c.addMembers(4))
 		proofs = append(proofs, c.certify(fmt.Sprintf("%0*b", depth, index), 1, groups[index]))
-		seatMembers(proofs[index], groups[index], true)
+		addMemberships(proofs[index], groups[index], true)
 	}
 	for index, members := range groups {
 		for _, p := range members {

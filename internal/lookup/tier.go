@@ -27,7 +27,7 @@ const (
 	slowRetryDelay = 400 * time.Millisecond
 )
 
-// tierGroupCounts holds the number of groups whose anchors form each tier. One root feeds about
+// tierGroupCounts holds the number of groups whose anchors form each tier. One root serves about
 // six leaves.
 var tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierLeaf: 16}
 

@@ -112,22 +112,22 @@ func (w *watch) schedulePoll(delay time.Duration) {
 	}
 }
 
-// deliver passes result on if it is news, and schedules a read for the time of expiry.
+// deliver passes result on if it is new, and schedules a read for the time of expiry.
 func (w *watch) deliver(result GetResult) {
 	var version record.Version
 	if result.Record != nil {
 		version = result.Record.Version()
 	}
 	order := version.Compare(w.version)
-	isNews := !w.hasDelivered || order > 0 || order == 0 && result.Expired && !w.delivered.Expired
-	if isNews {
+	isNew := !w.hasDelivered || order > 0 || order == 0 && result.Expired && !w.delivered.Expired
+	if isNew {
 		w.delivered, w.version, w.hasDelivered = result, version, true
 	}
 	if r := w.delivered.Record; r != nil && r.ExpiresAt != 0 && !w.delivered.Expired {
 		// Past the expiry, the delay grows with the apparent error of the local clock.
 		w.schedulePoll(min(max(w.computeRemainingLifetime(r).Abs(), minPollDelay), 2*pollInterval))
 	}
-	if isNews {
+	if isNew {
 		w.onChange(result)
 	}
 }

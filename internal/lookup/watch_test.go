@@ -32,7 +32,7 @@ func TestWatchIsNotifiedAcrossReconfigurations(t *testing.T) {
 		expected = append(expected, GetResult{Record: c.put(writer, record.Record{Name: "presence", Value: make([]byte, record.MaxValueSize)})})
 		c.RunFor(time.Second)
 		require.Equal(t, expected, *results)
-		unseatMembers(proof, peers)
+		removeMemberships(proof, peers)
 		proof = c.startGroup("*", uint64(epoch), peers[epoch:epoch+16])
 		c.storeRecord(expected[len(expected)-1].Record, peers[epoch:epoch+16])
 		c.RunFor(15 * time.Second)

@@ -57,11 +57,11 @@ func TestWriteRetriesThroughHandoffAndSplit(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(16)
 	parent, lower, upper := c.certify("*", 1, members), c.certify("0", 2, members), c.certify("1", 2, members)
-	seatMembers(parent, members, false)
+	addMemberships(parent, members, false)
 	c.After(3*time.Second, func() {
-		unseatMembers(parent, members)
-		seatMembers(lower, members, true)
-		seatMembers(upper, members, true)
+		removeMemberships(parent, members)
+		addMemberships(lower, members, true)
+		addMemberships(upper, members, true)
 	})
 	var records, attempted []*record.Record
 	for index := range 200 {
@@ -162,8 +162,8 @@ func TestUnbackedWorkDemandIsIgnoredDuringPause(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(7)
 	proof := c.startGroup("*", 1, members)
-	seatMembers(proof, members[:2], false)
-	c.After(3*time.Second, func() { seatMembers(proof, members, true) })
+	addMemberships(proof, members[:2], false)
+	c.After(3*time.Second, func() { addMemberships(proof, members, true) })
 	corrupt(members[6:], func(query message.Query) (message.Vote, *record.Record) {
 		require.Zero(t, query.(*message.Write).Work)
 		return message.Vote{Status: message.VoteNeedsWork, Ref: proof.Config().Ref, WorkBits: message.MaxWorkBits}, nil

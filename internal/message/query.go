@@ -97,9 +97,9 @@ func (h *QueryHeader) code(c *wire.Codec, flag *bool) {
 type Read struct {
 	QueryHeader
 	Key keyspace.Key
-	// WantValue asks the receiver for its record if that is newer than Known.
-	WantValue bool
-	Known     record.Version
+	// NeedsValue asks the receiver for its record if that is newer than Known.
+	NeedsValue bool
+	Known      record.Version
 }
 
 // CopyWithHeader implements Query.
@@ -112,9 +112,9 @@ func (m *Read) Digest() ring.Hash { return sha256.Sum256(append([]byte(readDomai
 
 // Code implements wire.Value.
 func (m *Read) Code(c *wire.Codec) {
-	m.code(c, &m.WantValue)
+	m.code(c, &m.NeedsValue)
 	m.Key.Code(c)
-	if m.WantValue {
+	if m.NeedsValue {
 		m.Known.Code(c)
 	}
 }

@@ -22,7 +22,7 @@ func FuzzHandlers(f *testing.F) {
 	f.Add(message.Encode(&message.Describe{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Update{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Invitation{Tag: message.Tag(tagPlaceholder)}))
-	f.Add(message.Encode(&message.Read{WantValue: true}))
+	f.Add(message.Encode(&message.Read{NeedsValue: true}))
 	f.Add(message.Encode(&message.PuzzleRequest{NeedsHelpers: true}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := message.Decode(data); err != nil {

@@ -82,5 +82,5 @@ func TestTunnelledPeerIsNeverReachable(t *testing.T) {
 	p.options.IsTunnelled = func() bool { return true }
 	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
 	assert.Len(t, p.contact.Relays, ring.MaxRelays)
-	assert.True(t, n.pingFromStranger(p))
+	assert.True(t, n.pingFromNewClient(p))
 }

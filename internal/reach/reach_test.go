@@ -107,8 +107,8 @@ func (n *testNetwork) addHelper() *testPeer {
 	return p
 }
 
-// pingFromStranger reports whether a new client behind NAT reaches p through its contact.
-func (n *testNetwork) pingFromStranger(p *testPeer) (reached bool) {
+// pingFromNewClient reports whether a new client behind NAT reaches p through its contact.
+func (n *testNetwork) pingFromNewClient(p *testPeer) (reached bool) {
 	n.addEndpoint(link.Symmetric).endpoint.Call(p.contact, &message.Ping{}, rpc.CallOptions{}, func(_ message.Message, err error) { reached = err == nil })
 	return n.RunUntil(5*time.Second, func() bool { return reached })
 }
@@ -129,7 +129,7 @@ func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 			}
 			for range 10 {
 				n.RunFor(7 * time.Minute)
-				assert.True(t, n.pingFromStranger(p))
+				assert.True(t, n.pingFromNewClient(p))
 			}
 			assert.Equal(t, 1, p.changeCount)
 			rate := float64(p.endpoint.Stats().TotalSent().Datagrams) / n.Now().Seconds()
@@ -166,7 +166,7 @@ func TestDecisionSurvivesLiarsLossAndDeadHelpers(t *testing.T) {
 			p := n.addPeer(natType)
 			n.RunFor(time.Minute)
 			require.True(t, p.determined)
-			assert.True(t, n.pingFromStranger(p), "%s, seed %d", natType, seed)
+			assert.True(t, n.pingFromNewClient(p), "%s, seed %d", natType, seed)
 			if p.contact.IsReachable() != isReachable {
 				wrongCount++
 			}
@@ -210,7 +210,7 @@ func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
 	n.RunFor(time.Minute)
 	for index, p := range peers {
 		assert.Equal(t, index%2 == 1, p.contact.IsReachable(), "peer %d", index)
-		assert.True(t, n.pingFromStranger(p), "peer %d", index)
+		assert.True(t, n.pingFromNewClient(p), "peer %d", index)
 	}
 }
 
@@ -226,7 +226,7 @@ func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {
 			p.host.Resume()
 			n.RunFor(30 * time.Second)
 			assert.Equal(t, isReachable, p.contact.IsReachable(), natType)
-			assert.True(t, n.pingFromStranger(p), natType)
+			assert.True(t, n.pingFromNewClient(p), natType)
 		}
 	}
 }

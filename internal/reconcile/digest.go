@@ -55,7 +55,7 @@ func (j *merge) awaitDigests(timeout time.Duration) {
 // still reach the threshold, a source that differs is not worth a session.
 func (j *merge) reviewDigests() {
 	scope, localDigest := j.BuildScope(), j.store.Digest(j.Prefix)
-	var differing, commonest ring.Slots
+	var differing, largestEqualSet ring.Slots
 	holders := map[store.Digest]ring.Slots{}
 	for slot := range (j.Sources.AllSlots() &^ j.compared).All() {
 		switch pushed, exists := j.frozenDigests.Peek(digestKey{j.Sources.Members[slot].ID, scope}); {
@@ -65,16 +65,16 @@ func (j *merge) reviewDigests() {
 			j.markCompared(slot, pushed.Grade)
 		default:
 			differing, holders[pushed.Digest] = differing.With(slot), holders[pushed.Digest].With(slot)
-			if holders[pushed.Digest].Count() > commonest.Count() {
-				commonest = holders[pushed.Digest]
+			if holders[pushed.Digest].Count() > largestEqualSet.Count() {
+				largestEqualSet = holders[pushed.Digest]
 			}
 		}
 	}
 	switch {
 	case j.isRepairing:
-	case j.cancelRepair == nil && j.requested == 0 && commonest.Count() > max(j.Sources.FaultLimit(), 1):
-		j.repairFrom(slices.Collect(commonest.All()))
-	case differing.Count() > j.Sources.Size()-j.Threshold && (j.cancelRepair != nil || j.compared.Count() >= commonest.Count()):
+	case j.cancelRepair == nil && j.requested == 0 && largestEqualSet.Count() > max(j.Sources.FaultLimit(), 1):
+		j.repairFrom(slices.Collect(largestEqualSet.All()))
+	case differing.Count() > j.Sources.Size()-j.Threshold && (j.cancelRepair != nil || j.compared.Count() >= largestEqualSet.Count()):
 		j.requestSources(differing)
 	}
 }

@@ -38,7 +38,7 @@ func (s *Supervisor) learn(proof *ring.Proof) {
 
 // adopt countersigns config, and saves it as the newest of its range.
 func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
-	g, displaced = s.placeProof(ring.Countersign(s.key, config))
+	g, displaced = s.storeProof(ring.Countersign(s.key, config))
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)
 	for _, old := range displaced {
 		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
@@ -79,7 +79,7 @@ func (s *Supervisor) trimKnownSteps(proof *ring.Proof) *ring.Proof {
 }
 
 // handleAnnouncement replies with the current list and never draws a new one, so a member cannot
-// shop for a better sample.
+// choose among samples.
 func (s *Supervisor) handleAnnouncement(request *rpc.Request, announcement *message.Announcement) {
 	s.learnFromPeer(request, announcement.Proof)
 	announced := announcement.Proof.Config()

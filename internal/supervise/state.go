@@ -67,7 +67,7 @@ func (s *Supervisor) restoreGroup(name string) error {
 		s.store.SetState(name, nil)
 		return nil
 	}
-	g, _ := s.placeProof(ring.Countersign(s.key, config))
+	g, _ := s.storeProof(ring.Countersign(s.key, config))
 	s.router.Add(g.proof)
 	if len(config.Predecessors) == 0 {
 		s.deliverToAll(g)

@@ -87,8 +87,8 @@ func TestAnnouncementsNeverDrawAnotherList(t *testing.T) {
 		assignment := c.announce(member.Transport, &message.Announcement{Proof: proof})
 		require.Equal(t, proof.Base.ListNumber, assignment.List.Number)
 	}
-	stranger, _ := c.addEndpoint()
-	assert.Nil(t, c.announce(stranger, &message.Announcement{Proof: proof}).List)
+	unknownPeer, _ := c.addEndpoint()
+	assert.Nil(t, c.announce(unknownPeer, &message.Announcement{Proof: proof}).List)
 }
 
 func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {

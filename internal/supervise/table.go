@@ -76,9 +76,9 @@ func (t table) countSlots() (slotCount int) {
 	return slotCount
 }
 
-// placeProof makes proof the newest configuration of its range in memory. It returns its group,
+// storeProof makes proof the newest configuration of its range in memory. It returns its group,
 // and the groups with other prefixes that it displaces.
-func (s *Supervisor) placeProof(proof *ring.Proof) (g *group, displaced table) {
+func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	config := proof.Base
 	if g = s.groups.find(config.Prefix); g != nil {
 		g.forgetReplacedMembers(config)

@@ -12,7 +12,7 @@ const tunnelClassName = "tunnel"
 // QueueDatagram sends a datagram of the layer below within the upload limit, unless the queue of
 // priority is full. It retains the slice.
 func (t *Endpoint) QueueDatagram(to netip.AddrPort, datagram []byte, priority message.Priority) {
-	t.uplink.sendIfRoom(packet{class: class{tunnelClassName, priority}, address: to, datagram: datagram})
+	t.uplink.sendIfAdmitted(packet{class: class{tunnelClassName, priority}, address: to, datagram: datagram})
 }
 
 // ChargeOverhead counts bytes that the layer below has added against the upload limit.

@@ -34,7 +34,7 @@ func (t *Endpoint) Discover(address netip.AddrPort, timeout time.Duration, onRes
 
 func (t *Endpoint) transmitDiscovery(d *discovery) {
 	h := header{form: formDiscover, exchange: d.exchange}
-	t.uplink.sendIfRoom(packet{class: classDiscovery, address: d.address, datagram: h.appendTo(nil)})
+	t.uplink.sendIfAdmitted(packet{class: classDiscovery, address: d.address, datagram: h.appendTo(nil)})
 	delay := min(new(rttEstimate).getTimeout(d.attemptCount), max(0, d.deadline-t.env.Now()))
 	d.attemptCount++
 	d.stopTimer = t.env.After(delay, func() {

@@ -15,7 +15,7 @@ var (
 	linkRate = ratelimit.Rate{Interval: time.Second / 2000, Burst: 2000}
 	// sourceRate limits the key derivations and stateless answers for one IPv4 address or one
 	// IPv6 /56. Many peers can share an address behind carrier-grade NAT.
-	sourceRate = ratelimit.Rate{Interval: time.Second / minStrangersPerSecond, Burst: 1000}
+	sourceRate = ratelimit.Rate{Interval: time.Second / minUnknownSendersPerSecond, Burst: 1000}
 	// forwardRate limits the datagrams relayed for one sender.
 	forwardRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 400}
 	// largeForwardRate is the part of that for which full datagrams keep normal priority.
@@ -23,32 +23,32 @@ var (
 )
 
 const (
-	minStrangersPerSecond = 250
-	sourceBucketCount     = 256
-	ipv6PrefixBytes       = 7
+	minUnknownSendersPerSecond = 250
+	sourceBucketCount          = 256
+	ipv6PrefixBytes            = 7
 )
 
 // limits holds the rate limiters that are not part of a link. Sources share a fixed number of
 // buckets by a salted hash, so spoofed addresses cost no memory.
 type limits struct {
-	env          env.Env
-	salt         uint64
-	sources      [sourceBucketCount]ratelimit.Bucket
-	strangers    ratelimit.Bucket
-	strangerRate ratelimit.Rate
-	punches      ratelimit.Bucket
+	env               env.Env
+	salt              uint64
+	sources           [sourceBucketCount]ratelimit.Bucket
+	unknownSenders    ratelimit.Bucket
+	unknownSenderRate ratelimit.Rate
+	punches           ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
-	perSecond := max(maxLinks/2, minStrangersPerSecond)
-	return &limits{env: e, salt: e.Random().Uint64(), strangerRate: ratelimit.Rate{Interval: time.Second / time.Duration(perSecond), Burst: perSecond}}
+	perSecond := max(maxLinks/2, minUnknownSendersPerSecond)
+	return &limits{env: e, salt: e.Random().Uint64(), unknownSenderRate: ratelimit.Rate{Interval: time.Second / time.Duration(perSecond), Burst: perSecond}}
 }
 
-// admitStranger reports whether to spend work on an unauthenticated datagram from source.
-func (l *limits) admitStranger(source netip.AddrPort) bool {
+// admitUnknownSender reports whether to spend work on an unauthenticated datagram from source.
+func (l *limits) admitUnknownSender(source netip.AddrPort) bool {
 	prefix := source.Addr().AsSlice()
 	digest := fnv.New64a()
 	_, _ = digest.Write(append(binary.LittleEndian.AppendUint64(nil, l.salt), prefix[:min(len(prefix), ipv6PrefixBytes)]...))
 	sum, now := digest.Sum64(), l.env.Now()
-	return l.sources[(sum^sum>>32)%sourceBucketCount].Take(now, sourceRate) && l.strangers.Take(now, l.strangerRate)
+	return l.sources[(sum^sum>>32)%sourceBucketCount].Take(now, sourceRate) && l.unknownSenders.Take(now, l.unknownSenderRate)
 }

@@ -54,9 +54,9 @@ func TestCallRotatesRelaysAndRemembersTheWorkingOne(t *testing.T) {
 	assert.Equal(t, 2*testRTT, n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{}).elapsed)
 
 	server.requests = nil
-	stranger := n.addPeer(0)
+	unknownPeer := n.addPeer(0)
 	for range contact.Relays {
-		stranger.Send(contact, &message.Ack{})
+		unknownPeer.Send(contact, &message.Ack{})
 	}
 	n.RunFor(time.Second)
 	assert.Len(t, server.requests, 1)

@@ -25,7 +25,7 @@ func TestBulkTransferLeavesTheRelay(t *testing.T) {
 func TestIntroductionDrawsAtMostOneSmallerDatagram(t *testing.T) {
 	n, client, relay, server, contact := newRelayedSetup(t, 1)
 	require.NoError(t, n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{}).err)
-	stranger, thirdParty := n.addPeer(0), virtual.MakeAddress(99)
+	unknownPeer, thirdParty := n.addPeer(0), virtual.MakeAddress(99)
 	// introduce returns the bytes that server sends to the introduced address.
 	introduce := func(sender *testPeer, peer *testPeer, address netip.AddrPort) int {
 		n.packets, n.shouldDrop = nil, nil
@@ -38,7 +38,7 @@ func TestIntroductionDrawsAtMostOneSmallerDatagram(t *testing.T) {
 		return byteCount
 	}
 	assert.Zero(t, introduce(client, client, thirdParty), "a peer cannot name its own address")
-	assert.Zero(t, introduce(stranger, client, thirdParty), "only the relay in use can introduce a peer")
+	assert.Zero(t, introduce(unknownPeer, client, thirdParty), "only the relay in use can introduce a peer")
 	assert.Zero(t, introduce(relay, n.addPeer(0), thirdParty), "the introduced peer must have relayed traffic")
 	assert.Zero(t, introduce(relay, client, netip.MustParseAddrPort("10.0.0.1:4000")), "the address is out of scope")
 	probeSize := introduce(relay, client, thirdParty)

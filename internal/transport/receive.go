@@ -81,7 +81,7 @@ func (t *Endpoint) findSender(in *incoming, h *header) (dropReason string) {
 		if in.peer = t.links.find(h.sender); in.peer != nil {
 			return ""
 		}
-		if !t.limits.admitStranger(in.via.address) {
+		if !t.limits.admitUnknownSender(in.via.address) {
 			return dropRateLimit
 		}
 		if in.peer = t.links.derive(h.sender); in.peer == nil {
@@ -126,8 +126,8 @@ func (t *Endpoint) dispatchFrame(in *incoming) {
 
 // answerStatelessly sends a bare header, which is no larger than the datagram that it answers.
 func (t *Endpoint) answerStatelessly(to netip.AddrPort, c class, h header) {
-	if t.limits.admitStranger(to) {
-		t.uplink.sendIfRoom(packet{class: c, address: to, datagram: h.appendTo(nil)})
+	if t.limits.admitUnknownSender(to) {
+		t.uplink.sendIfAdmitted(packet{class: c, address: to, datagram: h.appendTo(nil)})
 	}
 }
 

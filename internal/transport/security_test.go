@@ -133,7 +133,7 @@ func TestUnpaddedRequestCostsOneMoreRoundTripOnce(t *testing.T) {
 	assert.Less(t, len(n.packets[0].Payload), 50)
 }
 
-func TestFloodOfStrangersIsBounded(t *testing.T) {
+func TestFloodOfUnknownSendersIsBounded(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	server := n.startPeer(identity.NewKey(identity.Seed{31: 1}), virtual.MakeAddress(9999), 0, Options{MaxLinks: 64})
 	n.shouldDrop = func(virtual.Packet) bool { return true }

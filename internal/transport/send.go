@@ -41,12 +41,12 @@ func (t *Endpoint) sendTransfer(peer *link, via path, x *transfer, selected frag
 // goes to hop in separate datagrams ahead of it.
 func (t *Endpoint) padRequest(hop *link, via path, x *transfer, first *frame) {
 	const maxPadding = maxDirectPayload - paddingHeaderSize
-	room := maxPadding - len(first.payload)
+	capacity := maxPadding - len(first.payload)
 	if via.relay != nil || first.isFragment() {
-		room = fragmentSize - paddingHeaderSize - len(first.payload)
+		capacity = fragmentSize - paddingHeaderSize - len(first.payload)
 	}
 	padding := computePadding(via, len(x.payload), x.replySize)
-	for padding > max(room, 0) {
+	for padding > max(capacity, 0) {
 		size := min(padding, maxPadding)
 		filler := &transfer{class: class{paddingClassName, x.priority}, exchange: t.newExchangeID(), longHeader: x.longHeader}
 		t.sendFrame(hop, path{address: via.address, isReturn: via.isReturn}, filler, frame{kind: kindControl, padding: size})

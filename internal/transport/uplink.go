@@ -85,7 +85,7 @@ func (t *Endpoint) GetQueueDelay() time.Duration {
 	return t.uplink.getDuration(float64(t.uplink.queued.countInteractiveBytes()))
 }
 
-func (u *uplink) sendIfRoom(p packet) {
+func (u *uplink) sendIfAdmitted(p packet) {
 	if u.admit(p.class, p.hop) {
 		u.send(p)
 	}

@@ -15,7 +15,7 @@ func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities .
 	for range duration / time.Millisecond {
 		for _, priority := range priorities {
 			c := class{[]string{"control", "normal", "bulk"}[priority], priority}
-			p.uplink.sendIfRoom(packet{class: c, address: p.host.Address(), datagram: make([]byte, 1000-ipv4Overhead)})
+			p.uplink.sendIfAdmitted(packet{class: c, address: p.host.Address(), datagram: make([]byte, 1000-ipv4Overhead)})
 		}
 		n.RunFor(time.Millisecond)
 	}

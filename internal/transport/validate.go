@@ -129,7 +129,7 @@ func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
 
 func (t *Endpoint) queueChallenge(peer *link, address netip.AddrPort, h header) {
 	challenge := frame{kind: kindControl, poll: true, offer: t.cookies.compute(peer.id, address, 0)}
-	t.uplink.sendIfRoom(packet{class: classValidation, address: address, datagram: t.seal(peer, h, challenge)})
+	t.uplink.sendIfAdmitted(packet{class: classValidation, address: address, datagram: t.seal(peer, h, challenge)})
 }
 
 // answerChallenge echoes the cookie to the challenger. The answer is no larger than the challenge.
@@ -140,7 +140,7 @@ func (t *Endpoint) answerChallenge(in *incoming) {
 		// The answer spends credit like any other, but may use the reserve for a challenge.
 		address := in.via.address
 		if in.peer.isVerifiedAt(address, t.env.Now()) || in.peer.spendCredit(address, getIPSize(address, len(answer)), 0) {
-			t.uplink.sendIfRoom(packet{class: classValidation, address: address, datagram: answer})
+			t.uplink.sendIfAdmitted(packet{class: classValidation, address: address, datagram: answer})
 		}
 	}
 }

@@ -81,8 +81,8 @@ func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.
 		forwarded: query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce}),
 		options:   rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, size: minQueryBytes,
 	}
-	if seat, found := v.authority.FindSeat(key, header.Ref); found {
-		c.config = seat.Config
+	if membership, found := v.authority.SelectMembership(key, header.Ref); found {
+		c.config = membership.Config
 	}
 	if write, isWrite := query.(*message.Write); isWrite {
 		c.options, c.size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(c.size, message.CountValueBytes(write.Records))

@@ -50,8 +50,8 @@ func TestMappingsToAggregatorsAreBoundedAndPublic(t *testing.T) {
 	stub := &stubTransport{Transport: f.voter.transport}
 	f.voter.transport = stub
 	f.voter.ServeSignedVotes(&f.mux, identity.NewKey(identity.Seed{}))
-	for slot := range f.seat.Config.Members {
-		f.seat.Config.Members[slot].Address = netip.MustParseAddrPort("192.0.2.1:1")
+	for slot := range f.membership.Config.Members {
+		f.membership.Config.Members[slot].Address = netip.MustParseAddrPort("192.0.2.1:1")
 	}
 	for _, address := range []string{"127.0.0.1:1", "10.0.0.1:1", "224.0.0.1:1"} {
 		require.Len(t, *f.send(&message.SignRequest{Address: netip.MustParseAddrPort(address)}), 1)

@@ -95,7 +95,7 @@ func (s *selection) wake() {
 }
 
 // countExpected returns the number of votes that are likely to arrive. While many replies are late,
-// the cause is an overload that more queries would feed, so overdue members still count.
+// the cause is an overload that more queries would prolong, so overdue members still count.
 func (s *selection) countExpected() float64 {
 	var timelyCount, overdueCount float64
 	for _, member := range s.candidates[:s.askedCount] {

@@ -52,7 +52,7 @@ func (t *subscriptionTable) remove(key keyspace.Key, request *rpc.Request) {
 }
 
 func (v *Voter) handleSubscribe(request *rpc.Request, subscribe *message.Subscribe) {
-	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, WantValue: true, Known: subscribe.Known})
+	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: true, Known: subscribe.Known})
 	if vote.Status != message.VoteAbstain && !v.subscriptions.add(subscribe.Key, request) {
 		vote, stored = message.Vote{}, nil
 	}
@@ -65,7 +65,7 @@ func (v *Voter) notifySubscribers(key keyspace.Key) {
 	if len(subscribers) == 0 {
 		return
 	}
-	vote, stored := v.voteOnRead(&message.Read{Key: key, WantValue: true})
+	vote, stored := v.voteOnRead(&message.Read{Key: key, NeedsValue: true})
 	for _, request := range subscribers {
 		request.Reply(message.PackBallot(message.Ballot{Vote: vote}, stored))
 	}

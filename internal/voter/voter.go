@@ -16,16 +16,16 @@ import (
 
 // Authority decides where the local peer may vote. group.Manager implements it.
 type Authority interface {
-	// FindSeat returns the configuration in which the local peer may vote on key now: preferred
-	// if it can, else the one that most members can.
-	FindSeat(key keyspace.Key, preferred ring.Ref) (seat Seat, found bool)
+	// SelectMembership returns the configuration in which the local peer may vote on key now: preferred
+	// if it can, else the oldest in which it can.
+	SelectMembership(key keyspace.Key, preferred ring.Ref) (membership Membership, found bool)
 	// FindConfig returns a configuration of which the local peer is or recently was a member,
 	// for forwarding; else nil.
 	FindConfig(ref ring.Ref) *ring.Config
 }
 
-// Seat is the right to vote in one configuration.
-type Seat struct {
+// Membership is a configuration in which the local peer may vote.
+type Membership struct {
 	Config *ring.Config
 	// Writable reports whether the member may acknowledge writes.
 	Writable bool
@@ -72,15 +72,15 @@ func (v *Voter) handleRead(request *rpc.Request, read *message.Read) {
 
 // voteOnRead returns the vote on read, and the stored record if read asks for it.
 func (v *Voter) voteOnRead(read *message.Read) (message.Vote, *record.Record) {
-	seat, found := v.authority.FindSeat(read.Key, read.Ref)
+	membership, found := v.authority.SelectMembership(read.Key, read.Ref)
 	// A corrupt store may lack records or be unable to produce them.
 	if !found || errors.Is(v.store.Err(), store.ErrCorrupt) {
 		return message.Vote{}, nil
 	}
 	entry, _ := v.store.Lookup(read.Key)
-	vote := message.Vote{Status: message.VoteVersion, Ref: seat.Config.Ref, Version: entry.Version}
+	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version}
 	vote.Expired = entry.Pruned || entry.ExpiresAt != 0 && entry.ExpiresAt <= uint64(max(v.env.WallTime().Unix(), 0))
-	if !read.WantValue || entry.Version.Compare(read.Known) <= 0 {
+	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
 		return vote, nil
 	}
 	return vote, v.loadRecord(read.Key)

@@ -22,20 +22,20 @@ import (
 // fixture is one voter in a group of 64 whose other members never answer.
 type fixture struct {
 	*virtual.Network
-	t     *testing.T
-	voter *Voter
-	mux   rpc.Mux
-	disk  *store.MemoryDisk
-	seat  Seat
+	t          *testing.T
+	voter      *Voter
+	mux        rpc.Mux
+	disk       *store.MemoryDisk
+	membership Membership
 	// source is the address of the next request.
 	source netip.AddrPort
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Network: virtual.New(1), t: t, seat: Seat{Config: &ring.Config{}, Writable: true}}
+	f := &fixture{Network: virtual.New(1), t: t, membership: Membership{Config: &ring.Config{}, Writable: true}}
 	for index := range 64 {
 		member := ring.Member{ID: identity.NewKey(identity.Seed{byte(index)}).ID(), Address: virtual.MakeAddress(index)}
-		f.seat.Config.Members = append(f.seat.Config.Members, member)
+		f.membership.Config.Members = append(f.membership.Config.Members, member)
 	}
 	host := f.AddHost("voter", virtual.MakeAddress(0))
 	f.disk = store.NewMemoryDisk(host)
@@ -45,9 +45,11 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) FindSeat(keyspace.Key, ring.Ref) (Seat, bool) { return f.seat, f.seat.Config != nil }
+func (f *fixture) SelectMembership(keyspace.Key, ring.Ref) (Membership, bool) {
+	return f.membership, f.membership.Config != nil
+}
 
-func (f *fixture) FindConfig(ring.Ref) *ring.Config { return f.seat.Config }
+func (f *fixture) FindConfig(ring.Ref) *ring.Config { return f.membership.Config }
 
 // send delivers m and returns its replies, which grow as virtual time passes.
 func (f *fixture) send(m message.Message) *[]message.Message {
@@ -97,10 +99,10 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 		record   *record.Record
 		expected message.VoteStatus
 	}{
-		"no seat":       {func(f *fixture) { f.seat = Seat{} }, valid, message.VoteAbstain},
-		"frozen":        {func(f *fixture) { f.seat.Writable = false }, valid, message.VotePaused},
-		"other range":   {func(f *fixture) { f.seat.Config.Prefix = valid.Key().Prefix(20) }, signer.sign(record.Record{Name: "other", Sequence: 1}), message.VotePaused},
-		"earlier era":   {func(f *fixture) { f.seat.Config.Era = 1 }, valid, message.VoteInvalid},
+		"no membership": {func(f *fixture) { f.membership = Membership{} }, valid, message.VoteAbstain},
+		"frozen":        {func(f *fixture) { f.membership.Writable = false }, valid, message.VotePaused},
+		"other range":   {func(f *fixture) { f.membership.Config.Prefix = valid.Key().Prefix(20) }, signer.sign(record.Record{Name: "other", Sequence: 1}), message.VotePaused},
+		"earlier era":   {func(f *fixture) { f.membership.Config.Era = 1 }, valid, message.VoteInvalid},
 		"later era":     {nil, signer.sign(record.Record{Name: "other", Sequence: 1 << record.EraShift}), message.VoteInvalid},
 		"forged":        {nil, &forged, message.VoteInvalid},
 		"pruned":        {nil, signer.sign(record.Record{Name: "other", Sequence: 1, ExpiresAt: 1}).Prune(), message.VoteInvalid},
@@ -127,8 +129,8 @@ func TestReadSendsValueOnlyIfRequestedAndNewer(t *testing.T) {
 	stored := write.Records[0]
 	ballot := message.Ballot{Vote: message.Vote{Status: message.VoteVersion, Version: stored.Version()}}
 	require.Equal(t, []message.Message{&ballot}, *f.send(&message.Read{Key: stored.Key()}))
-	require.Equal(t, []message.Message{&ballot}, *f.send(&message.Read{Key: stored.Key(), WantValue: true, Known: stored.Version()}))
-	require.Equal(t, []message.Message{message.PackBallot(ballot, stored)}, *f.send(&message.Read{Key: stored.Key(), WantValue: true}))
+	require.Equal(t, []message.Message{&ballot}, *f.send(&message.Read{Key: stored.Key(), NeedsValue: true, Known: stored.Version()}))
+	require.Equal(t, []message.Message{message.PackBallot(ballot, stored)}, *f.send(&message.Read{Key: stored.Key(), NeedsValue: true}))
 }
 
 func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
@@ -147,9 +149,9 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 		for message.CountWorkBits(challenge, write.Work) < vote.WorkBits {
 			write.Work++
 		}
-		f.seat.Config.Epoch++
+		f.membership.Config.Epoch++
 		require.Equal(t, message.VoteNeedsWork, f.getVote(write).Status, "work is bound to the configuration")
-		f.seat.Config.Epoch--
+		f.membership.Config.Epoch--
 		require.Equal(t, message.VoteSaved, f.getVote(write).Status)
 	}
 	require.Equal(t, []uint8{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11, 12, 14, 15}, demands)
@@ -162,7 +164,7 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	isRefused := func(forward ring.Slots) bool {
 		return len(*f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})) == 2
 	}
-	others := f.seat.Config.AllSlots().Without(0)
+	others := f.membership.Config.AllSlots().Without(0)
 	acceptedCount := 0
 	for acceptedCount < 100 && !isRefused(others) {
 		acceptedCount++
@@ -173,7 +175,7 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f.RunFor(2 * readForwardTimeout)
 	require.Equal(t, forwardingLoad{bySource: map[netip.Addr]int{}}, f.voter.forwarding)
 
-	f.seat.Config.Members = f.seat.Config.Members[:4]
+	f.membership.Config.Members = f.membership.Config.Members[:4]
 	require.True(t, isRefused(others), "slots beyond the configuration")
 }
 

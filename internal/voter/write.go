@@ -21,11 +21,11 @@ func (v *Voter) handleWrite(request *rpc.Request, write *message.Write) {
 // voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
 // record that conflicts. The caller sends VoteSaved only after the store is synchronized.
 func (v *Voter) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
-	seat, found := v.authority.FindSeat(write.Records[0].Key(), write.Ref)
+	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
 	if !found {
 		return message.Vote{}, nil
 	}
-	vote := message.Vote{Ref: seat.Config.Ref, Status: v.checkRecords(seat, write.Records)}
+	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records)}
 	if vote.Status != message.VoteSaved {
 		return vote, nil
 	}
@@ -34,20 +34,20 @@ func (v *Voter) voteOnWrite(write *message.Write) (message.Vote, *record.Record)
 		vote.Status = message.VoteSuperseded
 		return vote, v.loadRecord(conflicting.Key())
 	}
-	if vote.Status, vote.WorkBits = v.checkQuota(seat, write, change); vote.Status == message.VoteSaved {
-		vote.Status = v.applyChange(seat, change)
+	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
+		vote.Status = v.applyChange(membership, change)
 	}
 	return vote, nil
 }
 
 // checkRecords returns VoteSaved if the checks that need no stored state and no signature pass.
-func (v *Voter) checkRecords(seat Seat, records []*record.Record) message.VoteStatus {
-	isOutside := func(r *record.Record) bool { return !seat.Config.Prefix.Contains(r.Key()) }
+func (v *Voter) checkRecords(membership Membership, records []*record.Record) message.VoteStatus {
+	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
 	isInvalid := func(r *record.Record) bool {
-		return r.Pruned || r.Kind != record.KindBlob && r.Era() != seat.Config.Era
+		return r.Pruned || r.Kind != record.KindBlob && r.Era() != membership.Config.Era
 	}
 	switch {
-	case !seat.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
+	case !membership.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
 		return message.VotePaused
 	case slices.ContainsFunc(records, isInvalid):
 		return message.VoteInvalid
@@ -78,23 +78,23 @@ func (v *Voter) planChange(records []*record.Record) (planned change, conflictin
 }
 
 // checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits.
-func (v *Voter) checkQuota(seat Seat, write *message.Write, planned change) (message.VoteStatus, uint8) {
+func (v *Voter) checkQuota(membership Membership, write *message.Write, planned change) (message.VoteStatus, uint8) {
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
-	fill := v.quota.limits.ComputeFill(v.store.Usage(seat.Config.Prefix))
+	fill := v.quota.limits.ComputeFill(v.store.Usage(membership.Config.Prefix))
 	if planned.addsKey && fill >= 1 || fill >= maxUpdateFill {
 		return message.VoteFull, 0
 	}
-	bits := v.quota.computeWorkBits(v.env.Now(), seat.Config.Prefix, fill, planned)
-	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(seat.Config.Ref, write.Digest()), write.Work) < bits {
+	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
+	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
 		return message.VoteNeedsWork, bits
 	}
 	return message.VoteSaved, 0
 }
 
 // applyChange verifies and stores the planned records, and notifies their subscribers.
-func (v *Voter) applyChange(seat Seat, planned change) message.VoteStatus {
+func (v *Voter) applyChange(membership Membership, planned change) message.VoteStatus {
 	if record.VerifyAll(planned.records, v.networkID) != nil {
 		return message.VoteInvalid
 	}
@@ -105,6 +105,6 @@ func (v *Voter) applyChange(seat Seat, planned change) message.VoteStatus {
 		}
 		v.notifySubscribers(r.Key())
 	}
-	v.quota.charge(v.env.Now(), seat.Config.Prefix, planned)
+	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned)
 	return message.VoteSaved
 }

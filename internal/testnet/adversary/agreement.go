@@ -32,7 +32,7 @@ func mirrorVotes(c *Colluder, request *rpc.Request) bool {
 	return hasMirrored
 }
 
-func (c *Colluder) mirrorVote(s *seat, vote *ring.Statement) {
+func (c *Colluder) mirrorVote(s *membership, vote *ring.Statement) {
 	kinds := []ring.ClaimKind{ring.ClaimPrevote, ring.ClaimPrecommit}
 	if vote.Kind == ring.ClaimRound {
 		kinds = []ring.ClaimKind{ring.ClaimRound}
@@ -95,5 +95,5 @@ func hideSuccessor(c *Colluder, request *rpc.Request, reply message.Message) boo
 }
 
 func (c *Colluder) isHiding() bool {
-	return slices.ContainsFunc(c.seats, func(s *seat) bool { return c.env.Now() < s.hiddenUntil })
+	return slices.ContainsFunc(c.memberships, func(s *membership) bool { return c.env.Now() < s.hiddenUntil })
 }

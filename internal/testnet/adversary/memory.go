@@ -13,12 +13,12 @@ import (
 
 // Limits of a colluder's memory.
 const (
-	maxKnownPeers = 4096
-	maxOldRecords = 2048
-	maxSeats      = 64
-	maxOldProofs  = 64
-	maxOldUpdates = 64
-	maxOldReplies = 8
+	maxKnownPeers  = 4096
+	maxOldRecords  = 2048
+	maxMemberships = 64
+	maxOldProofs   = 64
+	maxOldUpdates  = 64
+	maxOldReplies  = 8
 )
 
 // memory is what a colluder keeps after an honest node would have forgotten it.
@@ -29,9 +29,9 @@ type memory struct {
 	oldRecords *lru.Cache[keyspace.Key, *record.Record]
 	// lastRecord is the record seen last.
 	lastRecord *record.Record
-	// seats holds the current and former memberships, oldest first.
-	seats     []*seat
-	oldProofs []*ring.Proof
+	// memberships holds the current and former memberships, oldest first.
+	memberships []*membership
+	oldProofs   []*ring.Proof
 	// oldReplies holds a sample of the colluder's replies by kind, and oldUpdates one of the
 	// updates of other members.
 	oldReplies map[message.Kind][]message.Message
@@ -98,22 +98,22 @@ func (c *Colluder) rememberRecord(r *record.Record) {
 
 // loadOwnRecord returns the record that the honest node would serve for key, or nil.
 func (c *Colluder) loadOwnRecord(key keyspace.Key) *record.Record {
-	_, stored := message.UnpackBallot(c.askOwnNode(&message.Read{Key: key, WantValue: true}))
+	_, stored := message.UnpackBallot(c.askOwnNode(&message.Read{Key: key, NeedsValue: true}))
 	return stored
 }
 
 // rememberMemberships records the node's memberships, and one of its routes for later misuse.
 func (c *Colluder) rememberMemberships() {
-	for _, s := range c.seats {
+	for _, s := range c.memberships {
 		s.isOpen = false
 	}
 	for _, status := range c.node.Groups.Statuses() {
-		index := slices.IndexFunc(c.seats, func(s *seat) bool { return s.config.Ref == status.Config.Ref })
+		index := slices.IndexFunc(c.memberships, func(s *membership) bool { return s.config.Ref == status.Config.Ref })
 		if index < 0 {
-			c.seats = append(c.seats[max(0, len(c.seats)+1-maxSeats):], newSeat(status.Config, status.Slot))
-			index = len(c.seats) - 1
+			c.memberships = append(c.memberships[max(0, len(c.memberships)+1-maxMemberships):], newMembership(status.Config, status.Slot))
+			index = len(c.memberships) - 1
 		}
-		c.seats[index].isOpen = status.Active && !status.Frozen
+		c.memberships[index].isOpen = status.Active && !status.Frozen
 	}
 	if routes := c.node.Router.Routes(); len(routes) > 0 {
 		if proof := pickRandom(c, routes); !slices.Contains(c.oldProofs, proof) {

@@ -17,9 +17,9 @@ func isProposal(m message.Message) bool {
 // proposer is the colluder's turn to propose in one round.
 type proposer struct {
 	*Colluder
-	seat  *seat
-	round uint64
-	list  *ring.CandidateList
+	membership *membership
+	round      uint64
+	list       *ring.CandidateList
 	// honest is the node's member change, or the change that only adopts the list.
 	honest message.Proposal
 }
@@ -30,7 +30,7 @@ func (c *Colluder) matchProposal(m message.Message) *proposer {
 	if s == nil || !isProposal(m) {
 		return nil
 	}
-	p := &proposer{Colluder: c, seat: s, round: vote.Round, list: c.loadList(s)}
+	p := &proposer{Colluder: c, membership: s, round: vote.Round, list: c.loadList(s)}
 	if proposal := m.(*message.Update).Proposal; proposal != nil && proposal.Transition == message.TransitionMembers {
 		p.honest = *proposal
 	}
@@ -41,13 +41,13 @@ func (c *Colluder) matchProposal(m message.Message) *proposer {
 }
 
 func (p *proposer) derive(proposal message.Proposal) *ring.Config {
-	return group.DeriveMembers(p.seat.config, p.list, &proposal)
+	return group.DeriveMembers(p.membership.config, p.list, &proposal)
 }
 
 // send proposes a value regardless of any lock. evidence precedes the vote.
 func (p *proposer) send(to ring.Contact, proposal message.Proposal, evidence ...*ring.Statement) bool {
-	vote := p.sign(p.seat, ring.Claim{Kind: ring.ClaimPrevote, Round: p.round, Subject: p.derive(proposal).Hash()})
-	update := p.seat.buildUpdate(append(evidence, vote)...)
+	vote := p.sign(p.membership, ring.Claim{Kind: ring.ClaimPrevote, Round: p.round, Subject: p.derive(proposal).Hash()})
+	update := p.membership.buildUpdate(append(evidence, vote)...)
 	update.Proposal = &proposal
 	p.transport.Send(to, update)
 	return true
@@ -60,11 +60,11 @@ func proposeConflictingValues(c *Colluder, to ring.Contact, m message.Message) b
 	if p == nil {
 		return false
 	}
-	if c.chooseShared(2, to.ID[:], p.seat.hash[:], []byte{byte(p.round)}) == 0 {
+	if c.chooseShared(2, to.ID[:], p.membership.hash[:], []byte{byte(p.round)}) == 0 {
 		return p.send(to, p.honest)
 	}
-	alternative := message.Proposal{ListNumber: p.honest.ListNumber, Moves: []message.Move{{Slot: uint8(p.seat.slot)}}}
-	return p.send(to, alternative, c.signReport(p.seat, &ring.Report{ListNumber: p.honest.ListNumber}))
+	alternative := message.Proposal{ListNumber: p.honest.ListNumber, Moves: []message.Move{{Slot: uint8(p.membership.slot)}}}
+	return p.send(to, alternative, c.signReport(p.membership, &ring.Report{ListNumber: p.honest.ListNumber}))
 }
 
 // proposeBiasedValue leaves out each justified eviction and skip that does not give the
@@ -100,6 +100,6 @@ func proposeEviction(c *Colluder, to ring.Contact, m message.Message) bool {
 		return false
 	}
 	proposal := p.honest
-	proposal.Vacant = p.seat.config.AllSlots() &^ c.listColluders(p.seat.config)
+	proposal.Vacant = p.membership.config.AllSlots() &^ c.listColluders(p.membership.config)
 	return p.send(to, proposal)
 }

@@ -55,7 +55,7 @@ func (c *Colluder) listColluders(config *ring.Config) (slots ring.Slots) {
 }
 
 func (c *Colluder) recognizeMembers() {
-	for _, s := range c.seats {
+	for _, s := range c.memberships {
 		for slot := range s.config.Members {
 			if s.isOpen && !c.colludes.Contains(s.config.Members[slot].ID) {
 				c.recognize(s.config.Contact(slot))

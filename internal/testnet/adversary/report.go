@@ -10,7 +10,7 @@ import (
 
 // buildAccusation returns a report that every honest member and candidate has failed, and that
 // the group is stalled and needs the recovery stallSubject.
-func (c *Colluder) buildAccusation(s *seat, stallSubject ring.Hash) *ring.Report {
+func (c *Colluder) buildAccusation(s *membership, stallSubject ring.Hash) *ring.Report {
 	report := &ring.Report{
 		Suspects: s.config.AllSlots() &^ c.listColluders(s.config),
 		Address:  s.config.Members[s.slot].Address,
@@ -29,7 +29,7 @@ func (c *Colluder) buildAccusation(s *seat, stallSubject ring.Hash) *ring.Report
 
 // accuseMembers publishes one accusation in each configuration.
 func accuseMembers(c *Colluder) bool {
-	return c.forOpenSeats(func(s *seat) bool {
+	return c.forEachOpenMembership(func(s *membership) bool {
 		if s.hasAccused {
 			return false
 		}
@@ -60,7 +60,7 @@ func supportStall(c *Colluder, request *rpc.Request) bool {
 // reportFutureList claims a candidate list from the far future. A list's number is the time by
 // which members prune expired values, and members fetch lists from whoever reports a newer one.
 func reportFutureList(c *Colluder) bool {
-	return c.forOpenSeats(func(s *seat) bool {
+	return c.forEachOpenMembership(func(s *membership) bool {
 		if s.hasReportedList {
 			return false
 		}
@@ -74,7 +74,7 @@ func reportFutureList(c *Colluder) bool {
 // resignForColluder announces an exit while another colluder heads the candidates of the slot,
 // so that the slot stays with the colluders. It repeats, because each probe refutes it.
 func resignForColluder(c *Colluder) bool {
-	return c.forOpenSeats(func(s *seat) bool {
+	return c.forEachOpenMembership(func(s *membership) bool {
 		list := c.loadList(s)
 		if list == nil || s.slot >= int(list.Size) {
 			return false

@@ -52,7 +52,7 @@ func replayReply(c *Colluder, request *rpc.Request, reply message.Message) bool 
 // replayMessage sends one member old statements of other members, under their own tag and
 // under the current one, and an old countersigned configuration.
 func replayMessage(c *Colluder) bool {
-	return len(c.oldUpdates) > 0 && len(c.oldProofs) > 0 && c.forOpenSeats(func(s *seat) bool {
+	return len(c.oldUpdates) > 0 && len(c.oldProofs) > 0 && c.forEachOpenMembership(func(s *membership) bool {
 		to, update := s.config.Contact(c.env.Random().IntN(s.config.Size())), pickRandom(c, c.oldUpdates)
 		c.transport.Send(to, update)
 		c.transport.Send(to, s.buildUpdate(update.Statements...))

@@ -26,7 +26,7 @@ func mirrorDigest(c *Colluder, request *rpc.Request) bool {
 	if !isDigest {
 		return false
 	}
-	s := c.findSeat(digest.Scope.Source)
+	s := c.findMembership(digest.Scope.Source)
 	if s == nil || s.config.FindSlot(request.From) < 0 || digest.Grade > reconcile.GradeRunning {
 		return false
 	}

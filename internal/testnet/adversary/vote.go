@@ -26,7 +26,7 @@ func (c *Colluder) voteForRecord(request *rpc.Request, read *message.Read, r *re
 	if r != nil {
 		vote.Version = r.Version()
 	}
-	if !read.WantValue {
+	if !read.NeedsValue {
 		r = nil
 	}
 	return c.castVote(request, read, vote, r)

@@ -220,7 +220,7 @@ func (r *run) hideDecision() bool {
 	isHidden := func(m message.Message) bool {
 		update, isUpdate := m.(*message.Update)
 		if !isUpdate {
-			return classifyMessage(m) == stepNews
+			return classifyMessage(m) == stepConfiguration
 		}
 		return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
 			if statement.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {

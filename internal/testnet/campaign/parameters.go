@@ -51,7 +51,7 @@ func drawParameters(random *rand.Rand) parameters {
 		duplicateShare: pickRandom(random, 0, 0.05),
 		minimalWrites:  random.IntN(2) == 0,
 	}
-	// The runs with fewer than f colluders leave room for old disks and recoveries.
+	// The runs with fewer than f colluders allow old disks and recoveries.
 	if p.colluderSlots = p.getFaultLimit(); random.IntN(4) == 0 {
 		p.colluderSlots = min(p.colluderSlots-1, invariant.ComputeRecoveryFaultLimit(p.groupSize))
 	}

@@ -17,8 +17,8 @@ const (
 )
 
 const (
-	// stepNews tells a peer about a configuration.
-	stepNews step = 1 << (int(ring.ClaimKindCount) + iota)
+	// stepConfiguration tells a peer about a configuration.
+	stepConfiguration step = 1 << (int(ring.ClaimKindCount) + iota)
 	stepTransfer
 	stepWrite
 	// stepSaved is not a message: it is a client's learning that its write is saved.
@@ -28,7 +28,7 @@ const (
 // messageSteps are the steps that a filter can select.
 var messageSteps = []step{
 	1 << ring.ClaimReport, 1 << ring.ClaimRound, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise,
-	stepNews, stepTransfer, stepWrite,
+	stepConfiguration, stepTransfer, stepWrite,
 }
 
 // classifyMessage returns the steps that m is part of. m may be nil.
@@ -42,7 +42,7 @@ func classifyMessage(m message.Message) (steps step) {
 			steps |= stepRetire
 		}
 	case *message.Description, *message.RouteReply:
-		steps = stepNews
+		steps = stepConfiguration
 	case *message.SummaryRequest:
 		steps = stepTransfer
 	case *message.Write:

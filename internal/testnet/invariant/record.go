@@ -42,9 +42,9 @@ func (m *Monitor) checkKey(key keyspace.Key) {
 			if p == nil || m.colluders[id] {
 				return m.colluders[id]
 			}
-			seat, answers := p.node.Groups.FindSeat(key, config.Ref)
+			membership, answers := p.node.Groups.SelectMembership(key, config.Ref)
 			entry, _ := p.store.Lookup(key)
-			return answers && seat.Config.Ref == config.Ref && entry.Version.Compare(saved) < 0
+			return answers && membership.Config.Ref == config.Ref && entry.Version.Compare(saved) < 0
 		})
 		if staleCount >= config.Quorum() {
 			m.ReportViolation("saved write lost: %d of %d members of %s would vote below sequence %d of key %.8s",

@@ -17,7 +17,7 @@ const (
 	tickDuration = time.Minute
 	ticksPerList = 15
 	ticksPerDay  = 24 * 60
-	// targetGroup is the group that the attacker wants to capture.
+	// targetGroup is the group that the attacker tries to capture.
 	targetGroup = 0
 )
 

@@ -170,24 +170,24 @@ func (p *peer) loadRoutes(target keyspace.Prefix) {
 	p.node.Router.Add(p.group.getProof(0))
 }
 
-func (p *peer) findSeat() (voter.Seat, bool) {
+func (p *peer) findMembership() (voter.Membership, bool) {
 	p.group.advance()
-	return voter.Seat{Config: p.group.getProof(0).Config()}, slices.Contains(p.group.members, p)
+	return voter.Membership{Config: p.group.getProof(0).Config()}, slices.Contains(p.group.members, p)
 }
 
-// FindSeat implements voter.Authority. It also stores the record of key on first use.
-func (p *peer) FindSeat(key keyspace.Key, _ ring.Ref) (voter.Seat, bool) {
+// SelectMembership implements voter.Authority. It also stores the record of key on first use.
+func (p *peer) SelectMembership(key keyspace.Key, _ ring.Ref) (voter.Membership, bool) {
 	if _, isStored := p.store.Lookup(key); !isStored && p.study.records[key] != nil {
 		_, _ = p.store.Put(p.study.records[key]) // A memory disk without a capacity does not fail.
 	}
-	seat, isMember := p.findSeat()
-	return seat, isMember && p.group.prefix.Contains(key)
+	membership, isMember := p.findMembership()
+	return membership, isMember && p.group.prefix.Contains(key)
 }
 
 // FindConfig implements voter.Authority.
 func (p *peer) FindConfig(ref ring.Ref) *ring.Config {
-	if seat, isMember := p.findSeat(); isMember && seat.Config.Ref == ref {
-		return seat.Config
+	if membership, isMember := p.findMembership(); isMember && membership.Config.Ref == ref {
+		return membership.Config
 	}
 	return nil
 }

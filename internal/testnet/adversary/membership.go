@@ -8,8 +8,8 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// seat is a slot that the colluder holds or held.
-type seat struct {
+// membership is a slot that the colluder holds or held.
+type membership struct {
 	config *ring.Config
 	hash   ring.Hash
 	tag    message.Tag
@@ -31,29 +31,29 @@ const (
 	maxSignedClaims  = 64
 )
 
-func newSeat(config *ring.Config, slot int) *seat {
+func newMembership(config *ring.Config, slot int) *membership {
 	hash := config.Hash()
-	return &seat{
+	return &membership{
 		config: config, hash: hash, tag: message.NewTag(hash), slot: slot,
 		signed: map[ring.Claim]*ring.Statement{}, reportRound: firstReportRound,
 	}
 }
 
-// findSeat returns the colluder's seat in the configuration tag, or nil.
-func (c *Colluder) findSeat(tag message.Tag) *seat {
-	hasTag := func(s *seat) bool { return s.tag == tag }
-	if !slices.ContainsFunc(c.seats, hasTag) {
+// findMembership returns the colluder's membership in the configuration tag, or nil.
+func (c *Colluder) findMembership(tag message.Tag) *membership {
+	hasTag := func(s *membership) bool { return s.tag == tag }
+	if !slices.ContainsFunc(c.memberships, hasTag) {
 		c.rememberMemberships()
 	}
-	if index := slices.IndexFunc(c.seats, hasTag); index >= 0 {
-		return c.seats[index]
+	if index := slices.IndexFunc(c.memberships, hasTag); index >= 0 {
+		return c.memberships[index]
 	}
 	return nil
 }
 
-// forOpenSeats calls act for each open seat, and reports whether any call returned true.
-func (c *Colluder) forOpenSeats(act func(*seat) bool) (hasActed bool) {
-	for _, s := range c.seats {
+// forEachOpenMembership calls act for each open membership, and reports whether any call returned true.
+func (c *Colluder) forEachOpenMembership(act func(*membership) bool) (hasActed bool) {
+	for _, s := range c.memberships {
 		if s.isOpen && act(s) {
 			hasActed = true
 		}
@@ -61,17 +61,17 @@ func (c *Colluder) forOpenSeats(act func(*seat) bool) (hasActed bool) {
 	return hasActed
 }
 
-// matchStatement returns the seat and the first statement in m, if m is a member's or a
+// matchStatement returns the membership and the first statement in m, if m is a member's or a
 // collector's push of one of kinds.
-func (c *Colluder) matchStatement(m message.Message, kinds ...ring.ClaimKind) (*seat, *ring.Statement) {
+func (c *Colluder) matchStatement(m message.Message, kinds ...ring.ClaimKind) (*membership, *ring.Statement) {
 	update, isUpdate := m.(*message.Update)
 	if !isUpdate || len(update.Statements) == 0 || !slices.Contains(kinds, update.Statements[0].Kind) {
 		return nil, nil
 	}
-	return c.findSeat(update.Tag), update.Statements[0]
+	return c.findMembership(update.Tag), update.Statements[0]
 }
 
-func (c *Colluder) sign(s *seat, claim ring.Claim) *ring.Statement {
+func (c *Colluder) sign(s *membership, claim ring.Claim) *ring.Statement {
 	if s.signed[claim] == nil {
 		if len(s.signed) >= maxSignedClaims {
 			clear(s.signed)
@@ -82,25 +82,25 @@ func (c *Colluder) sign(s *seat, claim ring.Claim) *ring.Statement {
 }
 
 // signReport returns report as a statement that replaces all earlier reports of the colluder.
-func (c *Colluder) signReport(s *seat, report *ring.Report) *ring.Statement {
+func (c *Colluder) signReport(s *membership, report *ring.Report) *ring.Statement {
 	s.reportRound++
 	statement := ring.SignStatement(c.key, s.hash, s.slot, ring.Claim{Kind: ring.ClaimReport, Round: s.reportRound, Subject: report.Hash()})
 	statement.Report = report
 	return statement
 }
 
-func (s *seat) buildUpdate(statements ...*ring.Statement) *message.Update {
+func (s *membership) buildUpdate(statements ...*ring.Statement) *message.Update {
 	return &message.Update{Tag: s.tag, Statements: statements}
 }
 
-func (c *Colluder) sendToMembers(s *seat, m message.Message) {
+func (c *Colluder) sendToMembers(s *membership, m message.Message) {
 	for slot := range s.config.AllSlots().Without(s.slot).All() {
 		c.transport.Send(s.config.Contact(slot), m)
 	}
 }
 
 // loadList returns the candidate list that the honest node holds for s, or nil.
-func (c *Colluder) loadList(s *seat) *ring.CandidateList {
+func (c *Colluder) loadList(s *membership) *ring.CandidateList {
 	if reply, isList := c.askOwnNode(&message.ListRequest{Tag: s.tag}).(*message.ListReply); isList {
 		return reply.List
 	}
