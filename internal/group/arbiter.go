@@ -111,7 +111,8 @@ func (m *membership) deriveOrder(strict bool) *ring.Config {
 	if m.pendingRequest == nil {
 		return nil
 	}
-	next, successor := draftSuccessor(m.config, ring.OriginChange), m.pendingRequest.Config
-	next.Order = &ring.Order{Successor: successor.Ref, SuccessorHash: successor.Hash(), Newest: m.pendingRequest.Newest(), Strict: strict}
+	next := draftSuccessor(m.config, ring.OriginChange)
+	next.Order = m.pendingRequest.BuildOrder()
+	next.Order.Strict = strict
 	return next
 }

@@ -8,9 +8,6 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// listsPerTerm is the number of candidate lists after which every slot has rotated.
-const listsPerTerm = 16
-
 // draftSuccessor returns the next epoch of current with the same members.
 func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
 	next := *current
@@ -90,7 +87,7 @@ func (a *assignment) replaceVacant(vacant ring.Slots, replacementLimit int) {
 // replacement inherits what is left of it.
 func (a *assignment) rotate(vacant ring.Slots, replacementLimit int) {
 	size := a.next.Size()
-	for range max(1, size/listsPerTerm) {
+	for range max(1, size/ring.ListsPerTerm) {
 		slot := int(a.next.RotationCursor) % size
 		if !vacant.Has(slot) {
 			if len(a.chosen) >= replacementLimit {

@@ -40,7 +40,7 @@ func TestVacantSlotTakesItsOwnCandidatesBeforeTheReserve(t *testing.T) {
 
 func TestEverySlotRotatesWithinSixteenLists(t *testing.T) {
 	config := buildGroup(64)
-	for number := range uint64(listsPerTerm) {
+	for number := range uint64(ring.ListsPerTerm) {
 		filled := assignSlots(config, buildList(11+number, 64, 0), &message.Proposal{}, 21)
 		require.Len(t, filled.chosen, 4)
 		config = filled.next

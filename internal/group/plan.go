@@ -64,7 +64,7 @@ func (m *membership) reviewPlan() {
 	// failed is left over from the previous batch.
 	batchSize := 1
 	if now-m.createdAt < m.timing.batch && proposal.Vacant&m.listSilentNewcomers() == 0 {
-		batchSize = max(1, m.config.Size()/listsPerTerm)
+		batchSize = max(1, m.config.Size()/ring.ListsPerTerm)
 	}
 	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize || m.hasManyMoves(proposal)
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {

@@ -4,6 +4,7 @@ package identity
 import (
 	"encoding/base32"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -29,6 +30,15 @@ var textEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPa
 
 // NewKey derives the key of seed.
 func NewKey(seed Seed) *Key { return &Key{ed25519.NewKeyFromSeed(seed[:])} }
+
+// GenerateKey returns a key from random, which must be cryptographically strong outside tests.
+func GenerateKey(random *rand.Rand) *Key {
+	var seed Seed
+	for index := range seed {
+		seed[index] = byte(random.Uint32())
+	}
+	return NewKey(seed)
+}
 
 // ID returns the public key.
 func (k *Key) ID() ID { return ID(k.private[ed25519.SeedSize:]) }

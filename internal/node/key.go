@@ -13,13 +13,11 @@ const keyStateName = "node/key/v1"
 // cryptographically strong. The key lives with the data, so a peer whose disk is empty or
 // damaged has a new identity and cannot vote in the configurations of the old one.
 func LoadKey(s *store.Store, random *rand.Rand) *identity.Key {
-	var seed identity.Seed
-	if saved := s.State(keyStateName); len(saved) == len(seed) {
+	if saved := s.State(keyStateName); len(saved) == len(identity.Seed{}) {
 		return identity.NewKey(identity.Seed(saved))
 	}
-	for index := range seed {
-		seed[index] = byte(random.Uint32())
-	}
+	key := identity.GenerateKey(random)
+	seed := key.Seed()
 	s.SetState(keyStateName, seed[:])
-	return identity.NewKey(seed)
+	return key
 }

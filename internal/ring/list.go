@@ -14,6 +14,8 @@ const (
 	MaxCandidates = 512
 	// CandidatesPerSlot is the number of candidates that belong to each slot.
 	CandidatesPerSlot = 2
+	// ListsPerTerm is the number of candidate lists after which every slot has rotated.
+	ListsPerTerm = 16
 
 	listDomain = "pollen candidate list v1\x00"
 )

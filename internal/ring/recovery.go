@@ -25,6 +25,11 @@ func (s *Succession) Newest() Ref {
 	return slices.MaxFunc(s.Predecessors, func(a, b *Config) int { return a.Compare(b.Ref) }).Ref
 }
 
+// BuildOrder returns the order for the recovery s.
+func (s *Succession) BuildOrder() *Order {
+	return &Order{Successor: s.Config.Ref, SuccessorHash: s.Config.Hash(), Newest: s.Newest()}
+}
+
 // Code implements wire.Value.
 func (s *Succession) Code(c *wire.Codec) {
 	wire.Ref(c, &s.Config)

@@ -80,7 +80,7 @@ func (s *Supervisor) findConflictingOrder(request *ring.RecoveryRequest) (*ring.
 		if err := s.readState(name, earlier); err != nil {
 			return nil, err
 		}
-		if !request.CanFollow(&ring.Order{Successor: earlier.Config.Ref, SuccessorHash: earlier.Config.Hash(), Newest: earlier.Newest()}) {
+		if !request.CanFollow(earlier.BuildOrder()) {
 			return earlier, nil
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/simulate"
 )
 
@@ -80,15 +81,9 @@ func (s *Summary) add(result Result) {
 	}
 	s.ReadCount += result.ReadCount
 	s.WriteCount += result.WriteCount
-	addCounts(s.ConfigCounts, result.ConfigCounts)
-	addCounts(s.TacticCounts, result.TacticCounts)
-	addCounts(s.FaultCounts, result.FaultCounts)
-}
-
-func addCounts[K comparable, N int | uint64](totals, counts map[K]N) {
-	for key, count := range counts {
-		totals[key] += count
-	}
+	report.AddCounts(s.ConfigCounts, result.ConfigCounts)
+	report.AddCounts(s.TacticCounts, result.TacticCounts)
+	report.AddCounts(s.FaultCounts, result.FaultCounts)
 }
 
 // Write prints the summary.

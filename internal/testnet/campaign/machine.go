@@ -53,7 +53,7 @@ func (m *machine) getContact() ring.Contact {
 
 func (r *run) startNetwork() {
 	host := r.network.AddHost("supervisor", virtual.MakeAddress(supervisorIndex))
-	key := simulate.GenerateKey(host)
+	key := identity.GenerateKey(host.Random())
 	r.ring = &ring.Network{
 		ID: key.ID(), Supervisor: ring.Contact{ID: key.ID(), Address: host.Address()},
 		GroupSize: r.groupSize, Timing: ring.DefaultTiming(),

@@ -41,7 +41,7 @@ func (s *supervisor) reviewStalls() {
 // orderRecovery orders request, or repeats the earlier order that request cannot follow.
 func (s *supervisor) orderRecovery(request *ring.RecoveryRequest) {
 	index := slices.IndexFunc(s.orders, func(earlier *ring.Succession) bool {
-		return !request.CanFollow(&ring.Order{Successor: earlier.Config.Ref, SuccessorHash: earlier.Config.Hash(), Newest: earlier.Newest()})
+		return !request.CanFollow(earlier.BuildOrder())
 	})
 	if index < 0 {
 		index, s.orders = 0, slices.Insert(s.orders, 0, &request.Succession)

@@ -44,7 +44,7 @@ type client struct {
 func listTargetKeys() []keyspace.Key { return []keyspace.Key{{}} }
 
 func (r *run) startWorkload() env.Cancel {
-	r.owner, r.attempted = simulate.GenerateKey(r.control), map[record.Version]bool{}
+	r.owner, r.attempted = identity.GenerateKey(r.control.Random()), map[record.Version]bool{}
 	for attempt := 0; len(r.names) < keyCount; attempt++ {
 		prefix := keyspace.Prefix{}.Extend(uint64(len(r.names)%(1<<maxDepth)), maxDepth)
 		if name := strconv.Itoa(attempt); prefix.Contains(r.deriveKey(name)) {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// listsPerTerm is the number of lists after which every slot has rotated.
-	listsPerTerm = 16
 	// peersPerSharedNAT is the number of honest peers on one carrier-grade NAT address.
 	peersPerSharedNAT = 4
 	// neverLeaves is the departure tick of a colluder, who keeps each slot until its term ends.
@@ -134,7 +132,7 @@ func (s *sortition) runTick(tick int, rings []observer) {
 // applyList rotates the slots whose term ends, and fills the vacancies of the coming list
 // interval. It returns the number of colluders at the end of the interval, which is its maximum.
 func (s *sortition) applyList(slots []int32, tick int) (colluderCount int) {
-	rotationCount := max(1, len(slots)/listsPerTerm)
+	rotationCount := max(1, len(slots)/ring.ListsPerTerm)
 	for offset := range rotationCount {
 		slots[(tick/ticksPerList*rotationCount+offset)%len(slots)] = 0
 	}

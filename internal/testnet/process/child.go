@@ -24,9 +24,6 @@ import (
 	"pollen.example/pollen/internal/testnet/world"
 )
 
-// preloadUploadLimit, in bytes per second, replaces the upload limit during the preload.
-const preloadUploadLimit = 4 << 20
-
 // child is the state of one child process.
 type child struct {
 	launch
@@ -219,7 +216,7 @@ func (c *child) setPreloading(isPreloading bool) {
 	c.socket.setPreloading(isPreloading)
 	limit := c.Spec.UploadLimit
 	if isPreloading {
-		limit = max(limit, preloadUploadLimit)
+		limit = max(limit, world.PreloadUploadLimit)
 	}
 	if c.daemon != nil {
 		c.daemon.Do(func(n *node.Node) { n.Transport.SetUploadLimit(limit) })

@@ -2,15 +2,12 @@ package registration
 
 import (
 	"net/netip"
-	"runtime"
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
-
-// ipv4UDPHeaderSize is the overhead of one datagram at the IP layer.
-const ipv4UDPHeaderSize = 28
 
 // meter is the supervisor's env.Env. It adds up the real time of the callbacks, and the traffic.
 type meter struct {
@@ -50,7 +47,7 @@ func (m *meter) After(delay time.Duration, callback func()) env.Cancel {
 // Send implements env.Env.
 func (m *meter) Send(to netip.AddrPort, datagram []byte) {
 	m.usage.datagramCount++
-	m.usage.sentBytes += len(datagram) + ipv4UDPHeaderSize
+	m.usage.sentBytes += len(datagram) + link.HeaderBytes
 	m.Host.Send(to, datagram)
 }
 
@@ -65,11 +62,4 @@ func (m *meter) release() {
 	m.SetReceiver(nil)
 	m.Kill()
 	m.timers = nil
-}
-
-func measureLiveHeap() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
 }

@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/supervise"
+	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -76,7 +77,7 @@ func Run(peerCount int, seed uint64, onPhase func(Phase)) (*Report, error) {
 		Supervisor: ring.Contact{ID: makeKey(0).ID(), Address: virtual.MakeAddress(0)}, Timing: ring.DefaultTiming(),
 		GroupSize: ring.MaxGroupSize, GenesisPeers: peerCount, GenesisDepth: uint8(bits.Len(uint(peerCount/ring.MaxGroupSize)) - 1),
 	}}
-	report := &Report{PeerCount: peerCount, GroupCount: 1 << g.network.GenesisDepth}
+	result := &Report{PeerCount: peerCount, GroupCount: 1 << g.network.GenesisDepth}
 	g.schedulePeers(peerCount)
 	isRunning := func(status supervise.Status, _ time.Duration) bool {
 		return status.State == supervise.StateRunning && status.LeaseCount == peerCount
@@ -97,15 +98,15 @@ func Run(peerCount int, seed uint64, onPhase func(Phase)) (*Report, error) {
 		if err != nil {
 			return nil, err
 		}
-		report.Phases = append(report.Phases, phase)
+		result.Phases = append(result.Phases, phase)
 		onPhase(phase)
 	}
-	report.HeapBytes = measureLiveHeap()
+	result.HeapBytes = report.MeasureLiveHeap()
 	g.stopSupervisor()
-	report.HeapBytes -= measureLiveHeap()
+	result.HeapBytes -= report.MeasureLiveHeap()
 	// The peers must stay referenced until the second measurement is done.
 	g.RunFor(0)
-	return report, nil
+	return result, nil
 }
 
 func makeKey(index int) *identity.Key {

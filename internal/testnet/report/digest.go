@@ -66,9 +66,9 @@ func (d *Digest) Merge(other *Digest) {
 		d.Polls[at] = merged
 	}
 	maps.Copy(d.Machines, other.Machines)
-	addCounts(d.Memory, other.Memory)
-	addCounts(d.OneSlotMemory, other.OneSlotMemory)
-	addCounts(d.CPU, other.CPU)
+	AddCounts(d.Memory, other.Memory)
+	AddCounts(d.OneSlotMemory, other.OneSlotMemory)
+	AddCounts(d.CPU, other.CPU)
 }
 
 // merge keeps the receiver's Backend and Ring.
@@ -86,7 +86,7 @@ func (c *Counters) merge(other *Counters) {
 		total.add(traffic)
 		c.Messages[name] = total
 	}
-	c.AttackActions = addCounts(c.AttackActions, other.AttackActions)
+	c.AttackActions = AddCounts(c.AttackActions, other.AttackActions)
 	for _, cause := range slices.Sorted(maps.Keys(other.Errors)) {
 		c.addErrors(cause, other.Errors[cause])
 	}

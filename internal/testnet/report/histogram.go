@@ -67,8 +67,8 @@ func (h Histogram) Quantiles() Quantiles {
 	return Quantiles{find(0), find(10), find(50), find(90), find(99), find(100)}
 }
 
-// addCounts adds source to target, which may be nil, and returns it.
-func addCounts[Map ~map[Key]Count, Key comparable, Count int | uint64](target, source Map) Map {
+// AddCounts adds source to target, which may be nil, and returns it.
+func AddCounts[Map ~map[Key]Count, Key comparable, Count int | uint64](target, source Map) Map {
 	if target == nil {
 		target = Map{}
 	}

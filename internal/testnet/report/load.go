@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -69,4 +70,12 @@ func (d *Digest) summarizeMachines(interval selection) *Machines {
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(cpuByIndex[b], cpuByIndex[a]), a-b) })
 	return &Machines{len(indexes), NewQuantiles(cpu), NewQuantiles(memory), indexes[:min(len(indexes), maxBusiestMachines)]}
+}
+
+// MeasureLiveHeap collects garbage, and returns the bytes that remain on the heap.
+func MeasureLiveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

@@ -57,7 +57,7 @@ func (c *Counters) addErrors(cause string, count int) {
 	if c.Errors[cause] == 0 && len(c.Errors) >= maxErrorKinds {
 		cause = "other"
 	}
-	c.Errors = addCounts(c.Errors, map[string]int{cause: count})
+	c.Errors = AddCounts(c.Errors, map[string]int{cause: count})
 }
 
 // Tag is a set of properties of an operation's client and key.
@@ -142,12 +142,12 @@ type Produced struct {
 }
 
 func (p *Produced) merge(other *Produced) {
-	p.NAT, p.Regions = addCounts(p.NAT, other.NAT), addCounts(p.Regions, other.Regions)
+	p.NAT, p.Regions = AddCounts(p.NAT, other.NAT), AddCounts(p.Regions, other.Regions)
 	if p.Samples == nil {
 		p.Samples = map[string]Histogram{}
 	}
 	for name, samples := range other.Samples {
-		p.Samples[name] = addCounts(p.Samples[name], samples)
+		p.Samples[name] = AddCounts(p.Samples[name], samples)
 	}
 }
 

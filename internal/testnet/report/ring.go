@@ -51,7 +51,7 @@ func (p *Poll) countMembers() map[ring.Ref]memberCounts {
 func (p *Poll) merge(other Poll) {
 	p.Time, p.Peers = other.Time, p.Peers+other.Peers
 	p.FollowsDeparture = p.FollowsDeparture || other.FollowsDeparture
-	p.SlotsByNAT = addCounts(p.SlotsByNAT, other.SlotsByNAT)
+	p.SlotsByNAT = AddCounts(p.SlotsByNAT, other.SlotsByNAT)
 	p.Slots = append(p.Slots, other.Slots...)
 }
 

@@ -133,11 +133,11 @@ type Interval struct {
 }
 
 func (i *Interval) merge(other Interval) {
-	addCounts(i.Lookups, other.Lookups)
-	addCounts(i.Writes, other.Writes)
-	addCounts(i.Joins, other.Joins)
-	addCounts(i.UploadRates, other.UploadRates)
-	addCounts(i.Utilizations, other.Utilizations)
+	AddCounts(i.Lookups, other.Lookups)
+	AddCounts(i.Writes, other.Writes)
+	AddCounts(i.Joins, other.Joins)
+	AddCounts(i.UploadRates, other.UploadRates)
+	AddCounts(i.Utilizations, other.Utilizations)
 	i.Sent.add(other.Sent)
 	i.PeerSeconds += other.PeerSeconds
 }

@@ -13,8 +13,6 @@ import (
 
 // These values mirror the membership protocol and the finger table, which the members do not run.
 const (
-	// listsPerTerm is the number of candidate lists after which every term has ended.
-	listsPerTerm = 16
 	fingerBits   = 6
 	maxFingerAge = 30 * time.Minute
 	// heartbeatValidity is how long one round of heartbeats keeps the paths of a group open.
@@ -67,7 +65,7 @@ func (g *history) advance() {
 			g.members[slices.Index(g.members, first)] = g.study.addMember(g, at)
 		default:
 			g.nextListAt += g.study.network.Timing.ListInterval
-			for range max(1, len(g.members)/listsPerTerm) {
+			for range max(1, len(g.members)/ring.ListsPerTerm) {
 				g.members[g.rotationCursor] = g.study.addMember(g, at)
 				g.rotationCursor = (g.rotationCursor + 1) % len(g.members)
 			}

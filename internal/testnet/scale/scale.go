@@ -10,7 +10,6 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -200,14 +199,7 @@ func (s *study) measureState(result *Result, clients []*peer) {
 	}
 	// Pending timers refer to the clients.
 	s.clock.RunFor(idleTimeout)
-	before := measureHeap()
+	before := report.MeasureLiveHeap()
 	clear(nodes)
-	result.Routes, result.HeapBytes = result.Routes/len(clients), (before-measureHeap())/len(clients)
-}
-
-func measureHeap() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc) //nolint:gosec // A heap is smaller than the largest int.
+	result.Routes, result.HeapBytes = result.Routes/len(clients), int(before-report.MeasureLiveHeap())/len(clients)
 }

@@ -39,7 +39,7 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 	nodeOptions := options.Node
 	nodeOptions.Env = p.Host
 	if options.Disk == nil {
-		nodeOptions.Key = GenerateKey(p.Host)
+		nodeOptions.Key = identity.GenerateKey(p.Host.Random())
 	} else {
 		if nodeOptions.Store, err = openStore(p.Host, options.Disk); err != nil {
 			return nil, err
@@ -79,15 +79,6 @@ func (p *Peer) Crash() {
 	if p.options.Disk != nil {
 		p.options.Disk.Crash()
 	}
-}
-
-// GenerateKey returns a key from the seeded generator of host.
-func GenerateKey(host *virtual.Host) *identity.Key {
-	var seed identity.Seed
-	for index := range seed {
-		seed[index] = byte(host.Random().Uint32())
-	}
-	return identity.NewKey(seed)
 }
 
 func openStore(host *virtual.Host, disk *store.MemoryDisk) (*store.Store, error) {

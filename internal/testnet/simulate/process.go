@@ -14,9 +14,6 @@ import (
 	"pollen.example/pollen/internal/testnet/world"
 )
 
-// preloadUploadLimit, in bytes per second, replaces the upload limit during the preload.
-const preloadUploadLimit = 4 << 20
-
 // machine is what outlives a process: its disk.
 type machine struct {
 	disk *store.MemoryDisk
@@ -121,7 +118,7 @@ func (b *Backend) applyPreloading(p *process) {
 	p.link.SetBypass(b.isPreloading)
 	limit := p.uploadLimit
 	if b.isPreloading {
-		limit = max(limit, preloadUploadLimit)
+		limit = max(limit, world.PreloadUploadLimit)
 	}
 	if p.peer != nil {
 		p.peer.Node.Transport.SetUploadLimit(limit)

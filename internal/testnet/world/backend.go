@@ -16,6 +16,9 @@ import (
 	"pollen.example/pollen/internal/testnet/shard"
 )
 
+// PreloadUploadLimit, in bytes per second, replaces the upload limit during the preload.
+const PreloadUploadLimit = 4 << 20
+
 // Backend runs the processes of a test network.
 //
 // The driver calls it from one thread, and no method waits for a process. The backend runs timers
