@@ -27,7 +27,7 @@ caller needs that, because one invalid signature rejects the whole message or ce
 
 ## Key agreement
 
-In a large ring, a client and the members that it reads from are usually strangers, so a lookup needs up to 128 key
+In a large ring, a client and the members that it reads from usually have no cached link, so a lookup needs up to 128 key
 derivations. We estimate 6 ms for them, which alone exceeds the target of 5 ms per lookup. Small test networks hide this,
 because every link is cached.
 

@@ -75,7 +75,7 @@ Turns only while at most 7 members are missing looked no better in the first 80 
 ## Longer terms
 
 Rotation is 25% of the slots per hour, beside 15% churn. Terms of 8 hours would save about 0.4 kB/s per peer.
-`pollen-testnet placement --runs 1 --rings 4` with `listsPerTerm = 32` gives the target group's mean share:
+`pollen-testnet placement --runs 1 --rings 4` with `ListsPerTerm = 32` gives the target group's mean share:
 
 | Attacker | 4 hours | 8 hours |
 |---|---|---|

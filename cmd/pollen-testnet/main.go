@@ -28,7 +28,7 @@ type commands struct {
 	Scale        scaleCommand        `cmd:"" help:"Simulate lookups in a ring of up to 4,096 groups."`
 	Campaign     campaignCommand     `cmd:"" help:"Test small rings with random faults, over many seeds."`
 	Check        checkCommand        `cmd:"" help:"Check a history against the promises."`
-	Placement    placementCommand    `cmd:"" help:"Simulate a year of targeted joining under sortition and three other placement rules."`
+	Placement    placementCommand    `cmd:"" help:"Simulate targeted joining under sortition and three other placement rules."`
 	Registration registrationCommand `cmd:"" help:"Measure the supervisor while simulated peers register and reconnect."`
 	Child        childCommand        `cmd:"" hidden:""`
 }

@@ -16,7 +16,7 @@ import (
 	"pollen.example/pollen/internal/testnet/shard"
 )
 
-// PreloadUploadLimit, in bytes per second, replaces the upload limit during the preload.
+// PreloadUploadLimit replaces the upload limit during the preload. It is in bytes per second.
 const PreloadUploadLimit = 4 << 20
 
 // Backend runs the processes of a test network.
