@@ -96,7 +96,7 @@ func (c *call) replayParkedVotes() {
 }
 
 // locateConfigurations fetches the proofs that parked votes need, one at a time, and refreshes
-// the route once if it yields few votes. It returns the time at which the fetch becomes overdue.
+// the route once if it has expired or yields few votes. It returns when the fetch becomes overdue.
 func (c *call) locateConfigurations() time.Duration {
 	l, now := &c.locator, c.env.Now()
 	if len(l.parked) > 0 && now >= l.dueAt && l.fetchCount < maxFetches {
@@ -122,11 +122,15 @@ func (c *call) locateConfigurations() time.Duration {
 	// does another call that succeeds there.
 	isStarved := now >= staleAt && c.target.voted.Count() < min(2, c.target.config.Quorum()) && len(c.delegation.responses) < 2 &&
 		!env.IsRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
-	if !l.hasRefreshed && (isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
+	// An expired route is only a hint, so a walk races with the first queries.
+	isExpired := c.target.isExpired(now)
+	if !l.hasRefreshed && (isExpired || isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
 		l.hasRefreshed = true
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
-		if isUnconfirmed {
+		if isUnconfirmed || isExpired {
 			options.walkWidth = c.chooseWalkWidth()
+		}
+		if isUnconfirmed && !isExpired {
 			c.delegation.probesDueAt = now + walkAllowance
 		}
 		c.chargeRetries(cmp.Or(options.walkWidth, maxRefreshRequests))

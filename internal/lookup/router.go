@@ -100,7 +100,7 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
 		return nil
 	}
 	added := newRoute(proof)
-	added.confirmedAt, added.usedAt = confirmedAt, r.env.Now()
+	added.confirmedAt, added.storedAt, added.usedAt = confirmedAt, r.env.Now(), r.env.Now()
 	r.table.insert(added)
 	r.finishSatisfiedSearches(config.Prefix)
 	return added

@@ -22,7 +22,8 @@ type route struct {
 	stats              []memberStats
 	// confirmedAt is when the route was last seen to be current, or zero.
 	confirmedAt time.Duration
-	usedAt      time.Duration
+	// storedAt is when the route entered the cache.
+	storedAt, usedAt time.Duration
 	// failedAt is when a call last failed a round, or zero if one has succeeded since.
 	failedAt time.Duration
 	// succeededAt is when a call last had a quorum here, or zero.
@@ -57,6 +58,12 @@ func (r *route) isConfirmedSince(start time.Duration) bool {
 // isUnconfirmed reports whether the route comes from an earlier run, or has long been unconfirmed.
 func (r *route) isUnconfirmed(now time.Duration) bool {
 	return !r.isConfirmedSince(now - staleRouteAge)
+}
+
+// isExpired reports whether this run has held the route for staleRouteAge without a confirmation.
+// Churn and terms have then replaced about half of its members, or more.
+func (r *route) isExpired(now time.Duration) bool {
+	return now-max(r.confirmedAt, r.storedAt) > staleRouteAge
 }
 
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.
