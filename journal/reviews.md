@@ -65,6 +65,7 @@ their action counters with older tactics, so no counter shows that they ran; `Te
 | `TestMinorityCannotChooseTheAddress` | As strict. It skips a new random postponement, and the assertion is the same |
 | b46f610, timeouts of first requests | Stricter for success, because the product gets less time. A slow start is now "unavailable" instead of "unanswered", and still counts as infinite latency |
 | 65cee7e, the demo seeds 3 colluders | Stricter. But it allowed up to 5 colluders besides 3 crashes, beyond f, so the demo could fail by chance. It now seeds its 2 colluders and samples none, which is the original fault count; 24 of 24 simulated seeds pass |
+| ad710df, the demo has 2 seeded colluders and no others (second reviewer) | As strict for what the demo claims. The load, storm, seed and all expectations are unchanged, and each of the six strategies must still act. The original 2 colluders now always start with slots, and 2 + 3 crashes is exactly f. The attack is weaker than in 65cee7e: 2 colluders instead of 3 to 5, and none in the second group at the start. So the demo is no test of safety at f colluders. One simulated run meets 13 of 13 expectations |
 | `TestForwardingIsLimitedPerSource`, one query fewer | Stricter. The old count let the last query exceed the limit |
 | Campaign: a liveness failure is excused only in the range that lost its majority | Stricter |
 | Planted `lock_ignored` also disables the new prevote | The same bug; found at seed 2 |

@@ -58,6 +58,56 @@ The second row also has the transport changes of that time, and its forwarders a
 
 - Popularity barely helps: 16% of the routes are cached with Zipf keys and 11% with uniform ones.
 - The step from 32 to 4,096 groups adds 5.6 kB, about 4 kB of it routing.
-- **Open:** after four hours at 1,024 groups, p99 is 2,180 ms (531 lookups by two clients), against 579 ms after 30
-  minutes. The likely cause, not traced, is cached routes whose members have all been replaced. The model is optimistic
-  here, because its former members know the current route.
+- After four hours at 1,024 groups, p99 was 2,180 ms (531 lookups by two clients), against 579 ms after 30 minutes.
+  The next section has the cause.
+
+## Hours-old routes
+
+A temporary overlay replaced the warm-up's lookups by `Router.Add` of the current route, and traced the measured ones.
+That reproduced the tail in 30 s. Latency followed the time since the cached route was replaced:
+
+| Age | Members left of 64 | Lookups | p50 / p90 in ms |
+|---|---|---|---|
+| No route | | 87 | 336 / 474 |
+| Under 30 minutes | 57 | 199 | 282 / 448 |
+| 30 to 60 minutes | 45 | 76 | 341 / 511 |
+| 1 to 2 hours | 32 | 114 | 384 / 641 |
+| 2 to 3 hours | 16 | 75 | 471 / 829 |
+| 3 to 4 hours | 4 | 44 | 640 / 2,575 |
+
+The guess was absent anchors, as targets or as hops. Hops were not the cause, and absent anchors cost only 250 ms.
+The cause was colluders, which never leave and vote in whatever configuration a query names:
+
+- A call moved to a newer route only if that had as many votes. So **one** false vote held it in the old route until its
+  first round failed, up to 3 s after the walk had asked for the current one.
+- Two votes made the old route look alive, so no search started until the fourth round.
+
+A route now *expires* after an hour without a confirmation. The cells are p99 / maximum in ms with the aged cache; the
+first column has about 550 lookups and the others 1,900.
+
+| Variant | Seed 1 | Seed 2 | Seed 3 | Datagrams |
+|---|---|---|---|---|
+| Before | 2,950 / 5,450 | | | 134 |
+| Up to f votes do not hold a call in an expired route | 1,170 / 7,810 | | | 132 |
+| **Also start the walk at once, in a race with the probes** | 947 / 1,320 | 919 / 1,680 | 881 / 1,610 | 132 to 134 |
+| The same, but probes wait up to 700 ms for the walk | 772 / 875 | 801 / 1,660 | 816 / 1,310 | 123 to 128 |
+
+The last variant is faster here; it is `locateConfigurations` without `&& !isExpired`. It was not chosen: when the route is
+still current and no bootstrap peer answers, it delays the read by 700 ms, and reads with a shorter timeout would never succeed.
+
+The full run (`--groups 1024 --clients 2 --warmup 4h --duration 30m`, about 500 lookups), as p50 / p90 / p99 / maximum:
+
+| Seed | Before | After |
+|---|---|---|
+| 1 | 272 / 771 / 2,830 / 4,490 ms, 18.6 kB | 283 / 491 / 839 / 1,300 ms, 19.7 kB |
+| 2 | 327 / 884 / 2,650 / 4,250 ms, 19.7 kB | 301 / 503 / 1,030 / 1,430 ms, 19.7 kB |
+
+At 4,096 groups p99 is 837 ms, against 733 in the earlier run of older code; each rests on five lookups. A run of 25 minutes
+with logins and cold clients gives identical figures before and after.
+
+**Open:**
+
+- Saved routes carry no age, so they expire only an hour after they are loaded. Until then, colluders can delay a client that
+  returns after hours in the same way. This follows from the code and was not measured.
+- Routes of 30 to 60 minutes have a p99 of 900 to 1,000 ms.
+- The model is optimistic, because its former members know the current route.
