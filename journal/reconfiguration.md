@@ -170,3 +170,12 @@ The cost: below 64 groups, a group that ignores its order delays other resizes f
 that replacements copy. 20% of 64 members in 600 s, at 10 MB each, are 3.5 kB/s per peer, and normal upload is 3.5 kB/s: the copies
 alone reach the limit. Batches of 120 s instead of 60 s would save about 0.5 kB/s (an estimate), and would break the 3-minute refill.
 We left the batch interval as it is.
+
+## A yield after an order that came too late
+
+Seed 6518 of a 10,000-seed campaign at 577291d never converged. An upper half finished a slow handoff just before the arbiter's order for it
+arrived, so its members held an order that they could not promise to. They then yielded, but could not confirm the yield. The lower half
+stalled, and the arbiter refused to recover both halves, because that request did not cover its earlier order.
+
+A member that holds an order now does not vote for a yield in that epoch, and the seed converges. An order that arrives between the vote and
+the confirmation can still do this. Letting such members confirm looks safe, since they never promise, but `spec/yield.pml` does not model it.

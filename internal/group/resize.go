@@ -113,7 +113,9 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
 		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&
 			m.sibling.Compare(m.config.Order.Newest) <= 0
-		return isMergeable && m.sibling.Absorbing && !isOrderOpen
+		// After an order for its own range, even one that came too late, a group could not confirm a
+		// yield, and the arbiter would refuse to recover both halves. It yields in a later epoch.
+		return isMergeable && m.sibling.Absorbing && !isOrderOpen && m.ordered == nil
 	case message.TransitionMerge:
 		return m.yielded != nil
 	default:
