@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
 type outcome string
 
 const (
-	outcomeOK       outcome = "ok" // A write was saved, or a get returned a value or a tombstone.
+	outcomeOK       outcome = "ok" // A write was saved, or a get returned a value, a tombstone or an expired record.
 	outcomeNotFound outcome = "not_found"
 	// outcomeUnavailable is status 503 or exit code 4. Such a write may still take effect.
 	outcomeUnavailable outcome = "unavailable"
@@ -39,15 +40,25 @@ type operation struct {
 	IsWrite      bool
 	// IsForged marks a write with an invalid signature, and IsAudit a get after the last fault.
 	IsForged, IsAudit bool
-	Start, End        time.Duration
-	Outcome           outcome
-	Detail            string
+	// IsEvent marks an event of a watch. Client then names the stream, and Start is its request.
+	IsEvent    bool
+	Start, End time.Duration
+	Outcome    outcome
+	Detail     string
 	// Version, Value and IsTombstone describe the record that was sent or returned. Version is
 	// zero for a failed write that the server signed.
 	Version     version
 	Value       string
 	IsTombstone bool
+	// ExpiresAt is in Unix seconds, or 0 for never. IsExpired marks the answer "expired".
+	ExpiresAt int64
+	IsExpired bool
 }
+
+// blobPrefix starts the Name of an operation on a blob. The value of that blob is the Name.
+const blobPrefix = "blob-"
+
+func (o operation) isBlob() bool { return strings.HasPrefix(o.Name, blobPrefix) }
 
 func (o operation) isSaved() bool { return o.IsWrite && o.Outcome == outcomeOK }
 
@@ -60,6 +71,7 @@ type interval struct{ Start, End time.Duration }
 // history is everything that a run recorded.
 type history struct {
 	Owner      []byte
+	StartedAt  time.Time
 	Operations []operation
 	// NoQuorum holds the intervals in which fewer peers ran than a majority of one group.
 	NoQuorum []interval
@@ -82,7 +94,9 @@ func checkHistory(h history) (violations []violation) {
 		}
 		h.checkOutcome(o, report)
 		h.checkAuthenticity(o, operationsByName[o.Name], report)
+		h.checkExpiry(o, report)
 		checkOrder(o, operationsByName[o.Name], report)
+		checkEventOrder(o, operationsByName[o.Name], report)
 	}
 	return violations
 }
@@ -117,10 +131,31 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	}
 	if !slices.ContainsFunc(sameKey, func(write operation) bool {
 		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
+			write.ExpiresAt == o.ExpiresAt &&
 			// A put that the server signs may have had attempts with lower sequence numbers.
 			(write.Version == version{} || o.Version.compare(write.Version) <= 0)
 	}) {
 		report("P3", "the owner had not sent this record")
+	}
+}
+
+// checkExpiry compares an answer with the clock, which all processes share. ExpiresAt has a
+// resolution of 1 s, so either answer is valid within that second.
+func (h history) checkExpiry(o operation, report reportFunc) {
+	switch {
+	case o.IsExpired && (o.ExpiresAt == 0 || h.StartedAt.Add(o.End).Unix() < o.ExpiresAt):
+		report("expiry", "expired before ExpiresAt")
+	case o.isAnswer() && !o.IsExpired && o.ExpiresAt != 0 && h.StartedAt.Add(o.Start).Unix() > o.ExpiresAt:
+		report("expiry", "returned a value after ExpiresAt")
+	}
+}
+
+// checkEventOrder checks that an event is newer than the earlier events of its stream.
+func checkEventOrder(o operation, sameKey []operation, report reportFunc) {
+	if o.IsEvent && slices.ContainsFunc(sameKey, func(other operation) bool {
+		return other.Client == o.Client && other.End < o.End && o.Version.compare(other.Version) <= 0
+	}) {
+		report("watch", "not newer than an earlier event")
 	}
 }
 

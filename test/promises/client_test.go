@@ -5,6 +5,7 @@ package promises
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,15 +23,20 @@ type response struct {
 	body   []byte
 }
 
-func (p *process) sendRequest(ctx context.Context, method, path string, body []byte) (response, error) {
+// startRequest returns once the headers of the response have arrived.
+func (p *process) startRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, p.APIURL+path, bytes.NewReader(body))
 	if err != nil {
-		return response{}, err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+p.APIToken)
 	// On a reused connection, net/http would repeat a get after a restart of the daemon.
 	request.Close = true
-	received, err := http.DefaultClient.Do(request)
+	return http.DefaultClient.Do(request)
+}
+
+func (p *process) sendRequest(ctx context.Context, method, path string, body []byte) (response, error) {
+	received, err := p.startRequest(ctx, method, path, body)
 	if err != nil {
 		return response{}, err
 	}
@@ -44,23 +50,36 @@ var outcomesByStatus = map[int]outcome{
 	http.StatusServiceUnavailable: outcomeUnavailable, http.StatusConflict: outcomeSuperseded, http.StatusBadRequest: outcomeInvalid,
 }
 
-// callAPI performs o through the daemon p. A write that has a sequence number is signed here, and
+// buildRequest returns the request for o. A write that has a sequence number is signed here, and
 // any other by the daemon.
-func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
-	method, owner, body := http.MethodGet, n.formatOwner(), []byte(nil)
+func (n *network) buildRequest(o *operation) (method, path string, body []byte) {
+	ownerPath, selfPath := "/v1/records/"+n.formatOwner()+"/"+o.Name, "/v1/records/self/"+o.Name
 	switch {
-	case o.IsWrite && o.Version.Sequence != 0:
-		method = http.MethodPut
-		body, _ = json.Marshal(n.signRecord(o)) // It holds only strings and bytes.
-	case o.IsWrite && o.IsTombstone:
-		method, owner = http.MethodDelete, "self"
-	case o.IsWrite:
-		method, owner, body = http.MethodPut, "self", []byte(o.Value)
+	case o.isBlob() && o.IsWrite:
+		o.Version.Sequence = 1
+		o.Version.Hash = hashHeader(encodeHeader(n.getOwner(), *o))
+		return http.MethodPost, "/v1/blobs/self", []byte(o.Value)
+	case o.isBlob():
+		return http.MethodGet, fmt.Sprintf("/v1/blobs/%s/%x", n.formatOwner(), sha256.Sum256([]byte(o.Name))), nil
+	case !o.IsWrite:
+		return http.MethodGet, ownerPath, nil
+	case o.Version.Sequence != 0:
+		body, _ = json.Marshal(n.signRecord(o)) // It holds only strings, numbers and bytes.
+		return http.MethodPut, ownerPath, body
+	case o.IsTombstone:
+		return http.MethodDelete, selfPath, nil
+	default:
+		return http.MethodPut, selfPath, []byte(o.Value)
 	}
+}
+
+// callAPI performs o through the daemon p.
+func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
+	method, path, body := n.buildRequest(o)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+healTimeout)
 	defer cancel()
 	restartCount := p.restartCount.Load()
-	received, err := p.sendRequest(ctx, method, fmt.Sprintf("/v1/records/%s/%s?timeout=%s", owner, o.Name, timeout), body)
+	received, err := p.sendRequest(ctx, method, fmt.Sprintf("%s?timeout=%s", path, timeout), body)
 	if restartCount == p.restartCount.Load() {
 		o.Client = fmt.Sprintf("%s#%d", filepath.Base(p.DataDirectory), restartCount)
 	}
@@ -82,24 +101,41 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 // readRecordResponse copies the record of a successful response to o. A malformed header gives a
 // version that fails the check of P3.
 func readRecordResponse(o *operation, received response) {
+	if o.IsWrite && o.isBlob() {
+		return // The response has no version.
+	}
 	o.Version.Sequence, _ = strconv.ParseUint(received.header.Get("Pollen-Sequence"), 10, 64)
 	o.Version.Hash = strings.Trim(received.header.Get("ETag"), `"`)
 	if o.IsWrite {
 		return
 	}
-	if o.IsTombstone = received.status == http.StatusGone; !o.IsTombstone {
+	o.ExpiresAt, _ = strconv.ParseInt(received.header.Get("Pollen-Expires-At"), 10, 64)
+	var problem struct{ Code string }
+	switch {
+	case received.status == http.StatusOK:
 		o.Value = string(received.body)
+	case json.Unmarshal(received.body, &problem) == nil && problem.Code == "expired":
+		// The response omits the value, which is the name for every record that expires.
+		o.IsExpired, o.Value = true, o.Name
+	default:
+		o.IsTombstone = true
 	}
 }
 
-// commandResult is the output of pollen with --json. A write prints Sequence, and a get Record.
-type commandResult struct {
-	Hash, Outcome string
-	Sequence      uint64
-	Record        struct {
+// jsonResult is the output of pollen with --json, or an event. A write has Sequence, and a get Record.
+type jsonResult struct {
+	Address, Hash, Outcome string
+	Sequence               uint64
+	Record                 struct {
 		Sequence uint64 `json:"sequence,string"`
 		Value    []byte
 	}
+}
+
+// copyRecord makes the value or tombstone of r the answer of o.
+func (r jsonResult) copyRecord(o *operation) {
+	o.Outcome, o.Version = outcomeOK, version{r.Record.Sequence, r.Hash}
+	o.Value, o.IsTombstone = string(r.Record.Value), r.Outcome == "deleted"
 }
 
 // callCommand performs o in a new pollen process.
@@ -118,16 +154,15 @@ func (n *network) callCommand(o *operation, timeout time.Duration) {
 	var errorOutput strings.Builder
 	command.Stdin, command.Stderr = strings.NewReader(o.Value), &errorOutput
 	output, _ := command.Output() // The exit code is -1 if the process did not run or was killed.
-	var result commandResult
+	var result jsonResult
 	parseErr := json.Unmarshal(output, &result)
 	switch exitCode := command.ProcessState.ExitCode(); {
 	case exitCode == exitUnavailable:
 		o.Outcome, o.Detail = outcomeUnavailable, errorOutput.String()
 	case parseErr == nil && exitCode == 0 && o.IsWrite:
 		o.Outcome, o.Version = outcomeOK, version{result.Sequence, result.Hash}
-	case parseErr == nil && (exitCode == 0 || exitCode == exitNotFound && result.Outcome == "deleted"):
-		o.Outcome, o.Version = outcomeOK, version{result.Record.Sequence, result.Hash}
-		o.Value, o.IsTombstone = string(result.Record.Value), exitCode != 0
+	case parseErr == nil && (exitCode == 0 && result.Outcome == "ok" || exitCode == exitNotFound && result.Outcome == "deleted"):
+		result.copyRecord(o)
 	case exitCode == exitNotFound && !o.IsWrite:
 		o.Outcome = outcomeNotFound
 	default:

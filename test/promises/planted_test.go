@@ -24,7 +24,7 @@ const (
 
 // buildValidHistory returns sequential operations on one key, each 1 s long, 10 s apart.
 func buildValidHistory() history {
-	h := history{Owner: make([]byte, 32), Operations: []operation{
+	h := history{Owner: make([]byte, 32), StartedAt: time.Unix(0, 0), Operations: []operation{
 		earlyGet:       {Client: "a", Outcome: outcomeNotFound},
 		firstPut:       {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 1}, Value: "one"},
 		secondPut:      {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 2}, Value: "two"},
@@ -50,12 +50,29 @@ func buildValidHistory() history {
 // copyRecord makes the operation at index target carry the record of the one at index source.
 func (h *history) copyRecord(target, source int) {
 	to, from := &h.Operations[target], h.Operations[source]
-	to.Version, to.Value, to.IsTombstone = from.Version, from.Value, from.IsTombstone
+	to.Version, to.Value, to.IsTombstone, to.ExpiresAt = from.Version, from.Value, from.IsTombstone, from.ExpiresAt
 }
 
 func (h *history) setFailure(index int, result outcome) {
 	h.copyRecord(index, earlyGet)
 	h.Operations[index].Outcome = result
+}
+
+// setExpiry makes the record of secondPut expire at expiresAt, in every operation that carries it.
+func (h *history) setExpiry(expiresAt int64) {
+	put := &h.Operations[secondPut]
+	put.ExpiresAt = expiresAt
+	put.Version.Hash = hashHeader(encodeHeader(h.Owner, *put))
+	h.copyRecord(getOfSecond, secondPut)
+	h.copyRecord(otherClientGet, secondPut)
+}
+
+// convertToEvents makes the gets at indexes events of one stream that began with the history.
+func (h *history) convertToEvents(indexes ...int) {
+	for _, index := range indexes {
+		o := &h.Operations[index]
+		o.IsEvent, o.Client, o.Start = true, "stream", 0
+	}
 }
 
 func (h *history) getIntervals(index int) []interval {
@@ -81,6 +98,12 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.setFailure(getOfSecond, outcomeUnavailable)
 	h.Outages = h.getIntervals(getOfSecond)
 	assert.Empty(t, checkHistory(h), "a get may fail during an outage")
+
+	h = buildValidHistory()
+	h.setExpiry(45)
+	h.Operations[otherClientGet].IsExpired = true
+	h.convertToEvents(earlyGet, getOfUnknown)
+	assert.Empty(t, checkHistory(h), "a record may expire, and a watch may skip versions")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -109,6 +132,13 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"P4", "answered without a majority", func(h *history) { h.NoQuorum = h.getIntervals(earlyGet) }},
 		{"P6", "unavailable with a quorum", func(h *history) { h.setFailure(getOfSecond, outcomeUnavailable) }},
 		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
+		{"expiry", "value after its expiry", func(h *history) { h.setExpiry(45) }},
+		{"expiry", "expired early", func(h *history) {
+			h.setExpiry(100)
+			h.Operations[otherClientGet].IsExpired = true
+		}},
+		{"watch", "older event", func(h *history) { h.convertToEvents(getOfUnknown, otherClientGet) }},
+		{"watch", "repeated event", func(h *history) { h.convertToEvents(getOfSecond, otherClientGet) }},
 		{"API", "undocumented response", func(h *history) { h.setFailure(getOfSecond, outcomeUnexpected) }},
 	} {
 		t.Run(test.promise+" "+test.name, func(t *testing.T) {

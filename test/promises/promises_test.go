@@ -141,7 +141,7 @@ func (r *run) killAllProcesses() {
 func (r *run) waitUntilProgress() {
 	start := r.getTime()
 	r.waitUntil(func() error {
-		operations := slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start })
+		operations := slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start || o.IsEvent })
 		for index := range hotKeyCount {
 			name := fmt.Sprintf("hot-%d", index)
 			if !slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isSaved() }) ||
@@ -153,15 +153,26 @@ func (r *run) waitUntilProgress() {
 	})
 }
 
+func (o operation) getKind() string {
+	switch {
+	case o.IsWrite:
+		return "write"
+	case o.IsEvent:
+		return "event"
+	default:
+		return "get"
+	}
+}
+
 // checkRun saves the history in the network's directory and reports its violations.
 func (r *run) checkRun() {
-	r.history.Owner, r.history.Operations = r.getOwner(), r.listOperations()
+	r.history.Owner, r.history.StartedAt, r.history.Operations = r.getOwner(), r.startedAt, r.listOperations()
 	encoded, err := json.Marshal(r.history)
 	require.NoError(r.t, err)
 	require.NoError(r.t, os.WriteFile(filepath.Join(r.directory, "promises.json"), encoded, 0o600))
 	counts := map[string]int{}
 	for _, o := range r.history.Operations {
-		counts[map[bool]string{false: "get", true: "write"}[o.IsWrite]+"/"+string(o.Outcome)]++
+		counts[o.getKind()+"/"+string(o.Outcome)]++
 	}
 	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)
 	violations := checkHistory(r.history)
@@ -179,8 +190,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	r := &run{workload: &workload{network: n, startedAt: time.Now()}}
 	// The history is checked even if the ring fails to heal.
 	defer r.checkRun()
-	stopLoad := r.startLoad(time.Duration(roundCount) * maxRoundDuration)
+	maxDuration := time.Duration(roundCount) * maxRoundDuration
+	stopLoad := r.startLoad(maxDuration)
 	defer stopLoad()
+	stopWatches := r.startWatches(maxDuration)
+	defer stopWatches()
 	r.waitUntilProgress()
 	for ; r.faultCount < roundCount*len(faults); r.faultCount++ {
 		fault := faults[r.faultCount%len(faults)]
@@ -192,4 +206,5 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	stopLoad()
 	t.Logf("%6.1f s: audit", r.getTime().Seconds())
 	r.auditKeys()
+	r.waitUntilWatchesAreCurrent()
 }

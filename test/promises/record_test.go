@@ -14,16 +14,19 @@ import (
 
 // encodeHeader returns the header of the record that o sent or returned.
 func encodeHeader(owner []byte, o operation) []byte {
-	const formatVersion, noExpiry = 1, 0
-	var kind byte
-	if o.IsTombstone {
-		kind = 1
+	const formatVersion, kindValue, kindTombstone, kindBlob = 1, 0, 1, 2
+	kind, name := byte(kindValue), o.Name
+	switch {
+	case o.IsTombstone:
+		kind = kindTombstone
+	case o.isBlob():
+		kind, name = kindBlob, ""
 	}
 	header := append([]byte{formatVersion, kind}, owner...)
 	header = binary.BigEndian.AppendUint64(header, o.Version.Sequence)
-	header = binary.BigEndian.AppendUint64(header, noExpiry)
+	header = binary.BigEndian.AppendUint64(header, uint64(o.ExpiresAt))
 	valueHash := sha256.Sum256([]byte(o.Value))
-	return slices.Concat(header, valueHash[:], []byte(o.Name))
+	return slices.Concat(header, valueHash[:], []byte(name))
 }
 
 func hashHeader(header []byte) string {
@@ -53,6 +56,6 @@ func (s signer) signRecord(o *operation) map[string]any {
 	}
 	return map[string]any{
 		"owner": s.formatOwner(), "name": o.Name, "sequence": strconv.FormatUint(o.Version.Sequence, 10),
-		"value": []byte(o.Value), "signature": signature,
+		"expires_at": o.ExpiresAt, "value": []byte(o.Value), "signature": signature,
 	}
 }

@@ -17,8 +17,12 @@ const (
 	hotKeyCount = 6
 	// Each process of a command costs more than a request, so commands are rarer.
 	requestInterval, commandInterval = 20 * time.Millisecond, 250 * time.Millisecond
-	maxRequestsInFlight              = 512
-	maxCommandsInFlight              = 4
+	// A blob or an expiring record is written or read in each extraInterval.
+	extraInterval = 100 * time.Millisecond
+	// recordLifetime is short enough that reads occur both before and after the expiry.
+	recordLifetime      = 3 * time.Second
+	maxRequestsInFlight = 512
+	maxCommandsInFlight = 4
 	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
 	getTimeout = 30 * time.Second
 )
@@ -29,8 +33,8 @@ var writeTimeouts = []time.Duration{time.Millisecond, 3 * time.Millisecond, time
 // workload sends operations to a network and records them.
 type workload struct {
 	*network
-	startedAt                    time.Time
-	operationCount, coldKeyCount atomic.Int64
+	startedAt                                   time.Time
+	operationCount, coldKeyCount, extraKeyCount atomic.Int64
 
 	mutex      sync.Mutex
 	operations []operation
@@ -42,6 +46,11 @@ func (w *workload) getTime() time.Duration { return time.Since(w.startedAt) }
 func (w *workload) recordOperation(o operation, call func(*operation)) {
 	o.Client, o.Start = fmt.Sprintf("single-%d", w.operationCount.Add(1)), w.getTime()
 	call(&o)
+	w.appendOperation(o)
+}
+
+// appendOperation records o, which ends now.
+func (w *workload) appendOperation(o operation) {
 	o.End = w.getTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -91,6 +100,24 @@ func (w *workload) chooseCommand(random *rand.Rand) func() {
 	return func() { w.recordOperation(o, func(o *operation) { w.callCommand(o, timeout) }) }
 }
 
+// chooseExtraRequest returns the only write of a blob or an expiring record, or a get of a recent one.
+func (w *workload) chooseExtraRequest(random *rand.Rand) func() {
+	const recentKeyCount = 20
+	o, index, timeout := operation{IsWrite: random.IntN(3) == 0}, w.extraKeyCount.Load()-random.Int64N(recentKeyCount), getTimeout
+	if o.IsWrite {
+		index, timeout = w.extraKeyCount.Add(1), slices.Max(writeTimeouts)
+	}
+	o.Name = fmt.Sprint([]string{blobPrefix, "expiring-"}[index&1], index)
+	if o.IsWrite {
+		o.Value = o.Name
+	}
+	if o.IsWrite && !o.isBlob() {
+		o.Version.Sequence, o.ExpiresAt = 1, time.Now().Add(recordLifetime).Unix()
+	}
+	peer := w.peers[random.IntN(len(w.peers))]
+	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
+}
+
 // generateLoad starts one operation per period, unless maxInFlight are running, until ctx ends.
 func generateLoad(ctx context.Context, period time.Duration, maxInFlight int, choose func(*rand.Rand) func()) {
 	random, permits := rand.New(rand.NewPCG(1, uint64(period))), make(chan struct{}, maxInFlight)
@@ -112,6 +139,7 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 	var generators sync.WaitGroup
 	generators.Go(func() { generateLoad(ctx, requestInterval, maxRequestsInFlight, w.chooseRequest) })
 	generators.Go(func() { generateLoad(ctx, commandInterval, maxCommandsInFlight, w.chooseCommand) })
+	generators.Go(func() { generateLoad(ctx, extraInterval, maxRequestsInFlight, w.chooseExtraRequest) })
 	return func() {
 		cancel()
 		generators.Wait()
