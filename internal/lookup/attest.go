@@ -63,6 +63,7 @@ func (u *upstream) fetchAttestation(home *route, root ring.Hash, onDone func(att
 	options := rpc.CallOptions{Timeout: attestTimeout, Once: true, Stream: true}
 	x.cancelTimer = u.env.After(ackTimeout+u.transport.GetQueueDelay(), func() { u.replaceAggregator(to.ID) })
 	x.cancelCall = u.transport.Call(to, x.request, options, x.handleReply)
+	u.scheduleSecondRequest()
 	return x.stop
 }
 

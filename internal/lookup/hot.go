@@ -53,7 +53,7 @@ func (r *read) reviewHints() {
 	if r.hinted.Count() == 1 {
 		delay = singleHintDelay
 	}
-	dueAt := r.startedAt + delay + time.Duration(r.target.voted.Count())*hintDelayPerVote
+	dueAt := r.createdAt + delay + time.Duration(r.target.voted.Count())*hintDelayPerVote
 	r.cancelReview.Stop()
 	switch {
 	case r.isAggregated:

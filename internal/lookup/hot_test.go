@@ -243,6 +243,27 @@ func TestHotReadFallsBackToMembers(t *testing.T) {
 	require.Equal(t, GetResult{Record: saved}, result)
 }
 
+func TestReaderAsksTwoLeavesUntilOneHasDelivered(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	shedAllReads(h.members)
+	readers := []*testPeer{h.addReader(h.proofs...)}
+	h.requireRecord(readers[0], saved)
+	require.EqualValues(t, 2, countSent(readers, "attest_request"))
+	h.requireRecord(readers[0], saved)
+	require.EqualValues(t, 3, countSent(readers, "attest_request"))
+}
+
+func TestHintDelayIncludesTimeBeforeFirstQuery(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	killPeers(h.members)
+	r := h.addReader(h.proofs...).client.startRead(saved.Key(), nil)
+	r.addWaiter(DefaultTimeout, func(GetResult) {})
+	h.RunFor(singleHintDelay)
+	r.startedAt = r.env.Now()
+	r.noteHotKey(0)
+	require.True(t, r.isAggregated)
+}
+
 func TestHotReadFollowsReconfiguration(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	shedAllReads(h.members)

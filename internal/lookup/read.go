@@ -56,6 +56,8 @@ type read struct {
 	previousDueAt time.Duration
 	// resume, unless it is nil, ends that delay.
 	resume func()
+	// createdAt precedes the search for the route, unlike startedAt.
+	createdAt time.Duration
 	// hinted holds the members that have called the key hot, and cancelReview the timer of reviewHints.
 	hinted       ring.Slots
 	cancelReview env.Cancel
@@ -90,7 +92,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 
 // startRead returns a read of key that runs until it ends or its last waiter is removed.
 func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
-	r := &read{valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
+	r := &read{createdAt: c.env.Now(), valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
 	r.call = call{Client: c, operation: r, key: key, trace: trace, onSource: r.sendEarlyQuery}
 	r.start(&c.reads, 1)
 	return r

@@ -61,6 +61,8 @@ type upstream struct {
 	// failureCount counts failures and refusals since the latest attestation.
 	failureCount int
 	isSearching  bool
+	// isPairOpen is set between the two requests of scheduleSecondRequest.
+	isPairOpen bool
 }
 
 // chooseAggregator returns an aggregator, or false if it knows none. home is the range of the key.
@@ -86,6 +88,16 @@ func (u *upstream) chooseAggregator(home keyspace.Prefix) (ring.Contact, bool) {
 		return cmp.Or(u.transport.GetLink(contact.ID).RTT, rpc.AssumedRTT)
 	}
 	return slices.MinFunc(sample, func(a, b ring.Contact) int { return cmp.Compare(estimateRTT(a), estimateRTT(b)) }), true
+}
+
+// scheduleSecondRequest follows each request, and makes a reader that has tested no leaf ask two at
+// once, because it detects a faulty leaf or root only after a second. Retries are single, so that
+// they do not prolong an overload.
+func (u *upstream) scheduleSecondRequest() {
+	u.isPairOpen = !u.isPairOpen && u.tier == message.TierLeaf && !hasID(u.preferred) && len(u.avoided) == 0
+	if u.isPairOpen {
+		u.scheduleBatch(0)
+	}
 }
 
 // listGroups returns the cached routes of the tier that have anchors. If there are none, or after

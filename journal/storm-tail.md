@@ -1,0 +1,60 @@
+# The lookup tail in a storm
+
+## Problem
+
+With 50,000 processes, `reference.toml` had a lookup p99 of 890 ms before the storm and 2,570 ms from its start, against a limit of 2,000.
+Over the whole run, absent keys had 1,050 ms and all lookups 1,930. The two most popular keys draw about 100 and 70 lookups a second,
+from clients that read them once in minutes. The message counts suggest about 150,000 reads through aggregators, which is 2% of all
+lookups, and about as many root batches. So the aggregators had almost nothing to batch.
+
+**The miss was not reproduced at its real severity, and the change below has not run at 50,000 peers.**
+
+## Reproduction
+
+All figures below are simulated, with 512 peers and one run for each seed. In so small a network each client reads the key every 5 s and
+learns which aggregators work. A temporary patch, which is not in the repository, therefore made *one-time readers*: before each read of the key, the client
+forgot its aggregator and its statistics of the members, and half of the time the route.
+
+| Load on the key | Storm, share a minute | Reads that ask an aggregator | p99 of the key, seeds 1 and 2 |
+|---|---|---|---|
+| 100 lookups/s for 120 s | 2% | 33% and 51% | 1,650 and 1,660 ms |
+| 100 lookups/s and 3 writes/s for 60 s | 2% | 95% | 2,060 ms |
+| The same: `popular_key.toml` | 8% | 97% and 98% | 2,360 and 2,450 ms |
+
+The real keys are rarely written. The writes only stand in for other congestion, because these runs have a sixteenth to an eighth of the records.
+
+## Established
+
+- Shedding is necessary at 100 lookups a second. Without it the group collapsed: 32% of the key's reads took over 2 s, and the run was stopped.
+- A slow read is a chain of steps. Of the reads above 2 s in the last row, the median one asked its first leaf after 690 ms, and a tenth after 1,580 ms.
+  72% then needed two or more leaves, one after the other. A leaf that accepts and does not deliver costs over a second.
+- The delay after a hint counted from the first query, so it was added to the search for the route.
+
+## Attempts
+
+One-time readers in `popular_key.toml`. "Age" counts the delay after a hint from the start of the read. It was not measured alone.
+
+| Attempt | p99 of the key, ms | Reads above 2 s |
+|---|---|---|
+| Before | 2,360 and 2,450 | 2.2% and 3.5% |
+| No queries to members for 1.2 s after asking a leaf | 2,330 | 2.2% |
+| Replace a leaf after 500 ms and a root after 450 | 2,270 | 2.4% |
+| Readers ask roots directly | 2,210 | 1.8% |
+| Age, and two leaves at once in every attempt | 1,900 and 2,060 | 0.8% and 1.1% |
+| **Age, and two leaves at once in the first attempt** | 2,080 and 1,960 | 1.3% and 0.9% |
+| Age, two roots at once, the pause and shorter delays | 1,740 | 0.4% |
+
+The last row also has a median of 675 ms instead of 1,000. It was not kept: a large crowd would overload the roots, and a transition to the leaves is not built.
+
+Without the patch, `pollen-testnet simulate scenarios/popular_key.toml` went from 1,850 to 1,770 ms.
+
+The change costs something at the onset of a large crowd. With 1,100 peers behind the reference NAT types and 12 s of 4,000 lookups a second, no lookup failed. The key's
+p99 rose from 2,250 and 2,370 ms to 2,330 and 2,540. That of other keys in its group, from few lookups, rose from 1,600 and 2,630 to 2,780 and 3,020.
+The 90 s measurements in the manual precede the change.
+
+## Only suspected
+
+- That popular keys caused the real miss. The report has no latency by key. It would take about half of the reads of the top two keys above 2 s, against 2 to 4% here.
+- That the difference comes from what a ring of 8 groups lacks: walks to the aggregators' groups, old routes with dead anchors, and leaves that rarely
+  use a root. Record copies and machines at 90% CPU may add to it. Writes, whose keys are uniform, also had a p99 of up to 2.9 s, so handoffs may matter too.
+- That the cluster near 2.5 s is the fallback to the members. This is unlikely, because only a second read of the key within 10 s uses that timer.
