@@ -61,3 +61,10 @@ shedding of late puzzle requests, and no retransmission of a retry. The supervis
 - A machine called its ring ready when its first six slots were active. It now waits until no new slot has come for 7 s.
 - The audit of a collapsed network took 10 s for each key. One key now holds up the next for at most 1 s.
 - Reading one profile on the failing 50,000-peer cluster took almost four minutes, with 1,152 cores waiting.
+
+## Faults from outside
+
+One attempt, at 238458f: 200 peers on eight one-core machines with an MTU of 1,500. In turn and overlapping, it added 120 ms and 2% loss between two sites, capped one disk
+at 50 operations a second, paused one machine for 25 s, and cut two off for 35 s. In the three logs that we read, lookups on an unaffected machine kept succeeding (99% or more, p99 up to 5.4 s),
+and all were back at 100% and under 700 ms within a minute of the last fault. We ended the machines 15 s too early, so the history was never checked and there is no report. Power loss and
+destroyed machines were not tried under the scenario runner.
