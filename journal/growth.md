@@ -26,10 +26,12 @@ still holding a quorum, so the departures alone do not explain it.
 - A split keeps its members, and rotation fell far behind: 33 reconfigurations in 8 minutes, where 14 groups should have 28 a minute.
 - At 7 minutes, about 50 peers each held nearly all records, and the 200th largest store had 3 MB of 29. The busiest used 7% of a core, and most peers 0.3%.
 - So about 100 peers cast nearly all votes for 2,000 clients, and supplied all copies.
+- Upload p99 was at the limit of 125 kB/s from the fourth minute to the end. Anti-entropy and merges sent 3.1 GB, more than reads and votes.
+- None of the 3,635 audited keys was readable. The report is `reports/scenarios/growth-100.json`.
 
 ## What is suspected
 
-Those peers reach their upload limit. Handoffs then time out, and retries of lookups keep the limit reached. The simulated
+At that limit handoffs time out, and retries of lookups keep the limit reached. The simulated
 [load test](../reports/limits.md) collapses at the same limit. The load monitor postpones optional epochs under overload, which may keep rotation from ever
 relieving them, and is newer than the runs that held.
 
