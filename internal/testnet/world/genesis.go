@@ -23,7 +23,7 @@ const (
 	startInterval    = 5 * time.Millisecond
 	maxStartDuration = 150 * time.Second
 	// ringTimeout limits the wait for active groups, in addition to the probation.
-	ringTimeout = 1150 * time.Second
+	ringTimeout = 15 * time.Minute
 	// stragglerTimeout limits the wait for the last members once every group has a quorum.
 	stragglerTimeout  = 30 * time.Second
 	setupPollInterval = 4 * time.Second
