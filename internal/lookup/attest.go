@@ -170,5 +170,5 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 
 // isAttested reports whether the votes of t allow a read to return r, which is nil for an absent key.
 func isAttested(t *tally, r *record.Record) bool {
-	return t.isQuorum(listAtMost(t, getVersion(r))) && (r == nil || r.Era() <= t.config.Era && (!r.Pruned || hasExpired(t, r)))
+	return t.isQuorum(listAtMost(t, getVersion(r))) && (r == nil || r.Era() <= t.config.Era) && isReturnable(r, decideExpiry(t, r))
 }

@@ -18,7 +18,7 @@ const (
 
 // choosePath decides whether the read asks the members of target itself or delegates that.
 func (r *read) choosePath(target *route) {
-	r.policy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
+	r.policy = readPolicy
 	size, isBurst := target.config.Size(), r.reads.getDemand() > burstThreshold
 	if target.anchors == 0 || !isBurst && r.delegation.early == nil && directShare*(size-target.reachable.Count()) <= size {
 		return

@@ -12,14 +12,20 @@ const (
 	maxCachedRecords = 512
 )
 
+// versionFloor is the oldest state of a key that a read may return.
+type versionFloor struct {
+	version   record.Version
+	isExpired bool
+}
+
 // versionCache remembers the newest version of each key that the client has returned or saved.
 type versionCache struct {
-	floors  *lru.Cache[keyspace.Key, record.Version]
+	floors  *lru.Cache[keyspace.Key, versionFloor]
 	records *lru.Cache[keyspace.Key, *record.Record]
 }
 
 func newVersionCache() *versionCache {
-	floors := lru.New[keyspace.Key, record.Version](maxFloors)
+	floors := lru.New[keyspace.Key, versionFloor](maxFloors)
 	records := lru.New[keyspace.Key, *record.Record](maxCachedRecords)
 	return &versionCache{floors, records}
 }
@@ -27,7 +33,18 @@ func newVersionCache() *versionCache {
 // getFloor returns the oldest version of key that a read may return.
 func (c *versionCache) getFloor(key keyspace.Key) record.Version {
 	floor, _ := c.floors.Get(key)
-	return floor
+	return floor.version
+}
+
+// hasExpired reports whether version is the floor of key, and was returned as expired.
+func (c *versionCache) hasExpired(key keyspace.Key, version record.Version) bool {
+	floor, _ := c.floors.Get(key)
+	return floor == versionFloor{version, true}
+}
+
+// markExpired records that the floor of key was returned as expired.
+func (c *versionCache) markExpired(key keyspace.Key) {
+	c.floors.Add(key, versionFloor{c.getFloor(key), true})
 }
 
 // getRecord returns an unpruned record of key, or nil. It may be below the floor.
@@ -42,7 +59,7 @@ func (c *versionCache) remember(r *record.Record) {
 	if version.Compare(c.getFloor(key)) < 0 {
 		return
 	}
-	c.floors.Add(key, version)
+	c.floors.Add(key, versionFloor{version, c.hasExpired(key, version)})
 	if !r.Pruned {
 		c.records.Add(key, r)
 	}

@@ -40,6 +40,9 @@ type collection struct {
 	// complete is the newest verified record with a value, and pruned the newest without one.
 	complete, pruned *record.Record
 	onDone           func(attested)
+	// deadline is the expiry time that the members are asked about, or zero. It changes at most once.
+	deadline           uint64
+	hasChangedDeadline bool
 
 	tallies []*signedTally
 	// ballots holds the latest reply of each slot of target, or nil.
@@ -54,6 +57,10 @@ type collection struct {
 // of target fail to give one in two attempts. held is a verified, unpruned record or nil.
 func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
 	x := &collection{Client: c, target: target, key: key, root: root, complete: held, onDone: onDone}
+	if held != nil {
+		// These votes also show that a newer version with a later expiry is live.
+		x.deadline = held.ExpiresAt
+	}
 	x.address = c.findRootAddress(key, target.config.Prefix)
 	for slot := range target.config.Members {
 		x.askMember(slot, false)
@@ -65,7 +72,7 @@ func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.H
 // askAgain asks the members that have no useful vote, and suspects the route if almost none answered.
 func (x *collection) askAgain() {
 	for slot := range x.target.config.Members {
-		if x.ballots[slot] == nil || x.isNewer(slot) {
+		if x.ballots[slot] == nil || x.ballots[slot].Deadline != x.deadline || x.isNewer(slot) {
 			x.askMember(slot, x.isNewer(slot))
 		}
 	}
@@ -99,7 +106,7 @@ func (x *collection) isNewer(slot int) bool {
 }
 
 func (x *collection) askMember(slot int, withRecord bool) {
-	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: getVersion(x.complete)}
+	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: getVersion(x.complete), Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
 	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(ballot *message.SignedBallot, err error) {
 		if err == nil {
@@ -158,7 +165,8 @@ func (x *collection) addRecord(attachment *record.Record) {
 	}
 }
 
-// addVote counts the first authentic vote of a member in each proven configuration.
+// addVote counts the first authentic vote of a member in each proven configuration, and replaces
+// it by the first one on a changed deadline.
 func (x *collection) addVote(slot int) {
 	ballot := x.ballots[slot]
 	voter, proven := x.target.config.Members[slot].ID, x.router.table.findRef(ballot.Ref)
@@ -169,7 +177,9 @@ func (x *collection) addVote(slot int) {
 	if index < 0 {
 		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{tally: newTally(proven)})
 	}
-	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 && !t.voted.Has(ownSlot) {
+	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 &&
+		(!t.voted.Has(ownSlot) || ballot.Deadline == x.deadline && t.votes[ownSlot].Deadline != x.deadline) {
+		t.voted = t.voted.Without(ownSlot)
 		t.add(voter, ballot.Vote)
 		t.signatures[ownSlot] = ballot.Signature
 	}
@@ -181,12 +191,32 @@ func (x *collection) findResult() (attested, bool) {
 	}
 	for _, t := range x.tallies {
 		for _, held := range []*record.Record{x.complete, x.pruned} {
-			if t.isQuorum(t.voted) && isAttested(t.tally, held) {
-				return attested{t.buildAttestation(getVersion(held)), held, t.tally}, true
+			if !t.isQuorum(t.voted) {
+				break
+			}
+			// The expiry must follow from the votes that the attestation carries.
+			carried := *t.tally
+			carried.voted = listAtMost(t.tally, getVersion(held))
+			if isAttested(&carried, held) {
+				return attested{t.buildAttestation(getVersion(held)), held, &carried}, true
+			}
+			if t.isQuorum(carried.voted) && decideExpiry(&carried, held) == expiryUnknown {
+				x.changeDeadline(held.ExpiresAt)
 			}
 		}
 	}
 	return attested{}, false
+}
+
+// changeDeadline asks all members about the expiry time of a record that too few of them hold.
+func (x *collection) changeDeadline(expiresAt uint64) {
+	if x.hasChangedDeadline || x.deadline == expiresAt {
+		return
+	}
+	x.deadline, x.hasChangedDeadline = expiresAt, true
+	for slot := range x.target.config.Members {
+		x.askMember(slot, false)
+	}
 }
 
 // buildAttestation returns the signed votes for version or an older one.

@@ -22,6 +22,9 @@ const (
 	readBackoffStep = 5
 )
 
+// readPolicy is the dispatch of a read that names the members itself.
+var readPolicy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
+
 // GetOptions control one read.
 type GetOptions struct {
 	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
@@ -35,7 +38,7 @@ type GetResult struct {
 	// Record is nil if the key was never written. It may be a tombstone, and it is pruned only
 	// if Expired is set. It must not be modified.
 	Record *record.Record
-	// Expired reports that more members than can be faulty consider Record expired.
+	// Expired reports that Record has expired. Either answer follows the clock of an honest member.
 	Expired bool
 	// Err wraps ErrUnavailable. The other fields are then zero.
 	Err error
@@ -66,6 +69,8 @@ type read struct {
 
 	// complete is the newest record with a value, and pruned the newest without one.
 	complete, pruned candidate
+	// check is the latest expiryCheck, or nil.
+	check *expiryCheck
 
 	// valueQuota is the number of queries that have yet to ask for the value.
 	valueQuota int
@@ -162,6 +167,10 @@ func (r *read) evaluate() time.Duration {
 			return 0
 		}
 	}
+	if r.isCheckingExpiry() {
+		// The check advances the read when it ends.
+		return max(r.fetchValue(), r.env.Now()+DefaultTimeout)
+	}
 	return r.fetchValue()
 }
 
@@ -172,13 +181,9 @@ func listAtMost(t *tally, version record.Version) ring.Slots {
 	})
 }
 
-// hasExpired reports whether more members of t than can be faulty consider r expired.
-func hasExpired(t *tally, r *record.Record) bool {
-	if r.ExpiresAt == 0 {
-		return false
-	}
-	version := r.Version()
-	return t.includesHonestMember(t.filter(func(vote *message.Vote) bool { return vote.Version == version && vote.Expired }))
+// isReturnable reports whether a read may return r, which is nil for an absent key, in state.
+func isReturnable(r *record.Record, state expiryState) bool {
+	return state == expiryPassed || state == expiryLive && (r == nil || !r.Pruned)
 }
 
 // decide applies the read rule to t, and reports whether that ended the call.
@@ -188,8 +193,11 @@ func (r *read) decide(t *tally) bool {
 	floor := r.cache.getFloor(r.key)
 	for index, held := range []candidate{r.complete, r.pruned} {
 		agreeing := listAtMost(t, held.version)
-		isExpired := held.record != nil && hasExpired(t, held.record)
-		if !t.isQuorum(agreeing) || held.version.Compare(floor) < 0 || index > 0 && !isExpired {
+		if !t.isQuorum(agreeing) || held.version.Compare(floor) < 0 || index > 0 && held.record == nil {
+			continue
+		}
+		state := r.findExpiry(t, held.record)
+		if !isReturnable(held.record, state) {
 			continue
 		}
 		r.trace.emit(TraceQuorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
@@ -199,7 +207,7 @@ func (r *read) decide(t *tally) bool {
 		if held.version.Sequence>>record.EraShift != uint64(t.config.Era) {
 			r.finish(GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)})
 		} else {
-			r.finish(GetResult{Record: held.record, Expired: isExpired})
+			r.finish(GetResult{Record: held.record, Expired: state == expiryPassed})
 		}
 		return true
 	}
@@ -227,6 +235,9 @@ func (r *read) finish(result GetResult) {
 	r.stop()
 	if result.Record != nil {
 		r.cache.remember(result.Record)
+	}
+	if result.Expired {
+		r.cache.markExpired(r.key)
 	}
 	r.notifyWaiters(result)
 }

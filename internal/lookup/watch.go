@@ -27,6 +27,8 @@ const (
 	pollInterval = time.Minute
 	// minPollDelay separates the reads that an expiry or a notification causes.
 	minPollDelay = 500 * time.Millisecond
+	// maxBoundAge limits the age of a clockBound, and so the drift that it can accumulate.
+	maxBoundAge = 5 * time.Minute
 )
 
 // watch is one Watch.
@@ -40,6 +42,8 @@ type watch struct {
 	delivered    GetResult
 	version      record.Version
 	hasDelivered bool
+	// bound shows that a pushed record is live.
+	bound clockBound
 
 	failureCount int
 	// pollAt is the time of the next quorum read, or zero. cancelRead is set while one runs.
@@ -47,6 +51,21 @@ type watch struct {
 	cancelPoll, cancelRead env.Cancel
 	subscriptions          [subscriptionCount]subscription
 	isStopped              bool
+}
+
+// clockBound says that the members' time was below unixSeconds when a read began. It depends on the
+// rate of the local clocks, and not on their setting. The zero clockBound is invalid.
+type clockBound struct {
+	unixSeconds uint64
+	startedAt   time.Duration
+	// startWallTime measures a suspend, during which the monotonic clock stops.
+	startWallTime time.Time
+}
+
+// precedes reports whether b proves that the members' time is still below unixSeconds.
+func (b clockBound) precedes(e env.Env, unixSeconds uint64) bool {
+	age := max(e.Now()-b.startedAt, e.WallTime().Sub(b.startWallTime))
+	return age <= maxBoundAge && float64(b.unixSeconds)+age.Seconds() <= float64(unixSeconds)
 }
 
 // subscription is the lease at one member.
@@ -88,11 +107,16 @@ func (w *watch) poll() {
 		w.schedulePoll(minPollDelay)
 		return
 	}
+	bound := clockBound{startedAt: w.env.Now(), startWallTime: w.env.WallTime()}
 	w.cancelRead = w.Get(w.key, GetOptions{}, func(result GetResult) {
 		if w.cancelRead = nil; result.Err != nil {
 			w.failureCount++
 			w.schedulePoll(4 * computeBackoff(w.env, w.failureCount))
 			return
+		}
+		if r := result.Record; r != nil && r.ExpiresAt != 0 && !result.Expired && !w.bound.precedes(w.env, r.ExpiresAt) {
+			bound.unixSeconds = r.ExpiresAt
+			w.bound = bound
 		}
 		isFirst := !w.hasDelivered
 		w.failureCount = 0
@@ -187,14 +211,14 @@ func (w *watch) chooseNotifier(group *route) int {
 	})[0]
 }
 
-// handleNotification delivers pushed, which may be nil, if it is authentic and newer. Expiry and
-// the era need a quorum.
+// handleNotification delivers pushed, which may be nil, if it is authentic and newer. The era needs
+// a quorum, and so does an expiry time that may have passed.
 func (w *watch) handleNotification(pushed *record.Record) {
 	if pushed == nil || pushed.Version().Compare(w.version) <= 0 || w.verifyRecord(w.key, pushed) != nil {
 		return
 	}
 	group := w.router.findRoute(w.key)
-	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && w.computeRemainingLifetime(pushed) <= 0 ||
+	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && !w.bound.precedes(w.env, pushed.ExpiresAt) ||
 		group == nil || pushed.Kind != record.KindBlob && pushed.Era() != group.config.Era ||
 		pushed.Version().Compare(w.cache.getFloor(w.key)) < 0
 	if needsQuorum {

@@ -75,10 +75,10 @@ func (h *QueryHeader) Header() QueryHeader { return *h }
 // IsForwarded reports whether the query comes from a forwarder.
 func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
 
-// code codes h and one flag of the enclosing query.
-func (h *QueryHeader) code(c *wire.Codec, flag *bool) {
+// code codes h and two flags of the enclosing query.
+func (h *QueryHeader) code(c *wire.Codec, first, second *bool) {
 	forwards, forwarded := h.Forward != 0, h.IsForwarded()
-	c.Flags(flag, &forwards, &forwarded)
+	c.Flags(first, &forwards, &forwarded, second)
 	c.Require(!forwards || !forwarded, "query is forwarded twice")
 	h.Ref.Code(c)
 	if forwards {
@@ -100,22 +100,30 @@ type Read struct {
 	// NeedsValue asks the receiver for its record if that is newer than Known.
 	NeedsValue bool
 	Known      record.Version
+	// Deadline, unless it is zero, asks members whether their clocks have reached that Unix second.
+	Deadline uint64
 }
 
 // CopyWithHeader implements Query.
 func (m *Read) CopyWithHeader(header QueryHeader) Query {
-	return &Read{QueryHeader: header, Key: m.Key}
+	return &Read{QueryHeader: header, Key: m.Key, Deadline: m.Deadline}
 }
 
 // Digest implements Query.
-func (m *Read) Digest() ring.Hash { return sha256.Sum256(append([]byte(readDomain), m.Key[:]...)) }
+func (m *Read) Digest() ring.Hash {
+	return sha256.Sum256(binary.AppendUvarint(append([]byte(readDomain), m.Key[:]...), m.Deadline))
+}
 
 // Code implements wire.Value.
 func (m *Read) Code(c *wire.Codec) {
-	m.code(c, &m.NeedsValue)
+	hasDeadline := m.Deadline != 0
+	m.code(c, &m.NeedsValue, &hasDeadline)
 	m.Key.Code(c)
 	if m.NeedsValue {
 		m.Known.Code(c)
+	}
+	if hasDeadline {
+		wire.Uint(c, &m.Deadline)
 	}
 }
 
@@ -154,7 +162,7 @@ func (m *Write) FindSuperseded(stored *record.Record) int {
 // Code implements wire.Value.
 func (m *Write) Code(c *wire.Codec) {
 	hasWork := m.Work != 0
-	m.code(c, &hasWork)
+	m.code(c, &hasWork, new(bool))
 	if hasWork {
 		wire.Uint(c, &m.Work)
 	}

@@ -43,6 +43,9 @@ type Vote struct {
 	// Version and Expired are set with VoteVersion. Expired follows the member's clock.
 	Version record.Version
 	Expired bool
+	// Deadline repeats that of the Read, and IsPastDeadline says that the member's clock has reached it.
+	Deadline       uint64
+	IsPastDeadline bool
 	// WorkBits is set with VoteNeedsWork.
 	WorkBits uint8
 }
@@ -56,7 +59,11 @@ func (v *Vote) Code(c *wire.Codec) {
 	}
 	if v.Status == VoteVersion {
 		v.Version.Code(c)
-		c.Flags(&v.Expired)
+		hasDeadline := v.Deadline != 0
+		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline)
+		if hasDeadline {
+			wire.Uint(c, &v.Deadline)
+		}
 	}
 	if v.Status == VoteNeedsWork {
 		wire.Uint(c, &v.WorkBits)

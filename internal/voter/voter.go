@@ -79,11 +79,17 @@ func (v *Voter) voteOnRead(read *message.Read) (message.Vote, *record.Record) {
 	}
 	entry, _ := v.store.Lookup(read.Key)
 	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version}
-	vote.Expired = entry.Pruned || entry.ExpiresAt != 0 && entry.ExpiresAt <= uint64(max(v.env.WallTime().Unix(), 0))
+	vote.Expired = entry.Pruned || v.hasPassed(entry.ExpiresAt)
+	vote.Deadline, vote.IsPastDeadline = read.Deadline, v.hasPassed(read.Deadline)
 	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
 		return vote, nil
 	}
 	return vote, v.loadRecord(read.Key)
+}
+
+// hasPassed reports whether the local clock has reached unixSeconds. Zero means never.
+func (v *Voter) hasPassed(unixSeconds uint64) bool {
+	return unixSeconds != 0 && unixSeconds <= uint64(max(v.env.WallTime().Unix(), 0))
 }
 
 // loadRecord returns the stored record of key, or nil if it is absent or unreadable.

@@ -94,7 +94,7 @@ func checkHistory(h history) (violations []violation) {
 		}
 		h.checkOutcome(o, report)
 		h.checkAuthenticity(o, operationsByName[o.Name], report)
-		h.checkExpiry(o, operationsByName[o.Name], report)
+		h.checkExpiry(o, report)
 		checkOrder(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
 	}
@@ -139,22 +139,14 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	}
 }
 
-// isValueAfterExpiry reports whether o returned a value after its expiry, by the clock that all
-// processes share. ExpiresAt has a resolution of 1 s, so either answer is valid within that second.
-func (h history) isValueAfterExpiry(o operation) bool {
-	return o.isAnswer() && !o.IsExpired && o.ExpiresAt != 0 && h.StartedAt.Add(o.Start).Unix() > o.ExpiresAt
-}
-
-// checkExpiry checks that no record expires early, and no saved one late. Only the members that hold
-// a version vote on its expiry (docs/lookup.md), and they may be too few if it is not saved.
-func (h history) checkExpiry(o operation, sameKey []operation, report reportFunc) {
+// checkExpiry compares an answer with the clock, which all processes share. ExpiresAt has a
+// resolution of 1 s, so either answer is valid within that second.
+func (h history) checkExpiry(o operation, report reportFunc) {
 	switch {
 	case o.IsExpired && (o.ExpiresAt == 0 || h.StartedAt.Add(o.End).Unix() < o.ExpiresAt):
 		report("expiry", "expired before ExpiresAt")
-	case h.isValueAfterExpiry(o) && slices.ContainsFunc(sameKey, func(write operation) bool {
-		return write.isSaved() && write.End < o.Start && write.Version == o.Version
-	}):
-		report("expiry", "returned a saved value after ExpiresAt")
+	case o.isAnswer() && !o.IsExpired && o.ExpiresAt != 0 && h.StartedAt.Add(o.Start).Unix() > o.ExpiresAt:
+		report("expiry", "returned a value after ExpiresAt")
 	}
 }
 

@@ -104,9 +104,6 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.Operations[otherClientGet].IsExpired = true
 	h.convertToEvents(earlyGet, getOfUnknown)
 	assert.Empty(t, checkHistory(h), "a record may expire, and a watch may skip versions")
-
-	h.Operations[otherClientGet].IsExpired, h.Operations[secondPut].Outcome = false, outcomeUnavailable
-	assert.Empty(t, checkHistory(h), "a value that is not saved may outlive its expiry")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {

@@ -173,9 +173,6 @@ func (r *run) checkRun() {
 	counts := map[string]int{}
 	for _, o := range r.history.Operations {
 		counts[o.getKind()+"/"+string(o.Outcome)]++
-		if r.history.isValueAfterExpiry(o) {
-			counts["value_after_expiry"]++
-		}
 	}
 	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)
 	violations := checkHistory(r.history)
