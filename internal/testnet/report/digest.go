@@ -43,9 +43,17 @@ func NewDigest(s *scenario.Scenario, m *Measurements, machineIndex int) *Digest 
 	return d
 }
 
+// summarizeKeys describes the lookups of selected that the filter named keys accepts.
+func (d *Digest) summarizeKeys(selected selection, keys string) Latency {
+	return NewLatency(d.Intervals[selected.restrictKeys(keys)].Lookups)
+}
+
 func listSelections(s *scenario.Scenario) []selection {
 	all, absent, cold := selectRun(s)
-	selections := append(splitTimeline(s), all, absent, cold)
+	selections := []selection{absent, cold}
+	for _, selected := range append(splitTimeline(s), all) {
+		selections = append(selections, selected, selected.restrictKeys(scenario.KeysPopular), selected.restrictKeys(scenario.KeysUnpopular))
+	}
 	for index := range s.Expect.Windows {
 		window := &s.Expect.Windows[index]
 		selections = append(append(selections, splitWindow(window)...), selectBaseline(s, window))

@@ -75,6 +75,7 @@ const (
 	TagAttackTarget
 	TagOwnerOffline
 	TagTargetGroup
+	TagPopular
 )
 
 // If returns t if condition holds, and else the empty set.

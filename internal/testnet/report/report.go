@@ -39,13 +39,15 @@ type Report struct {
 	MissingMachines []int `json:"missing_machines,omitempty"`
 
 	// Lookups covers running clients and existing keys.
-	Lookups       Latency        `json:"lookups"`
-	AbsentLookups Latency        `json:"absent_lookups"`
-	ColdLookups   Latency        `json:"cold_lookups"`
-	Writes        Latency        `json:"writes"`
-	Joins         Latency        `json:"joins"`
-	Errors        map[string]int `json:"errors,omitempty"`
-	AuditedKeys   int            `json:"audited_keys"`
+	Lookups          Latency        `json:"lookups"`
+	PopularLookups   Latency        `json:"popular_lookups"`
+	UnpopularLookups Latency        `json:"unpopular_lookups"`
+	AbsentLookups    Latency        `json:"absent_lookups"`
+	ColdLookups      Latency        `json:"cold_lookups"`
+	Writes           Latency        `json:"writes"`
+	Joins            Latency        `json:"joins"`
+	Errors           map[string]int `json:"errors,omitempty"`
+	AuditedKeys      int            `json:"audited_keys"`
 
 	Upload          UploadRates        `json:"upload"`
 	Messages        map[string]Traffic `json:"messages"`
@@ -114,6 +116,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: d.Backend, Hardware: describeHardware(),
 		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result, MissingMachines: missingMachines,
 		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
+		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: NewLatency(d.Intervals[absent].Lookups), ColdLookups: NewLatency(d.Intervals[cold].Lookups),
 		Errors: d.Errors, AuditedKeys: d.AuditedKeys,
 		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,

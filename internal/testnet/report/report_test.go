@@ -65,6 +65,14 @@ func TestWindowSelectsClientsAndKeys(t *testing.T) {
 	assert.Equal(t, []bool{false, true, false}, []bool{r.Passed, r.Brief.Passed, r.Product.Passed})
 }
 
+func TestPopularKeysAreReportedApart(t *testing.T) {
+	m := makeLookups(0)
+	m.Operations = append(m.Operations, Operation{Start: 90 * time.Second, Latency: 3 * time.Second, Succeeded: true, Tags: TagPopular})
+	r := buildReport(t, "", m, check.Result{})
+	assert.Equal(t, []int{201, 1, 200}, []int{r.Lookups.Count, r.PopularLookups.Count, r.UnpopularLookups.Count})
+	assert.Equal(t, []Number{3000, 100}, []Number{r.Timeline[1].PopularP99, r.Timeline[1].UnpopularP99})
+}
+
 func TestUploadPercentilesUseMeansPerPeerAndMinute(t *testing.T) {
 	m := new(Measurements)
 	for peer := range 2 {

@@ -99,6 +99,8 @@ var keyFilters = map[string]tagFilter{
 	scenario.KeysAttackTargets: {TagAttackTarget, TagAbsent},
 	scenario.KeysOwnerOffline:  {TagOwnerOffline, TagAbsent},
 	scenario.KeysTargetGroup:   {TagTargetGroup, TagAbsent | TagFlashCrowd},
+	scenario.KeysPopular:       {TagPopular, TagAbsent},
+	scenario.KeysUnpopular:     {0, TagPopular | TagFlashCrowd | TagAbsent},
 	scenario.KeysOtherGroups:   {0, TagTargetGroup | TagAbsent},
 }
 
@@ -112,6 +114,11 @@ func (s selection) contains(at time.Duration) bool { return at >= s.From && at <
 
 func (s selection) acceptClient(at time.Duration, tags Tag) bool {
 	return s.contains(at) && clientFilters[s.Clients].accept(tags)
+}
+
+func (s selection) restrictKeys(keys string) selection {
+	s.Keys = keys
+	return s
 }
 
 func (s selection) split(step time.Duration) (parts []selection) {

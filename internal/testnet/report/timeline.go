@@ -25,6 +25,8 @@ type Row struct {
 	LookupSuccess   Number    `json:"lookup_success_share"`
 	LookupP50       Number    `json:"lookup_p50_ms"`
 	LookupP99       Number    `json:"lookup_p99_ms"`
+	PopularP99      Number    `json:"popular_lookup_p99_ms"`
+	UnpopularP99    Number    `json:"unpopular_lookup_p99_ms"`
 	WriteSuccess    Number    `json:"write_success_share"`
 	WriteP99        Number    `json:"write_p99_ms"`
 	UploadMeanBytes Number    `json:"upload_mean_bytes_s"`
@@ -44,6 +46,8 @@ func (d *Digest) buildTimeline(s *scenario.Scenario, series []Health) (rows []Ro
 		row := Row{
 			FromSeconds: selected.From.Seconds(), Lookups: lookups.Count, LookupSuccess: lookups.SuccessShare,
 			LookupP50: lookups.Milliseconds.P50, LookupP99: lookups.Milliseconds.P99,
+			PopularP99:   d.summarizeKeys(selected, scenario.KeysPopular).Milliseconds.P99,
+			UnpopularP99: d.summarizeKeys(selected, scenario.KeysUnpopular).Milliseconds.P99,
 			WriteSuccess: writes.SuccessShare, WriteP99: writes.Milliseconds.P99,
 			UploadMeanBytes: uploads.MeanBytes, UploadP99Bytes: uploads.P99Bytes,
 			Machines: d.summarizeMachines(selected), Supervisor: summarizeLoad(d.Supervisor, selected),

@@ -90,6 +90,8 @@ type Event struct {
 	CreateAfter time.Duration `key:"create_after_s"`
 	LookupRate  float64       `key:"lookups_per_peer_s"`
 	WriteRate   float64       `key:"writes_per_key_s"`
+	// ColdClientShare is the share of a flash crowd's lookups that come from a new process.
+	ColdClientShare float64 `key:"cold_client_share" limit:"share"`
 
 	ColluderLookupRate       float64 `key:"lookups_per_colluder_s"`
 	ColluderWriteRate        float64 `key:"writes_per_colluder_s"`
@@ -123,7 +125,7 @@ var eventSchemas = map[string]eventSchema{
 	EventOwnerCrash:       {"write_share", ""},
 	EventPopulationRamp:   {"target_share", "select region new_identity_share"},
 	EventUplinkSaturation: {"utilization", selectionKeys + "queue_ms"},
-	EventFlashCrowd:       {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s"},
+	EventFlashCrowd:       {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s cold_client_share"},
 	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s registrations_per_colluder_s"},
 	EventLoadSurge:        {"factor", ""},
 }

@@ -56,6 +56,9 @@ const (
 	// KeysTargetGroup are the keys that shared a group with the first target key at genesis.
 	KeysTargetGroup = "target_group"
 	KeysOtherGroups = "other_groups"
+	// KeysPopular are the first few keys of each kind. KeysUnpopular are all others, except those of a flash crowd.
+	KeysPopular   = "popular"
+	KeysUnpopular = "unpopular"
 )
 
 // Window holds limits on the operations that start in [From, To).
@@ -64,7 +67,7 @@ type Window struct {
 	To      time.Duration `key:"to_s"`
 	Basis   string        `key:"basis" values:"brief product"`
 	Clients string        `key:"clients" values:"cold affected unaffected symmetric_or_udp_blocked login"`
-	Keys    string        `key:"keys" values:"absent background flash_crowd attack_targets owner_offline target_group other_groups"`
+	Keys    string        `key:"keys" values:"absent background flash_crowd attack_targets owner_offline target_group other_groups popular unpopular"`
 	// Every, if positive, applies the limits to each consecutive interval of this length.
 	Every time.Duration `key:"every_s" limit:"positive"`
 

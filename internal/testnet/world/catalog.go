@@ -12,6 +12,9 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
+// popularRankCount is the number of keys of each kind that reports call popular.
+const popularRankCount = 4
+
 // catalog lists the keys of one kind by descending popularity. The preloaded keys come first, and
 // every machine derives them from their rank. Keys that this machine's peers create follow.
 type catalog struct {
@@ -64,7 +67,7 @@ func (d *driver) derivePreloadedKey(kind, rank int) key {
 	worker := d.shard.SelectWorker(rank % d.shard.WorkerCount())
 	honestCount, _ := d.countInitialPeers(worker)
 	peerIndex := (rank/worker.WorkerCount() + kind*honestCount/len(d.catalogs)) % honestCount
-	k := key{owner: d.getOwner(worker.Globalize(1 + peerIndex)), kind: kind, isSaved: true}
+	k := key{owner: d.getOwner(worker.Globalize(1 + peerIndex)), kind: kind, isSaved: true, isPopular: rank < popularRankCount}
 	k.name = fmt.Sprintf("%s/%d", d.scenario.Records.Kinds[kind].Name, rank)
 	k.position = record.DeriveKey(k.owner.id, k.name)
 	return k

@@ -25,8 +25,8 @@ type key struct {
 	kind        int
 	preloadSize int
 	// isSaved is set for preloaded keys and by an acknowledged write, and isWritten by a write after the preload.
-	isSaved, isWritten     bool
-	isTarget, isFlashCrowd bool
+	isSaved, isWritten                bool
+	isTarget, isFlashCrowd, isPopular bool
 }
 
 func (k *key) String() string { return k.owner.id.String() + "/" + k.name }

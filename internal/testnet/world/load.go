@@ -63,7 +63,7 @@ func (d *driver) getClientTags(p *process) report.Tag {
 }
 
 func (d *driver) getKeyTags(k *key) report.Tag {
-	return report.TagFlashCrowd.If(k.isFlashCrowd) | report.TagAttackTarget.If(k.isTarget) |
+	return report.TagFlashCrowd.If(k.isFlashCrowd) | report.TagAttackTarget.If(k.isTarget) | report.TagPopular.If(k.isPopular) |
 		report.TagOwnerOffline.If(k.owner.home != nil && !k.owner.home.isOnline()) |
 		report.TagTargetGroup.If(d.setup.TargetKeys[0].Prefix(d.setup.Network.GenesisDepth).Contains(k.position))
 }
@@ -221,7 +221,11 @@ func (d *driver) startFlashCrowd(event *scenario.Event) {
 		d.repeatPoisson(createAt, end, func() float64 { return event.WriteRate }, func(at time.Duration) { write(k, at) })
 	}
 	d.repeatForClients(event.At, end, func() float64 { return event.LookupRate }, func(p *process, at time.Duration) {
-		d.issueLookup(p, keys[d.random.IntN(len(keys))], d.origin+at, 0, d.scenario.Load.ApplicationRetries)
+		if k := keys[d.random.IntN(len(keys))]; event.ColdClientShare > 0 && d.drawChance(event.ColdClientShare) {
+			d.issueColdLookup(k, d.origin+at)
+		} else {
+			d.issueLookup(p, k, d.origin+at, 0, d.scenario.Load.ApplicationRetries)
+		}
 	})
 }
 
