@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/ring"
 )
@@ -24,6 +25,8 @@ const (
 	maxTrialCount = 8
 	// maxCopyFailures is the number of failures after which unconfirmed records end a pass.
 	maxCopyFailures = 3
+	// stalledRateDivisor is the factor below its best rate at which a copy changes its sources.
+	stalledRateDivisor = 8
 )
 
 // rangeCopy copies one prefix from many members in parallel. It proves nothing; it makes the
@@ -31,8 +34,7 @@ const (
 // prefix share one rangeCopy, so that no record is fetched twice.
 type rangeCopy struct {
 	*Manager
-	// running holds the current session or timer of each part.
-	running     []env.Cancel
+	parts       [1 << copyPartBits]copyPart
 	prefix      keyspace.Prefix
 	subscribers []*copySubscriber
 	// remainingCount is the number of parts that the current pass has not copied.
@@ -41,6 +43,17 @@ type rangeCopy struct {
 	failed ring.Slots
 	// tried are the suppliers that have had a session.
 	tried ring.Slots
+	// bestRate is the highest number of new records per second between two rate checks.
+	bestRate        float64
+	cancelRateCheck env.Cancel
+}
+
+type copyPart struct {
+	// cancel stops the current session or timer. It is nil once the current pass has copied the part.
+	cancel env.Cancel
+	// pair holds the source and the supplier of the current session.
+	pair         ring.Slots
+	failureCount int
 }
 
 type copySubscriber struct {
@@ -54,10 +67,7 @@ func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Co
 	if c != nil {
 		c.subscribers = append(c.subscribers, subscriber)
 	} else {
-		c = &rangeCopy{
-			Manager: g, running: make([]env.Cancel, 1<<copyPartBits),
-			prefix: prefix, subscribers: []*copySubscriber{subscriber},
-		}
+		c = &rangeCopy{Manager: g, prefix: prefix, subscribers: []*copySubscriber{subscriber}}
 		g.copies[prefix] = c
 		c.startPass()
 	}
@@ -67,45 +77,80 @@ func (g *Manager) copyRange(prefix keyspace.Prefix, buildSource func() (*ring.Co
 func (c *rangeCopy) unsubscribe(subscriber *copySubscriber) {
 	c.subscribers = slices.DeleteFunc(c.subscribers, func(other *copySubscriber) bool { return other == subscriber })
 	if len(c.subscribers) == 0 && c.copies[c.prefix] == c {
-		for _, cancel := range c.running {
-			cancel.Stop()
-		}
-		delete(c.copies, c.prefix)
+		c.stop()
 	}
+}
+
+func (c *rangeCopy) stop() {
+	for _, part := range c.parts {
+		part.cancel.Stop()
+	}
+	c.cancelRateCheck.Stop()
+	delete(c.copies, c.prefix)
 }
 
 func (c *rangeCopy) startPass() {
-	c.passCount, c.remainingCount = c.passCount+1, len(c.running)
-	for part := range c.running {
-		c.copyPart(part, 0)
+	c.passCount, c.remainingCount = c.passCount+1, len(c.parts)
+	for index := range c.parts {
+		c.startPart(index, 0)
 	}
+	c.scheduleRateCheck(0)
 }
 
-func (c *rangeCopy) copyPart(part, failureCount int) {
+// scheduleRateCheck moves the remaining parts to other members if the copy slows down, because it
+// then waits for silent or overloaded ones. The interval doubles with stallCount, the number of
+// consecutive such checks, since the local link may be the slow one.
+func (c *rangeCopy) scheduleRateCheck(stallCount int) {
+	interval := c.load.scaleTimeout(ratelimit.ComputeBackoff(c.timing.overdue, c.computeProgressTimeout(), stallCount))
+	previousCount, _ := c.store.Usage(c.prefix)
+	c.cancelRateCheck.Stop()
+	c.cancelRateCheck = c.env.After(interval, func() {
+		recordCount, _ := c.store.Usage(c.prefix)
+		rate := (float64(recordCount) - float64(previousCount)) / interval.Seconds()
+		if c.bestRate = max(c.bestRate, rate); rate*stalledRateDivisor > c.bestRate {
+			c.scheduleRateCheck(0)
+			return
+		}
+		for index, part := range c.parts {
+			if part.cancel != nil {
+				part.cancel()
+				c.failed |= part.pair
+				c.startPart(index, part.failureCount+1)
+			}
+		}
+		c.scheduleRateCheck(stallCount + 1)
+	})
+}
+
+func (c *rangeCopy) startPart(index, failureCount int) {
 	// After a failure the next subscriber's sources are tried: those of a learner retire.
 	config, scope := c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)].buildSource()
 	source, supplier := c.choosePair(config)
-	session := c.describeSession(config, source, supplier, scope, c.prefix.Extend(uint64(part), copyPartBits))
+	session := c.describeSession(config, source, supplier, scope, c.prefix.Extend(uint64(index), copyPartBits))
 	if session.MaxRecordCount = maxCopyCount; !c.hasDirectPath(config, supplier) {
 		session.MaxRecordCount = maxTrialCount
 	}
 	c.tried = c.tried.With(supplier)
-	c.running[part] = c.reconciler.Pull(session, func(result reconcile.Result) {
+	part := &c.parts[index]
+	part.pair, part.failureCount = ring.Slots(0).With(source).With(supplier), failureCount
+	part.cancel = c.reconciler.Pull(session, func(result reconcile.Result) {
 		switch isUnconfirmed := errors.Is(result.Err, reconcile.ErrUnconfirmed); {
 		case result.Err == nil || isUnconfirmed && failureCount >= maxCopyFailures:
+			part.cancel = nil
 			c.finishPart()
 			return
 		case errors.Is(result.Err, reconcile.ErrWorkLimit) && result.FetchedCount > 0:
-			c.copyPart(part, 0)
+			c.startPart(index, 0)
 			return
 		case errors.Is(result.Err, reconcile.ErrSupplier):
 			c.failed = c.failed.With(supplier)
 		case isUnconfirmed:
-			c.failed = c.failed.With(source).With(supplier)
+			c.failed |= part.pair
 		default:
 			c.failed = c.failed.With(source)
 		}
-		c.running[part] = c.env.After(c.computeRetryDelay(failureCount), func() { c.copyPart(part, failureCount+1) })
+		part.pair = 0
+		part.cancel = c.env.After(c.computeRetryDelay(failureCount), func() { c.startPart(index, failureCount+1) })
 	})
 }
 
@@ -127,7 +172,7 @@ func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
 			direct = direct.With(slot)
 		}
 	}
-	if direct.Count() < len(c.running)/2 {
+	if direct.Count() < len(c.parts)/2 {
 		direct = usable
 	}
 	source = c.pickSlot(direct)
@@ -147,7 +192,7 @@ func (c *rangeCopy) finishPart() {
 		c.startPass()
 		return
 	}
-	delete(c.copies, c.prefix)
+	c.stop()
 	for len(c.subscribers) > 0 {
 		next := c.subscribers[0]
 		c.subscribers = c.subscribers[1:]
