@@ -57,7 +57,8 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 			a.excluded[list.Candidates[index].ID] = true
 		}
 	}
-	isNewList := list.Number > current.ListNumber
+	// The list of a predecessor ends no term: both halves of a split would take the same candidates.
+	isNewList := list.Number > current.ListNumber && list.Prefix == current.Prefix
 	if isNewList {
 		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
 	}

@@ -22,7 +22,7 @@ func buildGroup(size int) *ring.Config {
 }
 
 func buildList(number uint64, size, reserveSize int) *ring.CandidateList {
-	list := &ring.CandidateList{Number: number, Size: uint8(size)}
+	list := &ring.CandidateList{Prefix: keyspace.Prefix{Length: 1}, Number: number, Size: uint8(size)}
 	for index := range list.ReserveStart() + reserveSize {
 		list.Candidates = append(list.Candidates, ring.Contact{ID: buildCandidateID(index)})
 	}
@@ -75,4 +75,12 @@ func TestOnlyTheSingleGroupOfASmallRingShrinks(t *testing.T) {
 
 func TestGroupAtMostDoubles(t *testing.T) {
 	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).next.Size())
+}
+
+func TestListOfTheParentFillsVacanciesButEndsNoTerm(t *testing.T) {
+	list := buildList(11, 64, 0)
+	list.Prefix = list.Prefix.Parent()
+	filled := assignSlots(buildGroup(64), list, &message.Proposal{Vacant: 1 << 9}, 21)
+	require.Equal(t, []uint16{18}, filled.chosen)
+	require.EqualValues(t, 10, filled.next.ListNumber)
 }
