@@ -3,7 +3,9 @@ package supervise
 import (
 	"math"
 	"slices"
+	"sync"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -17,9 +19,16 @@ const (
 	splitBytes      = 64 << 20
 	maxSlotsPerPeer = 4
 
+	// maxExcessSlots is the number of slots by which the members of a group that splits may, on
+	// average, exceed a random sample of the peers. A split doubles their slots in that range, so
+	// without rotation in between a few peers would hold every slot of the ring.
+	maxExcessSlots = 2
+
 	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
 	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
+	// minMergingGroups is the lowest limit for merges, which take three epochs and reduce the slots.
+	minMergingGroups = 8
 	// orderLifetimeLists is the number of list intervals after which an order that a group has
 	// not carried out is withdrawn, so that stalled groups do not block the others.
 	orderLifetimeLists = 4
@@ -35,9 +44,14 @@ func (s *Supervisor) reviewResizes() {
 			openCount++
 		}
 	}
+	countPeerSlots := sync.OnceValue(s.groups.countPeerSlots)
 	for _, g := range s.groups {
-		if openCount < max(1, len(s.groups)/groupsPerOrder) && g.order == ring.ResizeNone {
-			openCount += s.issueOrder(g)
+		limit := max(1, len(s.groups)/groupsPerOrder)
+		if g.pressure == ring.ResizeMerge {
+			limit = max(limit, minMergingGroups)
+		}
+		if openCount < limit && g.order == ring.ResizeNone {
+			openCount += s.issueOrder(g, countPeerSlots)
 		}
 	}
 }
@@ -100,7 +114,7 @@ func (s *Supervisor) findMergePartner(g *group) *group {
 
 // issueOrder orders the resize that g has needed for long enough, and returns the number of
 // groups that got an order.
-func (s *Supervisor) issueOrder(g *group) int {
+func (s *Supervisor) issueOrder(g *group, countPeerSlots func() map[identity.ID]int) int {
 	if g.pressure == ring.ResizeNone {
 		return 0
 	}
@@ -111,7 +125,7 @@ func (s *Supervisor) issueOrder(g *group) int {
 	isUnready := func(g *group) bool {
 		return g == nil || s.env.Now()-g.pressureSince < s.network.Timing.ResizeDelay || s.isSilent(g)
 	}
-	if slices.ContainsFunc(ordered, isUnready) {
+	if slices.ContainsFunc(ordered, isUnready) || g.pressure == ring.ResizeSplit && s.hasExcessSlots(g, countPeerSlots()) {
 		return 0
 	}
 	for _, target := range ordered {
@@ -119,4 +133,15 @@ func (s *Supervisor) issueOrder(g *group) int {
 	}
 	s.env.Logger().Info("resize ordered", "prefix", g.prefix(), "order", resizeNames[g.order], "population", s.census.Population)
 	return len(ordered)
+}
+
+// hasExcessSlots reports whether the members of g exceed maxExcessSlots. A random sample of the
+// peers would hold the mean number of slots, besides the one in g.
+func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bool {
+	otherSlotCount := 0
+	for _, member := range g.config().Members {
+		otherSlotCount += slotCounts[member.ID] - 1
+	}
+	meanSlotCount := float64(len(s.groups)*s.network.GroupSize) / float64(max(1, s.census.Population))
+	return float64(otherSlotCount)/float64(g.config().Size()) > meanSlotCount+maxExcessSlots
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -74,6 +75,16 @@ func (t table) countSlots() (slotCount int) {
 		slotCount += g.config().Size()
 	}
 	return slotCount
+}
+
+func (t table) countPeerSlots() map[identity.ID]int {
+	slotCounts := map[identity.ID]int{}
+	for _, g := range t {
+		for _, member := range g.config().Members {
+			slotCounts[member.ID]++
+		}
+	}
+	return slotCounts
 }
 
 // storeProof makes proof the newest configuration of its range in memory. It returns its group,
