@@ -41,8 +41,8 @@ type rangeCopy struct {
 	passCount, remainingCount int
 	// failed is shared by the parts, so that each unusable source costs one timeout at most.
 	failed ring.Slots
-	// tried are the suppliers that have had a session.
-	tried ring.Slots
+	// tried are the suppliers that have had a session, and responsive the members that have completed one.
+	tried, responsive ring.Slots
 	// bestRate is the highest number of new records per second between two rate checks.
 	bestRate        float64
 	cancelRateCheck env.Cancel
@@ -125,7 +125,7 @@ func (c *rangeCopy) scheduleRateCheck(stallCount int) {
 func (c *rangeCopy) startPart(index, failureCount int) {
 	// After a failure the next subscriber's sources are tried: those of a learner retire.
 	config, scope := c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)].buildSource()
-	source, supplier := c.choosePair(config)
+	source, supplier := c.choosePair(config, failureCount > 0)
 	session := c.describeSession(config, source, supplier, scope, c.prefix.Extend(uint64(index), copyPartBits))
 	if session.MaxRecordCount = maxCopyCount; !c.hasDirectPath(config, supplier) {
 		session.MaxRecordCount = maxTrialCount
@@ -136,7 +136,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 	part.cancel = c.reconciler.Pull(session, func(result reconcile.Result) {
 		switch isUnconfirmed := errors.Is(result.Err, reconcile.ErrUnconfirmed); {
 		case result.Err == nil || isUnconfirmed && failureCount >= maxCopyFailures:
-			part.cancel = nil
+			part.cancel, c.responsive = nil, c.responsive|part.pair
 			c.finishPart()
 			return
 		case errors.Is(result.Err, reconcile.ErrWorkLimit) && result.FetchedCount > 0:
@@ -155,8 +155,8 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 }
 
 // choosePair returns the member that lists the records and the one that supplies them. It avoids
-// relays, if enough members need none.
-func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
+// relays, if enough members need none, and a retry avoids members that may be silent.
+func (c *rangeCopy) choosePair(config *ring.Config, isRetry bool) (source, supplier int) {
 	others := c.listOtherSlots(config)
 	usable := others &^ c.failed &^ c.detector.listSuspects(config)
 	if usable.Count() < 2 {
@@ -165,6 +165,9 @@ func (c *rangeCopy) choosePair(config *ring.Config) (source, supplier int) {
 	// After a storm the members that have just sent an invitation or a digest are the live ones.
 	if heard := usable & c.listHeardSince(config, c.env.Now()-c.timing.repair); heard.Count() > config.FaultLimit() {
 		usable = heard
+	}
+	if responsive := usable & c.responsive; isRetry && responsive.Count() >= len(c.parts)/2 {
+		usable = responsive
 	}
 	var direct ring.Slots
 	for slot := range usable.All() {
