@@ -36,10 +36,11 @@ const maxStartDelay = 30 * time.Minute
 
 type runCommand struct {
 	scenarioArguments
-	Hosts      string        `and:"machines" group:"Several machines" placeholder:"FILE" help:"List of machines, one HOST:PORT on each line. The first runs the supervisor."`
-	Index      *int          `and:"machines" group:"Several machines" placeholder:"I" help:"Index of this machine in the list, from 0."`
-	Start      time.Time     `and:"machines" group:"Several machines" placeholder:"TIME" help:"Start time of all machines, such as 2030-01-02T15:04:05Z."`
-	ClockError time.Duration `default:"100ms" group:"Several machines" help:"Largest difference between the clocks of two machines."`
+	Hosts          string        `and:"machines" group:"Several machines" placeholder:"FILE" help:"List of machines, one HOST:PORT on each line. The first runs the supervisor."`
+	Index          *int          `and:"machines" group:"Several machines" placeholder:"I" help:"Index of this machine in the list, from 0."`
+	Start          time.Time     `and:"machines" group:"Several machines" placeholder:"TIME" help:"Start time of all machines, such as 2030-01-02T15:04:05Z."`
+	ClockError     time.Duration `default:"100ms" group:"Several machines" help:"Largest difference between the clocks of two machines."`
+	MachineTimeout time.Duration `default:"2m" group:"Several machines" help:"How long the machines wait for one that is late."`
 }
 
 func (c *runCommand) loadShard(ctx context.Context) (shard.Shard, error) {
@@ -68,7 +69,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return runProcesses(ctx, loaded, world.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError}, c.LogLevel)
+	options := world.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError, MachineTimeout: c.MachineTimeout}
+	return runProcesses(ctx, loaded, options, c.LogLevel)
 }
 
 func runProcesses(ctx context.Context, s *scenario.Scenario, options world.Options, logLevel slog.Level) error {

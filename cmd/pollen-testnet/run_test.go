@@ -94,38 +94,88 @@ func TestChildrenEndWithTheRunner(t *testing.T) {
 	}
 }
 
-func TestRunOnSeveralMachines(t *testing.T) {
-	t.Parallel()
-	// Each machine has a loopback address of its own, outside the emulated address plan.
-	const machineCount, peerCount = 3, 32
-	directory, hosts, start := t.TempDir(), "", time.Now().Add(2*time.Second)
+// machineRun is a run whose machines have loopback addresses of their own, outside the emulated address plan.
+type machineRun struct {
+	*testing.T
+	directory string
+	arguments []string
+}
+
+func newMachineRun(t *testing.T, scenarioPath string, machineCount, firstAddress int) *machineRun {
+	directory, hosts := t.TempDir(), ""
 	for index := range machineCount {
-		hosts += fmt.Sprintf("127.255.%d.%d:3000\n", os.Getpid()%256, index+1)
+		hosts += fmt.Sprintf("127.255.%d.%d:3000\n", os.Getpid()%256, firstAddress+index)
 	}
 	hostsPath := filepath.Join(directory, "hosts")
 	require.NoError(t, os.WriteFile(hostsPath, []byte(hosts), 0o600))
-	buildCommand := func(index int) []string {
-		return []string{
-			testnetPath, "run", "testdata/machines.toml", "--hosts", hostsPath, "--index", strconv.Itoa(index),
-			"--dir", filepath.Join(directory, strconv.Itoa(index)), "--start", start.Format(time.RFC3339),
-		}
+	return &machineRun{t, directory, []string{
+		testnetPath, "run", scenarioPath, "--hosts", hostsPath, "--start", time.Now().Add(2 * time.Second).Format(time.RFC3339),
+	}}
+}
+
+func (r *machineRun) getDirectory(index int) string {
+	return filepath.Join(r.directory, strconv.Itoa(index))
+}
+
+func (r *machineRun) buildCommand(index int) []string {
+	return slices.Concat(r.arguments, []string{"--index", strconv.Itoa(index), "--dir", r.getDirectory(index)})
+}
+
+// machineReport holds the fields of the report that the tests read.
+type machineReport struct {
+	AuditedKeys int `json:"audited_keys"`
+	Setup       struct {
+		PreloadedVersions int `json:"preloaded_versions"`
 	}
-	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, buildCommand(machineCount)[1:]...), "--index is 3, expected 0 to 2")
-	workers := []*exec.Cmd{startInBackground(t, buildCommand(1)...), startInBackground(t, buildCommand(2)...)}
-	runAndExpect(t, 0, testnetPath, buildCommand(0)[1:]...)
+	Check     check.Result
+	Missing   []int       `json:"missing_machines"`
+	Restarted []int       `json:"restarted_machines"`
+	Paused    map[int]int `json:"paused_machines_s"`
+}
+
+func (r *machineRun) readReport() (report machineReport) {
+	data, err := os.ReadFile(filepath.Join(r.getDirectory(0), "report.json"))
+	require.NoError(r, err)
+	require.NoError(r, json.Unmarshal(data, &report))
+	return report
+}
+
+func TestRunOnSeveralMachines(t *testing.T) {
+	t.Parallel()
+	const machineCount, peerCount = 3, 32
+	r := newMachineRun(t, "testdata/machines.toml", machineCount, 1)
+	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, r.buildCommand(machineCount)[1:]...), "--index is 3, expected 0 to 2")
+	workers := []*exec.Cmd{startInBackground(t, r.buildCommand(1)...), startInBackground(t, r.buildCommand(2)...)}
+	runAndExpect(t, 0, testnetPath, r.buildCommand(0)[1:]...)
 	for _, worker := range workers {
 		require.NoError(t, worker.Wait())
 	}
-
-	var report struct {
-		AuditedKeys int `json:"audited_keys"`
-		Setup       struct {
-			PreloadedVersions int `json:"preloaded_versions"`
-		}
-	}
-	data, err := os.ReadFile(filepath.Join(directory, "0", "report.json"))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(data, &report))
+	report := r.readReport()
 	assert.Equal(t, 3*peerCount, report.Setup.PreloadedVersions)
 	assert.GreaterOrEqual(t, report.AuditedKeys, 3*peerCount)
+}
+
+func TestRunSurvivesAPauseAndARestartOfMachines(t *testing.T) {
+	t.Parallel()
+	r := newMachineRun(t, "testdata/machine_faults.toml", 3, 11)
+	restarted, paused := startInBackground(t, r.buildCommand(1)...), startInBackground(t, r.buildCommand(2)...)
+	first := startInBackground(t, r.buildCommand(0)...)
+	for index := range 3 {
+		require.Eventually(t, func() bool {
+			markers, _ := filepath.Glob(filepath.Join(r.getDirectory(index), "running-*"))
+			return len(markers) > 0
+		}, commandTimeout, pollInterval)
+	}
+	time.Sleep(4 * time.Second) // The load starts 2 s after the last marker.
+	require.NoError(t, paused.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, restarted.Process.Kill())
+	require.Error(t, restarted.Wait())
+	time.Sleep(5 * time.Second) // It exceeds lookup_timeout_s.
+	require.NoError(t, paused.Process.Signal(syscall.SIGCONT))
+	runAndExpect(t, 0, testnetPath, r.buildCommand(1)[1:]...)
+	require.NoError(t, first.Wait())
+	report := r.readReport()
+	assert.Equal(t, [][]int{{1}, {1}}, [][]int{report.Missing, report.Restarted})
+	assert.GreaterOrEqual(t, report.Paused[2], 4)
+	assert.Positive(t, report.Check.Unverified)
 }

@@ -39,9 +39,13 @@ type Result struct {
 	NonMonotonic int `json:"non_monotonic"`
 	// WithinClockError counts the further violations if all clocks are taken to be exact.
 	WithinClockError int `json:"within_clock_error,omitempty"`
-	// Unverified counts lookups that returned a record whose put may be in a missing history.
-	Unverified int      `json:"unverified,omitempty"`
-	Examples   []string `json:"examples,omitempty"`
+	// Unverified counts the answers for keys whose puts may be in a missing history. They are checked
+	// only against the known puts. UnmatchedAnswers counts those whose record no known put had sent.
+	Unverified       int `json:"unverified,omitempty"`
+	UnmatchedAnswers int `json:"unmatched_answers,omitempty"`
+	// UncheckedPartitions counts the parts of the key space whose checker failed. No count includes them.
+	UncheckedPartitions int      `json:"unchecked_partitions,omitempty"`
+	Examples            []string `json:"examples,omitempty"`
 }
 
 // Passed reports whether the history has no violation.
@@ -64,6 +68,7 @@ func (r *Result) Merge(other *Result) {
 	r.NonMonotonic += other.NonMonotonic
 	r.WithinClockError += other.WithinClockError
 	r.Unverified += other.Unverified
+	r.UnmatchedAnswers += other.UnmatchedAnswers
 	for _, example := range other.Examples {
 		kind, _, _ := strings.Cut(example, ":")
 		r.addExample(kind, example)
@@ -89,7 +94,8 @@ func (r *Result) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "  forged %d, rolled back %d, false not-found %d, conflicting acks %d, lost %d, unanswered %d, non-monotonic %d\n",
 		r.Forged, r.RolledBack, r.FalseNotFound, r.ConflictingAcks, r.LostWrites, r.Unanswered, r.NonMonotonic)
 	if r.WithinClockError+r.Unverified > 0 {
-		fmt.Fprintf(output, "  not counted: %d within the clock error, %d unverified\n", r.WithinClockError, r.Unverified)
+		fmt.Fprintf(output, "  not counted: %d within the clock error, %d answers for keys with missing puts, %d of them unmatched\n",
+			r.WithinClockError, r.Unverified, r.UnmatchedAnswers)
 	}
 	for _, example := range r.Examples {
 		fmt.Fprintf(output, "  %s\n", example)
@@ -141,7 +147,9 @@ func (o Origin) String() string {
 type Options struct {
 	// ClockError is the largest difference between the clocks of two machines.
 	ClockError time.Duration
-	// IsIncomplete means that the history of a machine is missing.
+	// MissingWriters lists the machines whose entries from after the preload may be missing.
+	MissingWriters []int
+	// IsIncomplete means that puts of any key may be missing.
 	IsIncomplete bool
 }
 
@@ -163,9 +171,11 @@ func (c *Checker) Check(options Options) *Result {
 		operations := c.byKey[key]
 		result.Operations += len(operations)
 		slices.SortStableFunc(operations, func(a, b operation) int { return cmp.Compare(a.end, b.end) })
-		checkKey(result, options, key, operations)
+		keyOptions := options
+		keyOptions.IsIncomplete = options.IsIncomplete || slices.Contains(options.MissingWriters, int(operations[0].writer))
+		checkKey(result, keyOptions, key, operations)
 		if options.ClockError > 0 {
-			checkKey(exact, Options{IsIncomplete: options.IsIncomplete}, key, operations)
+			checkKey(exact, Options{IsIncomplete: keyOptions.IsIncomplete}, key, operations)
 		}
 	}
 	result.WithinClockError = max(0, exact.countViolations()-result.countViolations())

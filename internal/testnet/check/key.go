@@ -32,13 +32,14 @@ type operation struct {
 	client, outcome              unique.Handle[string]
 	start, end                   int64
 	origin                       Origin
+	writer                       int32
 	isPut, isAudit, isUnanswered bool
 }
 
 func newOperation(origin Origin, entry *history.Entry) operation {
 	return operation{
 		version: version{entry.Sequence, entry.Hash}, client: unique.Make(entry.Client), outcome: unique.Make(entry.Outcome),
-		start: entry.Start, end: entry.End, origin: origin,
+		start: entry.Start, end: entry.End, origin: origin, writer: int32(entry.Writer), //nolint:gosec // It is a machine index.
 		isPut: entry.Op == history.OpPut, isAudit: entry.Phase == history.PhaseAudit, isUnanswered: entry.Unanswered,
 	}
 }
@@ -145,8 +146,11 @@ func (c *keyChecker) checkAnswer(lookup *operation) {
 		c.addViolation(&c.result.Forged, lookup, "forged", fmt.Sprintf("returned %v, which no put had sent", lookup.version))
 		return
 	}
-	if lookup.version != (version{}) && c.firstPuts[lookup.version] == nil {
+	if c.IsIncomplete {
 		c.result.Unverified++
+	}
+	if lookup.version != (version{}) && c.firstPuts[lookup.version] == nil {
+		c.result.UnmatchedAnswers++
 	}
 	describe := func(earlier *operation, verb string) string {
 		return fmt.Sprintf("returned %v after %v %s %v", lookup.version, earlier.origin, verb, earlier.version)

@@ -20,14 +20,19 @@ import (
 type inbox struct {
 	mutex sync.Mutex
 	// messages has nil for a sender that has not delivered.
-	messages     [][]byte
-	missingCount int
-	isClosed     bool
-	complete     chan struct{}
+	messages [][]byte
+	// awaited holds the senders that waitAndClose still waits for.
+	awaited  map[int]bool
+	isClosed bool
+	complete chan struct{}
 }
 
 func newInbox(senderCount int) *inbox {
-	return &inbox{messages: make([][]byte, senderCount), missingCount: senderCount, complete: make(chan struct{})}
+	b := &inbox{messages: make([][]byte, senderCount), awaited: map[int]bool{}, complete: make(chan struct{})}
+	for index := range senderCount {
+		b.awaited[index] = true
+	}
+	return b
 }
 
 // deliver ignores a repeated message.
@@ -41,14 +46,34 @@ func (b *inbox) deliver(index int, data []byte) error {
 		return fmt.Errorf("message %d arrived after the timeout", index)
 	}
 	b.messages[index] = data
-	if b.missingCount--; b.missingCount == 0 {
-		close(b.complete)
-	}
+	b.stopWaitingLocked(index)
 	return nil
 }
 
+// stopWaiting makes the messages of senders optional.
+func (b *inbox) stopWaiting(senders []int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, index := range senders {
+		b.stopWaitingLocked(index)
+	}
+}
+
+func (b *inbox) stopWaitingLocked(index int) {
+	if b.awaited[index] && len(b.awaited) == 1 {
+		close(b.complete)
+	}
+	delete(b.awaited, index)
+}
+
+func (b *inbox) getMessage(index int) []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.messages[index]
+}
+
 func (b *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	index, isValid := parseIndex(w, r, len(b.messages))
+	index, isValid := parseIndex(w, r, "index", len(b.messages))
 	if !isValid {
 		return
 	}
@@ -97,6 +122,8 @@ type announcement struct {
 	published chan struct{}
 }
 
+func newAnnouncement() *announcement { return &announcement{published: make(chan struct{})} }
+
 func (a *announcement) publish(data []byte) {
 	a.data = data
 	close(a.published)
@@ -114,24 +141,37 @@ func (a *announcement) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // collector is the part of index 0.
 type collector struct {
-	*machine
-	digests, verdicts *inbox
-	roster, end       announcement
+	*Machine
+	backups, digests, verdicts *inbox
+	barriers                   map[Phase]*barrier
+	roster, end                *announcement
 }
 
-func newCollector(m *machine, routes *http.ServeMux) *collector {
-	c := &collector{machine: m, digests: newInbox(len(m.Hosts)), verdicts: newInbox(len(m.partitions))}
+func newCollector(m *Machine, routes *http.ServeMux) *collector {
+	c := &collector{
+		Machine: m, backups: newInbox(len(m.Hosts)), digests: newInbox(len(m.Hosts)), verdicts: newInbox(m.countPartitions()),
+		barriers: map[Phase]*barrier{}, roster: newAnnouncement(), end: newAnnouncement(),
+	}
 	// The local digest is the target of the merges, so an empty message stands for it.
 	_ = c.digests.deliver(0, []byte{})
-	c.roster.published, c.end.published = make(chan struct{}), make(chan struct{})
+	for _, phase := range []Phase{PhaseGenesis, PhasePreload, PhaseAudit} {
+		c.barriers[phase] = newBarrier(&m.Options)
+		routes.Handle(fmt.Sprintf("GET /%s/{index}", phase), c.barriers[phase])
+	}
+	routes.Handle("POST /backup/{index}", c.backups)
+	routes.HandleFunc("GET /backup/{machine}/{partition}", c.serveBackup)
 	routes.Handle("POST /digest/{index}", c.digests)
 	routes.Handle("POST /verdict/{index}", c.verdicts)
-	routes.Handle("GET /roster", &c.roster)
-	routes.Handle("GET /end", &c.end)
+	routes.Handle("GET /roster", c.roster)
+	routes.Handle("GET /end", c.end)
 	return c
 }
 
 func (c *collector) collectReport(ctx context.Context, s *scenario.Scenario, digest *report.Digest) (*report.Report, error) {
+	// The barrier has already waited for the machines that the run expects to lose.
+	if absent := c.barriers[PhaseAudit].listAbsent(); len(absent) <= c.MaxMissing {
+		c.digests.stopWaiting(absent)
+	}
 	members, missing := c.digests.waitAndClose(ctx, c.Timeout)
 	c.logProgress("%d of %d machines reported", len(members), len(c.Hosts))
 	if err := c.runChecks(ctx, members); err != nil {
@@ -141,7 +181,7 @@ func (c *collector) collectReport(ctx context.Context, s *scenario.Scenario, dig
 	var result check.Result
 	err := errors.Join(context.Cause(ctx), decodeEach(c.digests, members[1:], digest.Merge), decodeEach(c.verdicts, checked, func(v *verdict) {
 		result.Merge(&v.Result)
-		missing = append(missing, v.Unreachable...)
+		missing = append(missing, v.Missing...)
 	}))
 	if err != nil {
 		return nil, err
@@ -149,9 +189,7 @@ func (c *collector) collectReport(ctx context.Context, s *scenario.Scenario, dig
 	for _, partition := range unchecked {
 		missing = append(missing, roster(members).getChecker(partition))
 	}
-	if len(unchecked) > 0 {
-		digest.Notes = append(digest.Notes, fmt.Sprintf("%d of %d history partitions were not checked", len(unchecked), len(c.partitions)))
-	}
+	result.UncheckedPartitions = len(unchecked)
 	r := digest.BuildReport(s, &result, slices.Compact(slices.Sorted(slices.Values(missing))))
 	return r, r.Save(filepath.Join(c.Directory, report.FileName))
 }

@@ -1,8 +1,8 @@
-// Package gather merges the histories and measurements of the machines of one run.
+// Package gather synchronizes the phases of the machines of one run, and merges their results.
 //
 // Each machine sends its report.Digest to index 0, which answers with the roster of the machines
 // that did so in time. Some machines of the roster each fetch one partition of all histories, check
-// it and send the result to index 0. The machines exchange only these data.
+// it and send the result to index 0. No message is a command.
 package gather
 
 import (
@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/report"
@@ -22,7 +23,7 @@ import (
 // shutdownTimeout limits the time to finish the last responses.
 const shutdownTimeout = 10 * time.Second
 
-// Options configure Run. Hosts, ClockError and Timeout are the same on all machines.
+// Options configure Start. Hosts, ClockError, Timeout and MaxMissing are the same on all machines.
 type Options struct {
 	// Hosts has the TCP address of each machine. Connections from other addresses are refused.
 	Hosts []netip.AddrPort
@@ -31,46 +32,72 @@ type Options struct {
 	Directory string
 	// ClockError is the largest difference between the clocks of two machines.
 	ClockError time.Duration
-	// Timeout is how long index 0 waits for the other machines, and they for it. A machine that
-	// fails after it has reported delays the report by up to twice as long again.
+	// Timeout is how long index 0 waits for a late machine, at a barrier and for its results. A
+	// machine that fails after it has reported delays the report by up to twice as long again.
 	Timeout time.Duration
+	// MaxMissing is the number of machines that the run expects to lose.
+	MaxMissing int
+	// IsRestarted means that the local history lacks the entries from before a restart.
+	IsRestarted bool
 	// Progress, if not nil, receives a line for each step.
 	Progress io.Writer
 }
 
-// machine is the state that every index has.
-type machine struct {
+// Machine is one index's end of the exchange.
+type Machine struct {
 	Options
 	client *http.Client
-	// partitions holds the encoded parts of the local history.
-	partitions [][]byte
+	server *http.Server
+	// collector is nil except on index 0.
+	collector *collector
+	// partitions holds the encoded parts of the local history, once it is complete.
+	partitions atomic.Pointer[[][]byte]
 }
 
-// Run returns the saved report on index 0, and nil elsewhere. It returns when index 0 has all
-// results. Missing machines are a failed expectation and not an error.
-func Run(ctx context.Context, options Options, s *scenario.Scenario, measured *report.Measurements) (*report.Report, error) {
+// Start serves the other machines until Close.
+func Start(ctx context.Context, options Options) (*Machine, error) {
 	if options.Index < 0 || options.Index >= len(options.Hosts) || options.Timeout <= 0 {
 		return nil, fmt.Errorf("gather: index is %d and timeout is %v, expected an index below %d and a positive timeout",
 			options.Index, options.Timeout, len(options.Hosts))
 	}
-	m := &machine{Options: options, client: newClient(options.Hosts[options.Index].Addr())}
-	defer m.client.CloseIdleConnections()
-	if err := m.splitHistory(); err != nil {
-		return nil, fmt.Errorf("gather: %w", err)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", options.Hosts[options.Index].String())
+	if err != nil {
+		return nil, fmt.Errorf("listen for the other machines: %w", err)
 	}
-	digest, routes := report.NewDigest(s, measured, m.Index), http.NewServeMux()
-	routes.HandleFunc("GET /history/{index}", m.servePartition)
-	var c *collector
+	m, routes := &Machine{Options: options, client: newClient(options.Hosts[options.Index].Addr())}, http.NewServeMux()
+	routes.HandleFunc("GET /history/{partition}", m.servePartition)
 	if m.Index == 0 {
-		c = newCollector(m, routes)
+		m.collector = newCollector(m, routes)
 	}
-	stop, err := m.startServer(ctx, routes)
+	m.server = &http.Server{Handler: restrictToHosts(m.Hosts, routes), ReadHeaderTimeout: attemptTimeout}
+	go func() {
+		if err := m.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			m.logProgress("server failed: %v", err)
+		}
+	}()
+	return m, nil
+}
+
+// Close finishes the last responses, unless ctx has ended, and stops the server.
+func (m *Machine) Close(ctx context.Context) {
+	m.client.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	_ = m.server.Shutdown(ctx) // Close ends what remains.
+	_ = m.server.Close()
+}
+
+// MergeResults returns the saved report on index 0, and nil elsewhere. It returns when index 0 has
+// all results. Missing machines are subject to an expectation, and are not an error.
+func (m *Machine) MergeResults(ctx context.Context, s *scenario.Scenario, measured *report.Measurements) (*report.Report, error) {
+	partitions, err := m.splitHistory()
 	if err != nil {
 		return nil, fmt.Errorf("gather: %w", err)
 	}
-	defer stop()
-	if c != nil {
-		return c.collectReport(ctx, s, digest)
+	m.partitions.Store(&partitions)
+	digest := report.NewDigest(s, measured, m.Index)
+	if m.collector != nil {
+		return m.collector.collectReport(ctx, s, digest)
 	}
 	if err := m.contribute(ctx, digest); err != nil {
 		return nil, fmt.Errorf("gather: %w", err)
@@ -79,7 +106,7 @@ func Run(ctx context.Context, options Options, s *scenario.Scenario, measured *r
 }
 
 // contribute does the part of an index other than 0.
-func (m *machine) contribute(ctx context.Context, digest *report.Digest) error {
+func (m *Machine) contribute(ctx context.Context, digest *report.Digest) error {
 	path := fmt.Sprintf("/digest/%d", m.Index)
 	if err := m.call(ctx, m.Timeout, 0, path, digest, nil); err != nil {
 		return fmt.Errorf("send measurements: %w", err)
@@ -98,26 +125,7 @@ func (m *machine) contribute(ctx context.Context, digest *report.Digest) error {
 	return m.waitForEnd(ctx)
 }
 
-func (m *machine) startServer(ctx context.Context, routes http.Handler) (stop func(), err error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Hosts[m.Index].String())
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{Handler: restrictToHosts(m.Hosts, routes), ReadHeaderTimeout: attemptTimeout}
-	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			m.logProgress("server failed: %v", err)
-		}
-	}()
-	return func() {
-		ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
-		defer cancel()
-		_ = server.Shutdown(ctx) // Close ends what remains.
-		_ = server.Close()
-	}, nil
-}
-
-func (m *machine) logProgress(format string, arguments ...any) {
+func (m *Machine) logProgress(format string, arguments ...any) {
 	if m.Progress != nil {
 		fmt.Fprintf(m.Progress, "gather: "+format+"\n", arguments...)
 	}

@@ -35,6 +35,8 @@ type fixture struct {
 	scenario  *scenario.Scenario
 	hosts     []netip.AddrPort
 	histories [machineCount][]history.Entry
+	// restartedIndex is 0 if no machine has restarted.
+	restartedIndex int
 }
 
 // newFixture lets each machine write keyCount keys, and read those of the next machine.
@@ -48,16 +50,17 @@ func newFixture(t *testing.T) *fixture {
 		defer listener.Close()
 		f.hosts = append(f.hosts, netip.MustParseAddrPort(listener.Addr().String()))
 		for key := range keyCount {
-			f.addEntry(index, history.OpPut, fmt.Sprintf("%d/%d", index, key), 1, 0)
-			f.addEntry(index, history.OpGet, fmt.Sprintf("%d/%d", (index+1)%machineCount, key), 1, time.Second)
+			f.addEntry(index, history.OpPut, index, key, 1, 0)
+			f.addEntry(index, history.OpGet, (index+1)%machineCount, key, 1, time.Second)
 		}
 	}
 	return f
 }
 
-func (f *fixture) addEntry(index int, op, key string, sequence uint64, at time.Duration) {
+func (f *fixture) addEntry(index int, op string, writer, key int, sequence uint64, at time.Duration) {
 	f.histories[index] = append(f.histories[index], history.Entry{
-		Client: fmt.Sprint(index), Op: op, Key: key, Start: int64(at), End: int64(at), Sequence: sequence, Hash: "aa",
+		Client: fmt.Sprint(index), Op: op, Key: fmt.Sprintf("%d/%d", writer, key), Writer: writer,
+		Start: int64(at), End: int64(at), Sequence: sequence, Hash: "aa",
 		Outcome: map[string]string{history.OpPut: history.Saved, history.OpGet: history.OK}[op],
 	})
 }
@@ -81,8 +84,11 @@ func makeMeasurements(index int) *report.Measurements {
 	return m
 }
 
-func (f *fixture) makeOptions(index int, timeout time.Duration) Options {
-	options := Options{Hosts: f.hosts, Index: index, Directory: f.TempDir(), ClockError: clockError, Timeout: timeout}
+func (f *fixture) startMachine(index int, timeout time.Duration) *Machine {
+	options := Options{
+		Hosts: f.hosts, Index: index, Directory: f.TempDir(), ClockError: clockError, Timeout: timeout,
+		MaxMissing: f.scenario.Expect.MaxMissingMachines, IsRestarted: index > 0 && index == f.restartedIndex,
+	}
 	file, err := os.Create(filepath.Join(options.Directory, history.FileName))
 	require.NoError(f, err)
 	writer := history.NewWriter(file)
@@ -90,25 +96,33 @@ func (f *fixture) makeOptions(index int, timeout time.Duration) Options {
 		require.NoError(f, writer.Write(entry))
 	}
 	require.NoError(f, errors.Join(writer.Flush(), file.Close()))
-	return options
+	m, err := Start(f.Context(), options)
+	require.NoError(f, err)
+	f.Cleanup(func() { m.Close(f.Context()) })
+	return m
 }
 
 // runMachines returns the report of index 0.
 func (f *fixture) runMachines(timeout time.Duration, others ...int) *report.Report {
+	return f.mergeResults(f.startMachine(0, timeout), others...)
+}
+
+func (f *fixture) mergeResults(first *Machine, others ...int) *report.Report {
 	var machines sync.WaitGroup
 	defer machines.Wait()
 	for _, index := range others {
-		options := f.makeOptions(index, timeout)
+		m := f.startMachine(index, first.Timeout)
+		first.collector.barriers[PhaseAudit].recordArrival(index)
 		machines.Go(func() {
-			r, err := Run(f.Context(), options, f.scenario, makeMeasurements(index))
+			r, err := m.MergeResults(f.Context(), f.scenario, makeMeasurements(index))
 			assert.NoError(f, err)
 			assert.Nil(f, r)
 		})
 	}
-	options := f.makeOptions(0, timeout)
-	r, err := Run(f.Context(), options, f.scenario, makeMeasurements(0))
+	first.collector.barriers[PhaseAudit].recordArrival(0)
+	r, err := first.MergeResults(f.Context(), f.scenario, makeMeasurements(0))
 	require.NoError(f, err)
-	assert.FileExists(f, filepath.Join(options.Directory, report.FileName))
+	assert.FileExists(f, filepath.Join(first.Directory, report.FileName))
 	return r
 }
 
@@ -126,12 +140,12 @@ func TestRunMergesAllMachines(t *testing.T) {
 
 func TestRunAllowsForClockErrorOnlyBetweenMachines(t *testing.T) {
 	f := newFixture(t)
-	f.addEntry(1, history.OpPut, "1/0", 2, time.Minute)
-	f.addEntry(2, history.OpGet, "1/0", 1, time.Minute+clockError)
-	f.addEntry(3, history.OpGet, "1/0", 2, time.Minute-clockError)
-	f.addEntry(2, history.OpGet, "1/0", 1, time.Minute+clockError+1)
-	f.addEntry(1, history.OpGet, "1/0", 1, time.Minute+1)
-	f.addEntry(2, history.OpGet, "1/1", 9, time.Minute)
+	f.addEntry(1, history.OpPut, 1, 0, 2, time.Minute)
+	f.addEntry(2, history.OpGet, 1, 0, 1, time.Minute+clockError)
+	f.addEntry(3, history.OpGet, 1, 0, 2, time.Minute-clockError)
+	f.addEntry(2, history.OpGet, 1, 0, 1, time.Minute+clockError+1)
+	f.addEntry(1, history.OpGet, 1, 0, 1, time.Minute+1)
+	f.addEntry(2, history.OpGet, 1, 1, 9, time.Minute)
 	r := f.runMachines(time.Minute, 1, 2, 3)
 	assert.False(t, r.Passed)
 	assert.Equal(t, []int{2, 1, 2}, []int{r.Check.RolledBack, r.Check.Forged, r.Check.WithinClockError})
@@ -142,27 +156,84 @@ func TestRunNamesAMachineThatNeverReports(t *testing.T) {
 	r := newFixture(t).runMachines(3*time.Second, 1, 3)
 	assert.False(t, r.Passed)
 	assert.Equal(t, []int{2}, r.MissingMachines)
-	assert.Equal(t, []int{3, 6 * keyCount, 0, keyCount}, []int{r.Lookups.Count, r.Check.Operations, r.Check.Forged, r.Check.Unverified})
+	assert.Equal(t, []int{3, 6 * keyCount, 0}, []int{r.Lookups.Count, r.Check.Operations, r.Check.Forged})
+	assert.Equal(t, []int{3 * keyCount, keyCount}, []int{r.Check.Unverified, r.Check.UnmatchedAnswers})
 }
 
 func TestRunNamesAMachineThatFailsAfterItReported(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	failed := &machine{Options: Options{Hosts: f.hosts}, client: newClient(f.hosts[2].Addr())}
+	f.scenario.Expect.MaxMissingMachines = 1
+	first := f.startMachine(0, 3*time.Second)
+	first.collector.barriers[PhaseAudit].recordArrival(2)
+	failed := &Machine{Options: Options{Hosts: f.hosts}, client: newClient(f.hosts[2].Addr())}
 	sent := make(chan error)
 	go func() {
 		sent <- failed.call(t.Context(), time.Minute, 0, "/digest/2", report.NewDigest(f.scenario, makeMeasurements(2), 2), nil)
 	}()
-	r := f.runMachines(3*time.Second, 1, 3)
+	r := f.mergeResults(first, 1, 3)
 	require.NoError(t, <-sent)
 	assert.Equal(t, []int{2}, r.MissingMachines)
-	assert.Equal(t, []string{"1 of 4 history partitions were not checked"}, r.Notes)
+	assert.Equal(t, 1, r.Check.UncheckedPartitions)
+	assert.False(t, r.Passed)
 	assert.Equal(t, []int{4, 0}, []int{r.Lookups.Count, r.Check.Forged})
+}
+
+func TestRunWithAnExpectedLossChecksTheOtherKeysCompletely(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"destroyed": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.scenario.Expect.MaxMissingMachines = 1
+			// Machine 2 preloads two keys of machine 1, and then writes its own keys.
+			f.histories[2] = nil
+			f.addEntry(2, history.OpPut, 1, 100, 1, 0)
+			f.addEntry(2, history.OpPut, 1, 101, 2, 0)
+			first, lost := f.startMachine(0, time.Minute), f.startMachine(2, time.Minute)
+			require.NoError(t, lost.BackUpHistory(t.Context()))
+			lost.Close(t.Context())
+			f.histories[2] = nil
+			f.addEntry(3, history.OpGet, 1, 100, 1, time.Second)
+			f.addEntry(3, history.OpGet, 1, 100, 9, time.Second)
+			f.histories[3] = append(f.histories[3], history.Entry{
+				Client: "3", Op: history.OpGet, Key: "1/101", Writer: 1, Start: 1e9, End: 1e9, Outcome: history.NotFound,
+			})
+			f.addEntry(2, history.OpGet, 2, 0, 1, time.Second)
+			others, unverifiedCount := []int{1, 3}, keyCount
+			if isRestarted {
+				f.restartedIndex, others, unverifiedCount = 2, []int{1, 2, 3}, keyCount+1
+			}
+			r := f.mergeResults(first, others...)
+			assert.Equal(t, []int{2}, r.MissingMachines)
+			assert.Equal(t, []int{1, 1, unverifiedCount}, []int{r.Check.Forged, r.Check.FalseNotFound, r.Check.Unverified})
+		})
+	}
+}
+
+func TestBarrierGivesAllMachinesOneTime(t *testing.T) {
+	const lateness = 300 * time.Millisecond
+	// The last machine arrives before the timeout, and then after it.
+	for _, timeout := range []time.Duration{time.Minute, time.Millisecond} {
+		f, start := newFixture(t), time.Now()
+		var machines sync.WaitGroup
+		var times [machineCount]time.Time
+		for index := range times {
+			m := f.startMachine(index, timeout)
+			machines.Go(func() {
+				time.Sleep(time.Duration(index/(machineCount-1)) * lateness)
+				var err error
+				times[index], err = m.WaitForPhase(t.Context(), PhasePreload)
+				assert.NoError(t, err)
+			})
+		}
+		machines.Wait()
+		assert.Equal(t, [machineCount]time.Time{times[0], times[0], times[0], times[0]}, times)
+		assert.GreaterOrEqual(t, times[0].Sub(start), min(lateness, timeout)+openingDelay)
+	}
 }
 
 func TestRunFailsWithoutIndexZero(t *testing.T) {
 	f := newFixture(t)
-	_, err := Run(t.Context(), f.makeOptions(1, time.Millisecond), f.scenario, makeMeasurements(1))
+	_, err := f.startMachine(1, time.Millisecond).MergeResults(t.Context(), f.scenario, makeMeasurements(1))
 	assert.ErrorIs(t, err, context.DeadlineExceeded)
 }
 

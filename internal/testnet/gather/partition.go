@@ -30,6 +30,13 @@ type line struct {
 	Entry  history.Entry
 }
 
+// historyPart is one partition of the history of one machine.
+type historyPart struct {
+	Lines []line
+	// IsRestarted is Options.IsRestarted.
+	IsRestarted bool
+}
+
 // roster lists, in increasing order, the machines whose measurements index 0 has.
 type roster []int
 
@@ -39,48 +46,58 @@ func (r roster) getChecker(partition int) int { return r[len(r)-1-partition%len(
 // verdict is the result for one partition.
 type verdict struct {
 	Result check.Result
-	// Unreachable lists the machines of the roster whose entries the checker could not fetch.
-	Unreachable []int
+	// Missing lists the machines whose complete history the checker could not fetch.
+	Missing []int
 }
 
 // getCheckTimeout allows one Timeout for fetching, and one for checking and sending the result.
-func (m *machine) getCheckTimeout() time.Duration { return 2 * m.Timeout }
+func (m *Machine) getCheckTimeout() time.Duration { return 2 * m.Timeout }
 
-// splitHistory partitions the local history by key.
-func (m *machine) splitHistory() error {
+func (m *Machine) countPartitions() int { return min(maxPartitions, len(m.Hosts)) }
+
+// splitHistory partitions the local history by key, and encodes each historyPart.
+func (m *Machine) splitHistory() (encoded [][]byte, err error) {
 	file, err := os.Open(filepath.Join(m.Directory, history.FileName))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	partitions := make([][]line, min(maxPartitions, len(m.Hosts)))
+	partitions := make([][]line, m.countPartitions())
 	err = history.Read(file, func(number int, entry *history.Entry) {
 		index := int(crc32.ChecksumIEEE([]byte(entry.Key))>>1) % len(partitions)
 		partitions[index] = append(partitions[index], line{number, *entry})
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	for _, lines := range partitions {
-		data, err := encodeMessage(lines)
+		data, err := encodeMessage(historyPart{lines, m.IsRestarted})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		m.partitions = append(m.partitions, data)
+		encoded = append(encoded, data)
 	}
-	return nil
+	return encoded, nil
 }
 
-func (m *machine) servePartition(w http.ResponseWriter, r *http.Request) {
-	if index, isValid := parseIndex(w, r, len(m.partitions)); isValid {
-		_, _ = w.Write(m.partitions[index]) // The client retries.
+func (m *Machine) servePartition(w http.ResponseWriter, r *http.Request) {
+	if partitions := m.partitions.Load(); partitions != nil {
+		writePartition(w, r, *partitions)
+	} else {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+func writePartition(w http.ResponseWriter, r *http.Request, partitions [][]byte) {
+	if index, isValid := parseIndex(w, r, "partition", len(partitions)); isValid {
+		_, _ = w.Write(partitions[index]) // The client retries.
 	}
 }
 
 // checkPartitions checks the partitions of this machine: one at most, unless machines are missing.
-func (m *machine) checkPartitions(ctx context.Context, members roster, deliver func(partition int, result *verdict) error) error {
+func (m *Machine) checkPartitions(ctx context.Context, members roster, deliver func(partition int, result *verdict) error) error {
 	var tasks errgroup.Group
-	for partition := range m.partitions {
+	for partition := range m.countPartitions() {
 		if members.getChecker(partition) == m.Index {
 			tasks.Go(func() error { return deliver(partition, m.checkPartition(ctx, members, partition)) })
 		}
@@ -88,37 +105,48 @@ func (m *machine) checkPartitions(ctx context.Context, members roster, deliver f
 	return tasks.Wait()
 }
 
-func (m *machine) checkPartition(ctx context.Context, members roster, partition int) *verdict {
-	var (
-		checker     check.Checker
-		unreachable []int
-		mutex       sync.Mutex
-		fetches     errgroup.Group
-	)
-	start := time.Now()
-	fetches.SetLimit(maxConcurrentFetches)
-	// Each checker starts at another machine.
-	offset := partition * len(members) / len(m.partitions)
-	for _, index := range slices.Concat(members[offset:], members[:offset]) {
-		fetches.Go(func() error {
-			var lines []line
-			err := m.call(ctx, m.Timeout-time.Since(start), index, fmt.Sprintf("/history/%d", partition), nil, &lines)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				unreachable = append(unreachable, index)
+func (m *Machine) checkPartition(ctx context.Context, members roster, partition int) *verdict {
+	var checker check.Checker
+	var mutex sync.Mutex
+	// fetchParts adds the entries of machines to checker, and returns the machines whose entries are not complete.
+	fetchParts := func(machines []int, locate func(index int) (source int, path string)) (incomplete []int) {
+		var fetches errgroup.Group
+		fetches.SetLimit(maxConcurrentFetches)
+		start := time.Now()
+		for _, index := range machines {
+			fetches.Go(func() error {
+				var part historyPart
+				source, path := locate(index)
+				err := m.call(ctx, m.Timeout-time.Since(start), source, path, nil, &part)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil || part.IsRestarted {
+					incomplete = append(incomplete, index)
+				}
+				for _, l := range part.Lines {
+					checker.Add(check.Origin{Machine: index, Line: l.Number}, &l.Entry)
+				}
 				return err
-			}
-			for _, l := range lines {
-				checker.Add(check.Origin{Machine: index, Line: l.Number}, &l.Entry)
-			}
-			return nil
-		})
+			})
+		}
+		if err := fetches.Wait(); err != nil {
+			m.logProgress("partition %d lacks entries of %d machines: %v", partition, len(incomplete), err)
+		}
+		return incomplete
 	}
-	if err := fetches.Wait(); err != nil {
-		m.logProgress("partition %d lacks %d machines: %v", partition, len(unreachable), err)
+	start := time.Now()
+	// Each checker starts at another machine.
+	offset := partition * len(members) / m.countPartitions()
+	missing := fetchParts(slices.Concat(members[offset:], members[:offset]), func(index int) (int, string) {
+		return index, fmt.Sprintf("/history/%d", partition)
+	})
+	for index := range m.Hosts {
+		if _, isMember := slices.BinarySearch(members, index); !isMember {
+			missing = append(missing, index)
+		}
 	}
-	result := checker.Check(check.Options{ClockError: m.ClockError, IsIncomplete: len(members)-len(unreachable) < len(m.Hosts)})
+	withoutBackup := fetchParts(missing, func(index int) (int, string) { return 0, fmt.Sprintf("/backup/%d/%d", index, partition) })
+	result := checker.Check(check.Options{ClockError: m.ClockError, MissingWriters: missing, IsIncomplete: len(withoutBackup) > 0})
 	m.logProgress("checked partition %d, %d operations, in %v", partition, result.Operations, time.Since(start).Round(time.Millisecond))
-	return &verdict{*result, unreachable}
+	return &verdict{*result, missing}
 }

@@ -59,7 +59,7 @@ func newClient(source netip.Addr) *http.Client {
 }
 
 // call posts request to a machine, or gets response from it. It retries until timeout has passed.
-func (m *machine) call(ctx context.Context, timeout time.Duration, index int, path string, request, response any) (err error) {
+func (m *Machine) call(ctx context.Context, timeout time.Duration, index int, path string, request, response any) (err error) {
 	var body []byte
 	if request != nil {
 		if body, err = encodeMessage(request); err != nil {
@@ -80,7 +80,7 @@ func (m *machine) call(ctx context.Context, timeout time.Duration, index int, pa
 }
 
 // waitForEnd returns when index 0 has all results or has exited.
-func (m *machine) waitForEnd(ctx context.Context) error {
+func (m *Machine) waitForEnd(ctx context.Context) error {
 	return retry(ctx, m.getCheckTimeout()+shutdownTimeout, func(ctx context.Context) error {
 		if _, err := m.exchange(ctx, 0, "/end", nil); !errors.Is(err, syscall.ECONNREFUSED) {
 			return err
@@ -105,7 +105,7 @@ func retry(ctx context.Context, timeout time.Duration, attempt func(context.Cont
 	}
 }
 
-func (m *machine) exchange(ctx context.Context, index int, path string, body []byte) ([]byte, error) {
+func (m *Machine) exchange(ctx context.Context, index int, path string, body []byte) ([]byte, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -144,11 +144,11 @@ func restrictToHosts(hosts []netip.AddrPort, next http.Handler) http.Handler {
 	})
 }
 
-// parseIndex returns the index in the path of r, or rejects r.
-func parseIndex(w http.ResponseWriter, r *http.Request, limit int) (index int, isValid bool) {
-	index, err := strconv.Atoi(r.PathValue("index"))
+// parseIndex returns the path parameter name of r, or rejects r.
+func parseIndex(w http.ResponseWriter, r *http.Request, name string, limit int) (index int, isValid bool) {
+	index, err := strconv.Atoi(r.PathValue(name))
 	if err != nil || index < 0 || index >= limit {
-		http.Error(w, fmt.Sprintf("expected an index below %d", limit), http.StatusNotFound)
+		http.Error(w, fmt.Sprintf("expected a value of %s below %d", name, limit), http.StatusNotFound)
 		return 0, false
 	}
 	return index, true

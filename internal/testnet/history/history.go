@@ -66,6 +66,8 @@ type Entry struct {
 	Cold     bool   `json:"cold,omitempty"`
 	// Unanswered marks a lookup whose client gave no result within the timeout.
 	Unanswered bool `json:"unanswered,omitempty"`
+	// Writer is, on several machines, the only machine that writes Key after the preload.
+	Writer int `json:"writer,omitempty"`
 }
 
 // Writer appends entries to a history.

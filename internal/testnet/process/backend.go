@@ -19,6 +19,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/shard"
 	"pollen.example/pollen/internal/testnet/world"
 )
 
@@ -84,7 +85,7 @@ func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Li
 		return fmt.Errorf("reserve a port: %w", err)
 	}
 	defer reservation.Close()
-	if err := b.createFiles(); err != nil {
+	if err := b.createFiles(setup.Shard); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.logFile.Close(), os.RemoveAll(b.diskDirectory)) }()
@@ -105,7 +106,7 @@ func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Li
 	return nil
 }
 
-func (b *Backend) createFiles() (err error) {
+func (b *Backend) createFiles(machine shard.Shard) (err error) {
 	if err := os.MkdirAll(b.options.Directory, fileio.DirectoryMode); err != nil {
 		return err
 	}
@@ -113,7 +114,13 @@ func (b *Backend) createFiles() (err error) {
 	if b.logFile, err = os.OpenFile(filepath.Join(b.options.Directory, LogFileName), flags, fileio.PublicMode); err != nil {
 		return err
 	}
-	if b.diskDirectory, err = os.MkdirTemp(b.options.Directory, "disks-"); err != nil {
+	if machine.IsPartial() { // The same command finds the disks again after a power loss.
+		b.diskDirectory = filepath.Join(b.options.Directory, fmt.Sprintf("disks-%d", machine.Start.Unix()))
+		err = os.MkdirAll(b.diskDirectory, fileio.DirectoryMode)
+	} else {
+		b.diskDirectory, err = os.MkdirTemp(b.options.Directory, "disks-")
+	}
+	if err != nil {
 		return errors.Join(err, b.logFile.Close())
 	}
 	return nil

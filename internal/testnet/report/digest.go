@@ -103,6 +103,8 @@ func (c *Counters) merge(other *Counters) {
 	c.AuditedKeys += other.AuditedKeys
 	c.Supervisor = append(c.Supervisor, other.Supervisor...)
 	c.ProcessFailures = append(c.ProcessFailures, other.ProcessFailures...)
+	c.PausedSeconds = AddCounts(c.PausedSeconds, other.PausedSeconds)
+	c.RestartedMachines = append(c.RestartedMachines, other.RestartedMachines...)
 	for _, note := range other.Notes {
 		if len(c.Notes) < maxNotes && !slices.Contains(c.Notes, note) {
 			c.Notes = append(c.Notes, note)

@@ -46,6 +46,9 @@ type Counters struct {
 	Supervisor      []Usage
 	ProcessFailures []string
 	Notes           []string
+	// PausedSeconds is the time for which each paused machine did not run.
+	PausedSeconds     map[int]int
+	RestartedMachines []int
 }
 
 // CountError counts the cause of a failed operation.

@@ -37,6 +37,9 @@ type Report struct {
 	Check   *check.Result `json:"check"`
 	// MissingMachines lists the machines whose measurements or history are absent or unchecked.
 	MissingMachines []int `json:"missing_machines,omitempty"`
+	// RestartedMachines lists the missing machines that rejoined. Their results start at the restart.
+	RestartedMachines []int       `json:"restarted_machines,omitempty"`
+	PausedSeconds     map[int]int `json:"paused_machines_s,omitempty"`
 
 	// Lookups covers running clients and existing keys.
 	Lookups          Latency        `json:"lookups"`
@@ -115,6 +118,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 	r := &Report{
 		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: d.Backend, Hardware: describeHardware(),
 		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result, MissingMachines: missingMachines,
+		RestartedMachines: d.RestartedMachines, PausedSeconds: d.PausedSeconds,
 		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: NewLatency(d.Intervals[absent].Lookups), ColdLookups: NewLatency(d.Intervals[cold].Lookups),

@@ -37,7 +37,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
 	}
 	if len(r.MissingMachines) > 0 {
-		printLine("Missing", "machines %v", r.MissingMachines)
+		printLine("Missing", "machines %v, of which %v rejoined", r.MissingMachines, r.RestartedMachines)
+	}
+	for _, index := range slices.Sorted(maps.Keys(r.PausedSeconds)) {
+		printLine("Paused", "machine %d for %d s", index, r.PausedSeconds[index])
 	}
 	if load := r.Supervisor; load != nil {
 		printLine("Supervisor", "upload %.0f bytes/s, CPU %.1f%% of a core, memory %.0f MB", load.UploadBytes, load.CPUPercent, load.PeakMemoryMB)

@@ -70,7 +70,11 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	}
 	r.Brief.add("max_peer_stored_mb", "", expect.MaxPeerStoredMB, Number(d.PeakStoredBytes)/bytesPerMB)
 	if len(r.MissingMachines) > 0 {
-		r.Brief.add("max_missing_machines", "", new(0.0), Number(len(r.MissingMachines)))
+		r.Brief.add("max_missing_machines", "", new(float64(expect.MaxMissingMachines)), Number(len(r.MissingMachines)))
+		r.Brief.add("max_unchecked_partitions", "", new(0.0), Number(r.Check.UncheckedPartitions))
+	}
+	if len(r.PausedSeconds) > 0 {
+		r.Brief.add("max_paused_machines", "", new(float64(expect.MaxPausedMachines)), Number(len(r.PausedSeconds)))
 	}
 	if expect.GroupsFullBy != nil {
 		r.Brief.add("groups_full_by_s", "", new(expect.GroupsFullBy.Seconds()), r.Groups.RefilledSeconds)

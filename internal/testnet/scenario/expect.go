@@ -13,6 +13,9 @@ type Expect struct {
 	MaxNonMonotonic    *float64      `key:"max_non_monotonic"`
 	AuditSampleShare   float64       `key:"audit_sample_share" limit:"share"`
 	AuditTimeout       time.Duration `key:"audit_timeout_s" limit:"positive"`
+	// MaxMissingMachines and MaxPausedMachines allow faults from outside the program, on several machines.
+	MaxMissingMachines int `key:"max_missing_machines"`
+	MaxPausedMachines  int `key:"max_paused_machines"`
 
 	MinReconfigurations *float64 `key:"min_reconfigurations"`
 	MinSplits           *float64 `key:"min_splits"`

@@ -21,8 +21,7 @@ const (
 	// ProcessPortCount is the number of ports that one machine has for its processes.
 	ProcessPortCount = 12_000
 	// The ports of a machine are relative to the one in the host list, where it exchanges results.
-	barrierPortOffset = 1
-	processPortOffset = 2
+	processPortOffset = 1
 	maxBasePort       = math.MaxUint16 - processPortOffset - ProcessPortCount
 )
 

@@ -1,16 +1,13 @@
 package shard
 
 import (
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 )
 
 func TestLoadHosts(t *testing.T) {
@@ -47,27 +44,4 @@ func TestWorkersAddUpToTheNetwork(t *testing.T) {
 		assert.InDelta(t, 2.3*float64(network.WorkerCount()), roundedCount, 0.5)
 		assert.Len(t, numbers, 2*network.WorkerCount())
 	}
-}
-
-func TestBarrierOpensAfterTheLastArrival(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp4", "127.0.0.1:0")
-	require.NoError(t, err)
-	free := netip.MustParseAddrPort(listener.Addr().String())
-	require.NoError(t, listener.Close())
-	first := Shard{Hosts: []netip.AddrPort{netip.AddrPortFrom(free.Addr(), free.Port()-barrierPortOffset), {}, {}}, Start: time.Now()}
-	require.NoError(t, first.ServeBarriers(t.Context()))
-
-	const lateness = 300 * time.Millisecond
-	var machines errgroup.Group
-	var times [3]time.Duration
-	for index := range times {
-		machines.Go(func() (err error) {
-			time.Sleep(time.Duration(index/2) * lateness)
-			times[index], err = Shard{Hosts: first.Hosts, Index: index, Start: first.Start}.WaitForPhase(t.Context(), PhasePreload)
-			return err
-		})
-	}
-	require.NoError(t, machines.Wait())
-	assert.Equal(t, [3]time.Duration{times[0], times[0], times[0]}, times)
-	assert.GreaterOrEqual(t, times[0], lateness+openingDelay)
 }

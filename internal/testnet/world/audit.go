@@ -15,8 +15,8 @@ const (
 	maxAuditWait = time.Second
 )
 
-// auditKeys reads every key that was written after the preload, and a sample of the others. Each
-// key is read at least once, and again until it is found or expect.audit_timeout_s has passed.
+// auditKeys reads every key that was written after the preload, and a sample of the others, on the
+// machine of its owner. Each key is read at least once, and again until it is found or expect.audit_timeout_s has passed.
 func (d *driver) auditKeys(onDone func()) {
 	var keys []*key
 	for _, k := range d.keys {
@@ -24,8 +24,8 @@ func (d *driver) auditKeys(onDone func()) {
 			keys = append(keys, k)
 		}
 	}
-	for _, k := range d.loadedKeys {
-		if !k.isWritten && d.drawChance(d.scenario.Expect.AuditSampleShare) {
+	for _, k := range d.keys {
+		if k.isSaved && !k.isWritten && k.owner.home != nil && d.drawChance(d.scenario.Expect.AuditSampleShare) {
 			keys = append(keys, k)
 		}
 	}

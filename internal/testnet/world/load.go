@@ -171,7 +171,7 @@ func (d *driver) measureJoin(p *process) {
 	d.measured.Joins = append(d.measured.Joins, join)
 	var probe func()
 	probe = func() {
-		if !p.isOnline() || p.runCount != runCount {
+		if !p.isOnline() || p.runCount != runCount || d.hasOutageSince(start) {
 			join.IsAborted = true
 			return
 		}

@@ -34,7 +34,7 @@ func (d *driver) startMonitor() {
 	d.recordPoll(-d.scenario.Warmup - interval)
 	for next := -d.scenario.Warmup.Truncate(interval); next < duration+interval; next += interval {
 		at := min(next, duration)
-		d.scheduleAt(at, func() {
+		d.scheduleUnlessDown(at, func() {
 			d.measureMachine()
 			d.pollSupervisor()
 			d.pollPeers(interval, at == 0 || at == duration, func() {
@@ -145,7 +145,7 @@ func (d *driver) recordResources(p *process, status *Status) {
 }
 
 func (d *driver) logMeasurement(health report.Health) {
-	if d.backend.Now() < d.nextProgressAt {
+	if d.backend.Now() < d.nextProgressAt || d.shard.WorkerIndex() < 0 {
 		return
 	}
 	lookups := report.SummarizeLookups(d.measured.Operations[d.loggedCount:])

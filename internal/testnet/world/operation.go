@@ -49,9 +49,21 @@ func (d *driver) sendRequest(o *operation, request Request) {
 	o.isScored = o.isScored && d.phase == history.PhaseMeasure
 	d.operations[o.id], o.client.operations = o, append(o.client.operations, o)
 	remaining := max(0, o.start+request.Timeout-d.backend.Now())
-	o.cancelTimer = d.backend.After(remaining, func() { d.closeOperation(o, nil, false) })
+	d.scheduleTimeout(o, remaining, request.Timeout)
 	request.ID, request.Timeout = o.id, max(time.Millisecond, scaleDuration(remaining, clientTimeoutShare))
 	d.backend.Send(o.client.spec.ID, request)
+}
+
+// scheduleTimeout closes o after delay. If the machine is paused meanwhile, o gets its full timeout again.
+func (d *driver) scheduleTimeout(o *operation, delay, timeout time.Duration) {
+	scheduledAt := d.backend.Now()
+	o.cancelTimer = d.backend.After(delay, func() {
+		if d.hasOutageSince(scheduledAt) {
+			d.scheduleTimeout(o, timeout, timeout)
+		} else {
+			d.closeOperation(o, nil, false)
+		}
+	})
 }
 
 // OnReply implements Listener.
@@ -93,7 +105,7 @@ func (d *driver) closeOperation(o *operation, reply *Reply, isAborted bool) {
 		delete(d.operations, o.id)
 		d.recordLookup(o, reply, isAborted)
 	}
-	if o.isScored && !isAborted {
+	if o.isScored && !isAborted && !d.hasOutageSince(o.start) {
 		d.scoreOperation(o, reply)
 	}
 	if o.onDone != nil {
@@ -171,7 +183,7 @@ func (d *driver) recordPuts(o *operation, versions []Version, outcome string) {
 }
 
 func (d *driver) writeEntry(o *operation, k *key, version Version, entry history.Entry) {
-	entry.Client, entry.Key = o.clientName, k.String()
+	entry.Client, entry.Key, entry.Writer = o.clientName, k.String(), k.owner.index%d.shard.MachineCount()
 	entry.Start, entry.End = int64(o.start), int64(max(o.start, d.backend.Now()))
 	if version.Sequence != 0 {
 		entry.Sequence, entry.Hash = version.Sequence, hex.EncodeToString(version.Hash[:])

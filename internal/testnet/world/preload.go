@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/gather"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/testnet/shard"
 )
 
 const (
@@ -50,7 +50,7 @@ func (d *driver) preloadRecords(onDone func(at time.Duration)) {
 	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
 		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], next)
 	}, func() {
-		d.finishPhase(shard.PhasePreload, func(at time.Duration) {
+		d.finishPhase(gather.PhasePreload, func(at time.Duration) {
 			d.backend.SetPreloading(false)
 			setup.PreloadSeconds = (at - start).Seconds()
 			d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)

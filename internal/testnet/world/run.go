@@ -25,9 +25,6 @@ const (
 	ReportFile  = report.FileName
 )
 
-// gatherTimeout is how long the machines wait for the results of one that is late.
-const gatherTimeout = 90 * time.Second
-
 // Options configure Run.
 type Options struct {
 	// Directory receives HistoryFile and ReportFile. Run creates it.
@@ -37,45 +34,26 @@ type Options struct {
 	// Shard is this machine's part of the network. ClockError bounds the difference of two machines' clocks.
 	Shard      shard.Shard
 	ClockError time.Duration
+	// MachineTimeout is how long the machines wait for one that is late.
+	MachineTimeout time.Duration
 }
 
 // Run runs a scenario and checks its history. An error means that the run did not complete; a
 // failed expectation is in the report. Of several machines, only machine 0 returns a report.
 func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	if options.Shard.IsPartial() {
-		if err := errors.Join(checkShardable(s, options.Shard.WorkerCount()), options.Shard.ServeBarriers(ctx)); err != nil {
-			return nil, err
-		}
+		return runShard(ctx, s, backend, options)
 	}
-	historyPath, reportPath := filepath.Join(options.Directory, HistoryFile), filepath.Join(options.Directory, ReportFile)
-	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
-		return nil, fmt.Errorf("create output directory: %w", err)
-	}
-	if err := os.Remove(reportPath); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("remove the previous report: %w", err)
-	}
-	file, err := os.Create(historyPath)
-	if err != nil {
-		return nil, fmt.Errorf("create history: %w", err)
-	}
-	d := newDriver(s, backend, history.NewWriter(file), options)
-	if err := errors.Join(d.run(ctx), d.history.Flush(), file.Close()); err != nil {
+	d := newDriver(s, backend, options)
+	if err := d.run(ctx, options.Directory); err != nil {
 		return nil, err
 	}
-	if machine := options.Shard; machine.IsPartial() {
-		return gather.Run(ctx, gather.Options{
-			Hosts: machine.Hosts, Index: machine.Index, Directory: options.Directory,
-			ClockError: options.ClockError, Timeout: gatherTimeout, Progress: options.Progress,
-		}, s, &d.measured)
-	}
-	result, err := check.File(historyPath)
+	result, err := check.File(filepath.Join(options.Directory, HistoryFile))
 	if err != nil {
 		return nil, err
 	}
 	r := report.Build(s, &d.measured, result)
-	return r, r.Save(reportPath)
+	return r, r.Save(filepath.Join(options.Directory, ReportFile))
 }
 
 // driver is the state of one run. It implements Listener.
@@ -90,7 +68,8 @@ type driver struct {
 	measured report.Measurements
 	shard    shard.Shard
 	// waitForPhase blocks, so it runs on a goroutine of its own.
-	waitForPhase func(shard.Phase) (time.Duration, error)
+	waitForPhase func(gather.Phase) (time.Duration, error)
+	isRestarted  bool
 
 	// nextProgressAt and loggedCount are the time and the first operation of the next progress line.
 	nextProgressAt time.Duration
@@ -111,11 +90,12 @@ type driver struct {
 	ringState
 	loadState
 	faultState
+	outageState
 }
 
-func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, options Options) *driver {
+func newDriver(s *scenario.Scenario, backend Backend, options Options) *driver {
 	d := &driver{
-		scenario: s, backend: backend, history: writer, progress: options.Progress, shard: options.Shard, phase: history.PhasePreload,
+		scenario: s, backend: backend, progress: options.Progress, shard: options.Shard, phase: history.PhasePreload,
 		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, uint64(options.Shard.Index)))), //nolint:gosec // It is not negative.
 		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0), Shard: options.Shard},
 	}
@@ -129,8 +109,20 @@ func newDriver(s *scenario.Scenario, backend Backend, writer *history.Writer, op
 	return d
 }
 
-func (d *driver) run(ctx context.Context) error {
-	d.waitForPhase = func(phase shard.Phase) (time.Duration, error) { return d.shard.WaitForPhase(ctx, phase) }
+// run writes the history to directory.
+func (d *driver) run(ctx context.Context, directory string) (err error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return fmt.Errorf("create output directory: %w", err)
+	}
+	if err := os.Remove(filepath.Join(directory, ReportFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("remove the previous report: %w", err)
+	}
+	file, err := os.Create(filepath.Join(directory, HistoryFile))
+	if err != nil {
+		return fmt.Errorf("create history: %w", err)
+	}
+	d.history = history.NewWriter(file)
+	defer func() { err = errors.Join(err, d.history.Flush(), file.Close()) }()
 	if err := errors.Join(d.backend.Run(ctx, d.setup, d), d.err); err != nil || d.isFinished {
 		return err
 	}
@@ -139,9 +131,14 @@ func (d *driver) run(ctx context.Context) error {
 
 // OnStart implements Listener. It chains the phases of the run.
 func (d *driver) OnStart() {
+	d.watchForPauses()
+	if d.isRestarted {
+		d.rejoinRun()
+		return
+	}
 	d.startNetwork(func() {
 		d.seedTargetGroup(func() {
-			d.finishPhase(shard.PhaseGenesis, func(at time.Duration) {
+			d.finishPhase(gather.PhaseGenesis, func(at time.Duration) {
 				d.measured.Setup.GenesisSeconds = at.Seconds()
 				d.preloadRecords(d.startWarmup)
 			})
@@ -162,6 +159,9 @@ func (d *driver) startWarmup(at time.Duration) {
 }
 
 func (d *driver) startMeasurement() {
+	if d.phase == history.PhaseAudit { // After an outage, overdue timers run in any order.
+		return
+	}
 	d.phase = history.PhaseMeasure
 	d.logProgress("measurement for %v", d.scenario.Duration)
 	d.saveRouteSnapshots()
@@ -171,7 +171,7 @@ func (d *driver) startMeasurement() {
 func (d *driver) endMeasurement() {
 	d.phase = history.PhaseAudit
 	d.backend.After(max(d.scenario.Load.LookupTimeout, writeTimeout, d.getPollInterval()), func() {
-		d.auditKeys(func() { d.finishPhase(shard.PhaseAudit, func(time.Duration) { d.finish(nil) }) })
+		d.auditKeys(func() { d.finishPhase(gather.PhaseAudit, func(time.Duration) { d.finish(nil) }) })
 	})
 }
 
@@ -194,6 +194,15 @@ func (d *driver) scheduleAt(at time.Duration, callback func()) {
 	d.backend.After(max(0, at-d.getTime()), callback)
 }
 
+// scheduleUnlessDown is like scheduleAt, but skips a callback that was due before the end of an outage.
+func (d *driver) scheduleUnlessDown(at time.Duration, callback func()) {
+	d.scheduleAt(at, func() {
+		if !d.hasOutageSince(d.origin + at) {
+			callback()
+		}
+	})
+}
+
 // repeatPoisson calls fire with each scheduled time of a Poisson process between from and until,
 // within the measurement. getRate returns events per second and may change at any time.
 func (d *driver) repeatPoisson(from, until time.Duration, getRate func() float64, fire func(at time.Duration)) {
@@ -209,7 +218,7 @@ func (d *driver) repeatPoisson(from, until time.Duration, getRate func() float64
 			return
 		}
 		if isDue {
-			d.scheduleAt(next, func() { fire(next) })
+			d.scheduleUnlessDown(next, func() { fire(next) })
 		}
 		d.repeatPoisson(next, until, getRate, fire)
 	})

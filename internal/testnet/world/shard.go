@@ -1,12 +1,15 @@
 package world
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/gather"
+	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/shard"
 )
 
 // barrierPollInterval is how often the driver's thread looks for the result of a barrier.
@@ -32,10 +35,51 @@ func checkShardable(s *scenario.Scenario, workerCount int) error {
 	return errors.Join(problems...)
 }
 
+// runShard runs one machine's part of s, and merges the results of all machines.
+func runShard(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isRestarted, err := options.detectRestart()
+	if err := errors.Join(err, checkShardable(s, options.Shard.WorkerCount())); err != nil {
+		return nil, err
+	}
+	machine, err := gather.Start(ctx, gather.Options{
+		Hosts: options.Shard.Hosts, Index: options.Shard.Index, Directory: options.Directory, ClockError: options.ClockError,
+		Timeout: options.MachineTimeout, MaxMissing: s.Expect.MaxMissingMachines, IsRestarted: isRestarted, Progress: options.Progress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer machine.Close(ctx)
+	defer os.Remove(options.getRestartMarker())
+	d := newDriver(s, backend, options)
+	d.isRestarted = isRestarted
+	d.waitForPhase = func(phase gather.Phase) (time.Duration, error) {
+		if phase == gather.PhasePreload && !isRestarted {
+			if err := machine.BackUpHistory(ctx); err != nil {
+				return 0, err
+			}
+			if err := options.createRestartMarker(); err != nil {
+				return 0, err
+			}
+		}
+		opensAt, err := machine.WaitForPhase(ctx, phase)
+		return opensAt.Sub(options.Shard.Start), err
+	}
+	if err := d.run(ctx, options.Directory); err != nil {
+		return nil, err
+	}
+	return machine.MergeResults(ctx, s, &d.measured)
+}
+
 // finishPhase calls onNext with the time at which all machines begin the phase after this one.
-func (d *driver) finishPhase(phase shard.Phase, onNext func(at time.Duration)) {
+func (d *driver) finishPhase(phase gather.Phase, onNext func(at time.Duration)) {
 	if !d.shard.IsPartial() {
 		onNext(d.backend.Now())
+		return
+	}
+	if err := d.history.Flush(); err != nil {
+		d.finish(fmt.Errorf("write history: %w", err))
 		return
 	}
 	d.logProgress("waiting for the other machines after the %s", phase)
