@@ -16,6 +16,8 @@ const (
 	staleRouteDelay = 400 * time.Millisecond
 	// walkAllowance is how long a delegation sends no probes while a walk replaces its route.
 	walkAllowance = 700 * time.Millisecond
+	// rewalkInterval separates the walks of a call whose votes may all come from faulty members.
+	rewalkInterval = 2 * time.Second
 	// A call asks at most maxAbstainerFetches abstaining members for their route, and makes at
 	// most maxFetches such requests in all.
 	maxAbstainerFetches = 2
@@ -42,6 +44,9 @@ type locator struct {
 	fetchCount int
 	// hasRefreshed is set once the call has searched for a newer route.
 	hasRefreshed bool
+	// rewalkAt is the time of the latest walk of rewalk, which cancelRewalk stops.
+	rewalkAt     time.Duration
+	cancelRewalk env.Cancel
 }
 
 func (l *locator) park(vote parkedVote) {
@@ -136,7 +141,36 @@ func (c *call) locateConfigurations() time.Duration {
 		c.chargeRetries(cmp.Or(options.walkWidth, maxRefreshRequests))
 		c.addCleanup(c.router.startSearch(c.key, options, func(*route, error) { c.adoptNewestRoute() }))
 	}
+	c.rewalk()
 	return l.dueAt
+}
+
+// rewalk walks to the key again while the call gets votes or routes, but no more than f votes in any.
+// Faulty former members can keep a retired route looking alive, and answer every search that asks
+// them. They also drain the retry budget, so the first walk ignores it and a successful one refunds it.
+func (c *call) rewalk() {
+	l, now := &c.locator, c.env.Now()
+	dueAt := c.extendDueTime(max(l.rewalkAt, c.startedAt) + rewalkInterval + c.policy.latency)
+	if now < dueAt {
+		c.scheduleWake(dueAt)
+		return
+	}
+	isSuspect := (c.target.voted != 0 || len(c.tallies) > 1) && !env.IsRecent(c.target.succeededAt, now, rewalkInterval) &&
+		!slices.ContainsFunc(c.tallies, func(t *tally) bool { return t.includesHonestMember(t.voted) })
+	if !isSuspect || l.rewalkAt != 0 && !c.retryBudget.isAvailable(now) {
+		return
+	}
+	c.chargeRetries(maxRefreshRequests)
+	l.cancelRewalk.Stop()
+	options := searchOptions{confirmationCount: refreshConfirmations, walkWidth: c.chooseWalkWidth(), needsQuorumOrigin: true, trace: c.trace}
+	l.rewalkAt, l.cancelRewalk = now, c.router.startSearch(c.key, options, func(found *route, _ error) {
+		if found != nil && c.target.isRetiredBy(found) {
+			c.chargeRetries(-c.retryCount)
+			c.nextRoundAt = 0
+		}
+		c.adoptNewestRoute()
+	})
+	c.addCleanup(l.cancelRewalk)
 }
 
 func (c *call) fetchConfiguration(source *parkedVote) {

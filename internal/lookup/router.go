@@ -74,6 +74,9 @@ func NewRouter(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, 
 			r.store(proof, 0)
 		}
 	}
+	for _, saved := range r.table.routes {
+		saved.backdate(e.WallTime())
+	}
 	r.options.Routes = nil
 	rpc.Handle(mux, r.handleRouteRequest)
 	rpc.Handle(mux, r.handleReferralRequest)
@@ -102,7 +105,7 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
 	added := newRoute(proof)
 	added.confirmedAt, added.storedAt, added.usedAt = confirmedAt, r.env.Now(), r.env.Now()
 	r.table.insert(added)
-	r.finishSatisfiedSearches(config.Prefix)
+	r.finishSatisfiedSearches(config.Prefix, false)
 	return added
 }
 

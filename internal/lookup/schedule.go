@@ -52,10 +52,11 @@ func (r *Router) startWaitingSearches() {
 	}
 }
 
-// finishSatisfiedSearches ends the searches that a new route of prefix answers.
-func (r *Router) finishSatisfiedSearches(prefix keyspace.Prefix) {
+// finishSatisfiedSearches ends the searches that a new route of prefix answers. isFromWalk tells
+// that a walk has fetched it.
+func (r *Router) finishSatisfiedSearches(prefix keyspace.Prefix, isFromWalk bool) {
 	for _, s := range slices.Concat(r.waiting, r.running) {
-		if prefix.Contains(s.key) && r.findRoute(s.key) != s.baseline {
+		if prefix.Contains(s.key) && r.findRoute(s.key) != s.baseline && (isFromWalk || !s.needsWalk) {
 			s.finish()
 		}
 	}

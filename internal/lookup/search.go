@@ -37,6 +37,9 @@ type searchOptions struct {
 	isBackground bool
 	// walkWidth, if positive, makes the search start with a walk that asks so many peers in its last hop.
 	walkWidth int
+	// needsQuorumOrigin lets the walk start only at a bootstrap peer or in another group that has
+	// given a quorum. Any member can supply a proof of a retired group.
+	needsQuorumOrigin bool
 	// onSource, if set, receives the first peer that tells the walk that it is a member of the group.
 	onSource func(ring.Contact)
 	trace    tracer
@@ -51,6 +54,9 @@ type search struct {
 	onDone func(*route, error)
 	// baseline is the cached route that the search tries to improve on, or nil.
 	baseline *route
+	// needsWalk is set while a walk replaces baseline. Routes from other sources do not end it,
+	// because a former member can supply one retired configuration after another.
+	needsWalk bool
 
 	asked map[keyspace.Prefix]ring.Slots
 	// bootstrapOrder holds the indexes of the contacts not yet asked. The supervisor comes last,
@@ -83,6 +89,7 @@ func (r *Router) Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof
 
 func (r *Router) startSearch(key keyspace.Key, options searchOptions, onDone func(*route, error)) env.Cancel {
 	s := &search{Router: r, searchOptions: options, key: key, onDone: onDone, baseline: r.findRoute(key)}
+	s.needsWalk = s.baseline != nil && options.walkWidth > 0
 	s.cancelTimeout = r.env.After(searchTimeout, s.finish)
 	if s.baseline != nil && options.confirmationCount == 0 {
 		s.finish()

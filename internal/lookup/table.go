@@ -22,7 +22,7 @@ type route struct {
 	stats              []memberStats
 	// confirmedAt is when the route was last seen to be current, or zero.
 	confirmedAt time.Duration
-	// storedAt is when the route entered the cache.
+	// storedAt is when the route entered the cache, or its estimated origin if it is from an earlier run.
 	storedAt, usedAt time.Duration
 	// failedAt is when a call last failed a round, or zero if one has succeeded since.
 	failedAt time.Duration
@@ -60,10 +60,20 @@ func (r *route) isUnconfirmed(now time.Duration) bool {
 	return !r.isConfirmedSince(now - staleRouteAge)
 }
 
-// isExpired reports whether this run has held the route for staleRouteAge without a confirmation.
+// isExpired reports whether the route has been held for staleRouteAge without a confirmation.
 // Churn and terms have then replaced about half of its members, or more.
 func (r *route) isExpired(now time.Duration) bool {
-	return now-max(r.confirmedAt, r.storedAt) > staleRouteAge
+	return now-r.storedAt > staleRouteAge && r.isUnconfirmed(now)
+}
+
+// isRetiredBy reports whether other, a route of the same key, is beyond the successor of r. A
+// configuration is retired before its successor decides another one.
+func (r *route) isRetiredBy(other *route) bool { return other.config.Epoch > r.config.Epoch+1 }
+
+// backdate moves storedAt to the time of the route's candidate list. That trusts the local clock,
+// whose error costs only a needless or a late walk.
+func (r *route) backdate(wallTime time.Time) {
+	r.storedAt -= min(max(wallTime.Sub(time.UnixMilli(int64(r.config.ListNumber))), 0), 2*staleRouteAge)
 }
 
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.

@@ -43,9 +43,11 @@ func (c *call) reviewTarget() {
 	}
 	c.target.isAbandoned = c.target.includesHonestMember(declined)
 	// Faulty former members go on voting in an expired route, so their votes must not hold the call there.
-	isObsolete := c.round == 0 && c.target.isExpired(c.env.Now()) && !c.target.includesHonestMember(c.target.voted)
+	isUnsupported := !c.target.includesHonestMember(c.target.voted)
+	isExpired := c.round == 0 && c.target.isExpired(c.env.Now())
 	for _, t := range c.tallies {
 		isNewer := t.config.Compare(c.target.config.Ref) > 0
+		isObsolete := isUnsupported && (isExpired || c.target.isRetiredBy(t.route))
 		isBetter := isNewer && (isObsolete || t.voted.Count() >= c.target.voted.Count()) || c.target.isAbandoned && (isNewer || t.voted != 0)
 		if isBetter && !t.isAbandoned && !c.isDone {
 			c.setTarget(t)

@@ -70,7 +70,7 @@ func (s *search) startWalk() {
 		w.addGroup(closest, s.getHopWidth())
 	}
 	if confirmed := s.table.findBest(func(group *route) int {
-		if group.isUnconfirmed(now) {
+		if group.isUnconfirmed(now) || s.needsWalk && group.config.Prefix.Contains(s.key) || s.needsQuorumOrigin && group.succeededAt == 0 {
 			return -1
 		}
 		return s.countCommonBits(group)
@@ -144,7 +144,7 @@ func (l *peerList) takePeers(count int) []int {
 // fallBack ends the walk, and continues its search with proofs.
 func (w *walk) fallBack() {
 	if !w.hasFallenBack {
-		w.hasFallenBack = true
+		w.hasFallenBack, w.needsWalk = true, false
 		w.startFirstHop()
 	}
 }
@@ -241,6 +241,7 @@ func (w *walk) fetchRoute() {
 			if slot := found.config.FindSlot(source.ID); slot >= 0 {
 				found.stats[slot].hasForwarded = true
 			}
+			w.finishSatisfiedSearches(found.config.Prefix, true)
 		case !w.isDone && !w.hasFallenBack && w.sentCount == requestNumber:
 			w.takeNextStep()
 		}
