@@ -31,6 +31,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
 	}
 	local := *proposal
+	local.Vacant |= m.listStormLosses()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
 	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
 		m.invite(index)

@@ -66,7 +66,10 @@ func (d *detector) watch(config *ring.Config, slot int, maxSilence time.Duration
 	sinceCheck := now - peer.checkedAt
 	hasReturned := peer.suspect && lastReceived > peer.checkedAt && sinceCheck > d.timing.debounce
 	isSilent := now-max(lastReceived, peer.watchedSince) > maxSilence
-	if hasReturned || (isSilent || peer.suspect || isAccused) && sinceCheck >= d.timing.heartbeat {
+	if hasReturned && d.load.isOverloaded() {
+		// The answer to another probe would be late too.
+		d.setSuspect(peer, false)
+	} else if hasReturned || (isSilent || peer.suspect || isAccused) && sinceCheck >= d.timing.heartbeat {
 		d.probe(config.Contact(slot))
 	}
 }

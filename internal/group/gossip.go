@@ -86,6 +86,9 @@ func (g *Manager) listOtherMembers(configs []*ring.Config) iter.Seq2[*ring.Confi
 
 func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	m := g.findMembership(update.Tag)
+	if m != nil && m.fetchPromisedOrder(update) {
+		return
+	}
 	lackedProposal := m != nil && !m.hasFirstProposal()
 	g.applyUpdate(buildSenderContact(request), update)
 	// A proposal needs no collector. A member that cannot vote for it has missed what precedes it.

@@ -71,7 +71,7 @@ func (m *membership) isOpen() bool {
 
 // listRelatedViews returns the other configurations that the member waits for or acts on.
 func (m *membership) listRelatedViews() []*view {
-	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.yielded)
+	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.yielded, m.outdatedOrder)
 	return slices.Compact(slices.DeleteFunc(related, func(v *view) bool { return v == nil }))
 }
 

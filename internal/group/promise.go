@@ -11,9 +11,8 @@ import (
 // predecessor where it holds a slot, also one that it has not heard of before.
 func (g *Manager) applyOrder(successor *view) {
 	for _, m := range g.memberships {
-		// The operator repeats an order that the upper half has missed to the stalled lower half.
-		if m.yielded != nil && m.stalled && !successor.succeeds(m.view) && successor.succeeds(m.yielded.predecessors[0]) {
-			g.notifyOne(m.yielded.config, m.yielded.config.AllSlots(), successor)
+		if m.yielded != nil && !successor.succeeds(m.view) && successor.succeeds(m.yielded.predecessors[0]) {
+			m.applyUpperOrder(successor)
 		}
 	}
 	for _, predecessor := range successor.predecessors {
@@ -31,15 +30,31 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 }
 
+// applyUpperOrder handles, in a lower half, an order for the upper half that has yielded.
+func (m *membership) applyUpperOrder(successor *view) {
+	if successor.sharesPredecessor(m.yielded.predecessors[0]) {
+		m.outdatedOrder = successor
+	} else if m.stalled {
+		// The operator repeats an order that the upper half has missed to the stalled lower half.
+		m.notifyOne(m.yielded.config, m.yielded.config.AllSlots(), successor)
+	}
+}
+
+// sharesPredecessor reports whether v and other take over from a common configuration. Once one of
+// them is active, the other can never be proven.
+func (v *view) sharesPredecessor(other *view) bool {
+	return slices.ContainsFunc(v.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(other.config.Predecessors, hash) })
+}
+
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
 	// An order that arrives after the handoff that it was meant to replace could never be proven.
-	if m.isActive() && slices.ContainsFunc(m.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(successor.config.Predecessors, hash) }) {
+	if m.isActive() && successor.sharesPredecessor(m.view) {
 		return false
 	}
-	isLeftOut := func(v *view) bool { return v != nil && v.config.Origin != ring.OriginYield && !successor.succeeds(v) }
-	return !slices.ContainsFunc(m.successors, isLeftOut) && !isLeftOut(m.promised)
+	isLeftOut := func(v *view) bool { return v != nil && !successor.succeeds(v) }
+	return !slices.ContainsFunc(m.listViableSuccessors(), isLeftOut) && !isLeftOut(m.promised)
 }
 
 // promise gives this configuration up: the member no longer answers, votes or retires in it,

@@ -17,8 +17,8 @@ const (
 	// order. Up to maxRequestedPlans of them are kept because a majority has signed them.
 	maxRecoveryPlans  = 8
 	maxRequestedPlans = 6
-	// requestsPerTick is the number of order requests that a whole group sends per tick.
-	requestsPerTick = 8
+	// requesterCount is the expected number of members that ask for the order in one interval.
+	requesterCount = 8
 )
 
 // recovery is a member's state in replacing a group that has a majority but no quorum.
@@ -30,13 +30,16 @@ type recovery struct {
 	// member has promised to. They and recoveryPlans are durable.
 	ordered, promised *view
 	recoveryPlans     []*recoveryPlan
+	// outdatedOrder, in a lower half, is a recovery of the upper half that was ordered too late to be
+	// proven. The arbiter recovers both halves only with a plan that replaces it.
+	outdatedOrder *view
 
-	stalled bool
+	stalled, hasReportedStall bool
 	// stall is the member's signature on its current plan.
 	stall *ring.Statement
 	// request is the latest plan that a majority has signed.
-	request                                                   *ring.RecoveryRequest
-	quorumLostAt, orderedAt, requestBuiltAt, requestedOrderAt time.Duration
+	request                                                                   *ring.RecoveryRequest
+	quorumLostAt, orderedAt, requestBuiltAt, requestedOrderAt, fetchedOrderAt time.Duration
 }
 
 // recoveryPlan is a successor that the member has signed.
@@ -55,8 +58,10 @@ func (p *recoveryPlan) Code(c *wire.Codec) {
 // detectStall reports whether the group cannot complete its work. Colluders answer probes, so
 // an agreement or handoff that takes too long counts as well as missing members.
 func (m *membership) detectStall() bool {
-	now := m.env.Now()
-	if m.listVacantSlots().Count() <= m.config.FaultLimit() {
+	now, vacantCount := m.env.Now(), m.listVacantSlots().Count()
+	// With half of the slack gone, colluders may be part of every quorum, and reads are failing.
+	isDepleted := 2*vacantCount > m.config.FaultLimit()
+	if vacantCount <= m.config.FaultLimit() {
 		m.quorumLostAt = 0
 	} else if m.quorumLostAt == 0 {
 		m.quorumLostAt = now
@@ -71,11 +76,23 @@ func (m *membership) detectStall() bool {
 		return false
 	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
+	case len(m.successors) > 0 && isDepleted && m.lacksSources():
+		return hasLasted(max(m.frozenAt, m.createdAt), max(m.timing.tick, callTimeout))
 	case len(m.successors) > 0:
 		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall)
+	case isDepleted:
+		return hasLasted(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
 	default:
 		return hasLasted(m.dueSince, m.timing.stall)
 	}
+}
+
+// lacksSources reports whether the member, which holds the range, is not yet ready in its successor.
+// That takes a few round trips if a quorum serves as sources.
+func (m *membership) lacksSources() bool {
+	return m.caughtUp && slices.ContainsFunc(m.successors, func(v *view) bool {
+		return v.config.Origin == ring.OriginChange && v.member != nil && !v.member.ready
+	})
 }
 
 // reviewStall signs a recovery plan while the group is stalled, and takes a plan that a
@@ -86,11 +103,15 @@ func (m *membership) reviewStall() {
 		return
 	}
 	m.collectStallReports()
+	// A recovery of the upper half supersedes a merge that this half has decided.
+	if len(m.successors) > 0 && m.config.Absorbing && m.isDue(&m.siblingCheckedAt, m.timing.repair) {
+		m.router.Resolve(m.config.Prefix.Sibling().FirstKey(), true, func(*ring.Proof, error) {})
+	}
 	// A plan with a majority is left unchanged for a while, so that the arbiter sees only one.
 	if m.request == nil || m.env.Now()-m.requestBuiltAt > m.timing.stall || !m.coversKnownSuccessors(&m.request.Succession) {
 		m.signRecoveryPlan()
 	}
-	if m.request != nil && m.isDue(&m.requestedOrderAt, m.timing.tick/2) && m.env.Random().IntN(m.config.Size()) < requestsPerTick {
+	if m.request != nil && m.isDue(&m.requestedOrderAt, m.timing.tick/4) && m.env.Random().IntN(m.config.Size()) < requesterCount {
 		m.requestOrder(m.request)
 	}
 }
@@ -99,20 +120,33 @@ func (m *membership) reviewStall() {
 // after it: decided successors, the other half of a merge, and earlier recoveries.
 func (m *membership) listRecoveryPredecessors() []*view {
 	chain := []*view{m.view}
-	for _, v := range append(slices.Clone(m.successors), m.promised, m.ordered) {
-		if v != nil && v.config.Origin != ring.OriginYield {
+	for _, v := range append(m.listViableSuccessors(), m.promised, m.ordered) {
+		if v != nil {
 			chain = append(append(chain, v.predecessors...), v)
 		}
 	}
-	if m.yielded != nil {
+	if m.yielded != nil && m.isYieldCurrent(m.yielded) {
 		// The upper half is this group's arbiter and can no longer decide, so it is taken over too.
 		chain = append(chain, m.yielded.predecessors...)
+		if m.outdatedOrder != nil {
+			chain = append(chain, m.outdatedOrder)
+		}
 	}
 	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) })
 	slices.SortFunc(chain, func(a, b *view) int {
 		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
 	})
 	return slices.Compact(chain)
+}
+
+// listViableSuccessors returns the decided successors that may yet serve the range. A yield never
+// does. Nor does a merge that a recovery of the upper half has superseded: the member has left that
+// merge for good and has not retired for it, which is all that a promise there would say.
+func (m *membership) listViableSuccessors() []*view {
+	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
+		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.Absorbing && !m.retired && v.member == nil && m.isBelowFloor(v.config.Ref)
+		return v.config.Origin == ring.OriginYield || isSuperseded
+	})
 }
 
 func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
@@ -139,6 +173,13 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 			next.Prefix, next.Absorbing, next.Order = v.config.Prefix, v.config.Absorbing, v.config.Order
 			next.SplitEpochs = v.config.SplitEpochs
 		}
+	}
+	// Of a merge and a recovery of one half, the recovery must be the newer configuration.
+	for _, v := range m.successors {
+		next.Generation = max(next.Generation, v.config.Generation+1)
+	}
+	if m.sibling != nil && m.config.Prefix.IsUpperHalf() && m.isOrdered(ring.ResizeMerge) {
+		next.Generation = max(next.Generation, m.sibling.Generation+1)
 	}
 	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
 		widenToParent(next)
@@ -218,7 +259,8 @@ func (m *membership) collectStallReports() {
 			continue
 		}
 		if m.request == nil || m.request.Reports.Subject != claim.Subject {
-			m.requestBuiltAt, plan.isRequested = m.env.Now(), true
+			// The ticks become fast again, to fetch the order.
+			m.requestBuiltAt, m.busySince, plan.isRequested = m.env.Now(), m.env.Now(), true
 			m.save()
 		}
 		m.request = &ring.RecoveryRequest{Succession: plan.Succession, Stalled: m.proof, Reports: reports}
@@ -248,6 +290,22 @@ func (m *membership) requestOrder(request *ring.RecoveryRequest) {
 			}
 		})
 	})
+}
+
+// fetchPromisedOrder reports whether update is a promise to the member's own request, and then
+// asks the arbiter for the order. Asking the sender would make the first member that promises
+// upload the order to all others.
+func (m *membership) fetchPromisedOrder(update *message.Update) bool {
+	if m.request == nil || len(update.Statements) != 1 || update.Statements[0].Kind != ring.ClaimPromise || update.Statements[0].Subject != m.request.Config.Hash() {
+		return false
+	}
+	// Each signer causes one request at most.
+	signers := m.pool.present[ring.ClaimPromise]
+	m.applyStatements(m.view, update.Statements)
+	if m.pool.present[ring.ClaimPromise] != signers && m.isDue(&m.fetchedOrderAt, fastTick) {
+		m.requestOrder(m.request)
+	}
+	return true
 }
 
 // acceptOrder matches the arbiter's order with a plan that the member has signed.

@@ -75,7 +75,11 @@ func (m *membership) publishReport() {
 	// A report costs every member a datagram and a signature check. When suspicions flap because
 	// peers are overloaded, more reports would add to the load.
 	now := m.env.Now()
-	if wait := m.reportBucket.GetBacklog(now) - reportBurst*m.timing.tick; wait > 0 {
+	if m.stall != nil && !m.hasReportedStall {
+		// A recovery waits for this report, and the failures before it have used up the burst.
+		m.hasReportedStall, m.reportBucket, m.reportCount = true, 0, 0
+	}
+	if wait := max(m.reportBucket.GetBacklog(now)-reportBurst*m.timing.tick, m.getSweepBacklog()); wait > 0 {
 		m.scheduleTick(wait)
 		return
 	}

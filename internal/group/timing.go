@@ -28,6 +28,8 @@ type timing struct {
 	probe time.Duration
 	// overdue is the time within which a peer normally answers: 1.25 s.
 	overdue time.Duration
+	// sweep is the time from probing all members to holding the reports of the others: 7.5 s.
+	sweep time.Duration
 	// silence is the time without a datagram after which an anchor probes a member: 24 s.
 	silence time.Duration
 	// repair separates two anti-entropy sessions: 10 s.
@@ -47,12 +49,14 @@ type timing struct {
 }
 
 func newTiming(heartbeat time.Duration) timing {
+	probe, overdue := max(heartbeat/4, 2*time.Second), max(heartbeat/16, time.Second)
 	return timing{
 		heartbeat:   heartbeat,
 		tick:        heartbeat / 4,
 		debounce:    heartbeat / 40,
-		probe:       max(heartbeat/4, 2*time.Second),
-		overdue:     max(heartbeat/16, time.Second),
+		probe:       probe,
+		overdue:     overdue,
+		sweep:       probe + 2*overdue,
 		silence:     heartbeat * 6 / 5,
 		repair:      heartbeat / 2,
 		grace:       max(heartbeat/4, time.Second),

@@ -34,6 +34,10 @@ func (m *membership) watchMembers() {
 	for slot := range m.config.AllSlots().Without(m.slot).All() {
 		m.detector.watch(m.config, slot, maxSilence, accused.Has(slot))
 	}
+	// Without new samples the estimate of an overload would expire, and a sweep would find false suspects.
+	if m.load.isOverloaded() && m.isDue(&m.sampledMembersAt, m.timing.heartbeat) {
+		m.probeMembers(m.config.AllSlots().Without(m.slot)&^m.detector.listSuspects(m.config), sampleSize)
+	}
 }
 
 func (m *membership) listAccused() ring.Slots {
@@ -86,8 +90,10 @@ func (m *membership) searchForStorm() {
 	overdue := m.detector.listOverdue(m.config)
 	unsuspected := m.config.AllSlots().Without(m.slot) &^ m.detector.listSuspects(m.config)
 	switch {
-	case overdue.Count() >= stormSize && m.isDue(&m.sweptAt, m.timing.heartbeat):
+	// Agreement waits for a sweep, so at least half of the time must be free of sweeps.
+	case overdue.Count() >= stormSize && m.isDue(&m.sweptAt, max(m.timing.heartbeat, 2*m.timing.sweep)):
 		m.probeMembers(unsuspected, ring.MaxGroupSize)
+		m.scheduleTick(m.timing.overdue + m.timing.debounce/2)
 		if m.isDue(&m.alarmedAt, m.timing.heartbeat) {
 			m.sendToMembers([]*ring.Config{m.config}, &message.Alarm{Tag: m.tag, Overdue: overdue})
 		}
@@ -96,9 +102,29 @@ func (m *membership) searchForStorm() {
 	}
 }
 
+// listStormLosses returns the members that are overdue or suspects, if a sweep has found so many
+// that the group may lose its quorum. Their candidates are invited before the probes time out.
+// Without prompt answers from a majority, the cause is more likely a slow network.
+func (m *membership) listStormLosses() ring.Slots {
+	missing := m.detector.listOverdue(m.config) | m.detector.listSuspects(m.config)
+	isStorm := 2*missing.Count() > m.config.FaultLimit() && m.config.Size()-missing.Count() >= m.config.Majority()
+	if !isStorm || !m.isSweeping() || m.env.Now()-m.sweptAt <= m.timing.overdue || m.load.isOverloaded() {
+		return 0
+	}
+	return missing
+}
+
+// getSweepBacklog returns the time until the probes of the latest sweep have ended, or zero.
+func (m *membership) getSweepBacklog() time.Duration {
+	if m.sweptAt == 0 || m.detector.listOverdue(m.config) == 0 {
+		return 0
+	}
+	return max(0, m.sweptAt+m.timing.probe+m.timing.debounce-m.env.Now())
+}
+
 // isSweeping reports whether the results of probing all members may still be on their way.
 func (m *membership) isSweeping() bool {
-	return env.IsRecent(m.sweptAt, m.env.Now(), m.timing.probe+2*m.timing.overdue)
+	return env.IsRecent(m.sweptAt, m.env.Now(), m.timing.sweep)
 }
 
 // handleAlarm verifies the claim of another member with a few probes of its own.

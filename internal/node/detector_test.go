@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -61,4 +63,50 @@ func TestSimultaneousCrashesAreReplacedInOneEpoch(t *testing.T) {
 	crashPeers(slices.DeleteFunc(n.listMembers(config), func(peer *testPeer) bool { return config.FindSlot(peer.Transport.Self())%4 != 0 }))
 	// An anchor alone would not notice the last crash within this time.
 	require.Equal(t, config.Epoch+1, n.waitUntilHealthy(25 * time.Second)[0].Epoch)
+}
+
+func TestRepeatedAlarmsDoNotPostponeAgreementWithAShortHeartbeat(t *testing.T) {
+	n := startNetwork(t, 16, 13, 0, func(timing *ring.Timing) { timing.Heartbeat = 3 * time.Second })
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members := n.listMembers(config)
+	slow, alarm := members[:3], &message.Alarm{Tag: message.NewTag(config.Hash())}
+	for _, peer := range slow {
+		alarm.Overdue = alarm.Overdue.With(config.FindSlot(peer.key.ID()))
+	}
+	n.SetLink(func(from *virtual.Host, packet virtual.Packet) {
+		delay := virtual.DefaultDelay
+		if slices.ContainsFunc(slow, func(peer *testPeer) bool { return peer.host == from }) {
+			delay = 1200 * time.Millisecond
+		}
+		n.Deliver(delay, packet)
+	})
+	env.Repeat(slow[0].host, 50*time.Millisecond, func() {
+		for slot := range config.Members {
+			slow[0].Transport.Send(config.Contact(slot), alarm)
+		}
+	})
+	n.RunFor(10 * time.Second)
+	crashPeers(members[3:4])
+	require.Greater(t, n.waitUntilHealthy(time.Minute)[0].Epoch, config.Epoch)
+}
+
+func TestHandoffThatLacksASourceIsRecoveredBeforeTheStallTimeout(t *testing.T) {
+	n := startNetwork(t, 60, 13, 1)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	// The 9 survivors are a bare quorum, and one of them votes but is no source.
+	crashPeers(members[:4])
+	survivors := members[4:]
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		_, isDigest := m.(*message.FrozenDigest)
+		return isDigest && peer == survivors[0]
+	}
+	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+		_, isSummary := m.(*message.SummaryRequest)
+		return isSummary && to.ID == survivors[0].key.ID()
+	}
+	n.RunFor(40 * time.Second)
+	require.EqualValues(t, 1, survivors[1].Groups.Counters().Recoveries)
+	n.serveFor(time.Second)
 }

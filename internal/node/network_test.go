@@ -53,6 +53,7 @@ type testNetwork struct {
 type testPeer struct {
 	*node.Node
 	index int
+	key   *identity.Key
 	host  *virtual.Host
 	disk  *store.MemoryDisk
 }
@@ -113,8 +114,9 @@ func (n *testNetwork) startPeer(peer *testPeer) {
 	peer.disk.SetEnv(peer.host)
 	peerStore, err := store.Open(peer.disk)
 	require.NoError(n.t, err)
+	peer.key = node.LoadKey(peerStore, peer.host.Random())
 	peer.Node, err = node.New(node.Options{
-		Env: peer.host, Network: n.parameters, Key: node.LoadKey(peerStore, peer.host.Random()), Store: peerStore,
+		Env: peer.host, Network: n.parameters, Key: peer.key, Store: peerStore,
 		PublicAddress: peer.host.Address(),
 		WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, n, peer} },
 	})

@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -15,7 +18,9 @@ import (
 // hiddenYield withholds and collects the precommits for the yield of one upper half. It also
 // withholds the promises to its recovery, and the pulls that would fetch either.
 type hiddenYield struct {
-	upper      *ring.Proof
+	upper *ring.Proof
+	// previous is the predecessor of upper.
+	previous   *ring.Proof
 	config     *ring.Config
 	precommits map[int]*ring.Statement
 	isPromised bool
@@ -51,15 +56,19 @@ func (h *hiddenYield) isWithheld(m message.Message) bool {
 	return isPull && pull.Ref == h.upper.Config().Ref && (pull.NeedsLock || h.isPromised)
 }
 
+func buildCertificate(statements []*ring.Statement) *ring.Certificate {
+	slices.SortFunc(statements, func(a, b *ring.Statement) int { return cmp.Compare(a.Slot, b.Slot) })
+	certificate := &ring.Certificate{}
+	for _, statement := range statements {
+		certificate.Claim, certificate.Signers = statement.Claim, certificate.Signers.With(int(statement.Slot))
+		certificate.Signatures = append(certificate.Signatures, statement.Signature)
+	}
+	return certificate
+}
+
 // describeDecision returns the yield with the precommits of round 1.
 func (h *hiddenYield) describeDecision() *message.Description {
-	certificate := &ring.Certificate{}
-	for slot := range h.config.AllSlots().All() {
-		if vote := h.precommits[slot]; vote != nil {
-			certificate.Claim, certificate.Signers = vote.Claim, certificate.Signers.With(slot)
-			certificate.Signatures = append(certificate.Signatures, vote.Signature)
-		}
-	}
+	certificate := buildCertificate(slices.Collect(maps.Values(h.precommits)))
 	return &message.Description{
 		Succession: ring.Succession{Config: h.config, Predecessors: []*ring.Config{h.upper.Config()}},
 		Proof:      h.upper.Extend(ring.Step{Config: h.config, Certificate: certificate}),
@@ -69,11 +78,16 @@ func (h *hiddenYield) describeDecision() *message.Description {
 // hideYield runs until the range 01* votes to yield, and stops the supervisor. From then on it
 // withholds what hiddenYield does, and the messages that satisfy isAlsoWithheld.
 func (n *testNetwork) hideYield(isAlsoWithheld func(message.Message) bool) (hidden *hiddenYield) {
+	proofs := map[ring.Ref]*ring.Proof{}
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
+			proofs[proof.Config().Ref] = proof
 			vote, isUpper := findStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
 			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenYield(proof).config.Hash() {
+				previous := proof.Config().Ref
+				previous.Epoch--
 				hidden = newHiddenYield(proof)
+				hidden.previous = proofs[previous]
 				n.supervisorHost.Kill()
 			}
 		}
@@ -90,6 +104,14 @@ func (n *testNetwork) sendToRange(key keyspace.Key, m message.Message) {
 			n.client.Transport.Send(peer.Status().Contact, m)
 		}
 	}
+}
+
+// signAsMembers returns the statement of every member of config for claim.
+func (n *testNetwork) signAsMembers(config *ring.Config, claim ring.Claim) (statements []*ring.Statement) {
+	for _, peer := range n.listMembers(config) {
+		statements = append(statements, ring.SignStatement(peer.key, config.Hash(), config.FindSlot(peer.key.ID()), claim))
+	}
+	return statements
 }
 
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
@@ -122,6 +144,51 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 	n.RunFor(20 * time.Second)
 	n.sendToRange(hidden.config.Prefix.FirstKey(), hidden.describeDecision())
 	n.RunFor(10 * time.Second)
+	n.isWithheld = nil
+	n.RunFor(5 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
+	n := startNetwork(t, 14, 7, 2, shortenLists)
+	hidden := n.hideYield(func(message.Message) bool { return false })
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
+	n.RunFor(20 * time.Second)
+	// The members confirm the yield although they have promised, as colluders would.
+	upper, lowerKey := hidden.upper.Config(), hidden.config.Prefix.Sibling().FirstKey()
+	confirmations := n.signAsMembers(upper, ring.Claim{Kind: ring.ClaimYield, Subject: hidden.config.Hash()})
+	n.sendToRange(lowerKey, hidden.describeDecision())
+	n.RunFor(time.Second)
+	n.sendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
+	n.RunFor(10 * time.Second)
+	require.True(t, slices.ContainsFunc(n.peers, func(peer *testPeer) bool {
+		return slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool { return status.Config.Prefix == upper.Prefix.Parent() })
+	}), "the lower half has not decided the merge")
+	n.isWithheld = nil
+	n.RunFor(5 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestOutdatedOrderThatArrivesDuringTheYieldDoesNotFreezeTheUpperHalf(t *testing.T) {
+	n := startNetwork(t, 14, 7, 2, shortenLists)
+	hidden := n.hideYield(func(message.Message) bool { return false })
+	// The previous epoch requested this recovery during its handoff, and the request was delayed.
+	previous, upper, successor := hidden.previous.Config(), hidden.upper.Config(), *hidden.config
+	successor.Origin, successor.Generation, successor.Predecessors = ring.OriginRecovery, upper.Generation+1, []ring.Hash{previous.Hash(), upper.Hash()}
+	plan := ring.Succession{Config: &successor, Predecessors: []*ring.Config{previous, upper}}
+	reports := buildCertificate(n.signAsMembers(previous, ring.Claim{Kind: ring.ClaimStall, Subject: successor.Hash()}))
+	n.sendToRange(upper.Prefix.NextKey(), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: hidden.previous, Reports: reports}})
+	n.RunFor(5 * time.Second)
+	for _, peer := range n.peers {
+		for _, arbiter := range peer.Groups.Proofs() {
+			if config := arbiter.Config(); config.Order != nil {
+				ready := buildCertificate(n.signAsMembers(config, ring.Claim{Kind: ring.ClaimReady, Subject: config.Hash()}))
+				n.sendToRange(upper.Prefix.FirstKey(), &message.Description{Succession: plan, Order: &ring.OrderProof{Arbiter: arbiter, Ready: ready}})
+			}
+		}
+	}
+	n.RunFor(time.Second)
+	n.sendToRange(upper.Prefix.FirstKey(), hidden.describeDecision())
 	n.isWithheld = nil
 	n.RunFor(5 * time.Minute)
 	n.serveFor(time.Second)
