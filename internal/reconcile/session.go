@@ -21,6 +21,9 @@ const (
 	maxUrgentSize = 24 << 10
 	// maxUrgentCallCount limits the concurrent calls of a session that does not use bulk calls.
 	maxUrgentCallCount = 16
+	// sharedCallCount is divided among all such sessions. A merge has one for each source, and so has
+	// every other member, so more calls would only wait in their uplinks until they time out.
+	sharedCallCount = 128
 	// maxSlowCallCount limits them after a timeout.
 	maxSlowCallCount = 2
 	// maxBulkCallCount is one more than the transport runs per source, so the next call is ready.
@@ -127,7 +130,7 @@ func (p *session) getCallLimit() int {
 	if p.isBulk {
 		return maxBulkCallCount
 	}
-	return maxUrgentCallCount
+	return min(maxUrgentCallCount, max(1, sharedCallCount/len(p.sessions)))
 }
 
 // chooseBulk reports whether the next call, with a reply of replySize bytes, is a bulk call.
