@@ -19,14 +19,18 @@ const (
 	// repairTimeout how long it waits for its repair session.
 	digestTimeout = 600 * time.Millisecond
 	repairTimeout = 1500 * time.Millisecond
+	// maxRepairSessions limits the repair sessions of one merge.
+	maxRepairSessions = 6
 )
 
 // digestComparison is the part of a merge that uses pushed digests.
 type digestComparison struct {
 	cancelDigestTimer env.Cancel
-	// cancelRepair is set once the one repair session has started.
-	cancelRepair env.Cancel
-	isRepairing  bool
+	cancelRepair      env.Cancel
+	isRepairing       bool
+	// repairCount counts the repair sessions. isRepaired is set once the latest one fetched nothing.
+	repairCount int
+	isRepaired  bool
 }
 
 type digestKey struct {
@@ -70,24 +74,30 @@ func (j *merge) reviewDigests() {
 			}
 		}
 	}
+	mayRepair := j.requested == 0 && !j.isRepaired && j.repairCount < maxRepairSessions
 	switch {
 	case j.isRepairing:
-	case j.cancelRepair == nil && j.requested == 0 && largestEqualSet.Count() > max(j.Sources.FaultLimit(), 1):
+	case mayRepair && j.repairCount == 0 && largestEqualSet.Count() > max(j.Sources.FaultLimit(), 1):
 		j.repairFrom(slices.Collect(largestEqualSet.All()))
-	case differing.Count() > j.Sources.Size()-j.Threshold && (j.cancelRepair != nil || j.compared.Count() >= largestEqualSet.Count()):
+	case differing.Count() <= j.Sources.Size()-j.Threshold:
+	case mayRepair && len(holders) > maxCheapConfirmations:
+		j.repairFrom(slices.Collect(differing.All()))
+	case j.repairCount > 0 || j.compared.Count() >= largestEqualSet.Count():
 		j.requestSources(differing)
 	}
 }
 
-// repairFrom pulls from two of slots, which have pushed the same digest. That usually makes the
-// local digest equal to theirs, and saves a session with each.
+// repairFrom pulls from two of slots. If they have pushed the same digest, the local one usually
+// becomes equal to theirs, which saves a session with each. Otherwise most sources merge too and do
+// the same, so they converge, and a session with each has little left to compare.
 func (j *merge) repairFrom(slots []int) {
 	order := j.env.Random().Perm(len(slots))
 	session, supplier := j.describeSession(slots[order[0]]), j.Sources.Contact(slots[order[1]])
 	session.Supplier, session.MaxRecordCount, j.isRepairing = &supplier, MaxRepairCount, true
+	j.repairCount++
 	j.awaitDigests(repairTimeout)
-	j.cancelRepair = j.Pull(session, func(Result) {
-		j.isRepairing = false
+	j.cancelRepair = j.Pull(session, func(result Result) {
+		j.isRepairing, j.isRepaired = false, result.FetchedCount == 0
 		j.advance()
 	})
 }

@@ -87,6 +87,29 @@ func TestLaggingMemberNeedsOneSession(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(sources, func(p *peer) bool { return p.requestCount == 0 }), 2)
 }
 
+// Under overload each member misses other writes, so no two digests are equal.
+func TestSourcesConvergeBeforeEachIsCompared(t *testing.T) {
+	c, records := newCluster(t), signRecords(t, 330, 1, 0)
+	members, _ := c.addGroup(records[30:]...)
+	for _, r := range records[:30] {
+		for _, index := range c.Random().Perm(groupSize)[:56] {
+			members[index].putRecords(r)
+		}
+	}
+	doneCount := 0
+	for _, member := range members {
+		pushDigests(members, member)
+		member.Merge(describeTakeover(members), func() { doneCount++ })
+	}
+	require.True(t, c.RunUntil(time.Minute, func() bool { return doneCount == groupSize }))
+	requestCount := 0
+	for _, member := range members {
+		requireHolds(t, member, records...)
+		requestCount += member.requestCount
+	}
+	require.Less(t, requestCount/groupSize, 4*groupSize)
+}
+
 func TestLargeDifferenceNeedsMoreThanFaultLimitSources(t *testing.T) {
 	for aheadCount, expected := range map[int]string{faultLimit: "done", faultLimit + 1: "large difference"} {
 		c, outcomes := newCluster(t), []string{}
