@@ -17,6 +17,9 @@ const maxProofSize = 56 << 10
 // initialEpochCount is the number of epochs after genesis in which wrong addresses are common.
 const initialEpochCount = 4
 
+// maxResizeRound is the last agreement round in which a resize precedes a replacement.
+const maxResizeRound = 2
+
 // planning is the state from which a member decides that a new configuration is due.
 type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
@@ -79,8 +82,8 @@ func (m *membership) reviewPlan() {
 	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
 	timeout := m.timing.batch
 	switch {
-	case 2*proposal.Vacant.Count() > m.config.FaultLimit() && len(uncapped.chosen) > 0:
-		// Half of the slack is gone. The learners copy no faster for waiting, and more members may fail.
+	case m.hasManyVacancies(proposal) && len(uncapped.chosen) > 0:
+		// The learners copy no faster for waiting, and more members may fail.
 		areCopied, timeout = haveAnswered, m.timing.repair
 	case next.Size() > m.config.Size() && laggingCount > next.FaultLimit():
 		// Writes would pause until enough of the added members have finished their copy.
@@ -106,8 +109,14 @@ func (m *membership) isDeferringChanges(proposal *message.Proposal) bool {
 	if m.overloadedSince == 0 {
 		m.overloadedSince = m.env.Now()
 	}
-	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && 2*proposal.Vacant.Count() <= m.config.FaultLimit()
+	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && !m.hasManyVacancies(proposal)
 	return canWait && m.env.Now()-m.overloadedSince < 2*m.timing.batch
+}
+
+// hasManyVacancies reports whether a third of the slack is gone. Undetected crashes and silent
+// colluders may have taken another third.
+func (m *membership) hasManyVacancies(proposal *message.Proposal) bool {
+	return proposal.Vacant.Count() > (m.config.FaultLimit()+1)/3
 }
 
 // hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members
@@ -158,7 +167,13 @@ func (m *membership) hasKeptMembers() bool {
 // chooseTransition returns the transition that precedes member changes, if there is one.
 func (m *membership) chooseTransition() message.Transition {
 	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge}
-	if m.lacksCandidates || m.listVacantSlots().Count() <= m.config.Size()/8 {
+	// A resize fails its round while many members lack the order or the sibling's records.
+	// Replacements do not wait for them.
+	maxVacantCount := m.config.Size() / 8
+	if m.round > maxResizeRound {
+		maxVacantCount = 0
+	}
+	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
 		transitions = append(transitions, message.TransitionYield, message.TransitionAbsorb, message.TransitionSplit)
 	}
 	for _, transition := range transitions {
