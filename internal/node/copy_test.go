@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// The dropped calls never time out, so only the rate check of the copy can replace their sources.
+func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	members, isCopied := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
+	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+		_, isSummary := m.(*message.SummaryRequest)
+		return isSummary && slices.ContainsFunc(members[1:3], func(silent *testPeer) bool { return silent.Transport.Self() == to.ID })
+	}
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		status, isStatus := m.(*message.LearnerStatus)
+		isCopied = isCopied || isStatus && status.Copied
+		return false
+	}
+	members[0].Leave()
+	require.True(t, n.RunUntil(15*time.Second, func() bool { return isCopied }))
+}
