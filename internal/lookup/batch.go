@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/transport"
 )
 
 const (
@@ -22,10 +23,8 @@ const (
 	writeBackoffStep = 2
 	// writeBudgetCopies is the byte budget of a batch, in copies of its query.
 	writeBudgetCopies = 192
-	// minWriteLatency covers a member's fsync, and assumedUploadRate, in bytes per second, a
-	// forwarder's uplink.
-	minWriteLatency   = 30 * time.Millisecond
-	assumedUploadRate = 125_000
+	// minWriteLatency covers a member's fsync.
+	minWriteLatency = 30 * time.Millisecond
 	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
 	// the size of the query. The hedge of a full query costs as much as the query, and so would prolong
 	// the overload that delays it.
@@ -112,7 +111,7 @@ func (b *batch) acceptRoute(target *route) {
 // estimateLatency returns the time that a member needs for a query of size bytes, besides the round trip.
 func (b *batch) estimateLatency(size int) time.Duration {
 	factor := minLatencyFactor + (maxLatencyFactor-minLatencyFactor)*float64(size)/message.MaxBatchSize
-	return minWriteLatency + time.Duration(size*writeFanout)*time.Second/assumedUploadRate + time.Duration(factor*float64(b.writeLatency))
+	return minWriteLatency + time.Duration(size*writeFanout)*time.Second/transport.DefaultUploadLimit + time.Duration(factor*float64(b.writeLatency))
 }
 
 // dropEntry fails one record with err and writes the others in a new batch.

@@ -19,7 +19,7 @@ const (
 // choosePath decides whether the read asks the members of target itself or delegates that.
 func (r *read) choosePath(target *route) {
 	r.policy = readPolicy
-	size, isBurst := target.config.Size(), r.reads.getDemand() > burstThreshold
+	size, isBurst := target.config.Size(), r.countActiveReads() > burstThreshold
 	if target.anchors == 0 || !isBurst && r.delegation.early == nil && directShare*(size-target.reachable.Count()) <= size {
 		return
 	}
@@ -29,7 +29,7 @@ func (r *read) choosePath(target *route) {
 
 // updateBurstSize returns the highest number of reads in progress since there were only a few.
 func (c *Client) updateBurstSize() int {
-	demand := c.reads.getDemand()
+	demand := c.countActiveReads()
 	if demand <= burstThreshold {
 		c.burstSize = 1
 	}

@@ -48,6 +48,8 @@ type call struct {
 	onSource func(ring.Contact)
 	policy   policy
 	nonce    [8]byte
+	// shedLevel is random, so that all overloaded members drop the same calls.
+	shedLevel uint8
 	// digest is that of the queries. It is set when the first one is built.
 	digest ring.Hash
 
@@ -67,6 +69,8 @@ type call struct {
 	window, usefulCount int
 	// retryCount is what the call has taken from the retry budget.
 	retryCount int
+	// isCongested is set once the call has seen a sign of an overload, and isStalled once a read has backed off.
+	isCongested, isStalled bool
 	// isRoundStart makes the call ask members even if enough queries are outstanding.
 	isRoundStart bool
 
@@ -93,6 +97,7 @@ type memberState struct {
 // start runs the call once gate admits weight and a route is known.
 func (c *call) start(gate *semaphore, weight int) {
 	binary.LittleEndian.PutUint64(c.nonce[:], c.env.Random().Uint64())
+	c.shedLevel = c.nonce[0] % (message.MaxShedLevel + 1)
 	c.acquire(gate, weight, c.findRoute)
 }
 

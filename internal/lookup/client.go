@@ -53,6 +53,8 @@ type Client struct {
 	reads, writes semaphore
 	retryBudget   retryBudget
 	burstSize     int
+	// stalledReadCount is the number of reads that have had to back off, and so send little.
+	stalledReadCount int
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.

@@ -38,6 +38,9 @@ type delegation struct {
 	// probeCount is the number of probes in one attempt. It is zero once the phase is over.
 	probeCount, attemptCount int
 	probed, delegates        ring.Slots
+	// busyCount is the number of forwarders that were busy, and resumeAt the end of the backoff after the latest.
+	busyCount int
+	resumeAt  time.Duration
 	// responses are in order of arrival.
 	responses []response
 	// probesDueAt is when the latest probes are overdue.
@@ -87,6 +90,8 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 	d := &c.delegation
 	switch {
 	case !d.isActive():
+	case d.resumeAt > c.env.Now():
+		c.scheduleWake(d.resumeAt)
 	case d.current != nil && c.extendDueTime(d.current.dueAt) > c.env.Now():
 		c.scheduleWake(c.extendDueTime(d.current.dueAt))
 	case d.current != nil && d.current.isFinal && isLocating:
@@ -99,11 +104,11 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 // canDelegateAgain reports whether the limits on hedges allow another forwarder. The last one is
 // only for the case that the others delivered little, because otherwise the members are missing.
 func (c *call) canDelegateAgain() bool {
-	count, limit := c.delegation.delegates.Count(), maxDelegates
+	count, limit := c.delegation.delegates.Count()-c.delegation.busyCount, maxDelegates
 	if c.target.includesHonestMember(c.target.voted) {
 		limit--
 	}
-	return count == 0 || count < limit && c.window > 0 && (!c.isRetryCharged() || c.retryBudget.isAvailable(c.env.Now()))
+	return count == 0 || count < limit && c.window > 0 && (!c.isRetryCharged() || c.hasRetryBudget())
 }
 
 // findDelegate sends the query to a forwarder, or else waits for probes. It reports whether it can do either.
@@ -130,10 +135,10 @@ func (c *call) findDelegate() bool {
 		return true
 	}
 	anchors := c.rankForwarders(unused &^ d.probed)
-	if len(anchors) == 0 || d.attemptCount == maxProbeAttempts || c.window <= 0 {
+	if len(anchors) == 0 || d.busyCount == 0 && (d.attemptCount == maxProbeAttempts || c.window <= 0) {
 		return false
 	}
-	if !c.needsProbe(anchors[0]) {
+	if d.busyCount > 0 || !c.needsProbe(anchors[0]) {
 		return c.delegate(anchors[0], 1)
 	}
 	c.sendProbes(anchors[:min(len(anchors), max(d.probeCount, d.attemptCount+1))])
@@ -182,7 +187,7 @@ func (c *call) delegate(slot, equalCount int) bool {
 	if a.voteCount <= 0 {
 		return false
 	}
-	if d.current != nil {
+	if d.delegates.Count() > d.busyCount {
 		c.trace.emit(TraceTimeout, d.current.requested.config.Members[d.current.slot].ID, "%d votes so far", t.voted.Count())
 		if c.isRetryCharged() {
 			c.chargeRetries(a.voteCount)

@@ -28,8 +28,6 @@ const (
 	maxDirectCopies = 4
 	// reusePenalty makes a hedge prefer other members, and forwarders that have voted.
 	reusePenalty = 150 * time.Millisecond
-	// A call whose fastest reply takes longer than overloadRTT extends its timeouts.
-	overloadRTT = 300 * time.Millisecond
 	// declinePenalty applies to a member whose answer was of no use.
 	declinePenalty = time.Second
 )
@@ -44,7 +42,7 @@ type policy struct {
 	savesUpload bool
 	// fanout is the number of members for each forwarder.
 	fanout int
-	// maxBackoffStep limits the doublings of the delay between rounds.
+	// After maxBackoffStep doublings, the delay between rounds doubles only in every second round.
 	maxBackoffStep int
 	// latency is the time that a member needs besides the round trip.
 	latency time.Duration
@@ -54,16 +52,18 @@ type policy struct {
 // when the current one cannot succeed. isWaiting tells that another step may yet decide the call.
 func (c *call) askMissingMembers(isWaiting bool) {
 	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
+	isSilent := c.isMostlySilent()
+	c.isCongested = c.isCongested || isSilent && c.delegation.delegates == 0 && !c.policy.isBroadcast
 	pending, askable := c.classifyMembers(useful)
 	c.creditProgress(useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
-	if isShort && c.sentBytes > 0 && c.fastestReply == 0 {
+	if isShort && c.sentBytes > 0 && (c.fastestReply == 0 || c.isCongested && isSilent) {
 		// If nobody answers, the cause is not the choice of members.
 		c.window = min(c.window, probeCount)
 	}
 	if askable != 0 && c.window > 0 && (isShort || c.isRoundStart) && c.sentBytes < c.policy.byteBudget {
-		if c.isRetryCharged() && !c.retryBudget.isAvailable(c.env.Now()) {
-			c.scheduleWake(c.env.Now() + computeBackoff(c.env, c.round+1))
+		if c.isRetryCharged() && !c.hasRetryBudget() {
+			c.scheduleWake(c.startBackoff(c.round + 1))
 			return
 		}
 		c.dispatch(c.chooseMembers(askable))
@@ -74,7 +74,7 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
 		c.abort("byte budget exhausted")
 	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && (askable == 0 || c.window <= 0)):
-		c.nextRoundAt = c.env.Now() + computeBackoff(c.env, min(c.round, c.policy.maxBackoffStep))
+		c.nextRoundAt = c.startBackoff(min(c.round, max(c.policy.maxBackoffStep, c.round/2)))
 	case pending != 0:
 		c.scheduleWake(c.findDueTime(pending, spareCount))
 	}
@@ -94,15 +94,6 @@ func (c *call) resetWindow() {
 	if c.target.config.Quorum()-c.usefulCount <= probeCount {
 		c.window = windowStep
 	}
-}
-
-// extendDueTime postpones dueAt, unless it is zero, if even the fastest reply was late. That shows an
-// overload, which hedges would prolong, and faulty members cannot feign it.
-func (c *call) extendDueTime(dueAt time.Duration) time.Duration {
-	if dueAt == 0 || c.fastestReply < overloadRTT+c.policy.latency {
-		return dueAt
-	}
-	return dueAt + 2*c.fastestReply
 }
 
 // classifyMembers returns the members whose reply is not yet overdue, and those that may be asked.

@@ -31,7 +31,7 @@ type earlyReply struct {
 func (r *read) sendEarlyQuery(receiver ring.Contact) {
 	r.offer(r.cache.getRecord(r.key))
 	query := &message.Read{
-		QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize, Nonce: r.nonce},
+		QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize, Nonce: r.nonce, ShedLevel: r.shedLevel},
 		Key:         r.key, NeedsValue: true, Known: r.complete.version,
 	}
 	q := &earlyQuery{env: r.env, receiver: receiver.ID}

@@ -52,7 +52,11 @@ func (c *call) send(a assignment) *exchange {
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
 	timeout += stats.getBacklog()
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
-	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount)}
+	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: c.shedLevel}
+	if c.round == 0 && receiver.attemptCount > 0 && a.forward == 0 {
+		// The reply to the first query may only be queued.
+		header.ShedLevel = message.MaxShedLevel
+	}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
@@ -82,6 +86,10 @@ func (c *call) send(a assignment) *exchange {
 func (x *exchange) handleReply(reply message.Message, err error) {
 	if _, isHot := reply.(*message.KeyHot); isHot {
 		x.noteHotKey(x.slot)
+		return
+	}
+	if busy, isBusy := reply.(*message.Busy); isBusy {
+		x.handleBusy(busy)
 		return
 	}
 	if batch, isBatch := reply.(*message.BallotBatch); isBatch && len(batch.Sets) > 0 {

@@ -129,7 +129,7 @@ func (c *call) locateConfigurations() time.Duration {
 		!env.IsRecent(c.target.succeededAt, c.startedAt, recentSuccessAge)
 	// An expired route is only a hint, so a walk races with the first queries.
 	isExpired := c.target.isExpired(now)
-	if !l.hasRefreshed && (isExpired || isStarved || c.round > 2) && c.retryBudget.isAvailable(now) {
+	if !l.hasRefreshed && (isExpired || isStarved || c.round > 2) && c.hasRetryBudget() {
 		l.hasRefreshed = true
 		options := searchOptions{confirmationCount: refreshConfirmations, trace: c.trace}
 		if isUnconfirmed || isExpired {
@@ -157,7 +157,7 @@ func (c *call) rewalk() {
 	}
 	isSuspect := (c.target.voted != 0 || len(c.tallies) > 1) && !env.IsRecent(c.target.succeededAt, now, rewalkInterval) &&
 		!slices.ContainsFunc(c.tallies, func(t *tally) bool { return t.includesHonestMember(t.voted) })
-	if !isSuspect || l.rewalkAt != 0 && !c.retryBudget.isAvailable(now) {
+	if !isSuspect || l.rewalkAt != 0 && !c.hasRetryBudget() {
 		return
 	}
 	c.chargeRetries(maxRefreshRequests)

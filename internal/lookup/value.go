@@ -46,7 +46,7 @@ func (r *read) fetchValue() (dueAt time.Duration) {
 	isCommonHeld := common.Compare(r.complete.version) <= 0
 	for _, request := range r.valueRequests {
 		if isCommonHeld || request.version == common || request.version == (record.Version{}) {
-			dueAt = max(dueAt, request.dueAt)
+			dueAt = max(dueAt, r.extendDueTime(request.dueAt))
 		}
 	}
 	if dueAt > r.env.Now() {
@@ -54,7 +54,7 @@ func (r *read) fetchValue() (dueAt time.Duration) {
 	}
 	sources := r.rankValueSources(newer, common)
 	for _, slot := range sources[:min(len(sources), valueSourceCount)] {
-		dueAt = max(dueAt, r.requestValue(slot))
+		dueAt = max(dueAt, r.extendDueTime(r.requestValue(slot)))
 	}
 	return dueAt
 }

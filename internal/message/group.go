@@ -9,15 +9,15 @@ import (
 )
 
 func init() {
-	register[Update](64, "update", PriorityControl)
-	register[Pull](65, "pull", PriorityControl)
-	register[Describe](66, "describe", PriorityControl)
-	register[Description](67, "description", PriorityNormal)
-	register[ListRequest](68, "list_request", PriorityControl)
-	register[ListReply](69, "list_reply", PriorityNormal)
-	register[Invitation](70, "invitation", PriorityControl)
-	register[LearnerStatus](71, "learner_status", PriorityControl)
-	register[Departure](72, "departure", PriorityControl)
+	register[Update](64, "update", PriorityMembership)
+	register[Pull](65, "pull", PriorityMembership)
+	register[Describe](66, "describe", PriorityMembership)
+	register[Description](67, "description", PriorityMembership)
+	register[ListRequest](68, "list_request", PriorityMembership)
+	register[ListReply](69, "list_reply", PriorityMembership)
+	register[Invitation](70, "invitation", PriorityMembership)
+	register[LearnerStatus](71, "learner_status", PriorityMembership)
+	register[Departure](72, "departure", PriorityMembership)
 }
 
 // Limits of an Update.

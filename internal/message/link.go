@@ -9,18 +9,19 @@ import (
 )
 
 func init() {
-	register[Ping](1, "ping", PriorityControl)
-	register[Pong](2, "pong", PriorityControl)
-	register[Heartbeat](3, "heartbeat", PriorityControl)
-	register[Ack](4, "ack", PriorityControl)
-	register[DialRequest](5, "dial_request", PriorityNormal)
-	register[DialOrder](6, "dial_order", PriorityNormal)
-	register[DialReply](7, "dial_reply", PriorityNormal)
-	register[DialBack](8, "dial_back", PriorityNormal)
-	register[RelayRequest](9, "relay_request", PriorityControl)
-	register[RelayReply](10, "relay_reply", PriorityControl)
-	register[IntroductionRequest](11, "introduction_request", PriorityControl)
-	register[Introduction](12, "introduction", PriorityControl)
+	register[Ping](1, "ping", PriorityMembership)
+	register[Pong](2, "pong", PriorityMembership)
+	register[Heartbeat](3, "heartbeat", PriorityMembership)
+	register[Ack](4, "ack", PriorityMembership)
+	register[DialRequest](5, "dial_request", PriorityMembership)
+	register[DialOrder](6, "dial_order", PriorityMembership)
+	register[DialReply](7, "dial_reply", PriorityMembership)
+	register[DialBack](8, "dial_back", PriorityMembership)
+	register[RelayRequest](9, "relay_request", PriorityMembership)
+	register[RelayReply](10, "relay_reply", PriorityMembership)
+	register[IntroductionRequest](11, "introduction_request", PriorityMembership)
+	register[Introduction](12, "introduction", PriorityMembership)
+	register[Busy](13, "busy", PriorityControl)
 }
 
 // Ping is a request that the transport itself answers with Pong.
@@ -119,3 +120,12 @@ type Introduction struct {
 
 // Code implements wire.Value.
 func (m *Introduction) Code(c *wire.Codec) { m.Peer.Code(c) }
+
+// Busy tells the sender of a Query that its forwarder is overloaded.
+type Busy struct {
+	// IsQueued says that the votes will follow late. Otherwise none follows, not even the forwarder's.
+	IsQueued bool
+}
+
+// Code implements wire.Value.
+func (m *Busy) Code(c *wire.Codec) { c.Flags(&m.IsQueued) }

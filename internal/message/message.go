@@ -22,8 +22,10 @@ type Priority uint8
 
 // The priorities.
 const (
-	// PriorityControl is for agreement, failure detection and votes.
-	PriorityControl Priority = iota
+	// PriorityMembership is for failure detection, agreement, handoffs and registration.
+	PriorityMembership Priority = iota
+	// PriorityControl is for queries and votes.
+	PriorityControl
 	// PriorityNormal is for routes, values and writes.
 	PriorityNormal
 	// PriorityBulk is for state transfer. It has a reserved share and yields otherwise.

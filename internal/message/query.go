@@ -53,6 +53,9 @@ type Query interface {
 // AllOtherSlots in QueryHeader.Forward names all members but the receiver, whatever their number.
 const AllOtherSlots = ^ring.Slots(0)
 
+// MaxShedLevel is the highest QueryHeader.ShedLevel.
+const MaxShedLevel = 127
+
 // QueryHeader names the configuration and the path of a Query.
 type QueryHeader struct {
 	// Ref is the configuration in which the client asks for votes.
@@ -62,6 +65,9 @@ type QueryHeader struct {
 	// VoteCount, if positive, lets the receiver choose among Forward until it has that many equal
 	// votes, or a quorum with its own.
 	VoteCount uint8
+	// ShedLevel, up to MaxShedLevel, orders the queries under overload: members drop the highest
+	// levels first. A forwarded query omits it.
+	ShedLevel uint8
 	// Client is set by a forwarder to the sender of the original query, and is otherwise zero.
 	Client identity.ID
 	// Nonce is random for each operation. A direct query omits it, because the transport binds
@@ -87,6 +93,9 @@ func (h *QueryHeader) code(c *wire.Codec, first, second *bool) {
 	}
 	if forwarded {
 		h.Client.Code(c)
+	} else {
+		wire.Uint(c, &h.ShedLevel)
+		c.Require(h.ShedLevel <= MaxShedLevel, "shed level exceeds MaxShedLevel")
 	}
 	if forwards || forwarded {
 		c.Fixed(h.Nonce[:])

@@ -7,13 +7,13 @@ import (
 )
 
 func init() {
-	register[SummaryRequest](32, "summary_request", PriorityControl)
-	register[Summary](33, "summary", PriorityControl)
+	register[SummaryRequest](32, "summary_request", PriorityMembership)
+	register[Summary](33, "summary", PriorityMembership)
 	register[BulkSummary](34, "bulk_summary", PriorityBulk)
-	register[RecordBatchRequest](35, "record_batch_request", PriorityNormal)
-	register[RecordBatch](36, "record_batch", PriorityNormal)
+	register[RecordBatchRequest](35, "record_batch_request", PriorityMembership)
+	register[RecordBatch](36, "record_batch", PriorityMembership)
 	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
-	register[FrozenDigest](38, "frozen_digest", PriorityControl)
+	register[FrozenDigest](38, "frozen_digest", PriorityMembership)
 }
 
 const (

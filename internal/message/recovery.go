@@ -7,11 +7,11 @@ import (
 )
 
 func init() {
-	register[OrderRequest](80, "order_request", PriorityNormal)
-	register[OrderReply](81, "order_reply", PriorityNormal)
-	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityControl)
-	register[RecoveryStatus](83, "recovery_status", PriorityNormal)
-	register[Alarm](84, "alarm", PriorityControl)
+	register[OrderRequest](80, "order_request", PriorityMembership)
+	register[OrderReply](81, "order_reply", PriorityMembership)
+	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityMembership)
+	register[RecoveryStatus](83, "recovery_status", PriorityMembership)
+	register[Alarm](84, "alarm", PriorityMembership)
 }
 
 // Alarm tells the other members of a configuration, one-way, that many may have failed at once.

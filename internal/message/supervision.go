@@ -17,15 +17,15 @@ const (
 )
 
 func init() {
-	register[Announcement](48, "announcement", PriorityNormal)
-	register[Assignment](49, "assignment", PriorityNormal)
-	register[PuzzleRequest](50, "puzzle_request", PriorityControl)
-	register[PuzzleReply](51, "puzzle_reply", PriorityControl)
-	register[Registration](52, "registration", PriorityControl)
-	register[RegistrationReply](53, "registration_reply", PriorityControl)
-	register[Deregistration](54, "deregistration", PriorityControl)
-	register[Challenge](55, "challenge", PriorityControl)
-	register[ChallengeReply](56, "challenge_reply", PriorityControl)
+	register[Announcement](48, "announcement", PriorityMembership)
+	register[Assignment](49, "assignment", PriorityMembership)
+	register[PuzzleRequest](50, "puzzle_request", PriorityMembership)
+	register[PuzzleReply](51, "puzzle_reply", PriorityMembership)
+	register[Registration](52, "registration", PriorityMembership)
+	register[RegistrationReply](53, "registration_reply", PriorityMembership)
+	register[Deregistration](54, "deregistration", PriorityMembership)
+	register[Challenge](55, "challenge", PriorityMembership)
+	register[ChallengeReply](56, "challenge_reply", PriorityMembership)
 }
 
 // Announcement tells the supervisor about a member's current configuration. The reply is an

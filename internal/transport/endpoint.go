@@ -155,8 +155,5 @@ func (t *Endpoint) newTransfer(kind frameKind, exchange exchangeID, m message.Me
 		t.env.Logger().Error("message exceeds the size limit", "type", messageType.Name, "size", len(payload))
 		return nil, fmt.Errorf("%w: %s has %d bytes", ErrTooLarge, messageType.Name, len(payload))
 	}
-	return &transfer{
-		kind: kind, exchange: exchange, payload: payload,
-		class: class{messageType.Name, messageType.Priority},
-	}, nil
+	return &transfer{kind: kind, exchange: exchange, payload: payload, class: getClass(m)}, nil
 }

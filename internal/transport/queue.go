@@ -7,7 +7,7 @@ import (
 )
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
-var priorityWeights = [...]int{message.PriorityControl: 60, message.PriorityNormal: 25, message.PriorityBulk: 15}
+var priorityWeights = [...]int{message.PriorityMembership: 25, message.PriorityControl: 35, message.PriorityNormal: 15, message.PriorityBulk: 25}
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
 // classes of a priority share its weight equally, so a burst of one message type delays no other.
@@ -27,18 +27,28 @@ type queue struct {
 	virtualTime int64
 }
 
-// isFull reports whether the priority of c holds maxByteCount, and c at least its share of that.
-func (f *fairQueue) isFull(c class, maxByteCount int) bool {
-	if f.byteCounts[c.priority] < maxByteCount {
-		return false
+// countBytesAhead returns the bytes that leave until the queue of c is empty, if no others arrive.
+func (f *fairQueue) countBytesAhead(c class) (byteCount int) {
+	own := f.byClass[c]
+	if own == nil || own.byteCount == 0 {
+		return 0
 	}
-	q := f.byClass[c]
-	return q != nil && q.byteCount*f.busyCounts[c.priority] >= maxByteCount
+	duration := f.computeCost(c.priority, own.byteCount)
+	for _, q := range f.busy {
+		priority := q.packets[0].priority
+		byteCount += min(q.byteCount, int(duration*int64(priorityWeights[priority])/int64(100*f.busyCounts[priority])))
+	}
+	return byteCount
+}
+
+// computeCost returns the virtual time that byteCount bytes of a busy queue take.
+func (f *fairQueue) computeCost(priority message.Priority, byteCount int) int64 {
+	return 100 * int64(byteCount) * int64(f.busyCounts[priority]) / int64(priorityWeights[priority])
 }
 
 // countInteractiveBytes returns the queued bytes that are not bulk traffic.
 func (f *fairQueue) countInteractiveBytes() int {
-	return f.byteCounts[message.PriorityControl] + f.byteCounts[message.PriorityNormal]
+	return f.byteCounts[message.PriorityMembership] + f.byteCounts[message.PriorityControl] + f.byteCounts[message.PriorityNormal]
 }
 
 func (f *fairQueue) addPacket(p packet) {
@@ -72,7 +82,7 @@ func (f *fairQueue) removePacket(skipBulk bool) packet {
 	q.packets = q.packets[1:]
 	f.countBytes(q, &p, -p.getSize())
 	f.virtualTime = max(f.virtualTime, q.virtualTime)
-	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / priorityWeights[p.priority])
+	q.virtualTime += f.computeCost(p.priority, p.getSize())
 	if len(q.packets) == 0 {
 		q.packets, f.busy = nil, slices.Delete(f.busy, index, index+1)
 		f.busyCounts[p.priority]--

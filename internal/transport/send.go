@@ -11,12 +11,17 @@ type class struct {
 	priority message.Priority
 }
 
+func getClass(m message.Message) class {
+	messageType := message.GetType(m)
+	return class{messageType.Name, messageType.Priority}
+}
+
 // The classes of the transport's own datagrams.
 var (
-	classRepair     = class{"repair", message.PriorityControl}
-	classValidation = class{"validation", message.PriorityControl}
+	classRepair     = class{"repair", message.PriorityMembership}
+	classValidation = class{"validation", message.PriorityMembership}
 	classDiscovery  = class{"discovery", message.PriorityNormal}
-	classRelay      = class{"relay", message.PriorityNormal}
+	classRelay      = class{"relay", message.PriorityMembership}
 )
 
 const paddingClassName = "padding"

@@ -58,9 +58,6 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		t.stats.Drops[dropMalformed]++
 		return
 	}
-	if t.shedLateRequest(m) {
-		return
-	}
 	peer, via, exchange := in.peer, in.via, in.exchange
 	request := &rpc.Request{From: peer.id, Message: m, Reply: discardReply}
 	if via.relay == nil {
@@ -69,7 +66,9 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 	if in.kind == kindRequest {
 		request.Reply = func(reply message.Message) { t.sendReply(peer, via, exchange, reply) }
 	}
-	t.runHandler(request)
+	if !t.shedRequest(request) {
+		t.runHandler(request)
+	}
 }
 
 // deliverLocally passes a message from the local peer to the handler, after the current callback.
@@ -95,8 +94,8 @@ func (t *Endpoint) runHandler(request *rpc.Request) {
 	}
 }
 
-// sendReply sends m, and keeps it for repair if it is fragmented. A reply of one datagram is
-// not kept: a repeated request runs the handler again.
+// sendReply sends m. It keeps a fragmented reply for repair, and a queued membership reply so that
+// a repeated request queues no second copy. Otherwise a repeated request runs the handler again.
 func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m message.Message) {
 	reply, err := t.newTransfer(kindReply, exchange, m)
 	if err != nil {
@@ -106,7 +105,10 @@ func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m messag
 	if peer = t.links.retain(peer); via.relay != nil {
 		via.relay = t.links.retain(via.relay)
 	}
-	if t.sendTransfer(peer, via, reply, allFragments) && countFragments(len(reply.payload), via) > 1 {
+	if !t.sendTransfer(peer, via, reply, allFragments) {
+		return
+	}
+	if countFragments(len(reply.payload), via) > 1 || reply.priority == message.PriorityMembership && reply.queuedCount > 0 {
 		key := exchangeKey{peer.id, exchange}
 		replies, _ := t.sentReplies.get(key)
 		t.keepReplies(key, append(slices.Delete(replies, 0, max(0, len(replies)+1-maxStreamReplies)), reply))

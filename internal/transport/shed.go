@@ -4,17 +4,42 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
 )
 
 // A process that falls behind its socket drops the work that its senders have already hedged or
 // repeated. Doing it late would only keep the processor busy; see journal/hot-keys.md.
 const (
-	// maxFanoutDelay applies to a request that causes further messages: a read to forward, or the
+	// maxFanoutDelay applies to a request that causes further messages: a read to aggregate, or the
 	// start of a registration.
 	maxFanoutDelay = 400 * time.Millisecond
-	// maxQueryDelay applies to other reads, route requests and datagrams to relay.
+	// maxQueryDelay applies to forwarded reads, route requests and datagrams to relay.
 	maxQueryDelay = time.Second
 )
+
+// delayLimit is the delay above which a client's query is shed: lowest at message.MaxShedLevel, and
+// highest at level 0. Members with similar queues thus shed the same calls, and the others keep
+// their quorums; see journal/overload.md.
+type delayLimit struct{ lowest, highest time.Duration }
+
+var (
+	// receiveLimit applies to the time that a read has waited for the processor.
+	receiveLimit = delayLimit{150 * time.Millisecond, 450 * time.Millisecond}
+	// replyLimit applies to the upload queues of votes and values.
+	replyLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
+	// The limits for the upload queues of forwarded queries are below the client's hedge timeouts.
+	readForwardLimit  = delayLimit{30 * time.Millisecond, 90 * time.Millisecond}
+	writeForwardLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
+
+	classRead         = getClass(&message.Read{})
+	classWrite        = getClass(&message.Write{})
+	classBallot       = getClass(&message.Ballot{})
+	classRecordBallot = getClass(&message.RecordBallot{})
+)
+
+func (l delayLimit) isExceeded(delay time.Duration, shedLevel uint8) bool {
+	return delay > l.highest-(l.highest-l.lowest)*time.Duration(shedLevel)/message.MaxShedLevel
+}
 
 // shedIfLate reports whether the current datagram has waited longer than limit, and counts the drop.
 func (t *Endpoint) shedIfLate(limit time.Duration) bool {
@@ -25,15 +50,40 @@ func (t *Endpoint) shedIfLate(limit time.Duration) bool {
 	return true
 }
 
-// shedLateRequest reports whether to drop m. Writes and membership messages are never dropped.
-func (t *Endpoint) shedLateRequest(m message.Message) bool {
-	switch m := m.(type) {
+// shedRequest reports whether to drop request. Membership messages are never dropped.
+func (t *Endpoint) shedRequest(request *rpc.Request) bool {
+	switch m := request.Message.(type) {
 	case *message.Read:
-		return m.Forward != 0 && t.shedIfLate(maxFanoutDelay) || t.shedIfLate(maxQueryDelay)
+		if m.IsForwarded() {
+			// The forwarder has admitted the read, and has done most of its work.
+			return t.shedIfLate(maxQueryDelay)
+		}
+		return t.isOverloadedFor(m) && t.shedQuery(request, m)
+	case *message.Write:
+		return m.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite), m.ShedLevel) && t.shedQuery(request, m)
 	case *message.AttestRequest, *message.PuzzleRequest:
 		return t.shedIfLate(maxFanoutDelay)
 	case *message.RouteRequest, *message.ReferralRequest, *message.SignRequest:
 		return t.shedIfLate(maxQueryDelay)
 	}
 	return false
+}
+
+// isOverloadedFor reports whether a resource that read needs exceeds the limit for its level.
+func (t *Endpoint) isOverloadedFor(read *message.Read) bool {
+	isQueueLong := func(c class, limit delayLimit) bool {
+		return limit.isExceeded(t.uplink.estimateDelay(c), read.ShedLevel)
+	}
+	return receiveLimit.isExceeded(t.env.GetReceiveDelay(), read.ShedLevel) || isQueueLong(classBallot, replyLimit) ||
+		read.NeedsValue && isQueueLong(classRecordBallot, replyLimit) || read.Forward != 0 && isQueueLong(classRead, readForwardLimit)
+}
+
+// shedQuery counts the drop of query and returns true. Only a query to forward gets a reply,
+// because for any other that would cost as much as the vote.
+func (t *Endpoint) shedQuery(request *rpc.Request, query message.Query) bool {
+	t.stats.Drops[dropOverload]++
+	if query.Header().Forward != 0 {
+		request.Reply(&message.Busy{})
+	}
+	return true
 }

@@ -6,21 +6,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 )
 
 func TestLateReadsAreShedBeforeOtherRequests(t *testing.T) {
-	forwarding := &message.Read{QueryHeader: message.QueryHeader{Forward: 1}}
+	forwarded := &message.Read{QueryHeader: message.QueryHeader{Client: identity.ID{1}}}
+	shedFirst := &message.Read{QueryHeader: message.QueryHeader{ShedLevel: message.MaxShedLevel}}
 	for _, test := range []struct {
 		request      message.Message
 		receiveDelay time.Duration
 		expected     error
 	}{
-		{forwarding, maxFanoutDelay, nil},
-		{forwarding, maxQueryDelay, rpc.ErrTimeout},
-		{&message.Read{}, maxQueryDelay, nil},
-		{&message.Read{}, 2 * maxQueryDelay, rpc.ErrTimeout},
+		{shedFirst, receiveLimit.lowest, nil},
+		{shedFirst, receiveLimit.highest, rpc.ErrTimeout},
+		{&message.Read{}, receiveLimit.highest, nil},
+		{&message.Read{}, maxQueryDelay, rpc.ErrTimeout},
+		{forwarded, maxQueryDelay, nil},
+		{forwarded, 2 * maxQueryDelay, rpc.ErrTimeout},
 		{&message.RouteRequest{}, 2 * maxQueryDelay, rpc.ErrTimeout},
 		{&message.Ping{}, time.Minute, nil},
 	} {
@@ -30,4 +34,12 @@ func TestLateReadsAreShedBeforeOtherRequests(t *testing.T) {
 		result := n.runCall(client, server.getContact(), test.request, rpc.CallOptions{})
 		require.Equal(t, test.expected, result.err, "%T after %v", test.request, test.receiveDelay)
 	}
+}
+
+func TestLateReadToForwardIsAnsweredWithBusy(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	server.host.SetReceiveDelay(maxQueryDelay)
+	result := n.runCall(client, server.getContact(), &message.Read{QueryHeader: message.QueryHeader{Forward: 1}}, rpc.CallOptions{})
+	require.Equal(t, &message.Busy{}, result.reply)
 }

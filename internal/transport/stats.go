@@ -25,6 +25,7 @@ const (
 	dropUnknownLink = "unknown_link"
 	dropLateReply   = "late_reply"
 	dropLateRequest = "late_request"
+	dropOverload    = "overload"
 	dropRateLimit   = "rate_limit"
 	dropQueueFull   = "queue_full"
 	dropNoPath      = "no_path"

@@ -14,7 +14,8 @@ const (
 	minBurstBytes = 24 << 10
 	// burstDuration sets the burst at upload limits above minBurstBytes / burstDuration.
 	burstDuration = 100 * time.Millisecond
-	// maxQueueDelay sets the length at which a priority sheds the new messages of its longest queues.
+	// maxQueueDelay is the wait at which a class sheds new messages. A reply that waits much longer
+	// arrives after the timeout of its call.
 	maxQueueDelay = time.Second
 	// maxLinkQueueBytes is the backlog for one peer at which its non-control messages are shed.
 	maxLinkQueueBytes = 64 << 10
@@ -72,12 +73,17 @@ func (u *uplink) setRate(bytesPerSecond int) {
 // admit reports whether a new message for hop, which may be nil, can be queued. A message is
 // queued whole or not at all.
 func (u *uplink) admit(c class, hop *link) bool {
-	isLinkFull := hop != nil && c.priority != message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
-	if isLinkFull || u.queued.isFull(c, int(u.rate*maxQueueDelay.Seconds())) {
+	isLinkFull := hop != nil && c.priority > message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
+	if isLinkFull || u.estimateDelay(c) >= maxQueueDelay {
 		u.stats.Drops[dropQueueFull]++
 		return false
 	}
 	return true
+}
+
+// estimateDelay returns the least time that a new message of c waits.
+func (u *uplink) estimateDelay(c class) time.Duration {
+	return u.getDuration(float64(u.queued.countBytesAhead(c)))
 }
 
 // GetQueueDelay implements rpc.Transport.

@@ -14,7 +14,7 @@ import (
 func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities ...message.Priority) {
 	for range duration / time.Millisecond {
 		for _, priority := range priorities {
-			c := class{[]string{"control", "normal", "bulk"}[priority], priority}
+			c := class{[]string{"membership", "control", "normal", "bulk"}[priority], priority}
 			p.uplink.sendIfAdmitted(packet{class: c, address: p.host.Address(), datagram: make([]byte, 1000-ipv4Overhead)})
 		}
 		n.RunFor(time.Millisecond)
@@ -24,17 +24,30 @@ func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities .
 func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	p := n.addPeer(0)
-	offerLoad(n, p, 10*time.Second, message.PriorityControl, message.PriorityNormal, message.PriorityBulk)
+	offerLoad(n, p, 10*time.Second, message.PriorityMembership, message.PriorityControl, message.PriorityNormal, message.PriorityBulk)
 	stats := p.Stats()
 	total := float64(stats.TotalSent().Bytes)
 
 	assert.InDelta(t, 10*DefaultUploadLimit+minBurstBytes, total, 3000)
-	assert.InDelta(t, 0.60, float64(stats.Sent["control"].Bytes)/total, 0.02)
-	assert.InDelta(t, 0.15, float64(stats.Sent["bulk"].Bytes)/total, 0.02)
-	assert.Positive(t, stats.Drops[dropQueueFull])
-	for _, byteCount := range p.uplink.queued.byteCounts {
-		assert.LessOrEqual(t, byteCount, DefaultUploadLimit+1000)
+	for name, expectedShare := range map[string]float64{"membership": 0.25, "control": 0.35, "normal": 0.15, "bulk": 0.25} {
+		assert.InDelta(t, expectedShare, float64(stats.Sent[name].Bytes)/total, 0.02, name)
 	}
+	assert.Positive(t, stats.Drops[dropQueueFull])
+	for c := range p.uplink.queued.byClass {
+		assert.InDelta(t, maxQueueDelay, p.uplink.estimateDelay(c), float64(100*time.Millisecond), c.name)
+	}
+}
+
+func TestQueuedMembershipReplyIsSentOnce(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	for range 140 {
+		server.uplink.send(packet{class: getClass(&message.Pong{}), address: server.host.Address(), datagram: make([]byte, 1000)})
+	}
+	assert.NoError(t, n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
+	n.RunFor(time.Second)
+	assert.Greater(t, client.Stats().Sent["ping"].Datagrams, uint64(1))
+	assert.Equal(t, uint64(141), server.Stats().Sent["pong"].Datagrams)
 }
 
 func TestQuorumReadIsNotDelayedByBulkTraffic(t *testing.T) {

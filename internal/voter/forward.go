@@ -93,10 +93,12 @@ func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.
 			header.Forward = header.Forward.Without(slot)
 		}
 	}
-	isCongested := header.VoteCount > 0 && v.transport.GetQueueDelay() > maxSelectionQueueDelay
-	if c.config == nil || isCongested || header.Forward&^c.config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), header.Forward.Count()*c.size) {
+	if c.config == nil || header.Forward&^c.config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), header.Forward.Count()*c.size) {
 		request.Reply(&message.BallotBatch{})
 		return
+	}
+	if v.transport.GetQueueDelay() > 0 {
+		request.Reply(&message.Busy{IsQueued: true})
 	}
 	c.ballots = make([]*message.Ballot, c.config.Size())
 	if header.VoteCount > 0 {

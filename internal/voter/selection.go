@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// A forwarder whose upload queue exceeds maxSelectionQueueDelay refuses a selection, because
-	// another anchor is then faster.
-	maxSelectionQueueDelay = 100 * time.Millisecond
 	// spareCount is the number of members that a selection keeps outstanding beyond its need.
 	spareCount = 4
 	// A member whose round-trip time is unknown ranks as rpc.AssumedRTT, is overdue after

@@ -162,7 +162,9 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f := newFixture(t)
 	isRefused := func(forward ring.Slots) bool {
-		return len(*f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})) == 2
+		replies := *f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})
+		_, isBatch := replies[len(replies)-1].(*message.BallotBatch)
+		return isBatch
 	}
 	others := f.membership.Config.AllSlots().Without(0)
 	acceptedCount := 0
