@@ -16,6 +16,7 @@ type scaleCommand struct {
 	Duration    time.Duration `default:"15m" help:"Their measured time."`
 	Logins      int           `default:"30" help:"New peers that read load.login_lookups keys at once."`
 	ColdClients int           `default:"500" help:"New clients that read one key, with and without saved routes."`
+	Membership  bool          `help:"Measure the state and upload of one group of complete nodes, instead of lookups."`
 	Seed        *uint64       `placeholder:"S" help:"Random seed, instead of the scenario's."`
 }
 
@@ -26,6 +27,13 @@ func (c *scaleCommand) Run(ctx context.Context) error {
 	}
 	options := scale.Options{
 		Groups: c.Groups, Clients: c.Clients, Warmup: c.Warmup, Duration: c.Duration, Logins: c.Logins, ColdClients: c.ColdClients,
+	}
+	if c.Membership {
+		result, err := scale.MeasureGroup(ctx, loaded, options)
+		if err != nil {
+			return err
+		}
+		return printJSON(result)
 	}
 	if !c.Uniform {
 		options.ZipfExponent = loaded.Load.ZipfExponent

@@ -10,14 +10,17 @@ import (
 	"pollen.example/pollen/internal/testnet/world"
 )
 
-type simulateCommand struct{ scenarioArguments }
+type simulateCommand struct {
+	scenarioArguments
+	Parallel bool `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
+}
 
 func (c *simulateCommand) Run(ctx context.Context) error {
 	loaded, err := c.loadScenario()
 	if err != nil {
 		return err
 	}
-	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel})
+	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel})
 	err = runScenario(ctx, loaded, backend, world.Options{Directory: c.Directory})
 	findings := backend.Findings()
 	if findings.BrokenAssumption != "" {

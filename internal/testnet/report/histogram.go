@@ -77,3 +77,28 @@ func AddCounts[Map ~map[Key]Count, Key comparable, Count int | uint64](target, s
 	}
 	return target
 }
+
+// Samples holds a Histogram for each of several quantities.
+type Samples map[string]Histogram
+
+// Add adds one sample of each quantity in values.
+func (s *Samples) Add(values map[string]float64) {
+	if *s == nil {
+		*s = Samples{}
+	}
+	for name, value := range values {
+		if (*s)[name] == nil {
+			(*s)[name] = Histogram{}
+		}
+		(*s)[name].Add(value)
+	}
+}
+
+// Summarize returns the quantiles of each quantity.
+func (s Samples) Summarize() map[string]Quantiles {
+	summary := map[string]Quantiles{}
+	for name, samples := range s {
+		summary[name] = samples.Quantiles()
+	}
+	return summary
+}

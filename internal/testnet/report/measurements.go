@@ -44,6 +44,8 @@ type Counters struct {
 	PeakStoredBytes uint64
 	AuditedKeys     int
 	Supervisor      []Usage
+	// State describes simulated peers with one slot. Only one machine simulates, so it is never merged.
+	State           Samples
 	ProcessFailures []string
 	Notes           []string
 	// PausedSeconds is the time for which each paused machine did not run.
@@ -139,7 +141,7 @@ type Setup struct {
 // Produced describes the initial honest peers and the preloaded records.
 type Produced struct {
 	// Samples is the mergeable form of Quantiles.
-	Samples   map[string]Histogram `json:"-"`
+	Samples   Samples              `json:"-"`
 	Quantiles map[string]Quantiles `json:"quantiles"`
 	NAT       map[string]int       `json:"nat"`
 	Regions   map[string]int       `json:"regions"`
@@ -156,11 +158,7 @@ func (p *Produced) merge(other *Produced) {
 }
 
 func (p *Produced) summarize() Produced {
-	summary := Produced{Quantiles: map[string]Quantiles{}, NAT: p.NAT, Regions: p.Regions}
-	for name, samples := range p.Samples {
-		summary.Quantiles[name] = samples.Quantiles()
-	}
-	return summary
+	return Produced{Quantiles: p.Samples.Summarize(), NAT: p.NAT, Regions: p.Regions}
 }
 
 // Population counts the changes to the set of peers.

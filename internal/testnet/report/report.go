@@ -60,13 +60,15 @@ type Report struct {
 	Population      Population         `json:"population"`
 	Supervisor      *Load              `json:"supervisor,omitempty"`
 	// Machines and Processes are nil if the backend does not measure memory and CPU time.
-	Machines        *Machines  `json:"machines,omitempty"`
-	Processes       *Processes `json:"processes,omitempty"`
-	ProcessFailures []string   `json:"process_failures,omitempty"`
-	Setup           Setup      `json:"setup"`
-	Produced        Produced   `json:"produced"`
-	Notes           []string   `json:"notes,omitempty"`
-	Timeline        []Row      `json:"timeline"`
+	Machines  *Machines  `json:"machines,omitempty"`
+	Processes *Processes `json:"processes,omitempty"`
+	// State describes a sample of the simulated peers that hold one slot at the end.
+	State           map[string]Quantiles `json:"state,omitempty"`
+	ProcessFailures []string             `json:"process_failures,omitempty"`
+	Setup           Setup                `json:"setup"`
+	Produced        Produced             `json:"produced"`
+	Notes           []string             `json:"notes,omitempty"`
+	Timeline        []Row                `json:"timeline"`
 }
 
 // Hardware describes the machine that built the report.
@@ -118,7 +120,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 	r := &Report{
 		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: d.Backend, Hardware: describeHardware(),
 		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result, MissingMachines: missingMachines,
-		RestartedMachines: d.RestartedMachines, PausedSeconds: d.PausedSeconds,
+		State: d.State.Summarize(), RestartedMachines: d.RestartedMachines, PausedSeconds: d.PausedSeconds,
 		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: NewLatency(d.Intervals[absent].Lookups), ColdLookups: NewLatency(d.Intervals[cold].Lookups),

@@ -39,8 +39,10 @@ type peer struct {
 	// group is nil for a client.
 	group            *history
 	leavesAt, usedAt time.Duration
+	// isLive selects a complete node, which is not stopped when it is idle.
+	isLive bool
 
-	// host and node are nil while the peer is stopped. The node has no enrollment and no group manager.
+	// host and node are nil while the peer is stopped. Unless isLive, the node has no enrollment and no group manager.
 	host  *virtual.Host
 	node  *node.Node
 	store *store.Store
@@ -77,12 +79,19 @@ func (s *study) addHomePeer() *peer {
 func (s *study) addMember(g *history, joinedAt time.Duration) (p *peer) {
 	if s.random.Float64() < s.scenario.Attack.Share {
 		p = s.addPeer(link.Profile{Role: link.Colluder})
-	} else if p = s.addHomePeer(); s.scenario.Churn.HourlyLeavePercent > 0 {
-		hours := s.random.ExpFloat64() * 100 / s.scenario.Churn.HourlyLeavePercent
-		p.leavesAt = joinedAt + time.Duration(min(hours, maxUptimeHours)*float64(time.Hour))
+	} else {
+		p = s.addHomePeer()
+		p.drawDeparture(joinedAt)
 	}
 	p.group = g
 	return p
+}
+
+func (p *peer) drawDeparture(joinedAt time.Duration) {
+	if percent := p.study.scenario.Churn.HourlyLeavePercent; percent > 0 {
+		hours := p.study.random.ExpFloat64() * 100 / percent
+		p.leavesAt = joinedAt + time.Duration(min(hours, maxUptimeHours)*float64(time.Hour))
+	}
 }
 
 // start assembles the transport, the router and the client.
@@ -124,6 +133,10 @@ func (p *peer) ensureRunning() {
 	if p.usedAt = p.study.clock.Now(); p.host != nil {
 		return
 	}
+	if p.isLive {
+		p.startCompleteNode()
+		return
+	}
 	messenger, mux := p.start(lookup.RouterOptions{})
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
@@ -155,7 +168,7 @@ func (p *peer) stopWhenIdle() {
 }
 
 func (p *peer) stop() {
-	p.addMessages(p.study.stoppedMessages)
+	addMessages(p.study.stoppedMessages, p.node)
 	p.host.Kill()
 	p.host, p.node, p.store = nil, nil, nil
 }

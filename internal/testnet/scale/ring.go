@@ -29,6 +29,8 @@ type history struct {
 	nextListAt       time.Duration
 	rotationCursor   int
 	heartbeatsSentAt time.Duration
+	// isLive means that the members run the membership protocol, which adds the epochs.
+	isLive bool
 }
 
 type epoch struct {
@@ -55,7 +57,7 @@ func (s *study) getGroup(key keyspace.Key) *history {
 
 // advance replaces the members that have left and those whose term has ended.
 func (g *history) advance() {
-	for {
+	for !g.isLive {
 		first := slices.MinFunc(g.members, func(a, b *peer) int { return cmp.Compare(a.leavesAt, b.leavesAt) })
 		at := min(first.leavesAt, g.nextListAt)
 		switch {

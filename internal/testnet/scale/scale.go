@@ -48,6 +48,16 @@ type Options struct {
 	ColdClients int `json:"cold_clients"`
 }
 
+func (o Options) validate() error {
+	switch {
+	case o.Groups < 1 || o.Groups > maxGroups || o.Groups&(o.Groups-1) != 0:
+		return fmt.Errorf("groups is %d, expected a power of two up to %d", o.Groups, maxGroups)
+	case o.Clients < 1 || o.Duration <= 0 || o.Warmup+o.Duration > maxDuration:
+		return fmt.Errorf("expected at least one client, and a positive duration of at most %v with the warm-up", maxDuration)
+	}
+	return nil
+}
+
 // Result holds the figures of one case. Bytes are at the IP layer, summed over the whole network.
 type Result struct {
 	Options
@@ -111,12 +121,10 @@ type study struct {
 // Run simulates one case with the links, records, load, churn and attack of s. A wrong answer is
 // an error. Result.HeapBytes is valid only if nothing else allocates in the process meanwhile.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
-	switch {
-	case options.Groups < 1 || options.Groups > maxGroups || options.Groups&(options.Groups-1) != 0:
-		return nil, fmt.Errorf("groups is %d, expected a power of two up to %d", options.Groups, maxGroups)
-	case options.Clients < 1 || options.Duration <= 0 || options.Warmup+options.Duration > maxDuration:
-		return nil, fmt.Errorf("expected at least one client, and a positive duration of at most %v with the warm-up", maxDuration)
-	case len(s.Records.Kinds) == 0 || s.Load.LookupRate <= 0:
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if len(s.Records.Kinds) == 0 || s.Load.LookupRate <= 0 {
 		return nil, fmt.Errorf("scenario %s has no records or no lookups", s.Name)
 	}
 	study := newStudy(ctx, s, options)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -57,8 +58,8 @@ func (s *study) deliver(packet link.Packet, datagram []byte) {
 	}
 }
 
-func (p *peer) addMessages(bytesByType map[string]float64) {
-	for name, traffic := range p.node.Transport.Stats().Sent {
+func addMessages(bytesByType map[string]float64, n *node.Node) {
+	for name, traffic := range n.Transport.Stats().Sent {
 		bytesByType[name] += float64(traffic.Bytes)
 	}
 }
@@ -68,7 +69,7 @@ func (s *study) sumMessages() map[string]float64 {
 	bytesByType := maps.Clone(s.stoppedMessages)
 	for _, p := range s.peers {
 		if p.node != nil {
-			p.addMessages(bytesByType)
+			addMessages(bytesByType, p.node)
 		}
 	}
 	// Most of these belong to the heartbeats.

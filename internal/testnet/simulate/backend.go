@@ -1,5 +1,5 @@
-// Package simulate runs scenarios on virtual time. It drives the product's state machines in one
-// thread, over the link model and memory disks, so a seed reproduces a run exactly.
+// Package simulate runs scenarios on virtual time. It drives the product's state machines over
+// the link model and memory disks, so a seed reproduces a run exactly.
 package simulate
 
 import (
@@ -30,6 +30,10 @@ type Options struct {
 	// LogOutput, if set, receives the log records of all processes from LogLevel up.
 	LogOutput io.Writer
 	LogLevel  slog.Level
+	// IsParallel uses several cores; see journal/scale.md for the gain. It is off by default, because it
+	// delays each request of the driver and each stream segment by up to half the lowest round-trip time.
+	// Turn it on above about 4,000 peers.
+	IsParallel bool
 }
 
 // Backend implements world.Backend.
@@ -37,7 +41,8 @@ type Backend struct {
 	options  Options
 	setup    *world.Setup
 	listener world.Listener
-	network  *virtual.Network
+	driver   *lane
+	lanes    []*lane
 	topology *link.Topology
 	monitor  *invariant.Monitor
 
@@ -46,6 +51,7 @@ type Backend struct {
 	bySite   map[link.Site]*process
 	images   map[diskImage]store.Snapshot
 	ownerIDs map[int]identity.ID
+	shared   *sharedData
 
 	attackPlan               adversary.Plan
 	isPreloading, isFinished bool
@@ -57,7 +63,7 @@ var _ world.Backend = (*Backend)(nil)
 func New(options Options) *Backend {
 	b := &Backend{
 		options: options, bySite: map[link.Site]*process{}, images: map[diskImage]store.Snapshot{},
-		ownerIDs: map[int]identity.ID{},
+		ownerIDs: map[int]identity.ID{}, shared: newSharedData(),
 	}
 	b.monitor = invariant.NewMonitor(b.Now)
 	return b
@@ -70,11 +76,9 @@ func (b *Backend) Name() string { return "simulation" }
 func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Listener) error {
 	identity.SetVerifyCacheSize(VerifyCacheSize)
 	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
-	b.network = virtual.New(setup.Scenario.Seed)
-	b.network.SetLink(b.transmit)
-	b.network.SetLogOutput(b.options.LogOutput, b.options.LogLevel)
+	b.createLanes()
 	listener.OnStart()
-	for !b.network.RunUntil(sweepInterval, func() bool { return b.isFinished }) {
+	for b.runFor(sweepInterval); !b.isFinished; b.runFor(sweepInterval) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -90,11 +94,11 @@ func (b *Backend) Findings() invariant.Findings { return b.monitor.Findings() }
 func (b *Backend) Finish() { b.isFinished = true }
 
 // Now implements world.Backend.
-func (b *Backend) Now() time.Duration { return b.network.Now() }
+func (b *Backend) Now() time.Duration { return b.driver.Now() }
 
 // After implements world.Backend.
 func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
-	return b.network.After(delay, callback)
+	return b.driver.After(delay, callback)
 }
 
 // SetPreloading implements world.Backend.
@@ -121,12 +125,13 @@ func (b *Backend) forEachProcess(apply func(*process)) {
 // transmit passes a datagram through the links of its sender and its receiver.
 func (b *Backend) transmit(sender *virtual.Host, datagram virtual.Packet) {
 	source, _ := link.FindSite(sender.Address())
-	packet, isSent := b.bySite[source].link.Send(b.Now(), datagram.To, len(datagram.Payload))
+	p := b.bySite[source]
+	packet, isSent := p.link.Send(p.lane.Now(), datagram.To, len(datagram.Payload))
 	if !isSent {
 		return
 	}
-	b.network.After(packet.ArrivesAt-b.Now(), func() {
-		destination, _ := link.FindSite(packet.To)
+	destination, _ := link.FindSite(packet.To)
+	p.lane.post(b.getLane(destination), packet.ArrivesAt, func() {
 		receiver := b.bySite[destination]
 		if receiver == nil || !receiver.link.Receive(packet) {
 			return

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/agent"
@@ -27,6 +28,7 @@ type machine struct {
 type process struct {
 	site        link.Site
 	uploadLimit int
+	lane        *lane
 	host        *virtual.Host
 	link        *link.Link
 	streams     *streams
@@ -53,9 +55,9 @@ func (b *Backend) withProcess(id world.ProcessID, apply func(*process)) {
 func (b *Backend) Start(spec world.ProcessSpec) {
 	m, site := b.getMachine(spec.ID), spec.Profile.Site
 	p := &process{
-		site: site, uploadLimit: spec.UploadLimit,
-		host: b.network.AddHost(fmt.Sprintf("process-%d", spec.ID), site.Address(0)),
-		link: link.New(b.topology, spec.Profile, b.network.Random().Uint64()),
+		site: site, uploadLimit: spec.UploadLimit, lane: b.getLane(site),
+		host: b.getLane(site).AddHost(fmt.Sprintf("process-%d", spec.ID), site.Address(0)),
+		link: link.New(b.topology, spec.Profile, b.driver.Random().Uint64()),
 	}
 	p.streams = &streams{backend: b, process: p}
 	p.host.SetClockOffset(spec.ClockOffset)
@@ -79,10 +81,13 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 
 func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
 	p := m.process
+	wrapTransport := func(transport rpc.Transport) rpc.Transport {
+		return &sharingTransport{Transport: transport, shared: b.shared, process: p}
+	}
 	p.peer, err = StartPeer(PeerOptions{
 		Node: node.Options{
 			Network: b.setup.Network, Streams: p.streams, Routes: agent.DecodeRoutes(spec.Routes),
-			IsLocalAddress: spec.Profile.NAT.IsLocalAddress,
+			IsLocalAddress: spec.Profile.NAT.IsLocalAddress, WrapTransport: wrapTransport,
 		},
 		Host: p.host, Disk: m.disk, IsColluder: spec.Profile.Role == link.Colluder, Monitor: b.monitor,
 	})

@@ -3,32 +3,44 @@ package simulate
 import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/footprint"
 	"pollen.example/pollen/internal/testnet/world"
 )
+
+// stateSampleCount is about the number of peers whose state is measured.
+const stateSampleCount = 250
 
 // Send implements world.Backend.
 func (b *Backend) Send(id world.ProcessID, request world.Request) {
 	b.withProcess(id, func(p *process) {
 		observe := b.observeRequest(request)
+		deliver := func(reply world.Reply) {
+			p.lane.post(b.driver, p.lane.Now(), func() {
+				observe(reply)
+				b.listener.OnReply(id, reply)
+			})
+		}
 		p.host.After(0, func() {
 			if p.agent == nil { // The supervisor answers only status requests.
-				reply := world.Reply{ID: request.ID, Status: &world.Status{Link: p.link.Stats()}}
-				b.After(0, func() { b.listener.OnReply(id, reply) })
+				deliver(world.Reply{ID: request.ID, Status: &world.Status{Link: p.link.Stats()}})
 				return
 			}
 			p.agent.Handle(request, func(reply world.Reply) {
-				observe(reply)
 				if reply.Status != nil {
-					p.completeStatus(reply.Status)
+					isSampled := int(id)%max(1, b.setup.Scenario.PeerCount()/stateSampleCount) == 0
+					p.completeStatus(reply.Status, request.MeasureResources && isSampled)
 				}
-				b.After(0, func() { b.listener.OnReply(id, reply) })
+				deliver(reply)
 			})
 		})
 	})
 }
 
-func (p *process) completeStatus(status *world.Status) {
+func (p *process) completeStatus(status *world.Status, measureState bool) {
 	status.Link = p.link.Stats()
+	if measureState {
+		status.State = footprint.Measure(p.peer.Node)
+	}
 	if p.peer.Colluder != nil {
 		status.AttackActions = p.peer.Colluder.Counts()
 	}

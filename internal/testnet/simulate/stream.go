@@ -80,9 +80,10 @@ func (e *streamEnd) notifyOther(payloadBytes int, notify func(env.StreamHandler)
 }
 
 func (e *streamEnd) transmit(receiver *process, payloadBytes int, onArrival func()) {
-	b := e.backend
-	if packet, isSent := e.process.link.SendSegment(b.Now(), &e.flow, payloadBytes); isSent {
-		b.network.After(packet.ArrivesAt-b.Now(), func() {
+	sender := e.process
+	if packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes); isSent {
+		// An arrival touches both ends, so it runs in the driver's lane.
+		sender.lane.post(e.backend.driver, packet.ArrivesAt, func() {
 			if receiver.host.IsRunning() && receiver.link.ReceiveSegment(packet) {
 				onArrival()
 			}

@@ -131,6 +131,9 @@ func (d *driver) recordStatus(p *process, status *Status) {
 
 // recordResources keeps the CPU time of the first poll as a baseline, and samples the last poll.
 func (d *driver) recordResources(p *process, status *Status) {
+	if d.phase == history.PhaseAudit && p.countSlots() == 1 {
+		d.measured.State.Add(status.State)
+	}
 	if status.MemoryBytes == 0 && status.CPUTime == 0 {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/shard"
 )
@@ -83,18 +82,15 @@ func (p *process) getNATName() string {
 // measureDistributions describes the links of the initial honest peers.
 func (d *driver) measureDistributions() {
 	peers := d.filterProcesses((*process).isHonestPeer)
-	values := map[string][]float64{}
 	produced := &d.measured.Produced
 	produced.NAT, produced.Regions = map[string]int{}, map[string]int{}
 	for _, p := range peers {
 		profile := p.spec.Profile
-		for name, value := range map[string]float64{
+		produced.Samples.Add(map[string]float64{
 			"jitter_ms": profile.Jitter.Seconds() * 1000, "loss_percent": profile.LossShare * 100,
 			"uplink_kbit": profile.UplinkRate / bytesPerKbit, "nat_timeout_s": profile.NAT.Timeout.Seconds(),
 			"clock_offset_s": p.spec.ClockOffset.Seconds(),
-		} {
-			values[name] = append(values[name], value)
-		}
+		})
 		produced.NAT[p.getNATName()]++
 		if region := d.getRegion(profile.Site); region != "" {
 			produced.Regions[region]++
@@ -103,17 +99,10 @@ func (d *driver) measureDistributions() {
 	for range d.shard.CountItems(rttSampleCount) {
 		if first, second := peers[d.random.IntN(len(peers))], peers[d.random.IntN(len(peers))]; first != second {
 			rtt := d.topology.RTT(first.spec.Profile.Site.Host, second.spec.Profile.Site.Host)
-			values["rtt_ms"] = append(values["rtt_ms"], rtt.Seconds()*1000)
+			produced.Samples.Add(map[string]float64{"rtt_ms": rtt.Seconds() * 1000})
 		}
 	}
 	for _, k := range d.loadedKeys {
-		values["size_bytes"] = append(values["size_bytes"], float64(k.preloadSize))
-	}
-	produced.Samples = map[string]report.Histogram{}
-	for name, samples := range values {
-		produced.Samples[name] = report.Histogram{}
-		for _, sample := range samples {
-			produced.Samples[name].Add(sample)
-		}
+		produced.Samples.Add(map[string]float64{"size_bytes": float64(k.preloadSize)})
 	}
 }

@@ -37,7 +37,7 @@ type Request struct {
 	Timeout time.Duration
 	Key     keyspace.Key
 	Drafts  []Draft
-	// MeasureResources asks the backend for Status.MemoryBytes and Status.CPUTime.
+	// MeasureResources asks the backend for Status.MemoryBytes, Status.CPUTime and Status.State.
 	MeasureResources bool
 }
 
@@ -96,6 +96,8 @@ type Status struct {
 	// MemoryBytes is the proportional set size. It and CPUTime are zero if they were not measured.
 	MemoryBytes uint64
 	CPUTime     time.Duration
+	// State is the result of footprint.Measure, for a sample of simulated peers.
+	State map[string]float64
 }
 
 // Traffic counts datagrams and their bytes at the IP layer.
