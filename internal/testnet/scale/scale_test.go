@@ -29,3 +29,14 @@ func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 	_, err = Run(t.Context(), s, options)
 	assert.ErrorContains(t, err, "power of two")
 }
+
+func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	s.Pollen.GroupSize = 7
+	result, err := MeasureGroup(t.Context(), s, Options{Groups: 16, Clients: 1, Duration: 20 * time.Minute})
+	require.NoError(t, err)
+	assert.Positive(t, result.Reconfigurations)
+	assert.Positive(t, result.Upload["heartbeat"])
+	assert.InDelta(t, 16, float64(result.State["routes"].P50), 0)
+}

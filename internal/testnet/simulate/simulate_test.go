@@ -16,18 +16,19 @@ import (
 
 // runSmallScenario requires that the scenario passes with seed, and returns its history. The
 // report fails if a strategy never acted.
-func runSmallScenario(t *testing.T, seed uint64) string {
+func runSmallScenario(t *testing.T, seed uint64, options simulate.Options) string {
 	t.Helper()
 	loaded, err := scenario.Load("testdata/small.toml")
 	require.NoError(t, err)
 	require.NoError(t, loaded.Override(0, &seed))
-	backend, directory := simulate.New(simulate.Options{}), t.TempDir()
+	backend, directory := simulate.New(options), t.TempDir()
 	report, err := world.Run(t.Context(), loaded, backend, world.Options{Directory: directory})
 	require.NoError(t, err)
 
 	var summary strings.Builder
 	report.WriteSummary(&summary)
 	require.True(t, report.Passed, summary.String())
+	require.Positive(t, report.State["membership_bytes"].P50)
 	findings := backend.Findings()
 	require.Empty(t, findings.Violation)
 	require.Empty(t, findings.BrokenAssumption)
@@ -39,7 +40,15 @@ func runSmallScenario(t *testing.T, seed uint64) string {
 }
 
 func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
-	history := runSmallScenario(t, 1)
-	require.Equal(t, history, runSmallScenario(t, 1))
-	require.NotEqual(t, history, runSmallScenario(t, 2))
+	t.Parallel()
+	history := runSmallScenario(t, 1, simulate.Options{})
+	require.Equal(t, history, runSmallScenario(t, 1, simulate.Options{}))
+	require.NotEqual(t, history, runSmallScenario(t, 2, simulate.Options{}))
+}
+
+func TestSeedReproducesAParallelRun(t *testing.T) {
+	t.Parallel()
+	options := simulate.Options{IsParallel: true}
+	history := runSmallScenario(t, 1, options)
+	require.Equal(t, history, runSmallScenario(t, 1, options))
 }
