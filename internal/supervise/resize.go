@@ -19,11 +19,6 @@ const (
 	splitBytes      = 64 << 20
 	maxSlotsPerPeer = 4
 
-	// maxExcessSlots is the number of slots by which the members of a group that splits may, on
-	// average, exceed a random sample of the peers. A split doubles their slots in that range, so
-	// without rotation in between a few peers would hold every slot of the ring.
-	maxExcessSlots = 2
-
 	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
 	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
@@ -64,7 +59,7 @@ func (s *Supervisor) updatePressure(g *group) {
 
 func (s *Supervisor) computePressure(g *group) ring.Resize {
 	depth := g.prefix().Length
-	slotsPerPeer := math.Ldexp(float64(s.network.GroupSize), int(depth)) / float64(max(1, s.census.Population))
+	slotsPerPeer := s.computeSlotsPerPeer(1 << depth)
 	canSplit := depth < ring.MaxDepth && g.config().Size() == s.network.GroupSize
 	isOversized := g.exceedsBytes(splitBytes) && 2*slotsPerPeer <= maxSlotsPerPeer && s.census.Population >= 2*s.network.GroupSize
 	switch {
@@ -135,13 +130,19 @@ func (s *Supervisor) issueOrder(g *group, countPeerSlots func() map[identity.ID]
 	return len(ordered)
 }
 
-// hasExcessSlots reports whether the members of g exceed maxExcessSlots. A random sample of the
-// peers would hold the mean number of slots, besides the one in g.
+// hasExcessSlots reports whether the members of g hold, on average, too many more slots than a
+// random sample of the peers. A split keeps its members, so without rotation in between a few peers
+// would hold every slot of the ring. The limit is one slot, plus one for each doubling of the
+// population since the split became due, so that the largest ranges split first.
 func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bool {
 	otherSlotCount := 0
 	for _, member := range g.config().Members {
 		otherSlotCount += slotCounts[member.ID] - 1
 	}
-	meanSlotCount := float64(len(s.groups)*s.network.GroupSize) / float64(max(1, s.census.Population))
-	return float64(otherSlotCount)/float64(g.config().Size()) > meanSlotCount+maxExcessSlots
+	excess := float64(otherSlotCount)/float64(g.config().Size()) - s.computeSlotsPerPeer(len(s.groups))
+	return excess > 1+max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+}
+
+func (s *Supervisor) computeSlotsPerPeer(groupCount int) float64 {
+	return float64(groupCount) * float64(s.network.GroupSize) / float64(max(1, s.census.Population))
 }
