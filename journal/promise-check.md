@@ -167,7 +167,7 @@ colluders that deny holding a saved version can cause the same until anti-entrop
 
 **The product was not fixed. The promise was narrowed, and the new rule was weakened after it had failed.** It now applies only to a write
 that was saved before the get began, which is what the rule in `lookup.md` gives, and the output counts other cases as `value_after_expiry`. A model that did not
-write the change reviewed and accepted it. `guarantees.md` lists the gap.
+write the change reviewed and accepted it. The product was [fixed later](expiry.md), and the first rule is back.
 
 ### Upgrade from 0.1.0
 

@@ -108,6 +108,6 @@ with logins and cold clients gives identical figures before and after.
 **Open:**
 
 - Saved routes carry no age, so they expire only an hour after they are loaded. Until then, colluders can delay a client that
-  returns after hours in the same way. This follows from the code and was not measured.
+  returns after hours in the same way. This was later [measured and fixed](retired-routes.md).
 - Routes of 30 to 60 minutes have a p99 of 900 to 1,000 ms.
 - The model is optimistic, because its former members know the current route.
