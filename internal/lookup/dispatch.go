@@ -53,7 +53,10 @@ type policy struct {
 func (c *call) askMissingMembers(isWaiting bool) {
 	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
 	isSilent := c.isMostlySilent()
-	c.isCongested = c.isCongested || isSilent && c.delegation.delegates == 0 && !c.policy.isBroadcast
+	if isSilent && c.delegation.delegates == 0 && !c.policy.isBroadcast {
+		c.isCongested = true
+		c.markStalled()
+	}
 	pending, askable := c.classifyMembers(useful)
 	c.creditProgress(useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum

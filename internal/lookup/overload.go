@@ -63,15 +63,19 @@ func (x *exchange) handleBusy(busy *message.Busy) {
 	x.advance()
 }
 
-// startBackoff returns the end of the delay before retry number attempt. A read that backs off no
-// longer counts towards a burst, or else an overload would move all reads to the anchors.
+// startBackoff returns the end of the delay before retry number attempt.
 func (c *call) startBackoff(attempt int) time.Duration {
+	c.markStalled()
+	return c.env.Now() + computeBackoff(c.env, attempt)
+}
+
+// markStalled stops counting a read towards a burst, or else an overload would move all reads to the anchors.
+func (c *call) markStalled() {
 	if _, isRead := c.operation.(*read); isRead && !c.isStalled && !c.isDone {
 		c.isStalled = true
 		c.stalledReadCount++
 		c.addCleanup(func() { c.stalledReadCount-- })
 	}
-	return c.env.Now() + computeBackoff(c.env, attempt)
 }
 
 // countActiveReads returns the reads in progress that have not backed off.

@@ -17,17 +17,19 @@ type Message interface {
 // Kind is the wire tag of a message type. Each file of this package owns a range of 16 kinds.
 type Kind uint8
 
-// Priority is the class of a message under the upload limit, most urgent first.
+// Priority selects the share of the upload limit that a message competes for.
 type Priority uint8
 
 // The priorities.
 const (
-	// PriorityMembership is for failure detection, agreement, handoffs and registration.
+	// PriorityMembership is for failure detection, agreement, configurations and registration.
 	PriorityMembership Priority = iota
 	// PriorityControl is for queries and votes.
 	PriorityControl
 	// PriorityNormal is for routes, values and writes.
 	PriorityNormal
+	// PriorityReconcile is for comparing stores and fetching small differences.
+	PriorityReconcile
 	// PriorityBulk is for state transfer. It has a reserved share and yields otherwise.
 	PriorityBulk
 )

@@ -7,11 +7,11 @@ import (
 )
 
 func init() {
-	register[SummaryRequest](32, "summary_request", PriorityMembership)
-	register[Summary](33, "summary", PriorityMembership)
+	register[SummaryRequest](32, "summary_request", PriorityReconcile)
+	register[Summary](33, "summary", PriorityReconcile)
 	register[BulkSummary](34, "bulk_summary", PriorityBulk)
-	register[RecordBatchRequest](35, "record_batch_request", PriorityMembership)
-	register[RecordBatch](36, "record_batch", PriorityMembership)
+	register[RecordBatchRequest](35, "record_batch_request", PriorityReconcile)
+	register[RecordBatch](36, "record_batch", PriorityReconcile)
 	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
 	register[FrozenDigest](38, "frozen_digest", PriorityMembership)
 }

@@ -7,7 +7,9 @@ import (
 )
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
-var priorityWeights = [...]int{message.PriorityMembership: 25, message.PriorityControl: 35, message.PriorityNormal: 15, message.PriorityBulk: 25}
+var priorityWeights = [...]int{
+	message.PriorityMembership: 30, message.PriorityControl: 30, message.PriorityNormal: 15, message.PriorityReconcile: 10, message.PriorityBulk: 15,
+}
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
 // classes of a priority share its weight equally, so a burst of one message type delays no other.
@@ -47,8 +49,11 @@ func (f *fairQueue) computeCost(priority message.Priority, byteCount int) int64 
 }
 
 // countInteractiveBytes returns the queued bytes that are not bulk traffic.
-func (f *fairQueue) countInteractiveBytes() int {
-	return f.byteCounts[message.PriorityMembership] + f.byteCounts[message.PriorityControl] + f.byteCounts[message.PriorityNormal]
+func (f *fairQueue) countInteractiveBytes() (total int) {
+	for _, byteCount := range f.byteCounts[:message.PriorityBulk] {
+		total += byteCount
+	}
+	return total
 }
 
 func (f *fairQueue) addPacket(p packet) {

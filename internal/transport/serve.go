@@ -94,8 +94,8 @@ func (t *Endpoint) runHandler(request *rpc.Request) {
 	}
 }
 
-// sendReply sends m. It keeps a fragmented reply for repair, and a queued membership reply so that
-// a repeated request queues no second copy. Otherwise a repeated request runs the handler again.
+// sendReply sends m. It keeps a fragmented reply for repair, and a queued one so that a repeated
+// request queues no second copy. Lookups rarely repeat requests, so they run the handler again.
 func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m message.Message) {
 	reply, err := t.newTransfer(kindReply, exchange, m)
 	if err != nil {
@@ -108,7 +108,8 @@ func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m messag
 	if !t.sendTransfer(peer, via, reply, allFragments) {
 		return
 	}
-	if countFragments(len(reply.payload), via) > 1 || reply.priority == message.PriorityMembership && reply.queuedCount > 0 {
+	isLookup := reply.priority == message.PriorityControl || reply.priority == message.PriorityNormal
+	if countFragments(len(reply.payload), via) > 1 || !isLookup && reply.queuedCount > 0 {
 		key := exchangeKey{peer.id, exchange}
 		replies, _ := t.sentReplies.get(key)
 		t.keepReplies(key, append(slices.Delete(replies, 0, max(0, len(replies)+1-maxStreamReplies)), reply))

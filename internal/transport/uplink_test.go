@@ -14,7 +14,7 @@ import (
 func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities ...message.Priority) {
 	for range duration / time.Millisecond {
 		for _, priority := range priorities {
-			c := class{[]string{"membership", "control", "normal", "bulk"}[priority], priority}
+			c := class{[]string{"membership", "control", "normal", "reconcile", "bulk"}[priority], priority}
 			p.uplink.sendIfAdmitted(packet{class: c, address: p.host.Address(), datagram: make([]byte, 1000-ipv4Overhead)})
 		}
 		n.RunFor(time.Millisecond)
@@ -24,12 +24,12 @@ func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities .
 func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	p := n.addPeer(0)
-	offerLoad(n, p, 10*time.Second, message.PriorityMembership, message.PriorityControl, message.PriorityNormal, message.PriorityBulk)
+	offerLoad(n, p, 10*time.Second, message.PriorityMembership, message.PriorityControl, message.PriorityNormal, message.PriorityReconcile, message.PriorityBulk)
 	stats := p.Stats()
 	total := float64(stats.TotalSent().Bytes)
 
 	assert.InDelta(t, 10*DefaultUploadLimit+minBurstBytes, total, 3000)
-	for name, expectedShare := range map[string]float64{"membership": 0.25, "control": 0.35, "normal": 0.15, "bulk": 0.25} {
+	for name, expectedShare := range map[string]float64{"membership": 0.3, "control": 0.3, "normal": 0.15, "reconcile": 0.1, "bulk": 0.15} {
 		assert.InDelta(t, expectedShare, float64(stats.Sent[name].Bytes)/total, 0.02, name)
 	}
 	assert.Positive(t, stats.Drops[dropQueueFull])
