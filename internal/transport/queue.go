@@ -8,7 +8,7 @@ import (
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
 var priorityWeights = [...]int{
-	message.PriorityMembership: 30, message.PriorityControl: 30, message.PriorityNormal: 15, message.PriorityReconcile: 10, message.PriorityBulk: 15,
+	message.PriorityMembership: 40, message.PriorityControl: 22, message.PriorityNormal: 10, message.PriorityReconcile: 8, message.PriorityBulk: 20,
 }
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy

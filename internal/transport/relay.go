@@ -33,6 +33,8 @@ func (t *Endpoint) handleForward(in *incoming) {
 	c := classRelay
 	if len(in.payload) > fragmentSize && !in.peer.largeForwardRate.Take(t.env.Now(), largeForwardRate) {
 		c.priority = message.PriorityBulk
+	} else if in.poll {
+		c.priority = message.PriorityMembership
 	}
 	t.sendSingleFrame(target, via, c, t.newExchangeID(), frame{kind: kindForwarded, payload: in.payload[idSize:]})
 }

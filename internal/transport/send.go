@@ -21,7 +21,7 @@ var (
 	classRepair     = class{"repair", message.PriorityMembership}
 	classValidation = class{"validation", message.PriorityMembership}
 	classDiscovery  = class{"discovery", message.PriorityNormal}
-	classRelay      = class{"relay", message.PriorityMembership}
+	classRelay      = class{"relay", message.PriorityNormal}
 )
 
 const paddingClassName = "padding"
@@ -73,7 +73,8 @@ func (t *Endpoint) sendFrame(peer *link, via path, x *transfer, f frame) {
 	peer.lastSent, hop.lastSent = now, now
 	if via.relay != nil {
 		inner := t.seal(peer, t.buildHeader(peer, f.kind, exchange, true), f)
-		f, exchange = frame{kind: kindForward, payload: append(peer.id[:idSize:idSize], inner...)}, t.newExchangeID()
+		// The poll flag asks the relay for membership priority.
+		f, exchange = frame{kind: kindForward, poll: x.priority == message.PriorityMembership, payload: append(peer.id[:idSize:idSize], inner...)}, t.newExchangeID()
 	}
 	if via.isReturn && hop.needsProofAt(via.address, now) {
 		f.offer = t.cookies.compute(hop.id, via.address, 0)
