@@ -99,7 +99,7 @@ func (m *membership) startRoundTimer() {
 		return
 	}
 	timeout := min(roundTimeout+roundTimeout/2*time.Duration(min(m.round-1, 64)), maxRoundTimeout)
-	if m.listVacantSlots().Has(m.config.FindProposer(m.round)) {
+	if (m.listVacantSlots() | m.detector.listSuspects(m.config)).Has(m.config.FindProposer(m.round)) {
 		timeout = 0
 	}
 	m.cancelRound = m.env.After(m.load.scaleTimeout(timeout), func() {

@@ -8,8 +8,8 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// A member sends one report per tick, plus reportBurst. After each reportsPerStep reports in one
-// epoch the interval grows by a tick, up to a heartbeat.
+// A member that backs off sends one report per tick, plus reportBurst. After each reportsPerStep
+// such reports in one epoch the interval grows by a tick, up to a heartbeat.
 const (
 	reportBurst    = 2
 	reportsPerStep = 3
@@ -87,13 +87,23 @@ func (m *membership) publishReport() {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}
-	m.reportBucket.Charge(now, min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat))
-	m.reportCount++
+	m.chargeReport(previous.Report, report)
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report
 	m.push(statement)
 	m.scheduleTick(m.timing.debounce)
+}
+
+// chargeReport delays the report after next. Under heavy churn a group that can still replace its
+// members depends on prompt reports, and those retract nothing, so only the others back off.
+func (m *membership) chargeReport(previous, next *ring.Report) {
+	interval := m.timing.tick / 2
+	if previous.Suspects&^next.Suspects != 0 || next.Suspects.Count() > m.config.FaultLimit() || m.stalled || m.load.isOverloaded() {
+		interval = min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat)
+		m.reportCount++
+	}
+	m.reportBucket.Charge(m.env.Now(), interval)
 }
 
 // buildCounter returns a counter above previous. It follows the wall clock, so that it is
