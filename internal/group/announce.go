@@ -51,7 +51,10 @@ func (m *membership) announce() {
 }
 
 func (g *Manager) handleAssignment(request *rpc.Request, assignment *message.Assignment) {
-	g.acceptAssignment(assignment)
+	g.acceptCountersigned(assignment.Proof)
+	if request.From != g.network.Supervisor.ID || !g.deferList(assignment.List) {
+		g.acceptList(assignment.List)
+	}
 	request.Reply(&message.Ack{})
 }
 

@@ -35,6 +35,7 @@ func (m *membership) freeze(successor *view) {
 	m.frozenAt = m.env.Now()
 	m.cancelRound.Stop()
 	m.log("frozen", "successor", successor.config.Ref)
+	m.acceptList(m.deferredList)
 	m.startServing()
 	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
 }

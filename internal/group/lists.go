@@ -44,6 +44,20 @@ func (g *Manager) acceptList(list *ring.CandidateList) {
 	g.scheduleReviews()
 }
 
+// deferList holds a pushed list back until the decision, if learners of the current one are about to
+// replace failed members. Other candidates would have to copy the range anew. It reports whether it
+// did. A group that has no candidates, or does not decide, asks the supervisor for the list itself.
+func (g *Manager) deferList(list *ring.CandidateList) bool {
+	for _, m := range g.memberships {
+		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && m.detector.listSuspects(m.config).Count() > 1
+		if list != nil && list.Prefix == m.config.Prefix && isReplacing {
+			m.deferredList = list
+			return true
+		}
+	}
+	return false
+}
+
 func (g *Manager) collectLists() {
 	var kept []*ring.CandidateList
 	for _, list := range g.lists {

@@ -33,6 +33,8 @@ type planning struct {
 	candidates      candidateSet
 	lacksCandidates bool
 
+	// deferredList is a list that the member accepts when it freezes, or nil.
+	deferredList                                 *ring.CandidateList
 	fetchingList                                 bool
 	listFailures                                 ring.Slots
 	seenListNumber                               uint64
