@@ -72,6 +72,6 @@ type throttledTransport struct {
 
 // Call implements rpc.Transport.
 func (t throttledTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	options.Once = options.Once || !options.Bulk && t.load.isOverloaded()
+	options.Once = options.Once || t.load.isOverloaded()
 	return t.Transport.Call(to, m, options, onReply)
 }

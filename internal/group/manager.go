@@ -94,7 +94,7 @@ func New(options Options) (*Manager, error) {
 		env: g.env, transport: g.transport, timing: g.timing, load: g.load,
 		onChange: g.scheduleReviews, onOverdue: g.searchForStorms, peers: map[identity.ID]*health{},
 	}
-	g.reconciler = reconcile.New(g.env, g.transport, options.Mux, g.store, g.network.ID, g)
+	g.reconciler = reconcile.New(g.env, options.Transport, options.Mux, g.store, g.network.ID, g)
 	if err := g.restore(); err != nil {
 		return nil, err
 	}

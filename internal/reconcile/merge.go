@@ -24,9 +24,9 @@ const (
 	// maxCheapConfirmations is the number of sources up to which it costs less to have each list a
 	// large difference than to copy it.
 	maxCheapConfirmations = 8
-	// maxMergeTimeouts is the number of calls that a session of a merge repeats, so that an overload
-	// does not discard its progress.
-	maxMergeTimeouts = 2 * maxUrgentCallCount
+	// mergeCallTimeout is long, because a merge has no other source to turn to, and under overload a
+	// timeout would only discard the progress of a session.
+	mergeCallTimeout = 30 * time.Second
 	// timeoutBackoffSteps makes a timeout, which may mean an overload, count as that many more failures.
 	timeoutBackoffSteps = 4
 )
@@ -116,7 +116,7 @@ func (j *merge) compareSource(slot, failureCount int) {
 		}
 		j.advance()
 	})
-	p.maxTimeoutCount = maxMergeTimeouts
+	p.minCallTimeout = mergeCallTimeout
 	if !j.WaitsForAll {
 		p.shouldFetch = func(entry message.EntrySummary) bool { return j.confirmRecord(slot, entry) }
 		p.onSummary = func() { j.checkDifference(slot, p) }

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -24,8 +23,6 @@ const (
 	// sharedCallCount is divided among all such sessions. A merge has one for each source, and so has
 	// every other member, so more calls would only wait in their uplinks until they time out.
 	sharedCallCount = 128
-	// maxSlowCallCount limits them after a timeout.
-	maxSlowCallCount = 2
 	// maxBulkCallCount is one more than the transport runs per source, so the next call is ready.
 	maxBulkCallCount = 5
 	// minProgressCount is the number of new records per ProgressTimeout that keep a session alive.
@@ -45,8 +42,8 @@ type session struct {
 	isBulk     bool
 	urgentSize int
 	calls      []*call
-	// Up to maxTimeoutCount calls, after the first summary, are repeated once after a timeout.
-	timeoutCount, maxTimeoutCount int
+	// minCallTimeout, if set, lengthens the timeout of each call.
+	minCallTimeout time.Duration
 	// cancelProgressTimer is nil without a ProgressTimeout.
 	cancelProgressTimer env.Cancel
 }
@@ -57,7 +54,6 @@ type call struct {
 	entries []message.EntrySummary
 	// expectedEntryCount is the number of missing records that a summary will probably list.
 	expectedEntryCount int
-	isRepeated         bool
 }
 
 // Pull starts a session. Unless it is cancelled, onDone runs once, and never from inside the
@@ -124,9 +120,6 @@ func (p *session) canDescend() bool {
 }
 
 func (p *session) getCallLimit() int {
-	if p.timeoutCount > 0 {
-		return maxSlowCallCount
-	}
 	if p.isBulk {
 		return maxBulkCallCount
 	}
@@ -146,6 +139,7 @@ func (p *session) send(c *call, m message.Message, replySize int, handleReply fu
 	if options.Bulk {
 		options.Timeout = bulkCallTimeout
 	}
+	options.Timeout = max(options.Timeout, p.minCallTimeout)
 	p.calls = append(p.calls, c)
 	p.countRequests(c.entries, 1)
 	peer := p.Source
@@ -155,11 +149,6 @@ func (p *session) send(c *call, m message.Message, replySize int, handleReply fu
 	c.cancel = p.transport.Call(peer, m, options, func(reply message.Message, err error) {
 		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 		p.countRequests(c.entries, -1)
-		if errors.Is(err, rpc.ErrTimeout) && p.summaryCount > 1 && !c.isRepeated && p.timeoutCount < p.maxTimeoutCount {
-			c.isRepeated, p.timeoutCount = true, p.timeoutCount+1
-			p.send(c, m, replySize, handleReply)
-			return
-		}
 		if err == nil {
 			err = handleReply(reply)
 		}
