@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
 // minBatchSize is the smallest number of signatures that is faster to verify together.
@@ -17,6 +18,9 @@ var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // verified holds the digests of recent valid (key, signature, message) triples.
 var verified, _ = lru.New[[sha256.Size]byte, struct{}](512)
+
+// recurringSigners holds the expanded public keys of two groups, about 1.5 kB each.
+var recurringSigners = cache.NewVerifier(cache.NewLRUCache(128))
 
 // SetVerifyCacheSize sets how many valid signatures the process remembers. A process that hosts
 // many peers raises it, so that each signature is verified once.
@@ -30,7 +34,11 @@ func (id ID) Verify(message []byte, signature Signature) bool {
 }
 
 // Batch verifies several signatures together, at about 60% of the cost. The zero Batch is empty.
-type Batch struct{ pending []signedMessage }
+type Batch struct {
+	// HasRecurringSigners caches the precomputation for each signer, which saves a third of later batches.
+	HasRecurringSigners bool
+	pending             []signedMessage
+}
 
 type signedMessage struct {
 	signer    ID
@@ -50,7 +58,7 @@ func (b *Batch) Add(signer ID, message []byte, signature Signature) {
 
 // Verify reports whether all signatures are valid.
 func (b *Batch) Verify() bool {
-	if !verifySignatures(b.pending) {
+	if !b.verifyPending() {
 		return false
 	}
 	for _, s := range b.pending {
@@ -59,7 +67,8 @@ func (b *Batch) Verify() bool {
 	return true
 }
 
-func verifySignatures(batch []signedMessage) bool {
+func (b *Batch) verifyPending() bool {
+	batch := b.pending
 	if len(batch) < minBatchSize {
 		for index := range batch {
 			if s := &batch[index]; !ed25519.VerifyWithOptions(s.signer[:], s.message, s.signature[:], verifyOptions) {
@@ -68,10 +77,16 @@ func verifySignatures(batch []signedMessage) bool {
 		}
 		return true
 	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch)).ForceNoPublicKeyExpansion()
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
+	if !b.HasRecurringSigners {
+		verifier.ForceNoPublicKeyExpansion()
+	}
 	for index := range batch {
-		s := &batch[index]
-		verifier.AddWithOptions(s.signer[:], s.message, s.signature[:], verifyOptions)
+		if s := &batch[index]; b.HasRecurringSigners {
+			recurringSigners.AddWithOptions(verifier, s.signer[:], s.message, s.signature[:], verifyOptions)
+		} else {
+			verifier.AddWithOptions(s.signer[:], s.message, s.signature[:], verifyOptions)
+		}
 	}
 	return verifier.VerifyBatchOnly(rand.Reader)
 }

@@ -21,6 +21,17 @@ func newBatch(label string, count int) *identity.Batch {
 	return batch
 }
 
+func TestBatchOfRecurringSignersRejectsInvalidKeyAndSignature(t *testing.T) {
+	key, message := identity.NewKey(identity.Seed{1}), []byte("recurring")
+	// The third signer is not a point of the curve.
+	for index, signer := range []identity.ID{key.ID(), identity.NewKey(identity.Seed{2}).ID(), {2}} {
+		batch := newBatch(fmt.Sprint("recurring", index), 43)
+		batch.HasRecurringSigners = true
+		batch.Add(signer, message, key.Sign(message))
+		require.Equal(t, index == 0, batch.Verify())
+	}
+}
+
 func TestSignaturesMatchTheStandardLibrary(t *testing.T) {
 	seed, message := identity.Seed{1}, []byte("message")
 	signature := identity.NewKey(seed).Sign(message)
@@ -50,6 +61,7 @@ func TestSmallOrderSignatureIsValidAloneAndInABatch(t *testing.T) {
 	for index := range 16 {
 		require.True(t, identity.ID(point).Verify(fmt.Append(nil, "alone", index), signature))
 		batch := newBatch(fmt.Sprint("small order", index), 4)
+		batch.HasRecurringSigners = index%2 == 0
 		batch.Add(identity.ID(point), fmt.Append(nil, "batch", index), signature)
 		require.True(t, batch.Verify())
 	}
