@@ -25,16 +25,15 @@ const (
 	maxAggregatedKeys = 64
 	// aggregationPercent is the share of the upload limit that a peer spends as an aggregator.
 	aggregationPercent = 75
+	// rootInterval and leafInterval are the shortest times between two batches of one key.
+	rootInterval = 300 * time.Millisecond
+	leafInterval = 350 * time.Millisecond
+	// A request of a reader is refused while the accepted work, or the upload queue, exceeds
+	// maxReaderBacklog. That of a leaf has priority, up to maxLeafBacklog.
+	maxReaderBacklog = 350 * time.Millisecond
+	maxLeafBacklog   = 550 * time.Millisecond
 	// maxRefusalDelay is the length of the upload queue above which even refusals are omitted.
 	maxRefusalDelay = 700 * time.Millisecond
-)
-
-var (
-	// batchIntervals holds the shortest time between two batches of one key.
-	batchIntervals = [...]time.Duration{message.TierRoot: 300 * time.Millisecond, message.TierLeaf: 350 * time.Millisecond}
-	// maxBacklogs holds the accepted work, or the upload queue, above which requests are refused.
-	// A peer that is in both tiers gives priority to its work as a root.
-	maxBacklogs = [...]time.Duration{message.TierRoot: 550 * time.Millisecond, message.TierLeaf: 350 * time.Millisecond}
 )
 
 // aggregator serves the readers of hot keys with one attestation for each batch of requests.
@@ -47,8 +46,8 @@ type aggregator struct {
 }
 
 type batcherKey struct {
-	key  keyspace.Key
-	tier message.Tier
+	key    keyspace.Key
+	isRoot bool
 }
 
 // batcher serves the requests for one key in one tier.
@@ -72,22 +71,28 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if !request.Address.IsValid() && request.From != a.transport.Self() {
 		return
 	}
-	if max(a.upload.GetBacklog(a.env.Now()), a.transport.GetQueueDelay()) > maxBacklogs[m.Tier] {
-		if a.transport.GetQueueDelay() < maxRefusalDelay {
-			request.Reply(&message.AttestAck{})
-		}
+	maxBacklog := maxReaderBacklog
+	if m.IsFromLeaf {
+		maxBacklog = maxLeafBacklog
+	}
+	if max(a.upload.GetBacklog(a.env.Now()), a.transport.GetQueueDelay()) > maxBacklog {
+		a.refuseRequest(request, m)
 		return
 	}
-	b := a.openBatcher(batcherKey{m.Key, m.Tier})
+	b := a.openBatcher(batcherKey{m.Key, m.Tier == message.TierRoot})
 	switch {
 	case isBlob(b.held):
 		a.chargeBytes(recordReplySize + len(b.held.Value))
 		request.Reply(&message.Attestation{Record: b.held})
 	case len(b.pending) >= maxPendingNonces:
-		request.Reply(&message.AttestAck{})
+		a.refuseRequest(request, m)
 	default:
 		a.chargeBytes(attestationSize)
-		request.Reply(&message.AttestAck{Accepted: true})
+		ack := &message.AttestAck{}
+		if home := a.router.findRoute(m.Key); home != nil {
+			ack.Ref = home.config.Ref
+		}
+		request.Reply(ack)
 		var cancelTimeout env.Cancel
 		withdraw := b.addNonce(m.Nonce, func(result attested, path []ring.Hash) {
 			cancelTimeout()
@@ -95,6 +100,18 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 		})
 		cancelTimeout = a.env.After(attestTimeout, withdraw)
 	}
+}
+
+// refuseRequest sends a reader to the next tier.
+func (a *aggregator) refuseRequest(request *rpc.Request, m *message.AttestRequest) {
+	if a.transport.GetQueueDelay() >= maxRefusalDelay {
+		return
+	}
+	refusal := &message.KeyHot{}
+	if !m.IsFromLeaf && m.Tier < message.TierLeaf {
+		refusal = a.suggestAggregators(m.Key, m.Tier+1, 1)
+	}
+	request.Reply(refusal)
 }
 
 func (a *aggregator) chargeBytes(byteCount int) {
@@ -111,11 +128,17 @@ func (a *aggregator) openBatcher(id batcherKey) *batcher {
 }
 
 func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
-	if id.tier == message.TierLeaf {
-		return a.newUpstreamQueue(id.key, message.TierRoot, batchIntervals[id.tier])
+	if !id.isRoot {
+		u := a.newUpstream(id.key, leafInterval)
+		u.isLeaf, u.usesRoutes = true, true
+		return u.nonceQueue
 	}
-	q := &nonceQueue{Client: a.Client, key: id.key, interval: batchIntervals[id.tier]}
-	q.fetch = func(home *route, root ring.Hash, onDone func(attested)) env.Cancel {
+	q := &nonceQueue{Client: a.Client, key: id.key, interval: rootInterval}
+	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
+		home := a.router.findRoute(id.key)
+		if home == nil {
+			return a.awaitRoute(id.key, searchOptions{}, func(*route) { q.scheduleBatch(0) })
+		}
 		a.chargeBytes(home.config.Size() * signRequestSize)
 		return a.collectAttestation(home, id.key, root, q.held, onDone)
 	}

@@ -9,6 +9,10 @@ import (
 )
 
 func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteRequest) {
+	if m.Held == nil && m.Exact == nil && r.isShedding() && r.transport.GetQueueDelay() > maxHotRouteDelay {
+		// Whole routes for a crowd would delay the hints that send it to the aggregators.
+		return
+	}
 	var proof *ring.Proof
 	if answer := r.chooseAnswer(m); answer != nil {
 		proof = answer.proof
@@ -22,6 +26,7 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 		config := answer.config
 		referral.Prefix = config.Prefix
 		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.anchors == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		referral.IsHot = r.isShedding()
 		slots := slices.Collect(answer.anchors.All())
 		for _, index := range r.env.Random().Perm(len(slots)) {
 			if !referral.HasRoute && len(referral.Anchors) < min(int(m.AnchorCount), message.MaxReferralAnchors) {

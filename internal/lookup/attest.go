@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -34,76 +35,94 @@ type attested struct {
 // attestCall is one request to one aggregator.
 type attestCall struct {
 	*upstream
-	to      ring.Contact
+	to      aggregatorContact
 	request *message.AttestRequest
 	// known is the record of request.Known, or nil.
 	known  *record.Record
 	onDone func(attested)
+	// nonceCount is the nonceQueue.batchedCount of the request.
+	nonceCount int
 
-	// dueAt is when an accepted request is overdue.
-	dueAt                   time.Duration
 	cancelTimer, cancelCall env.Cancel
 	isAccepted, isStopped   bool
 }
 
 // fetchAttestation implements nonceQueue.fetch. If the aggregator refuses, lies or is late, it
 // has the queue start another batch.
-func (u *upstream) fetchAttestation(home *route, root ring.Hash, onDone func(attested)) env.Cancel {
-	to, found := u.chooseAggregator(home.config.Prefix)
+func (u *upstream) fetchAttestation(root ring.Hash, onDone func(attested)) env.Cancel {
+	to, found := u.chooseAggregator()
 	if !found {
 		return func() {}
 	}
-	u.latest = to.ID
 	ackTimeout := unknownTimeout
 	if rtt := u.transport.GetLink(to.ID).RTT; rtt != 0 {
 		ackTimeout = rtt + rtt/2 + 2*rpc.TimeoutMargin
 	}
-	x := &attestCall{upstream: u, to: to, known: u.held, onDone: onDone, dueAt: u.env.Now() + ackTimeout + estimateBatchDelay(u.tier)}
-	x.request = &message.AttestRequest{Key: u.key, Tier: u.tier, Nonce: root, Known: getVersion(u.held)}
+	x := &attestCall{upstream: u, to: to, known: u.held, onDone: onDone, nonceCount: u.batchedCount}
+	x.request = &message.AttestRequest{Key: u.key, Tier: to.tier, IsFromLeaf: u.isLeaf, Nonce: root, Known: getVersion(u.held)}
 	options := rpc.CallOptions{Timeout: attestTimeout, Once: true, Stream: true}
-	x.cancelTimer = u.env.After(ackTimeout+u.transport.GetQueueDelay(), func() { u.replaceAggregator(to.ID) })
-	x.cancelCall = u.transport.Call(to, x.request, options, x.handleReply)
-	u.scheduleSecondRequest()
+	x.cancelCall = u.transport.Call(to.Contact, x.request, options, x.handleReply)
+	x.setTimeout(ackTimeout + u.transport.GetQueueDelay())
+	u.open = append(u.open, x)
+	u.fillWidth()
 	return x.stop
 }
 
 // estimateBatchDelay returns the time within which an aggregator of tier answers most requests.
 func estimateBatchDelay(tier message.Tier) time.Duration {
 	if tier == message.TierRoot {
-		return batchIntervals[tier] + collectionDelay
+		return rootInterval + collectionDelay
 	}
-	return batchIntervals[tier] + rpc.AssumedRTT + estimateBatchDelay(message.TierRoot)
+	return leafInterval + rpc.AssumedRTT + estimateBatchDelay(message.TierRoot)
+}
+
+// setTimeout makes the request overdue after timeout.
+func (x *attestCall) setTimeout(timeout time.Duration) {
+	x.cancelTimer.Stop()
+	x.cancelTimer = x.env.After(timeout, func() { x.replaceAggregator(x) })
 }
 
 func (x *attestCall) stop() {
 	x.isStopped = true
 	x.cancelTimer()
 	x.cancelCall()
+	x.open = slices.DeleteFunc(x.open, func(other *attestCall) bool { return other == x })
 }
 
 func (x *attestCall) handleReply(reply message.Message, _ error) {
-	if ack, isAck := reply.(*message.AttestAck); isAck && ack.Accepted {
-		x.handleAcceptance()
+	if ack, isAck := reply.(*message.AttestAck); isAck {
+		x.handleAcceptance(ack)
 		return
 	}
 	x.cancelCall()
 	x.cancelTimer()
-	if attestation, isAttestation := reply.(*message.Attestation); isAttestation {
-		x.handleAttestation(attestation, true)
-	} else {
-		x.replaceAggregator(x.to.ID)
+	switch reply := reply.(type) {
+	case *message.Attestation:
+		x.handleAttestation(reply, true)
+		return
+	case *message.KeyHot:
+		if !x.isLeaf && x.to.tier < message.TierLeaf {
+			x.minTier, x.usesRoutes = max(x.minTier, x.to.tier+1), true
+			x.addSuggestions(x.to.Address.Addr(), x.to.tier+1, reply.Aggregators[:min(len(reply.Aggregators), 1)])
+		}
 	}
+	x.replaceAggregator(x)
 }
 
-func (x *attestCall) handleAcceptance() {
+// handleAcceptance uses the time of the batch to fetch a newer configuration, or else to prove the
+// local address, for 1.5 kB less than padding.
+func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 	if x.isAccepted {
 		return
 	}
-	x.cancelTimer()
-	x.isAccepted, x.cancelTimer = true, x.env.After(max(x.dueAt-x.env.Now(), 0), func() { x.replaceAggregator(x.to.ID) })
-	if x.preferred.ID != x.to.ID {
-		// This proves the local address while the batch runs, for 1.5 kB less than padding.
-		x.transport.Send(x.to, &message.Heartbeat{})
+	x.isAccepted = true
+	x.setTimeout(estimateBatchDelay(x.to.tier) + x.transport.GetLink(x.to.ID).RTT/2)
+	switch home := x.router.findRoute(x.key); {
+	case !x.isFetching && (home == nil || home.config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
+		x.isFetching = true
+		x.router.fetch(x.to.Contact, x.key, &ack.Ref, func(*route, error) { x.isFetching = false })
+	case x.preferred.ID != x.to.ID:
+		x.transport.Send(x.to.Contact, &message.Heartbeat{})
 	}
 }
 
@@ -116,22 +135,22 @@ func (x *attestCall) handleAttestation(attestation *message.Attestation, mayFetc
 		x.preferred, x.failureCount = x.to, 0
 		x.onDone(result)
 	case mayFetch && errors.Is(err, errUnknownConfiguration):
-		x.cancelTimer = x.env.After(unknownTimeout, func() { x.replaceAggregator(x.to.ID) })
-		x.router.fetch(x.to, x.key, &attestation.Sets[0].Ref, func(*route, error) {
+		x.setTimeout(unknownTimeout)
+		x.router.fetch(x.to.Contact, x.key, &attestation.Sets[0].Ref, func(*route, error) {
 			if !x.isStopped {
 				x.handleAttestation(attestation, false)
 			}
 		})
 	default:
 		x.env.Logger().Debug("attestation rejected", "key", x.key, "aggregator", x.to.ID, "error", err)
-		x.replaceAggregator(x.to.ID)
+		x.replaceAggregator(x)
 	}
 }
 
 // verifyAttestation checks that a quorum signed, after the nonce was chosen, for the attached or
 // the held record or an older version.
 func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attested, error) {
-	if limit := int(x.tier+1) * maxTreeDepth; len(attestation.Path) > limit {
+	if limit := min(int(x.to.tier)+1, 2) * maxTreeDepth; len(attestation.Path) > limit {
 		return attested{}, fmt.Errorf("attestation path has %d hashes, limit is %d", len(attestation.Path), limit)
 	}
 	result := attested{Attestation: attestation, record: x.known}
@@ -153,14 +172,19 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	}
 	result.tally = newTally(proven)
 	root := computeRoot(x.request.Nonce, attestation.Path)
+	signatures := identity.Batch{HasRecurringSigners: true}
 	for _, set := range attestation.Sets {
 		signed := set.EncodeForSigning(x.network.ID, x.key, root)
 		for index, slot := range slices.Collect(set.Voters.All()) {
-			if slot >= proven.config.Size() || !proven.config.Members[slot].ID.Verify(signed, set.Signatures[index]) {
-				return attested{}, fmt.Errorf("vote of slot %d in %s has an invalid signature", slot, set.Ref)
+			if slot >= proven.config.Size() {
+				return attested{}, fmt.Errorf("attestation has a vote of slot %d, and %s has %d", slot, set.Ref, proven.config.Size())
 			}
+			signatures.Add(proven.config.Members[slot].ID, signed, set.Signatures[index])
 			result.tally.add(proven.config.Members[slot].ID, set.Vote)
 		}
+	}
+	if !signatures.Verify() {
+		return attested{}, fmt.Errorf("a vote in %s has an invalid signature", proven.config.Ref)
 	}
 	if !isAttested(result.tally, result.record) {
 		return attested{}, fmt.Errorf("votes in %s are no quorum for sequence %d", proven.config.Ref, getVersion(result.record).Sequence)

@@ -45,7 +45,7 @@ type call struct {
 	key       keyspace.Key
 	trace     tracer
 	// onSource, if set, is the searchOptions.onSource of the search for the first route.
-	onSource func(ring.Contact)
+	onSource sourceFunc
 	policy   policy
 	nonce    [8]byte
 	// shedLevel is random, so that all overloaded members drop the same calls.
@@ -198,6 +198,9 @@ func (c *call) advance() {
 	}
 	c.replayParkedVotes()
 	operationDueAt := c.operation.evaluate()
+	if c.isWaitingForAggregators() {
+		return
+	}
 	if !c.isDone && c.nextRoundAt != 0 && c.env.Now() >= c.nextRoundAt {
 		c.startRound()
 	}

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -60,6 +61,8 @@ type Client struct {
 	// latestReads holds the newest unfinished read of each key, except traced ones.
 	latestReads map[keyspace.Key]*read
 	hotKeys     *lru.Cache[keyspace.Key, *hotKey]
+	// tierSearches limits the searches of suggestAggregators.
+	tierSearches ratelimit.Bucket
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts       map[keyspace.Key][]*put
 	watchCount int

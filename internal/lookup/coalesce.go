@@ -48,7 +48,7 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 }
 
 // hasAsked reports whether r may have sent a query to a member or an aggregator.
-func (r *read) hasAsked() bool { return r.hasBegun() || r.isAggregated }
+func (r *read) hasAsked() bool { return r.hasBegun() || r.hot != nil }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
 func (r *read) addWaiter(timeout time.Duration, onDone func(GetResult)) env.Cancel {

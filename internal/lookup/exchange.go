@@ -84,8 +84,8 @@ func (c *call) send(a assignment) *exchange {
 }
 
 func (x *exchange) handleReply(reply message.Message, err error) {
-	if _, isHot := reply.(*message.KeyHot); isHot {
-		x.noteHotKey(x.slot)
+	if hint, isHot := reply.(*message.KeyHot); isHot {
+		x.handleHint(hint)
 		return
 	}
 	if busy, isBusy := reply.(*message.Busy); isBusy {

@@ -1,12 +1,14 @@
 package lookup
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -39,7 +41,7 @@ func newHotRing(t *testing.T, createRecord func(*cluster) *record.Record) (*hotR
 	for index, p := range slices.Concat(h.members, h.aggregators) {
 		key := makeKey(uint64(index + 1))
 		h.keys[key.ID()] = key
-		p.voter.ServeSignedVotes(p.mux, key)
+		p.voter.ServeHotKeys(p.mux, key, p.client.BuildHint)
 		p.client.ServeAggregation(p.mux, transport.DefaultUploadLimit)
 		for _, proof := range h.proofs {
 			p.router.Add(proof)
@@ -51,13 +53,22 @@ func newHotRing(t *testing.T, createRecord func(*cluster) *record.Record) (*hotR
 
 func signPresence(c *cluster) *record.Record { return c.signValue("presence", 1) }
 
-// shedAllReads makes members answer every Read as they do for a hot key under congestion.
+// shedAllReads makes members answer every Read as they do for a crowd, before they know any leaf.
 func shedAllReads(members []*testPeer) {
+	sendHints(members, func(*testPeer, keyspace.Key) *message.KeyHot { return &message.KeyHot{Tier: message.TierLeaf} })
+}
+
+func suggestRoots(p *testPeer, key keyspace.Key) *message.KeyHot {
+	return p.client.BuildHint(key, message.TierRoot, message.MaxSuggestions)
+}
+
+// sendHints makes members answer every Read with the hint that suggest returns.
+func sendHints(members []*testPeer, suggest func(*testPeer, keyspace.Key) *message.KeyHot) {
 	for _, p := range members {
 		p.intercept = func(request *rpc.Request) bool {
-			_, isRead := request.Message.(*message.Read)
+			read, isRead := request.Message.(*message.Read)
 			if isRead {
-				request.Reply(&message.KeyHot{})
+				request.Reply(suggest(p, read.Key))
 			}
 			return isRead
 		}
@@ -243,14 +254,110 @@ func TestHotReadFallsBackToMembers(t *testing.T) {
 	require.Equal(t, GetResult{Record: saved}, result)
 }
 
-func TestReaderAsksTwoLeavesUntilOneHasDelivered(t *testing.T) {
+// countAttestRequests makes aggregators count the requests that they receive from readers, by tier,
+// and pass them to consume, which returns true to take one over.
+func countAttestRequests(aggregators []*testPeer, consume func(p *testPeer, request *rpc.Request, tier message.Tier) bool) map[message.Tier]int {
+	counts := map[message.Tier]int{}
+	for _, p := range aggregators {
+		p.intercept = func(request *rpc.Request) bool {
+			m, isAttest := request.Message.(*message.AttestRequest)
+			if !isAttest || m.IsFromLeaf {
+				return false
+			}
+			counts[m.Tier]++
+			return consume(p, request, m.Tier)
+		}
+	}
+	return counts
+}
+
+func TestReaderAsksSuggestedRootsAtOnceUntilOneHasDelivered(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
-	shedAllReads(h.members)
-	readers := []*testPeer{h.addReader(h.proofs...)}
+	sendHints(h.members, suggestRoots)
+	withheldCount := 0
+	counts := countAttestRequests(h.aggregators, func(_ *testPeer, request *rpc.Request, _ message.Tier) bool {
+		if withheldCount++; withheldCount < requestWidths[message.TierRoot] {
+			request.Reply(&message.AttestAck{})
+			return true
+		}
+		return false
+	})
+	readers := []*testPeer{h.addReader(h.proofs[0])}
 	h.requireRecord(readers[0], saved)
-	require.EqualValues(t, 2, countSent(readers, "attest_request"))
+	require.Equal(t, map[message.Tier]int{message.TierRoot: 3}, counts, "no request replaces one that is withheld")
+	require.Len(t, readers[0].router.Routes(), 1, "the reader needs no route to the roots")
+	require.EqualValues(t, maxProbeCount, countSent(readers, "read"), "the hints end the queries to the members")
 	h.requireRecord(readers[0], saved)
-	require.EqualValues(t, 3, countSent(readers, "attest_request"))
+	require.Equal(t, map[message.Tier]int{message.TierRoot: 4}, counts)
+}
+
+func TestReaderWithoutRouteTakesItFromAnAggregator(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	sendHints(h.members, suggestRoots)
+	for _, p := range h.members {
+		suggestRoots(p, saved.Key())
+	}
+	h.requireRecord(h.addReader(h.proofs[1]), saved)
+	require.Zero(t, countSent(h.members, "route_reply"))
+
+	// Another key of the group gets its route from the group.
+	for _, p := range h.members {
+		p.intercept = nil
+	}
+	other := saved.Key()
+	other[len(other)-1]++
+	require.Equal(t, GetResult{}, h.get(h.addReader(h.proofs[1]), other))
+	require.NotZero(t, countSent(h.members, "route_reply"))
+}
+
+func TestRefusalsLeadToTheNextTier(t *testing.T) {
+	for _, servingTier := range []message.Tier{message.TierInnerLeaf, message.TierLeaf} {
+		h, saved := newHotRing(t, signPresence)
+		sendHints(h.members, suggestRoots)
+		counts := countAttestRequests(h.aggregators, func(p *testPeer, request *rpc.Request, tier message.Tier) bool {
+			if tier < servingTier {
+				request.Reply(p.client.suggestAggregators(saved.Key(), tier+1, 1))
+			}
+			return tier < servingTier
+		})
+		h.requireRecord(h.addReader(h.proofs[0]), saved)
+		require.Len(t, counts, int(servingTier)+1)
+	}
+}
+
+func TestReaderChoosesItsOwnAggregatorsIfSuggestionsFail(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	dead := h.addReader()
+	dead.Kill()
+	sendHints(h.members, func(*testPeer, keyspace.Key) *message.KeyHot {
+		return &message.KeyHot{Aggregators: []ring.Member{{ID: dead.endpoint.Self(), Address: dead.Address()}}}
+	})
+	h.requireRecord(h.addReader(h.proofs...), saved)
+}
+
+func TestSuggestionFromPublicPeerCannotNamePrivateAddress(t *testing.T) {
+	u := newCluster(t).addReader().client.newUpstream(keyspace.Key{}, 0)
+	u.addSuggestions(netip.MustParseAddr("192.0.2.1"), message.TierRoot, []ring.Member{
+		{Address: netip.MustParseAddrPort("10.0.0.1:1")}, {Address: netip.MustParseAddrPort("127.0.0.1:1")}, {},
+	})
+	require.Empty(t, u.suggested)
+}
+
+func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	killPeers(h.aggregators)
+	flooder, config := h.addReader(), h.proofs[0].Config()
+	for _, p := range h.members[:ring.MaxAnchors] {
+		// These requests use up the upload for hot keys, and send nothing.
+		stop := env.Repeat(p, 10*time.Millisecond, func() {
+			read := &message.Read{QueryHeader: message.QueryHeader{Forward: config.AllSlots()}, Key: saved.Key()}
+			p.mux.Dispatch(&rpc.Request{From: flooder.endpoint.Self(), Message: read, Reply: func(message.Message) {}})
+		})
+		defer stop()
+	}
+	h.RunFor(2 * time.Second)
+	h.requireRecord(h.addReader(h.proofs...), saved)
+	require.NotZero(t, countSent(h.members, "key_hot"))
 }
 
 func TestHintDelayIncludesTimeBeforeFirstQuery(t *testing.T) {
@@ -260,8 +367,8 @@ func TestHintDelayIncludesTimeBeforeFirstQuery(t *testing.T) {
 	r.addWaiter(DefaultTimeout, func(GetResult) {})
 	h.RunFor(singleHintDelay)
 	r.startedAt = r.env.Now()
-	r.noteHotKey(0)
-	require.True(t, r.isAggregated)
+	(&exchange{call: &r.call, requested: r.target.route}).handleHint(&message.KeyHot{})
+	require.NotNil(t, r.hot)
 }
 
 func TestHotReadFollowsReconfiguration(t *testing.T) {

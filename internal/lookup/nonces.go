@@ -6,7 +6,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
@@ -18,13 +17,15 @@ type nonceQueue struct {
 	*Client
 	key      keyspace.Key
 	interval time.Duration
-	// fetch passes an attestation that covers root to onDone, or never calls it. home is a route of key.
-	fetch func(home *route, root ring.Hash, onDone func(attested)) env.Cancel
+	// fetch passes an attestation that covers root to onDone, or never calls it.
+	fetch func(root ring.Hash, onDone func(attested)) env.Cancel
 	// held is the newest verified, unpruned record, or nil.
 	held *record.Record
 
 	pending []*pendingNonce
 	batches []*nonceBatch
+	// addedCount counts all nonces, and batchedCount those that preceded the latest batch.
+	addedCount, batchedCount int
 	// nextBatchAt is the earliest time of the next regular batch. cancelBatch is set while one is scheduled.
 	nextBatchAt time.Duration
 	cancelBatch env.Cancel
@@ -48,7 +49,7 @@ type nonceBatch struct {
 // Of the nonces that one attestation answers, the newest is served first.
 func (q *nonceQueue) addNonce(nonce ring.Hash, onDone func(result attested, path []ring.Hash)) env.Cancel {
 	p := &pendingNonce{nonce, onDone}
-	q.pending = append(q.pending, p)
+	q.pending, q.addedCount = append(q.pending, p), q.addedCount+1
 	if q.cancelBatch == nil {
 		q.scheduleBatch(max(q.nextBatchAt-q.env.Now(), 0))
 	}
@@ -69,19 +70,14 @@ func (q *nonceQueue) startBatch() {
 	if len(q.pending) == 0 {
 		return
 	}
-	home := q.router.findRoute(q.key)
-	if home == nil {
-		q.cancelBatch = q.router.startSearch(q.key, searchOptions{}, func(*route, error) { q.scheduleBatch(minBackoff) })
-		return
-	}
-	q.nextBatchAt = q.env.Now() + q.interval
+	q.nextBatchAt, q.batchedCount = q.env.Now()+q.interval, q.addedCount
 	batch, leaves := &nonceBatch{nonces: slices.Clone(q.pending)}, make([]ring.Hash, len(q.pending))
 	for index, p := range batch.nonces {
 		leaves[index] = p.nonce
 	}
 	root, paths := buildNonceTree(leaves)
 	q.batches = append(q.batches, batch)
-	batch.cancel = q.fetch(home, root, func(result attested) {
+	batch.cancel = q.fetch(root, func(result attested) {
 		if r := result.record; getVersion(r).Compare(getVersion(q.held)) > 0 && !r.Pruned {
 			q.held = r
 		}
@@ -105,11 +101,4 @@ func (q *nonceQueue) removeFinished() {
 		batch.cancel()
 		return true
 	})
-}
-
-// newUpstreamQueue returns a queue whose batches go to the aggregators of tier.
-func (c *Client) newUpstreamQueue(key keyspace.Key, tier message.Tier, interval time.Duration) *nonceQueue {
-	q := &nonceQueue{Client: c, key: key, interval: interval}
-	q.fetch = (&upstream{nonceQueue: q, tier: tier}).fetchAttestation
-	return q
 }

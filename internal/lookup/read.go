@@ -59,13 +59,7 @@ type read struct {
 	previousDueAt time.Duration
 	// resume, unless it is nil, ends that delay.
 	resume func()
-	// createdAt precedes the search for the route, unlike startedAt.
-	createdAt time.Duration
-	// hinted holds the members that have called the key hot, and cancelReview the timer of reviewHints.
-	hinted       ring.Slots
-	cancelReview env.Cancel
-	// isAggregated is set once an aggregator was asked.
-	isAggregated bool
+	aggregation
 
 	// complete is the newest record with a value, and pruned the newest without one.
 	complete, pruned candidate
@@ -97,7 +91,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 
 // startRead returns a read of key that runs until it ends or its last waiter is removed.
 func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
-	r := &read{createdAt: c.env.Now(), valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
+	r := &read{aggregation: aggregation{createdAt: c.env.Now()}, valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
 	r.call = call{Client: c, operation: r, key: key, trace: trace, onSource: r.sendEarlyQuery}
 	r.start(&c.reads, 1)
 	return r
@@ -111,7 +105,7 @@ func (r *read) acceptRoute(target *route) {
 }
 
 func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) message.Query {
-	query := &message.Read{QueryHeader: header, Key: r.key}
+	query := &message.Read{QueryHeader: header, Key: r.key, IsFallback: r.isFallback()}
 	if r.valueQuota > 0 || header.VoteCount > 0 {
 		r.valueQuota = 0
 		query.NeedsValue, query.Known = true, r.complete.version

@@ -59,6 +59,8 @@ type Router struct {
 	discoveries map[int][]func(error)
 	// contactRTT is the smoothed round-trip time of referrals, which was last updated at contactedAt.
 	contactRTT, contactedAt time.Duration
+	// hintedAt is when the local member last shed a read of a hot key.
+	hintedAt time.Duration
 	// running and waiting hold the unfinished searches.
 	running, waiting []*search
 }

@@ -41,7 +41,7 @@ type searchOptions struct {
 	// given a quorum. Any member can supply a proof of a retired group.
 	needsQuorumOrigin bool
 	// onSource, if set, receives the first peer that tells the walk that it is a member of the group.
-	onSource func(ring.Contact)
+	onSource sourceFunc
 	trace    tracer
 }
 

@@ -1,35 +1,31 @@
 package lookup
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// maxAvoidedAggregators limits the aggregators that are remembered for one upstream.
-	maxAvoidedAggregators = 8
-	// aggregatorSampleCount is the number of random aggregators of which the nearest is asked.
-	aggregatorSampleCount = 2
-	// maxAggregatorDraws limits the draws for that sample.
+	// maxTierRouteAge is the time without confirmation after which the route of a tier's group is refreshed.
+	maxTierRouteAge = 2 * time.Minute
+	// maxAggregatorDraws limits the draws for one sample.
 	maxAggregatorDraws = 16
-	// The first fastRetryCount failures in a row start the next batch at once, and later ones
-	// after slowRetryDelay.
-	fastRetryCount = 4
-	slowRetryDelay = 400 * time.Millisecond
 )
 
-// tierGroupCounts holds the number of groups whose anchors form each tier. One root serves about
-// six leaves.
-var tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierLeaf: 16}
+var (
+	// tierGroupCounts holds the number of groups whose anchors form each tier. One root serves about
+	// six leaves. The inner leaves are few, so that each has several readers for a batch.
+	tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierInnerLeaf: 7, message.TierLeaf: 16}
+	// tierSearchRate limits the searches for the routes from which a peer suggests aggregators.
+	tierSearchRate = ratelimit.Rate{Interval: time.Second, Burst: 8}
+)
 
 // listTierKeys returns one key of each group of a tier. The groups are consecutive ranges of the
 // same size as home, the range of key, from a position that key selects.
@@ -38,7 +34,7 @@ func listTierKeys(key keyspace.Key, home keyspace.Prefix, tier message.Tier) (ke
 		return []keyspace.Key{key}
 	}
 	otherCount, first := uint64(1)<<home.Length-1, uint64(binary.BigEndian.Uint32(key[8:]))
-	if tier == message.TierLeaf {
+	if tier != message.TierRoot {
 		first += tierGroupCounts[message.TierRoot]
 	}
 	for index := range min(tierGroupCounts[tier], otherCount) {
@@ -48,99 +44,70 @@ func listTierKeys(key keyspace.Key, home keyspace.Prefix, tier message.Tier) (ke
 	return keys
 }
 
-// upstream chooses the aggregator for each batch of a nonceQueue. It affects only speed.
-type upstream struct {
-	*nonceQueue
-	tier message.Tier
-	// preferred delivered the latest attestation. It is zero after it has failed or refused.
-	preferred ring.Contact
-	// latest was asked last. It is zero after it has failed or refused.
-	latest identity.ID
-	// avoided holds the aggregators that failed or refused most recently.
-	avoided []identity.ID
-	// failureCount counts failures and refusals since the latest attestation.
-	failureCount int
-	isSearching  bool
-	// isPairOpen is set between the two requests of scheduleSecondRequest.
-	isPairOpen bool
+// tierRoutes is what the route cache holds of one tier.
+type tierRoutes struct {
+	*Client
+	// home is the route of the key, or nil.
+	home *route
+	// groups holds the routes that have anchors, and outdated a key of each missing or old route.
+	groups   []*route
+	outdated []keyspace.Key
 }
 
-// chooseAggregator returns an aggregator, or false if it knows none. home is the range of the key.
-func (u *upstream) chooseAggregator(home keyspace.Prefix) (ring.Contact, bool) {
-	if hasID(u.preferred) {
-		return u.preferred, true
+func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
+	t, home := tierRoutes{Client: c, home: c.router.findRoute(key)}, key.Prefix(c.router.estimateDepth())
+	if t.home != nil {
+		home = t.home.config.Prefix
 	}
-	groups := u.listGroups(home)
-	var sample []ring.Contact
-	for draw := 0; draw < maxAggregatorDraws && len(sample) < aggregatorSampleCount && len(groups) > 0; draw++ {
-		group := groups[u.env.Random().IntN(len(groups))]
+	for _, tierKey := range listTierKeys(key, home, tier) {
+		group := c.router.findRoute(tierKey)
+		if group != nil && group.anchors != 0 {
+			t.groups = append(t.groups, group)
+		}
+		if group == nil || !group.isConfirmedSince(c.env.Now()-maxTierRouteAge) {
+			t.outdated = append(t.outdated, tierKey)
+		}
+	}
+	return t
+}
+
+// sampleAggregators returns up to count distinct random aggregators. Only in a small tier does it
+// resort to members of the key's group, which have no upload to spare, and to those that isUnused rejects.
+func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
+	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
+		group := t.groups[t.env.Random().IntN(len(t.groups))]
 		slots := slices.Collect(group.anchors.All())
-		contact := group.config.Contact(slots[u.env.Random().IntN(len(slots))])
-		// In a small tier, the last draws give the avoided aggregators another chance.
-		if !slices.Contains(u.avoided, contact.ID) || 2*draw >= maxAggregatorDraws {
-			sample = append(sample, contact)
+		drawn := group.config.Members[slots[t.env.Random().IntN(len(slots))]]
+		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.config.FindSlot(drawn.ID) < 0)
+		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {
+			sample = append(sample, drawn)
 		}
 	}
-	if len(sample) == 0 {
-		return ring.Contact{}, false
-	}
-	estimateRTT := func(contact ring.Contact) time.Duration {
-		return cmp.Or(u.transport.GetLink(contact.ID).RTT, rpc.AssumedRTT)
-	}
-	return slices.MinFunc(sample, func(a, b ring.Contact) int { return cmp.Compare(estimateRTT(a), estimateRTT(b)) }), true
+	return sample
 }
 
-// scheduleSecondRequest follows each request, and makes a reader that has tested no leaf ask two at
-// once, because it detects a faulty leaf or root only after a second. Retries are single, so that
-// they do not prolong an overload.
-func (u *upstream) scheduleSecondRequest() {
-	u.isPairOpen = !u.isPairOpen && u.tier == message.TierLeaf && !hasID(u.preferred) && len(u.avoided) == 0
-	if u.isPairOpen {
-		u.scheduleBatch(0)
+// searchRoute searches for a random route of t.outdated, which must not be empty.
+func (t tierRoutes) searchRoute(onDone func(*route, error)) {
+	key, options := t.outdated[t.env.Random().IntN(len(t.outdated))], searchOptions{confirmationCount: 1}
+	if t.router.findRoute(key) == nil {
+		options = searchOptions{walkWidth: maxHopWidth}
 	}
+	t.router.startSearch(key, options, onDone)
 }
 
-// listGroups returns the cached routes of the tier that have anchors. If there are none, or after
-// a failure, it searches for one random missing route.
-func (u *upstream) listGroups(home keyspace.Prefix) (groups []*route) {
-	var missing []keyspace.Key
-	for _, key := range listTierKeys(u.key, home, u.tier) {
-		if group := u.router.findRoute(key); group == nil {
-			missing = append(missing, key)
-		} else if group.anchors != 0 {
-			groups = append(groups, group)
-		}
-	}
-	if len(missing) > 0 && !u.isSearching && (u.failureCount > 0 || len(groups) == 0) {
-		u.isSearching = true
-		u.router.startSearch(missing[u.env.Random().IntN(len(missing))], searchOptions{}, func(found *route, _ error) {
-			u.isSearching = false
-			if len(groups) == 0 && found != nil {
-				u.scheduleBatch(0)
-			} else if len(groups) == 0 {
-				u.scheduleBatch(slowRetryDelay)
-			}
-		})
-	}
-	return groups
+// BuildHint returns the reply with which the local member sheds a read of key. It names up to
+// count aggregators of tier.
+func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
+	c.router.hintedAt = c.env.Now()
+	return c.suggestAggregators(key, tier, count)
 }
 
-// replaceAggregator makes later batches avoid id, and starts one unless another aggregator has
-// been asked since. A late reply of id still counts.
-func (u *upstream) replaceAggregator(id identity.ID) {
-	if u.preferred.ID == id {
-		u.preferred = ring.Contact{}
+// suggestAggregators names up to count random aggregators of key in tier, and none until the first
+// route of the tier has arrived.
+func (c *Client) suggestAggregators(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
+	t := c.findTierRoutes(key, tier)
+	if len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {
+		t.searchRoute(func(*route, error) {})
 	}
-	if !slices.Contains(u.avoided, id) {
-		u.avoided = append(u.avoided[max(0, len(u.avoided)+1-maxAvoidedAggregators):], id)
-	}
-	if u.latest != id {
-		return
-	}
-	u.latest = identity.ID{}
-	if u.failureCount++; u.failureCount <= fastRetryCount {
-		u.scheduleBatch(0)
-	} else {
-		u.scheduleBatch(env.AddJitter(u.env, slowRetryDelay))
-	}
+	return &message.KeyHot{Tier: tier, Aggregators: t.sampleAggregators(count, func(identity.ID) bool { return true })}
 }

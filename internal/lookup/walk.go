@@ -55,6 +55,8 @@ type walk struct {
 	lists []*peerList
 	// sources are the peers that have offered the route and were not yet asked for it.
 	sources []ring.Contact
+	// hotSourceCount counts the sources that shed the reads of a hot key.
+	hotSourceCount int
 	// closestLength is the commonLength of the list that was asked last.
 	closestLength             int
 	sentCount, stallCount     int
@@ -218,6 +220,9 @@ func (w *walk) addReferral(from ring.Contact, referral *message.Referral) {
 	w.lists = append(w.lists, added)
 	if referral.HasRoute {
 		w.sources = append(w.sources, from)
+		if referral.IsHot {
+			w.hotSourceCount++
+		}
 	}
 	isProgress := referral.HasRoute || len(added.peers) > 0 && added.commonLength > w.closestLength
 	if !w.isFetching && (isProgress || w.outstandingCount == 0 || w.walkWidth == 1) {
@@ -232,6 +237,11 @@ func (w *walk) fetchRoute() {
 	w.sources = w.sources[1:]
 	w.sentCount++
 	requestNumber := w.sentCount
+	w.awaitReplies(rpc.AddTimeoutMargin(cmp.Or(w.transport.GetLink(source.ID).RTT, walkTimeout)) + rpc.TimeoutMargin)
+	if w.onSource != nil && w.hotSourceCount > 0 {
+		w.queryBeforeFetch(source)
+		return
+	}
 	w.trace.emit(TraceRoute, source.ID, "request route from %s", source.Address)
 	w.fetch(source, w.key, nil, func(found *route, err error) {
 		switch {
@@ -247,8 +257,7 @@ func (w *walk) fetchRoute() {
 		}
 	})
 	if w.onSource != nil {
-		w.onSource(source)
+		w.onSource(source, func(bool) {})
 		w.onSource = nil
 	}
-	w.awaitReplies(rpc.AddTimeoutMargin(cmp.Or(w.transport.GetLink(source.ID).RTT, walkTimeout)) + rpc.TimeoutMargin)
 }

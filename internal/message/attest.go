@@ -31,25 +31,44 @@ type Tier uint8
 
 // The tiers.
 const (
-	// TierRoot serves leaf aggregators, and asks the members.
+	// TierRoot serves leaves, and readers while it has capacity. It asks the members.
 	TierRoot Tier = iota
-	// TierLeaf serves readers, and asks a root aggregator.
+	// TierInnerLeaf is the first few of the leaves. They serve the readers that a root refuses.
+	TierInnerLeaf
+	// TierLeaf serves readers, and asks a root.
 	TierLeaf
 )
 
-// KeyHot answers a Read in place of a vote: the member is congested and the key is hot, so the
-// reader should ask an aggregator.
-type KeyHot struct{}
+func (t *Tier) code(c *wire.Codec) {
+	wire.Uint(c, t)
+	c.Require(*t <= TierLeaf, "unknown aggregator tier")
+}
+
+// MaxSuggestions limits the aggregators in a KeyHot.
+const MaxSuggestions = 3
+
+// KeyHot answers a Read in place of a vote, or refuses an AttestRequest: the sender has no capacity
+// for the key.
+type KeyHot struct {
+	// Aggregators are peers of Tier that the receiver should ask instead. There may be none.
+	Tier        Tier
+	Aggregators []ring.Member
+}
 
 // Code implements wire.Value.
-func (*KeyHot) Code(*wire.Codec) {}
+func (m *KeyHot) Code(c *wire.Codec) {
+	m.Tier.code(c)
+	wire.Slice(c, &m.Aggregators, MaxSuggestions)
+}
 
 // AttestRequest asks an aggregator for an Attestation of Key that covers Nonce. The aggregator
-// answers at once with an AttestAck, or with the Attestation of a cached blob.
+// answers at once with an AttestAck, a KeyHot, or the Attestation of a cached blob.
 type AttestRequest struct {
 	Key keyspace.Key
 	// Tier is the tier in which the receiver acts.
 	Tier Tier
+	// IsFromLeaf claims that the request stands for many readers.
+	IsFromLeaf bool
 	// Nonce is a reader's random value, or the root of an aggregator's batch.
 	Nonce ring.Hash
 	// Known is the version whose record the sender holds.
@@ -59,19 +78,20 @@ type AttestRequest struct {
 // Code implements wire.Value.
 func (m *AttestRequest) Code(c *wire.Codec) {
 	m.Key.Code(c)
-	wire.Uint(c, &m.Tier)
-	c.Require(m.Tier <= TierLeaf, "unknown aggregator tier")
+	m.Tier.code(c)
+	c.Flags(&m.IsFromLeaf)
 	m.Nonce.Code(c)
 	m.Known.Code(c)
 }
 
-// AttestAck says whether an Attestation will follow.
+// AttestAck says that an Attestation will follow.
 type AttestAck struct {
-	Accepted bool
+	// Ref is the newest configuration of the key that the aggregator holds, or zero.
+	Ref ring.Ref
 }
 
 // Code implements wire.Value.
-func (m *AttestAck) Code(c *wire.Codec) { c.Flags(&m.Accepted) }
+func (m *AttestAck) Code(c *wire.Codec) { m.Ref.Code(c) }
 
 // SignedVoteSet is one vote that several members signed. Signatures are in slot order.
 type SignedVoteSet struct {

@@ -81,10 +81,10 @@ func (h *QueryHeader) Header() QueryHeader { return *h }
 // IsForwarded reports whether the query comes from a forwarder.
 func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
 
-// code codes h and two flags of the enclosing query.
-func (h *QueryHeader) code(c *wire.Codec, first, second *bool) {
+// code codes h and three flags of the enclosing query.
+func (h *QueryHeader) code(c *wire.Codec, first, second, third *bool) {
 	forwards, forwarded := h.Forward != 0, h.IsForwarded()
-	c.Flags(first, &forwards, &forwarded, second)
+	c.Flags(first, &forwards, &forwarded, second, third)
 	c.Require(!forwards || !forwarded, "query is forwarded twice")
 	h.Ref.Code(c)
 	if forwards {
@@ -111,6 +111,8 @@ type Read struct {
 	Known      record.Version
 	// Deadline, unless it is zero, asks members whether their clocks have reached that Unix second.
 	Deadline uint64
+	// IsFallback says that aggregators have failed the sender, so only congestion may shed the read.
+	IsFallback bool
 }
 
 // CopyWithHeader implements Query.
@@ -126,7 +128,7 @@ func (m *Read) Digest() ring.Hash {
 // Code implements wire.Value.
 func (m *Read) Code(c *wire.Codec) {
 	hasDeadline := m.Deadline != 0
-	m.code(c, &m.NeedsValue, &hasDeadline)
+	m.code(c, &m.NeedsValue, &hasDeadline, &m.IsFallback)
 	m.Key.Code(c)
 	if m.NeedsValue {
 		m.Known.Code(c)
@@ -171,7 +173,7 @@ func (m *Write) FindSuperseded(stored *record.Record) int {
 // Code implements wire.Value.
 func (m *Write) Code(c *wire.Codec) {
 	hasWork := m.Work != 0
-	m.code(c, &hasWork, new(bool))
+	m.code(c, &hasWork, new(bool), new(bool))
 	if hasWork {
 		wire.Uint(c, &m.Work)
 	}

@@ -118,11 +118,13 @@ type Referral struct {
 	Anchors []ring.Member
 	// HasRoute says that the sender itself is the peer to ask for the route to the target.
 	HasRoute bool
+	// IsHot says that the sender sheds the reads of a hot key, and should be spared its route too.
+	IsHot bool
 }
 
 // Code implements wire.Value.
 func (m *Referral) Code(c *wire.Codec) {
-	c.Flags(&m.HasRoute)
+	c.Flags(&m.HasRoute, &m.IsHot)
 	m.Prefix.Code(c)
 	wire.Slice(c, &m.Anchors, MaxReferralAnchors)
 }

@@ -117,7 +117,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	if err != nil {
 		return err
 	}
-	voter.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeSignedVotes(mux, options.Key)
+	voter.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.BuildHint)
 	n.Client.ServeAggregation(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
 	n.enrollment = enroll.New(e, messenger, mux, network, enroll.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
 	n.monitor = reach.New(e, messenger, mux, reach.Options{

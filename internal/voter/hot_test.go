@@ -25,31 +25,64 @@ func (s *stubTransport) GetQueueDelay() time.Duration { return s.queueDelay }
 
 func (s *stubTransport) Send(ring.Contact, message.Message) { s.sendCount++ }
 
-func TestOnlyCongestedMemberShedsOnlyHotKey(t *testing.T) {
+func buildEmptyHint(_ keyspace.Key, tier message.Tier, _ int) *message.KeyHot {
+	return &message.KeyHot{Tier: tier}
+}
+
+func newHotFixture(t *testing.T) (*fixture, *stubTransport) {
 	f := newFixture(t)
 	stub := &stubTransport{Transport: f.voter.transport}
 	f.voter.transport = stub
+	f.voter.ServeHotKeys(&f.mux, identity.NewKey(identity.Seed{}), buildEmptyHint)
+	return f, stub
+}
+
+func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
+	f, _ := newHotFixture(t)
 	hot, cold := &message.Read{}, &message.Read{Key: keyspace.Key{31: 1}}
+	var voteCount int
+	hintCounts := map[message.Tier]int{}
 	for range 1000 {
-		require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
+		for _, reply := range *f.send(hot) {
+			if hint, isHint := reply.(*message.KeyHot); isHint {
+				hintCounts[hint.Tier]++
+			} else {
+				voteCount++
+			}
+		}
 	}
-	stub.queueDelay = time.Second
-	var replies []message.Message
-	for range 1000 {
-		replies = append(replies, *f.send(hot)...)
-	}
-	require.Len(t, replies, hintRate.Burst)
-	require.IsType(t, &message.KeyHot{}, replies[0])
+	require.Equal(t, hotReadRate.Burst+1+int(maxVoteBacklog/hotUploadRate.ComputeCost(voteSize)), voteCount)
+	rootCount := tierRates[message.TierLeaf].Burst
+	require.Equal(t, map[message.Tier]int{message.TierRoot: rootCount, message.TierLeaf: hintRate.Burst - rootCount}, hintCounts)
 	require.Equal(t, message.VoteVersion, f.getVote(cold).Status)
 	f.RunFor(hotDuration)
 	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
 }
 
+func TestHintsNameTheFirstTierThatCanServeTheRate(t *testing.T) {
+	for rate, expected := range map[int]message.Tier{50: message.TierRoot, 200: message.TierInnerLeaf, 1000: message.TierLeaf} {
+		var meter readMeter
+		var tier message.Tier
+		for index := range 2 * rate {
+			tier = meter.chooseTier(1, time.Duration(index)*time.Second/time.Duration(rate))
+		}
+		require.Equal(t, expected, tier, "%d shed reads a second", rate)
+	}
+}
+
+func TestOnlyCongestedMemberShedsFallback(t *testing.T) {
+	f, stub := newHotFixture(t)
+	fallback := &message.Read{IsFallback: true}
+	for range 1000 {
+		require.Equal(t, message.VoteVersion, f.getVote(fallback).Status)
+	}
+	stub.queueDelay = time.Second
+	require.IsType(t, &message.KeyHot{}, (*f.send(fallback))[0])
+	require.Equal(t, message.VoteVersion, f.getVote(&message.Read{Key: keyspace.Key{31: 1}}).Status)
+}
+
 func TestMappingsToAggregatorsAreBoundedAndPublic(t *testing.T) {
-	f := newFixture(t)
-	stub := &stubTransport{Transport: f.voter.transport}
-	f.voter.transport = stub
-	f.voter.ServeSignedVotes(&f.mux, identity.NewKey(identity.Seed{}))
+	f, stub := newHotFixture(t)
 	for slot := range f.membership.Config.Members {
 		f.membership.Config.Members[slot].Address = netip.MustParseAddrPort("192.0.2.1:1")
 	}

@@ -20,13 +20,16 @@ type signer struct {
 	mappings ratelimit.Bucket
 }
 
-// ServeSignedVotes registers in mux the handler that signs votes with key; see docs/hot-keys.md.
-func (v *Voter) ServeSignedVotes(mux *rpc.Mux, key *identity.Key) {
+// ServeHotKeys registers in mux the handler that signs votes with key, and makes the voter send the
+// readers of hot keys to the aggregators that buildHint names; see docs/hot-keys.md.
+func (v *Voter) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
+	v.reads.buildHint = buildHint
 	rpc.Handle(mux, (&signer{Voter: v, key: key}).handleRequest)
 }
 
 func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 	s.reads.countRead(m.Read.Key, s.env.Now())
+	s.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.env.Now())
 	vote, stored := s.voteOnRead(&m.Read)
 	if vote.Status == message.VoteAbstain {
 		return
