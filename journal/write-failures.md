@@ -26,3 +26,6 @@ of about 100 handoffs paused writes for 2.6 s, and the median for 0.5 s.
 
 In the real run, p90 was 1.6 s although four of the seven minutes had a p99 below 1.2 s. So a fifth of the writes in the other three were slow, while lookups
 kept a p99 below 290 ms. One group in a handoff holds 3% of the keys. Only writes wait for fsync, and all 2,000 processes shared one disk with other work.
+
+With 2,000 real processes on five machines that ran nothing else, at 5ef6efe, all 4,883 writes were saved, with a p90 of 337 ms and a p99 of 665 ms.
+We did not measure the disk in the first run, so fsync remains the likely cause and not a proven one.
