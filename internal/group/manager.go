@@ -116,6 +116,7 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, g.handleOrderReply)
 	rpc.Handle(mux, g.handleRecoveryStatusRequest)
 	rpc.Handle(mux, g.handleAlarm)
+	rpc.Handle(mux, g.handleCaughtUp)
 	rpc.Handle(mux, g.detector.handleDeparture)
 }
 
@@ -134,7 +135,7 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (voter.
 	if best == nil {
 		return voter.Membership{}, false
 	}
-	return voter.Membership{Config: best.config, Writable: best.isOpen() && !best.config.IsListExhausted()}, true
+	return voter.Membership{Config: best.config, Writable: best.isOpen() && best.pausedAt == 0 && !best.config.IsListExhausted()}, true
 }
 
 // FindConfig implements voter.Authority.

@@ -16,6 +16,7 @@ type membership struct {
 
 	watching
 	handoff
+	resumption
 	agreement
 	planning
 	recovery

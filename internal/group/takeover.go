@@ -16,6 +16,7 @@ func (m *membership) acquireState() {
 	if m.ready {
 		m.publish(m.buildReadyClaim())
 	}
+	m.resumeWrites()
 	if m.caughtUp || m.retired || m.replacedAt != 0 {
 		return
 	}
@@ -28,6 +29,7 @@ func (m *membership) acquireState() {
 	if m.ready && m.cancelCatchUp == nil {
 		m.cancelCatchUp = m.mergeFromQuorum(reconcile.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
+			OnRunning: m.markRunning,
 		}, m.finishCatchUp)
 	}
 }
@@ -107,6 +109,7 @@ func (m *membership) finishTakeover() {
 func (m *membership) finishCatchUp() {
 	m.caughtUp = true
 	m.log("caught up")
+	m.announceCatchUp()
 	m.stopTransfers()
 	m.Manager.advance()
 }

@@ -12,6 +12,7 @@ func init() {
 	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityMembership)
 	register[RecoveryStatus](83, "recovery_status", PriorityMembership)
 	register[Alarm](84, "alarm", PriorityMembership)
+	register[CaughtUp](85, "caught_up", PriorityMembership)
 }
 
 // Alarm tells the other members of a configuration, one-way, that many may have failed at once.
@@ -25,6 +26,13 @@ func (m *Alarm) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	wire.Uint(c, &m.Overdue)
 }
+
+// CaughtUp tells the other members of a configuration, one-way, that the sender has restarted and
+// votes again.
+type CaughtUp struct{ Tag Tag }
+
+// Code implements wire.Value.
+func (m *CaughtUp) Code(c *wire.Codec) { m.Tag.Code(c) }
 
 // OrderRequest delivers a recovery request to a member of the arbiter.
 type OrderRequest struct {

@@ -48,6 +48,8 @@ type Merge struct {
 	// OnLargeDifference, if set, runs in place of onDone once more than FaultLimit sources differ in
 	// many records. Confirming each of those would take far longer than a copy.
 	OnLargeDifference func()
+	// OnRunning, if set, receives the slot of each source that was compared with GradeRunning.
+	OnRunning func(slot int)
 	// ComputeRetryDelay returns the backoff after the given number of earlier failures of a source.
 	ComputeRetryDelay func(failureCount int) time.Duration
 }
@@ -154,6 +156,9 @@ func (j *merge) markCompared(slot int, grade uint8) {
 	j.compared = j.compared.With(slot)
 	if grade >= GradeRunning {
 		j.running = j.running.With(slot)
+		if j.OnRunning != nil {
+			j.OnRunning(slot)
+		}
 	}
 }
 
