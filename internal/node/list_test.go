@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// The learners do not report their copy, so the replacement waits for its timeout, and a list is due meanwhile.
+func TestNewListWaitsForTheReplacementsOfTheCurrentOne(t *testing.T) {
+	n := startNetwork(t, 24, 16, 0, func(timing *ring.Timing) { timing.ListInterval = 40 * time.Second })
+	n.RunFor(time.Minute)
+	epoch := n.waitUntilHealthy(time.Minute)[0].Epoch
+	previous := n.waitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > epoch })[0]
+	n.isCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isSummary := m.(*message.SummaryRequest)
+		return isSummary && len(peer.Groups.Proofs()) == 0
+	}
+	members := n.listMembers(previous)
+	members[0].Leave()
+	members[1].Leave()
+	require.True(t, n.RunUntil(2*time.Minute, func() bool { return n.supervisor.Proofs()[0].Base.Epoch > previous.Epoch }))
+	require.Equal(t, previous.ListNumber, n.supervisor.Proofs()[0].Base.ListNumber)
+	n.isCallDropped = nil
+	n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })
+}
