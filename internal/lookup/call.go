@@ -69,8 +69,10 @@ type call struct {
 	window, usefulCount int
 	// retryCount is what the call has taken from the retry budget.
 	retryCount int
-	// isCongested is set once the call has seen a sign of an overload, and isStalled once a read has backed off.
-	isCongested, isStalled bool
+	// congestionDelay extends all timeouts once the call has seen a sign of an overload.
+	congestionDelay time.Duration
+	// isStalled is set once a read has backed off or found most members silent.
+	isStalled bool
 	// isRoundStart makes the call ask members even if enough queries are outstanding.
 	isRoundStart bool
 

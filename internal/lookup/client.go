@@ -56,6 +56,8 @@ type Client struct {
 	burstSize     int
 	// stalledReadCount is the number of reads that have had to back off, and so send little.
 	stalledReadCount int
+	// overloadedAt is when a read last found most members silent or many forwarders busy, or zero.
+	overloadedAt time.Duration
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.

@@ -104,7 +104,7 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 // canDelegateAgain reports whether the limits on hedges allow another forwarder. The last one is
 // only for the case that the others delivered little, because otherwise the members are missing.
 func (c *call) canDelegateAgain() bool {
-	count, limit := c.delegation.delegates.Count()-c.delegation.busyCount, maxDelegates
+	count, limit := c.delegation.delegates.Count(), maxDelegates
 	if c.target.includesHonestMember(c.target.voted) {
 		limit--
 	}
@@ -187,7 +187,7 @@ func (c *call) delegate(slot, equalCount int) bool {
 	if a.voteCount <= 0 {
 		return false
 	}
-	if d.delegates.Count() > d.busyCount {
+	if d.delegates != 0 {
 		c.trace.emit(TraceTimeout, d.current.requested.config.Members[d.current.slot].ID, "%d votes so far", t.voted.Count())
 		if c.isRetryCharged() {
 			c.chargeRetries(a.voteCount)

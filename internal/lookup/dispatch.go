@@ -42,7 +42,7 @@ type policy struct {
 	savesUpload bool
 	// fanout is the number of members for each forwarder.
 	fanout int
-	// After maxBackoffStep doublings, the delay between rounds doubles only in every second round.
+	// After maxBackoffStep doublings, the delay between rounds doubles only in every third round.
 	maxBackoffStep int
 	// latency is the time that a member needs besides the round trip.
 	latency time.Duration
@@ -54,13 +54,12 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
 	isSilent := c.isMostlySilent()
 	if isSilent && c.delegation.delegates == 0 && !c.policy.isBroadcast {
-		c.isCongested = true
-		c.markStalled()
+		c.noteOverload()
 	}
 	pending, askable := c.classifyMembers(useful)
 	c.creditProgress(useful.Count())
 	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
-	if isShort && c.sentBytes > 0 && (c.fastestReply == 0 || c.isCongested && isSilent) {
+	if isShort && c.sentBytes > 0 && (c.fastestReply == 0 || c.congestionDelay > 0 && isSilent) {
 		// If nobody answers, the cause is not the choice of members.
 		c.window = min(c.window, probeCount)
 	}
@@ -77,7 +76,7 @@ func (c *call) askMissingMembers(isWaiting bool) {
 	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
 		c.abort("byte budget exhausted")
 	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && (askable == 0 || c.window <= 0)):
-		c.nextRoundAt = c.startBackoff(min(c.round, max(c.policy.maxBackoffStep, c.round/2)))
+		c.nextRoundAt = c.startBackoff(min(c.round, max(c.policy.maxBackoffStep, c.round/3)))
 	case pending != 0:
 		c.scheduleWake(c.findDueTime(pending, spareCount))
 	}
@@ -135,7 +134,7 @@ func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
 		// A member that gave a useless answer is more likely to repeat it than a silent one.
 		return time.Duration(c.members[slot].attemptCount)*reusePenalty + time.Duration(c.members[slot].answerCount)*declinePenalty
 	})
-	if c.sentBytes > 0 || c.policy.isBroadcast {
+	if c.sentBytes > 0 || c.round > 0 || c.policy.isBroadcast {
 		return ranked[:min(len(ranked), c.window)]
 	}
 	for _, slot := range ranked {

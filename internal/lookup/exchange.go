@@ -52,11 +52,7 @@ func (c *call) send(a assignment) *exchange {
 	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
 	timeout += stats.getBacklog()
 	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
-	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: c.shedLevel}
-	if c.round == 0 && receiver.attemptCount > 0 && a.forward == 0 {
-		// The reply to the first query may only be queued.
-		header.ShedLevel = message.MaxShedLevel
-	}
+	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: c.chooseShedLevel(a)}
 	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize

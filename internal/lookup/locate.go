@@ -114,6 +114,10 @@ func (c *call) locateConfigurations() time.Duration {
 			c.fetchConfiguration(source)
 		}
 	}
+	if c.delegation.isActive() && c.delegation.busyCount > 1 {
+		// An overload explains the lack of votes, and searches would add to it.
+		return l.dueAt
+	}
 	staleAt := c.startedAt + staleRouteDelay + c.policy.latency + 2*c.router.getQueueDelay()
 	// After a long absence, most saved routes have lost all their members.
 	isUnconfirmed := c.delegation.isActive() && c.target.isUnconfirmed(now)

@@ -1,8 +1,10 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -10,11 +12,17 @@ import (
 const (
 	// A call whose fastest reply takes longer than overloadRTT extends its timeouts.
 	overloadRTT = 300 * time.Millisecond
-	// congestionDelay extends the timeouts of a call that has seen a sign of an overload. It is above
-	// the time for which members queue the queries that they admit.
-	congestionDelay = 400 * time.Millisecond
-	// maxImmediateBusyCount is the number of busy forwarders that a read replaces without a backoff.
+	// maxCongestionDelay is above the time for which members queue the queries that they admit.
+	maxCongestionDelay = 400 * time.Millisecond
+	// queueDelayFactor covers the traffic that a forwarder queues after it has reported its queue.
+	queueDelayFactor = 4
+	// A read replaces maxImmediateBusyCount busy forwarders without a backoff, and maxBusyCount in all.
 	maxImmediateBusyCount = 4
+	maxBusyCount          = 12
+	// shedLevelStep is what each busy forwarder subtracts from the shed level of a delegation.
+	shedLevelStep = 32
+	// overloadMemory is how long a sign of an overload affects the client's new reads.
+	overloadMemory = 5 * time.Second
 	// minSilentCount is the lowest number of overdue members that can be a sign of an overload.
 	minSilentCount = 8
 )
@@ -23,12 +31,51 @@ const (
 // Faulty members cannot feign that even the fastest reply was late.
 func (c *call) extendDueTime(dueAt time.Duration) time.Duration {
 	switch {
-	case dueAt != 0 && c.fastestReply >= overloadRTT+c.policy.latency:
+	case dueAt == 0:
+		return 0
+	case c.fastestReply >= overloadRTT+c.policy.latency:
 		return dueAt + 2*c.fastestReply
-	case dueAt != 0 && c.isCongested:
-		return dueAt + congestionDelay
 	}
-	return dueAt
+	return dueAt + c.congestionDelay
+}
+
+// chooseShedLevel returns the ShedLevel of a query.
+func (c *call) chooseShedLevel(a assignment) uint8 {
+	switch {
+	case a.voteCount > 0:
+		// A delegation needs only one member to admit it. It looks for a short queue first.
+		return uint8(max(message.MaxShedLevel-c.delegation.busyCount*shedLevelStep, 0))
+	case a.forward == 0 && c.round == 0 && c.members[a.slot].attemptCount > 0:
+		// The reply to the first query may only be queued.
+		return message.MaxShedLevel
+	}
+	return c.shedLevel
+}
+
+// noteOverload extends the timeouts of the call, and makes the client's next reads start slowly.
+func (c *call) noteOverload() {
+	c.markStalled()
+	c.congestionDelay, c.overloadedAt = maxCongestionDelay, c.env.Now()
+}
+
+func (c *Client) hasSeenOverload() bool {
+	return env.IsRecent(c.overloadedAt, c.env.Now(), overloadMemory)
+}
+
+// startSlowly prepares a read that members may shed, if the client has just seen an overload. Even
+// a shed query takes processor time, so a direct read starts like a retry, with a few probes.
+func (r *read) startSlowly() {
+	if !r.hasSeenOverload() {
+		return
+	}
+	r.congestionDelay = maxCongestionDelay
+	if r.delegation.isActive() {
+		r.delegation.busyCount = maxImmediateBusyCount
+	} else {
+		r.round = 1
+		r.resetWindow()
+		r.markStalled()
+	}
 }
 
 // isMostlySilent reports whether more than twice as many members are overdue as have voted.
@@ -45,27 +92,38 @@ func (c *call) isMostlySilent() bool {
 // handleBusy ends the exchange unless its votes will follow. A delegation then goes on with other
 // forwarders, because naming the members would cost the same anchors more.
 func (x *exchange) handleBusy(busy *message.Busy) {
-	x.isCongested = true
-	if busy.IsQueued {
+	if busy.QueueMillis > 0 {
+		x.congestionDelay = max(x.congestionDelay, min(queueDelayFactor*time.Duration(busy.QueueMillis)*time.Millisecond, maxCongestionDelay))
 		return
 	}
 	x.requested.stats[x.slot].hasForwarded = false
 	x.close(rpc.ErrOverloaded)
 	if d := &x.delegation; d.current == x {
+		d.responses = slices.DeleteFunc(d.responses, func(r response) bool { return r.slot == x.slot })
 		for slot := range (x.missing & x.target.config.AllSlots()).All() {
 			member := &x.members[slot]
 			member.attemptCount, member.roundAttemptCount = max(member.attemptCount, 1)-1, max(member.roundAttemptCount, 1)-1
 		}
-		if d.busyCount++; d.busyCount > maxImmediateBusyCount {
+		if d.busyCount++; d.busyCount <= maxBusyCount {
+			d.delegates = d.delegates.Without(x.slot)
+		}
+		if d.busyCount > maxImmediateBusyCount {
+			x.noteOverload()
 			d.resumeAt = x.startBackoff(d.busyCount - maxImmediateBusyCount - 1)
 		}
 	}
 	x.advance()
 }
 
-// startBackoff returns the end of the delay before retry number attempt.
+// startBackoff returns the end of the delay before retry number attempt. During an overload, the
+// reads that members shed first wait longest.
 func (c *call) startBackoff(attempt int) time.Duration {
 	c.markStalled()
+	if c.hasSeenOverload() && !c.policy.isBroadcast {
+		attempt += int(c.shedLevel / shedLevelStep)
+	} else {
+		c.congestionDelay = 0
+	}
 	return c.env.Now() + computeBackoff(c.env, attempt)
 }
 

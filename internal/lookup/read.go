@@ -101,6 +101,7 @@ func (r *read) acceptRoute(target *route) {
 	r.offer(r.cache.getRecord(r.key))
 	if r.sentBytes == 0 {
 		r.choosePath(target)
+		r.startSlowly()
 	}
 }
 

@@ -123,9 +123,10 @@ func (m *Introduction) Code(c *wire.Codec) { m.Peer.Code(c) }
 
 // Busy tells the sender of a Query that its forwarder is overloaded.
 type Busy struct {
-	// IsQueued says that the votes will follow late. Otherwise none follows, not even the forwarder's.
-	IsQueued bool
+	// QueueMillis, if positive, is the length of the queues behind which the votes follow. If it is zero,
+	// none follows, not even the forwarder's.
+	QueueMillis uint32
 }
 
 // Code implements wire.Value.
-func (m *Busy) Code(c *wire.Codec) { c.Flags(&m.IsQueued) }
+func (m *Busy) Code(c *wire.Codec) { wire.Uint(c, &m.QueueMillis) }

@@ -41,7 +41,7 @@ type Transport interface {
 	Discover(address netip.AddrPort, timeout time.Duration, onResult func(identity.ID, error)) env.Cancel
 	// GetLink returns what is known about a peer; the zero Link if nothing.
 	GetLink(id identity.ID) Link
-	// GetQueueDelay returns about how long a new request would wait under the upload limit.
+	// GetQueueDelay returns about how long a new query would wait under the upload limit.
 	GetQueueDelay() time.Duration
 	// DeriveVoteKey returns a MAC key that only the local peer and id know. Both derive the
 	// same key. It returns false if id is not a valid public key.

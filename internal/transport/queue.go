@@ -8,7 +8,7 @@ import (
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
 var priorityWeights = [...]int{
-	message.PriorityMembership: 40, message.PriorityControl: 22, message.PriorityNormal: 10, message.PriorityReconcile: 8, message.PriorityBulk: 20,
+	message.PriorityMembership: 35, message.PriorityControl: 22, message.PriorityNormal: 10, message.PriorityReconcile: 13, message.PriorityBulk: 20,
 }
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
@@ -29,23 +29,21 @@ type queue struct {
 	virtualTime int64
 }
 
-// countBytesAhead returns the bytes that leave until the queue of c is empty, if no others arrive.
-func (f *fairQueue) countBytesAhead(c class) (byteCount int) {
-	own := f.byClass[c]
-	if own == nil || own.byteCount == 0 {
-		return 0
+// countBytesAhead returns the queued bytes that leave before the last of size further bytes of c,
+// if no others arrive, and the bytes that do if all busy queues stay busy.
+func (f *fairQueue) countBytesAhead(c class, size int) (lowest, highest float64) {
+	busyCounts := f.busyCounts
+	if own := f.byClass[c]; own != nil && own.byteCount > 0 {
+		size += own.byteCount
+	} else {
+		busyCounts[c.priority]++
 	}
-	duration := f.computeCost(c.priority, own.byteCount)
 	for _, q := range f.busy {
-		priority := q.packets[0].priority
-		byteCount += min(q.byteCount, int(duration*int64(priorityWeights[priority])/int64(100*f.busyCounts[priority])))
+		other := q.packets[0].priority
+		ratio := float64(priorityWeights[other]*busyCounts[c.priority]) / float64(priorityWeights[c.priority]*busyCounts[other])
+		lowest, highest = lowest+min(float64(q.byteCount), ratio*float64(size)), highest+ratio*float64(size)
 	}
-	return byteCount
-}
-
-// computeCost returns the virtual time that byteCount bytes of a busy queue take.
-func (f *fairQueue) computeCost(priority message.Priority, byteCount int) int64 {
-	return 100 * int64(byteCount) * int64(f.busyCounts[priority]) / int64(priorityWeights[priority])
+	return lowest, highest
 }
 
 // countInteractiveBytes returns the queued bytes that are not bulk traffic.
@@ -87,7 +85,7 @@ func (f *fairQueue) removePacket(skipBulk bool) packet {
 	q.packets = q.packets[1:]
 	f.countBytes(q, &p, -p.getSize())
 	f.virtualTime = max(f.virtualTime, q.virtualTime)
-	q.virtualTime += f.computeCost(p.priority, p.getSize())
+	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / priorityWeights[p.priority])
 	if len(q.packets) == 0 {
 		q.packets, f.busy = nil, slices.Delete(f.busy, index, index+1)
 		f.busyCounts[p.priority]--

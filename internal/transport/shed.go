@@ -10,12 +10,15 @@ import (
 // A process that falls behind its socket drops the work that its senders have already hedged or
 // repeated. Doing it late would only keep the processor busy; see journal/hot-keys.md.
 const (
-	// maxFanoutDelay applies to a request that causes further messages: a read to aggregate, or the
-	// start of a registration.
+	// maxFanoutDelay applies to a request that causes further messages: a read to aggregate, a
+	// step of a search, or the start of a registration.
 	maxFanoutDelay = 400 * time.Millisecond
-	// maxQueryDelay applies to forwarded reads, route requests and datagrams to relay.
+	// maxQueryDelay applies to forwarded reads, requests to sign, and datagrams to relay.
 	maxQueryDelay = time.Second
 )
+
+// readForwardBytes is about the size of the queries for one delegated read.
+const readForwardBytes = 6 << 10
 
 // delayLimit is the delay above which a client's query is shed: lowest at message.MaxShedLevel, and
 // highest at level 0. Members with similar queues thus shed the same calls, and the others keep
@@ -27,8 +30,8 @@ var (
 	receiveLimit = delayLimit{150 * time.Millisecond, 450 * time.Millisecond}
 	// replyLimit applies to the upload queues of votes and values.
 	replyLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
-	// The limits for the upload queues of forwarded queries are below the client's hedge timeouts.
-	readForwardLimit  = delayLimit{30 * time.Millisecond, 90 * time.Millisecond}
+	// readForwardLimit and writeForwardLimit apply to the upload queues of forwarded queries.
+	readForwardLimit  = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
 	writeForwardLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
 
 	classRead         = getClass(&message.Read{})
@@ -60,10 +63,10 @@ func (t *Endpoint) shedRequest(request *rpc.Request) bool {
 		}
 		return t.isOverloadedFor(m) && t.shedQuery(request, m)
 	case *message.Write:
-		return m.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite), m.ShedLevel) && t.shedQuery(request, m)
-	case *message.AttestRequest, *message.PuzzleRequest:
+		return m.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), m.ShedLevel) && t.shedQuery(request, m)
+	case *message.AttestRequest, *message.PuzzleRequest, *message.RouteRequest, *message.ReferralRequest:
 		return t.shedIfLate(maxFanoutDelay)
-	case *message.RouteRequest, *message.ReferralRequest, *message.SignRequest:
+	case *message.SignRequest:
 		return t.shedIfLate(maxQueryDelay)
 	}
 	return false
@@ -71,11 +74,11 @@ func (t *Endpoint) shedRequest(request *rpc.Request) bool {
 
 // isOverloadedFor reports whether a resource that read needs exceeds the limit for its level.
 func (t *Endpoint) isOverloadedFor(read *message.Read) bool {
-	isQueueLong := func(c class, limit delayLimit) bool {
-		return limit.isExceeded(t.uplink.estimateDelay(c), read.ShedLevel)
-	}
-	return receiveLimit.isExceeded(t.env.GetReceiveDelay(), read.ShedLevel) || isQueueLong(classBallot, replyLimit) ||
-		read.NeedsValue && isQueueLong(classRecordBallot, replyLimit) || read.Forward != 0 && isQueueLong(classRead, readForwardLimit)
+	level, u := read.ShedLevel, t.uplink
+	return receiveLimit.isExceeded(t.env.GetReceiveDelay(), level) ||
+		replyLimit.isExceeded(u.estimateDelay(classBallot, 0), level) ||
+		read.NeedsValue && replyLimit.isExceeded(u.estimateDelay(classRecordBallot, 0), level) ||
+		read.Forward != 0 && readForwardLimit.isExceeded(u.estimateDelay(classRead, readForwardBytes), level)
 }
 
 // shedQuery counts the drop of query and returns true. Only a query to forward gets a reply,

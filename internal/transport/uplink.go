@@ -14,8 +14,8 @@ const (
 	minBurstBytes = 24 << 10
 	// burstDuration sets the burst at upload limits above minBurstBytes / burstDuration.
 	burstDuration = 100 * time.Millisecond
-	// maxQueueDelay is the wait at which a class sheds new messages. A reply that waits much longer
-	// arrives after the timeout of its call.
+	// maxQueueDelay is the wait at which a class sheds new messages. Later messages of other classes may
+	// double it. A reply that waited much longer would arrive after the timeout of its call.
 	maxQueueDelay = time.Second
 	// maxLinkQueueBytes is the backlog for one peer at which its non-control messages are shed.
 	maxLinkQueueBytes = 64 << 10
@@ -74,21 +74,24 @@ func (u *uplink) setRate(bytesPerSecond int) {
 // queued whole or not at all.
 func (u *uplink) admit(c class, hop *link) bool {
 	isLinkFull := hop != nil && c.priority > message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
-	if isLinkFull || u.estimateDelay(c) >= maxQueueDelay {
+	lowest, highest := u.queued.countBytesAhead(c, 0)
+	if isLinkFull || u.getDuration(max(lowest, highest/2)) >= maxQueueDelay {
 		u.stats.Drops[dropQueueFull]++
 		return false
 	}
 	return true
 }
 
-// estimateDelay returns the least time that a new message of c waits.
-func (u *uplink) estimateDelay(c class) time.Duration {
-	return u.getDuration(float64(u.queued.countBytesAhead(c)))
+// estimateDelay returns the least time for which the queues delay size further bytes of c.
+func (u *uplink) estimateDelay(c class, size int) time.Duration {
+	byteCount, _ := u.queued.countBytesAhead(c, size)
+	return u.getDuration(byteCount)
 }
 
-// GetQueueDelay implements rpc.Transport.
+// GetQueueDelay implements rpc.Transport. It counts only the queues of lookups, which pass the others.
 func (t *Endpoint) GetQueueDelay() time.Duration {
-	return t.uplink.getDuration(float64(t.uplink.queued.countInteractiveBytes()))
+	byteCounts := &t.uplink.queued.byteCounts
+	return t.uplink.getDuration(float64(byteCounts[message.PriorityControl] + byteCounts[message.PriorityNormal]))
 }
 
 func (u *uplink) sendIfAdmitted(p packet) {

@@ -26,6 +26,8 @@ const (
 	// firstBatchDelay. Each later vote waits at most nextBatchDelay.
 	firstBatchDelay = 130 * time.Millisecond
 	nextBatchDelay  = 40 * time.Millisecond
+	// usualReceiveDelay is the wait for the processor that a forwarder does not report as a queue.
+	usualReceiveDelay = 20 * time.Millisecond
 )
 
 // forwardingLoad counts the bytes of forwarded queries that await an answer.
@@ -97,8 +99,9 @@ func (v *Voter) forward(request *rpc.Request, query message.Query, key keyspace.
 		request.Reply(&message.BallotBatch{})
 		return
 	}
-	if v.transport.GetQueueDelay() > 0 {
-		request.Reply(&message.Busy{IsQueued: true})
+	receiveDelay := max(v.env.GetReceiveDelay()-usualReceiveDelay, 0)
+	if millis := (v.transport.GetQueueDelay() + receiveDelay).Milliseconds(); millis > 0 {
+		request.Reply(&message.Busy{QueueMillis: uint32(millis)})
 	}
 	c.ballots = make([]*message.Ballot, c.config.Size())
 	if header.VoteCount > 0 {
