@@ -13,6 +13,8 @@ hold them, and machines may die.
 | Quantiles | Counts by upper bound, rounded up to three decimal digits | DDSketch and HdrHistogram: their buckets straddle limits such as 500 ms, so a verdict could change in either direction. They also lack infinite samples |
 | Group health | Each machine records its peers' slots at each poll, and machine 0 replays the sums | |
 | Clock error | Allowed only between two machines. A second pass counts what the allowance hides | |
+| Barriers | Routes of the same server, which now runs from the start | A server and retry loop of their own, which accepted any address |
+| A machine that missed the audit barrier | Not awaited again, if the scenario allows that many losses | A second timeout |
 | Plots | A command in the `bench` module | A subcommand of `pollen-testnet`: each test peer is that binary, and would load the library's fonts |
 
 A run on one machine takes the same path through `report.Digest`.

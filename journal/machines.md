@@ -68,3 +68,24 @@ One attempt, at 238458f: 200 peers on eight one-core machines with an MTU of 1,5
 at 50 operations a second, paused one machine for 25 s, and cut two off for 35 s. In the three logs that we read, lookups on an unaffected machine kept succeeding (99% or more, p99 up to 5.4 s),
 and all were back at 100% and under 700 ms within a minute of the last fault. We ended the machines 15 s too early, so the history was never checked and there is no report. Power loss and
 destroyed machines were not tried under the scenario runner.
+
+The runner could not have judged such a run:
+
+- One missing history turned off the detection of forged records for every key, and only answers without a matching put were counted.
+- A loader loads one range, about one group, so its loss left that group without known puts and without an audit sample.
+- After a pause, every outstanding and overdue lookup timed out at once, and counted as unanswered.
+
+| Subject | Choice | Rejected |
+|---|---|---|
+| A lost history | Each entry names the one machine that writes its key after the preload. Machine 0 keeps the preload histories | No copy: the keys of the lost loader would be unverified too, twice as many. A continuous copy: its last seconds are still missing, so the same keys stay unverified |
+| Audit sample | Drawn by the owner's machine | By the loader: a loss would leave a whole range unaudited |
+| Pause | A gap of 3 s in a 250 ms timer, only in scenarios that allow pauses | Always on: it would hide the stalls of an overloaded runner. Aborting the outstanding operations: their answers are the likeliest to be stale |
+| Power loss | Treated as a loss, plus a pause from the warm-up to the restart. A barrier repeats its time to a late machine, so no state of the driver is saved | A synced log of the driver: it would compete with the peers for the slow disk |
+
+A restart brings back the initial peers, with their initial addresses. Later arrivals stay away. Writes that were acknowledged to a lost or restarted
+machine are not audited.
+
+Local test, real processes: nine runners on loopback addresses of one loaded 32-core machine, 200 peers, 10 records for each, 120 s. One machine was stopped for 25 s, a second was killed at
+the same moment, and a third was killed and started again. The run passed: 5,032 operations and no violation; 674 answers were unverified, 95 of them unmatched; 98.4% of the lookups
+succeeded. A kill keeps the page cache, so this did not test fsync. In an earlier attempt the stopped runner ended with "interrupted", probably by SIGHUP when the launching shell exited. With three machines
+missing, that run failed, as it should.
