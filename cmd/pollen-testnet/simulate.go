@@ -12,7 +12,8 @@ import (
 
 type simulateCommand struct {
 	scenarioArguments
-	Parallel bool `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
+	Parallel    bool `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
+	SeedFingers bool `help:"Give the initial peers their fingers at genesis, for large networks."`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
@@ -20,7 +21,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel})
+	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel, SeedFingers: c.SeedFingers})
 	err = runScenario(ctx, loaded, backend, world.Options{Directory: c.Directory})
 	findings := backend.Findings()
 	if findings.BrokenAssumption != "" {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -44,16 +45,11 @@ func startFingers(r *Router) {
 }
 
 func (f *fingers) startPass() {
-	// A peer without a slot keeps the first digit only, at a position of its own.
-	positions := []keyspace.Prefix{keyspace.Key(f.transport.Self()).Prefix(fingerBits)}
+	var own []keyspace.Prefix
 	if f.options.OwnPrefixes != nil {
-		if own := f.options.OwnPrefixes(); len(own) > 0 {
-			positions = own
-		}
+		own = f.options.OwnPrefixes()
 	}
-	for _, position := range positions {
-		f.targets = append(f.targets, listFingerKeys(position, keyspace.Key(f.transport.Self()))...)
-	}
+	f.targets = append(f.targets, ListFingerKeys(f.transport.Self(), own)...)
 	f.env.Random().Shuffle(len(f.targets), func(i, j int) { f.targets[i], f.targets[j] = f.targets[j], f.targets[i] })
 	f.hasFailed, f.workerCount = false, fingerWorkerCount
 	for range fingerWorkerCount {
@@ -61,9 +57,20 @@ func (f *fingers) startPass() {
 	}
 }
 
-// listFingerKeys returns the keys that differ from position in one digit. Bits beyond position
+// ListFingerKeys returns the keys to which the peer self keeps routes while it holds the ranges own.
+func ListFingerKeys(self identity.ID, own []keyspace.Prefix) (keys []keyspace.Key) {
+	if len(own) == 0 { // A peer without a slot keeps the first digit only, at a position of its own.
+		own = []keyspace.Prefix{keyspace.Key(self).Prefix(fingerBits)}
+	}
+	for _, position := range own {
+		keys = append(keys, listDigitKeys(position, keyspace.Key(self))...)
+	}
+	return keys
+}
+
+// listDigitKeys returns the keys that differ from position in one digit. Bits beyond position
 // come from filler.
-func listFingerKeys(position keyspace.Prefix, filler keyspace.Key) (keys []keyspace.Key) {
+func listDigitKeys(position keyspace.Prefix, filler keyspace.Key) (keys []keyspace.Key) {
 	own := position.Bits | filler.Prefix(ring.MaxDepth).Bits&^filler.Prefix(position.Length).Bits
 	for offset := uint8(0); offset < position.Length; offset += fingerBits {
 		shift := keyspace.MaxPrefixLength - fingerBits - offset

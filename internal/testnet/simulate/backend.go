@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/invariant"
 	"pollen.example/pollen/internal/testnet/link"
@@ -34,6 +35,10 @@ type Options struct {
 	// delays each request of the driver and each stream segment by up to half the lowest round-trip time.
 	// Turn it on above about 4,000 peers.
 	IsParallel bool
+	// SeedFingers replaces the finger searches of the initial peers, which all run at genesis and take most
+	// of the time and memory of a large run; see journal/scale.md. It is off by default, because those peers
+	// then lack the links that the searches create. Turn it on above about 10,000 peers.
+	SeedFingers bool
 }
 
 // Backend implements world.Backend.
@@ -42,9 +47,11 @@ type Backend struct {
 	setup    *world.Setup
 	listener world.Listener
 	driver   *lane
-	lanes    []*lane
-	topology *link.Topology
-	monitor  *invariant.Monitor
+	// supervisor is the one that started last.
+	supervisor *supervise.Supervisor
+	lanes      []*lane
+	topology   *link.Topology
+	monitor    *invariant.Monitor
 
 	// machines is indexed by world.ProcessID.
 	machines []*machine
@@ -78,11 +85,13 @@ func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Li
 	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
 	b.createLanes()
 	listener.OnStart()
+	needsFingers := b.options.SeedFingers
 	for b.runFor(sweepInterval); !b.isFinished; b.runFor(sweepInterval) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		b.monitor.Sweep()
+		needsFingers = needsFingers && !b.seedFingers()
 	}
 	return nil
 }

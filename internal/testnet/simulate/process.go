@@ -114,6 +114,7 @@ func (b *Backend) startSupervisor(m *machine, spec world.ProcessSpec) error {
 		Env: m.process.host, Streams: m.process.streams, Network: b.setup.Network, Key: identity.NewKey(b.setup.SupervisorSeed), Store: opened,
 	})
 	if err == nil {
+		b.supervisor = supervisor
 		m.process.host.SetReceiver(supervisor.Receive)
 	}
 	return err

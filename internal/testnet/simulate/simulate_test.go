@@ -48,7 +48,7 @@ func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
 
 func TestSeedReproducesAParallelRun(t *testing.T) {
 	t.Parallel()
-	options := simulate.Options{IsParallel: true}
+	options := simulate.Options{IsParallel: true, SeedFingers: true}
 	history := runSmallScenario(t, 1, options)
 	require.Equal(t, history, runSmallScenario(t, 1, options))
 }
