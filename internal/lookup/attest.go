@@ -101,10 +101,7 @@ func (x *attestCall) handleReply(reply message.Message, _ error) {
 		x.handleAttestation(reply, true)
 		return
 	case *message.KeyHot:
-		if !x.isLeaf && x.to.tier < message.TierLeaf {
-			x.minTier, x.usesRoutes = max(x.minTier, x.to.tier+1), true
-			x.addSuggestions(x.to.Address.Addr(), x.to.tier+1, reply.Aggregators[:min(len(reply.Aggregators), 1)])
-		}
+		x.handleRefusal(x.to, reply)
 	}
 	x.replaceAggregator(x)
 }

@@ -17,7 +17,7 @@ const (
 	// hintMemory is how long after a hint a member's referrals say that it has a hot key.
 	hintMemory = 2 * time.Second
 	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
-	maxHotRouteDelay = 100 * time.Millisecond
+	maxHotRouteDelay = 200 * time.Millisecond
 	// aggregatorRouteDelay is how long a walk waits for an aggregator to supply the route.
 	aggregatorRouteDelay = 600 * time.Millisecond
 )
@@ -70,7 +70,7 @@ func (r *read) sendEarlyQuery(receiver ring.Contact, onFirstReply func(isRedirec
 
 // queryBeforeFetch delays the request for the route until source has answered the query. A group
 // cannot send its route to a crowd, so a reader of the hot key takes it from an aggregator. One
-// source alone may be faulty, and cannot cause that wait.
+// source alone may be faulty, and causes only the usual timeout.
 func (w *walk) queryBeforeFetch(source ring.Contact) {
 	onSource, requestNumber := w.onSource, w.sentCount
 	w.onSource = nil
@@ -79,10 +79,13 @@ func (w *walk) queryBeforeFetch(source ring.Contact) {
 			return
 		}
 		w.sources = slices.Insert(w.sources, 0, source)
-		if isRedirected && w.hotSourceCount > 1 {
-			w.awaitReplies(aggregatorRouteDelay)
-		} else {
+		switch {
+		case !isRedirected:
 			w.takeNextStep()
+		case w.hotSourceCount > 1:
+			w.awaitReplies(aggregatorRouteDelay)
+		default:
+			w.awaitReplies(walkTimeout)
 		}
 	})
 }

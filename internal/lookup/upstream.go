@@ -20,6 +20,8 @@ const (
 	maxSuggestions        = 8
 	// aggregatorSampleCount is the number of random aggregators of which the nearest is asked.
 	aggregatorSampleCount = 2
+	// A reader leaves a tier after minTierRefusals refusals. One may come from a busy or faulty peer.
+	minTierRefusals = 2
 	// The first fastRetryCount failures in a row start the next batch at once, and later ones
 	// after slowRetryDelay.
 	fastRetryCount = 8
@@ -43,6 +45,7 @@ type upstream struct {
 	isLeaf bool
 	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals have led.
 	hintedTier, minTier message.Tier
+	refusalCounts       [message.TierLeaf]int
 	// suggested holds the aggregators that other peers have named and that were not asked yet.
 	// Without them, the upstream draws its own if usesRoutes is set.
 	suggested  []aggregatorContact
@@ -74,6 +77,18 @@ func (u *upstream) addSuggestions(source netip.Addr, tier message.Tier, aggregat
 		if len(u.suggested) < maxSuggestions && rpc.IsInScope(source, member.Address.Addr()) {
 			u.suggested = append(u.suggested, aggregatorContact{ring.Contact{ID: member.ID, Address: member.Address}, tier})
 		}
+	}
+}
+
+// handleRefusal moves a reader towards the tier after that of from.
+func (u *upstream) handleRefusal(from aggregatorContact, refusal *message.KeyHot) {
+	if u.isLeaf || from.tier == message.TierLeaf {
+		return
+	}
+	u.usesRoutes = true
+	u.addSuggestions(from.Address.Addr(), from.tier+1, refusal.Aggregators[:min(len(refusal.Aggregators), 1)])
+	if u.refusalCounts[from.tier]++; u.refusalCounts[from.tier] >= minTierRefusals {
+		u.minTier = max(u.minTier, from.tier+1)
 	}
 }
 
