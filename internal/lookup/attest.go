@@ -147,7 +147,11 @@ func (x *attestCall) handleAttestation(attestation *message.Attestation, mayFetc
 // verifyAttestation checks that a quorum signed, after the nonce was chosen, for the attached or
 // the held record or an older version.
 func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attested, error) {
-	if limit := min(int(x.to.tier)+1, 2) * maxTreeDepth; len(attestation.Path) > limit {
+	limit := maxTreeDepth
+	if x.to.tier != message.TierRoot {
+		limit += maxTreeDepth
+	}
+	if len(attestation.Path) > limit {
 		return attested{}, fmt.Errorf("attestation path has %d hashes, limit is %d", len(attestation.Path), limit)
 	}
 	result := attested{Attestation: attestation, record: x.known}

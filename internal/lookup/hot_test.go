@@ -310,6 +310,31 @@ func TestReaderWithoutRouteTakesItFromAnAggregator(t *testing.T) {
 	require.NotZero(t, countSent(h.members, "route_reply"))
 }
 
+func TestCongestedMemberSendsNoWholeRouteWhileItSheds(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	member, reader := h.members[0], h.addReader()
+	fetchRoute := func() error {
+		for member.endpoint.GetQueueDelay() < 2*maxHotRouteDelay {
+			member.endpoint.Send(h.proofs[1].Config().Contact(0), &message.AttestAck{})
+		}
+		return await(h.cluster, func(onDone func(error)) {
+			request, options := &message.RouteRequest{Target: saved.Key().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: routeTimeout, Once: true}
+			reader.endpoint.Call(h.proofs[0].Config().Contact(0), request, options, func(_ message.Message, err error) { onDone(err) })
+		})
+	}
+	require.NoError(t, fetchRoute())
+	suggestRoots(member, saved.Key())
+	require.ErrorIs(t, fetchRoute(), rpc.ErrTimeout)
+}
+
+func TestOneRefusalKeepsAReaderInItsTier(t *testing.T) {
+	u := newCluster(t).addReader().client.newUpstream(keyspace.Key{}, 0)
+	for _, expected := range []message.Tier{message.TierRoot, message.TierInnerLeaf} {
+		u.handleRefusal(aggregatorContact{tier: message.TierRoot}, &message.KeyHot{})
+		require.Equal(t, expected, u.minTier)
+	}
+}
+
 func TestRefusalsLeadToTheNextTier(t *testing.T) {
 	for _, servingTier := range []message.Tier{message.TierInnerLeaf, message.TierLeaf} {
 		h, saved := newHotRing(t, signPresence)

@@ -21,8 +21,8 @@ const (
 
 var (
 	// tierGroupCounts holds the number of groups whose anchors form each tier. One root serves about
-	// six leaves. The inner leaves are few, so that each has several readers for a batch.
-	tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierInnerLeaf: 7, message.TierLeaf: 16}
+	// six leaves. The inner leaves are fewer, so that their batches leave the roots some capacity.
+	tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierInnerLeaf: 10, message.TierLeaf: 16}
 	// tierSearchRate limits the searches for the routes from which a peer suggests aggregators.
 	tierSearchRate = ratelimit.Rate{Interval: time.Second, Burst: 8}
 )

@@ -43,10 +43,11 @@ type upstream struct {
 	*nonceQueue
 	// isLeaf is set for the queue of a leaf, which asks one root at a time.
 	isLeaf bool
-	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals have led.
+	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals or the hints of a crowd have led.
 	hintedTier, minTier message.Tier
-	refusalCounts       [message.TierLeaf]int
-	// suggested holds the aggregators that other peers have named and that were not asked yet.
+	// refusalCounts counts the refusals in each tier that has a successor.
+	refusalCounts [message.TierLeaf]int
+	// suggested holds the aggregators that other peers have named.
 	// Without them, the upstream draws its own if usesRoutes is set.
 	suggested  []aggregatorContact
 	usesRoutes bool

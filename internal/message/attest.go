@@ -33,7 +33,7 @@ type Tier uint8
 const (
 	// TierRoot serves leaves, and readers while it has capacity. It asks the members.
 	TierRoot Tier = iota
-	// TierInnerLeaf is the first few of the leaves. They serve the readers that a root refuses.
+	// TierInnerLeaf is the first groups of the leaves. They serve a key whose readers exceed the roots.
 	TierInnerLeaf
 	// TierLeaf serves readers, and asks a root.
 	TierLeaf

@@ -16,7 +16,7 @@ const (
 	minShedDelay = 50 * time.Millisecond
 	// The upload for one vote, one signed vote, and each member that a forwarder asks, in bytes.
 	voteSize, signedVoteSize, forwardedQuerySize = 100, 190, 170
-	// delegatedWeight is the number of direct reads that one read to forward stands for.
+	// delegatedWeight is the number of direct reads that one read to forward counts as in tierRates.
 	delegatedWeight = 3
 	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. A read
 	// to forward may follow one that was served, and has maxForwardBacklog.
@@ -31,7 +31,7 @@ var (
 	// hintRate limits the KeyHot replies to about 45 kB/s. Other shed reads get no reply.
 	hintRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 100}
 	// tierRates holds the shed reads above which hints name each tier, because the one before it is
-	// full. A reader sends about 6 direct reads to the anchors, or else one to forward.
+	// full. The short burst of the last tier keeps the onset of a crowd away from the others.
 	tierRates = [...]ratelimit.Rate{
 		message.TierInnerLeaf: {Interval: time.Second / 80, Burst: 48},
 		message.TierLeaf:      {Interval: time.Second / 400, Burst: 16},
@@ -120,8 +120,8 @@ func (v *Voter) shedHotRead(request *rpc.Request, read *message.Read) bool {
 	}
 	tier := m.chooseTier(weight, now)
 	if tier == message.TierLeaf {
-		// A crowd needs short hints. Only a reader that sends no probes may lack all routes.
-		count = min(weight-1, 1)
+		// A crowd needs short hints. A reader that sends direct reads has routes, and finds a leaf itself.
+		count = min(int(read.VoteCount), 1)
 	}
 	if m.hints.Take(now, hintRate) {
 		request.Reply(m.buildHint(read.Key, tier, count))
