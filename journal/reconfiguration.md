@@ -178,4 +178,21 @@ arrived, so its members held an order that they could not promise to. They then 
 stalled, and the arbiter refused to recover both halves, because that request did not cover its earlier order.
 
 A member that holds an order now does not vote for a yield in that epoch, and the seed converges. An order that arrives between the vote and
-the confirmation can still do this. Letting such members confirm looks safe, since they never promise, but `spec/yield.pml` does not model it.
+the confirmation could still do this. Letting such members confirm would help only while a quorum confirms. The lower half can see for itself that the order is
+outdated, because it shares a predecessor with the configuration that yielded. It now adds that order to its plan, which the arbiter then accepts.
+
+## A merge and a recovery that both succeed
+
+With 12 faulty members of 64, a quorum can confirm the yield while a majority requests the upper half's recovery. The merge then never finds its sources.
+
+| Option | Verdict |
+|---|---|
+| 53 confirmations, which exclude the recovery with 21 faulty members | 12 silent members could then force a recovery of both halves, whose safety depends on timing |
+| The lower half recovers both halves from the upper half's current configuration | That one keeps changing epochs, and a plan that misses one cannot be proven |
+| The lower half recovers its own range, with the merge among the predecessors | Built, and failed its test: members drop the merge when they learn the upper half's recovery, and so cannot promise there |
+| The same without the merge, once the member has dropped it and unless it has retired | Chosen. `spec/superseded.pml` checks it |
+
+The test also showed that the recovered upper half yields again at once, because the lower half is still committed to absorb it. The lower half then recovers both.
+
+The merge takes the higher generation of the two halves, so it could outrank the upper half's recovery. That recovery now takes a generation above the lower
+half's. This rests on the upper half's route to its sibling: if the lower half is recovered in between, the merge can still outrank it. No test covers that part.

@@ -53,6 +53,11 @@ No safe change reaches 2. By calculation from seed 1:
 
 We built none of them.
 
+A second count, with 256 peers and seed 1, found the same. Learners that joined stored 807 MB, and two that did not 22 MB. Record batches were 904 MB on
+the wire, headers and retransmissions included, and their summaries and requests 102 MB, of 1,454 MB in all. No range was copied twice. With 2,000 real
+processes, record batches were 7,258 MB with the supervisor and 5,780 MB without: the difference is one ordinary rotation of 4 slots in each group.
+Removing every unused copy, summary and request would take that simulated ratio from 3.2 to about 2.9.
+
 ## Who sends the most
 
 The target for upload p99, over per-peer minutes, is 20 kB/s. In the calm phase of `reference.toml` it was 53.5 kB/s (500 peers,
