@@ -7,12 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -100,9 +97,7 @@ func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Rec
 
 func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
 	options := lookup.GetOptions{Timeout: computeTimeout(ctx), Trace: findTracer(ctx)}
-	result, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(lookup.GetResult, error)) env.Cancel {
-		return n.Client.Get(key, options, func(result lookup.GetResult) { finish(result, nil) })
-	})
+	result, err := c.getDaemon().Get(ctx, key, options)
 	if err != nil {
 		return nil, err
 	}
