@@ -133,9 +133,20 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (voter.
 		}
 	}
 	if best == nil {
-		return voter.Membership{}, false
+		return g.findLaggingMembership(key), false
 	}
 	return voter.Membership{Config: best.config, Writable: best.isOpen() && best.pausedAt == 0 && !best.config.IsListExhausted()}, true
+}
+
+// findLaggingMembership returns the membership that would acknowledge a write of key if it had
+// caught up, or else the zero value.
+func (g *Manager) findLaggingMembership(key keyspace.Key) voter.Membership {
+	for _, m := range g.memberships {
+		if m.config.Prefix.Contains(key) && m.isActive() && len(m.successors) == 0 && m.promised == nil && !m.config.IsListExhausted() {
+			return voter.Membership{Config: m.config, Writable: true}
+		}
+	}
+	return voter.Membership{}
 }
 
 // FindConfig implements voter.Authority.

@@ -22,9 +22,17 @@ func (v *Voter) handleWrite(request *rpc.Request, write *message.Write) {
 // record that conflicts. The caller sends VoteSaved only after the store is synchronized.
 func (v *Voter) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
-	if !found {
-		return message.Vote{}, nil
+	if found {
+		return v.storeWrite(membership, write)
 	}
+	// A member that fell further behind with each write would have to compare it with every source.
+	if membership.Writable {
+		v.storeWrite(membership, write)
+	}
+	return message.Vote{}, nil
+}
+
+func (v *Voter) storeWrite(membership Membership, write *message.Write) (message.Vote, *record.Record) {
 	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records)}
 	if vote.Status != message.VoteSaved {
 		return vote, nil
