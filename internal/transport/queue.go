@@ -8,7 +8,7 @@ import (
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
 var priorityWeights = [...]int{
-	message.PriorityMembership: 35, message.PriorityControl: 22, message.PriorityNormal: 10, message.PriorityReconcile: 13, message.PriorityBulk: 20,
+	message.PriorityMembership: 30, message.PriorityControl: 20, message.PriorityNormal: 10, message.PriorityReconcile: 30, message.PriorityBulk: 10,
 }
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
