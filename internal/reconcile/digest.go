@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,8 +30,9 @@ type digestComparison struct {
 	cancelRepair      env.Cancel
 	isRepairing       bool
 	// repairCount counts the repair sessions. isRepaired is set once the latest one fetched nothing.
-	repairCount int
-	isRepaired  bool
+	repairCount    int
+	isRepaired     bool
+	repairDeadline time.Duration
 }
 
 type digestKey struct {
@@ -94,10 +96,18 @@ func (j *merge) repairFrom(slots []int) {
 	order := j.env.Random().Perm(len(slots))
 	session, supplier := j.describeSession(slots[order[0]]), j.Sources.Contact(slots[order[1]])
 	session.Supplier, session.MaxRecordCount, j.isRepairing = &supplier, MaxRepairCount, true
-	j.repairCount++
+	j.repairCount, j.repairDeadline = j.repairCount+1, cmp.Or(j.repairDeadline, j.env.Now()+j.Grace)
 	j.awaitDigests(repairTimeout)
-	j.cancelRepair = j.Pull(session, func(result Result) {
+	p := j.addSession(session, func(result Result) {
 		j.isRepairing, j.isRepaired = false, result.FetchedCount == 0
 		j.advance()
 	})
+	// The slower the local link, the more a repair saves. Each reply extends the wait, up to a limit.
+	p.onSummary = func() {
+		if j.requested == 0 && j.env.Now() < j.repairDeadline {
+			j.awaitDigests(2 * repairTimeout)
+		}
+	}
+	p.requestSummary(subtree{prefix: j.Prefix})
+	j.cancelRepair = p.stop
 }
