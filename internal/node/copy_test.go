@@ -28,3 +28,18 @@ func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 	members[0].Leave()
 	require.True(t, n.RunUntil(15*time.Second, func() bool { return isCopied }))
 }
+
+func TestLateMemberStoresWritesWithoutVoting(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	late := members[1]
+	n.limitMergeSources(late, nil)
+	members[0].Leave()
+	n.RunFor(20 * time.Second)
+	require.NoError(t, n.put("new"))
+	n.RunFor(time.Second)
+	require.EqualValues(t, recordCount+1, late.Status().RecordCount)
+	_, isVoting := late.Groups.SelectMembership(deriveKey("new"), ring.Ref{})
+	require.False(t, isVoting)
+}
