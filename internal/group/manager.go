@@ -139,10 +139,10 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (voter.
 }
 
 // findLaggingMembership returns the membership that would acknowledge a write of key if it had
-// caught up, or else the zero value.
+// finished its takeover, or else the zero value.
 func (g *Manager) findLaggingMembership(key keyspace.Key) voter.Membership {
 	for _, m := range g.memberships {
-		if m.config.Prefix.Contains(key) && m.isActive() && len(m.successors) == 0 && m.promised == nil && !m.config.IsListExhausted() {
+		if m.config.Prefix.Contains(key) && !m.ready && m.isActive() && len(m.successors) == 0 && m.promised == nil && !m.config.IsListExhausted() {
 			return voter.Membership{Config: m.config, Writable: true}
 		}
 	}

@@ -101,7 +101,7 @@ func (m *membership) reviewPlan() {
 	}
 }
 
-// isDeferringChanges reports whether an overload postpones copies and epochs that can wait. It
+// isDeferringChanges reports whether an overload postpones an epoch that replaces no failed member. It
 // does so for a limited time, because colluders can answer slowly on purpose.
 func (m *membership) isDeferringChanges(proposal *message.Proposal) bool {
 	if !m.load.isOverloaded() {
@@ -111,7 +111,7 @@ func (m *membership) isDeferringChanges(proposal *message.Proposal) bool {
 	if m.overloadedSince == 0 {
 		m.overloadedSince = m.env.Now()
 	}
-	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && !m.hasManyVacancies(proposal)
+	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && proposal.Vacant == 0
 	return canWait && m.env.Now()-m.overloadedSince < 2*m.timing.batch
 }
 

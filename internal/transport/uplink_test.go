@@ -29,7 +29,7 @@ func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	total := float64(stats.TotalSent().Bytes)
 
 	assert.InDelta(t, 10*DefaultUploadLimit+minBurstBytes, total, 3000)
-	for name, expectedShare := range map[string]float64{"membership": 0.35, "control": 0.22, "normal": 0.1, "reconcile": 0.13, "bulk": 0.2} {
+	for name, expectedShare := range map[string]float64{"membership": 0.3, "control": 0.2, "normal": 0.1, "reconcile": 0.3, "bulk": 0.1} {
 		assert.InDelta(t, expectedShare, float64(stats.Sent[name].Bytes)/total, 0.02, name)
 	}
 	assert.Positive(t, stats.Drops[dropQueueFull])

@@ -18,7 +18,7 @@ import (
 type Authority interface {
 	// SelectMembership returns the configuration in which the local peer may vote on key now:
 	// preferred if it can, else the oldest in which it can. If found is false, a Writable membership
-	// is one in which the peer still catches up, and so stores writes without voting.
+	// is one in which the peer is not ready yet, and so stores writes without voting.
 	SelectMembership(key keyspace.Key, preferred ring.Ref) (membership Membership, found bool)
 	// FindConfig returns a configuration of which the local peer is or recently was a member,
 	// for forwarding; else nil.
