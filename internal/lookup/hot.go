@@ -29,7 +29,7 @@ const (
 	// too, unless its timeout is short.
 	fallbackDelay = 2500 * time.Millisecond
 	// hotReadInterval is the shortest time between two overlapping reads of a hot key.
-	hotReadInterval = 450 * time.Millisecond
+	hotReadInterval = 550 * time.Millisecond
 )
 
 // hotKey is a key that the client has read through an aggregator.
