@@ -41,7 +41,7 @@ func (a *Agent) Handle(request world.Request, emit func(world.Reply)) {
 	switch request.Action {
 	case world.ActionGet:
 		a.node.Client.Get(request.Key, lookup.GetOptions{Timeout: request.Timeout}, func(result lookup.GetResult) {
-			reply(describeLookup(result))
+			reply(DescribeLookup(result))
 		})
 	case world.ActionPut:
 		a.putRecord(request, reply)
@@ -58,7 +58,8 @@ func (a *Agent) Handle(request world.Request, emit func(world.Reply)) {
 	}
 }
 
-func describeLookup(result lookup.GetResult) world.Reply {
+// DescribeLookup returns the reply for result, without an ID.
+func DescribeLookup(result lookup.GetResult) world.Reply {
 	if result.Err == nil && result.Record == nil {
 		return world.Reply{Outcome: world.OutcomeNotFound}
 	}

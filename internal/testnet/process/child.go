@@ -1,6 +1,8 @@
 package process
 
 import (
+	"cmp"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -11,18 +13,27 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/agent"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/world"
 )
+
+// contextDelay lets the timeout of a read precede that of its context. The report then has the
+// progress of each failed read, and "context deadline exceeded" counts those with a late event loop.
+const contextDelay = 50 * time.Millisecond
+
+// maxLoopStallSeconds is the time after which a late event loop counts as stuck.
+const maxLoopStallSeconds = 60
 
 // child is the state of one child process.
 type child struct {
@@ -195,9 +206,13 @@ func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 		c.report(report{Reply: &world.Reply{ID: request.ID, Status: status}})
 		return
 	}
+	if request.Action == world.ActionGet {
+		go c.lookUpKey(request, sentAt)
+		return
+	}
 	c.daemon.Do(func(*node.Node) {
-		if request.Timeout > 0 { // The start of this process counts towards the timeout.
-			request.Timeout = max(time.Millisecond, request.Timeout-(c.clock.network.now()-sentAt))
+		if request.Timeout > 0 {
+			request.Timeout = c.computeTimeout(request, sentAt)
 		}
 		c.agent.Handle(request, func(reply world.Reply) {
 			if status := reply.Status; status != nil {
@@ -210,6 +225,42 @@ func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 			c.report(report{Reply: &reply})
 		})
 	})
+}
+
+// computeTimeout returns what is left of request.Timeout. The start of this process counts towards it.
+func (c *child) computeTimeout(request world.Request, sentAt time.Duration) time.Duration {
+	return max(time.Millisecond, request.Timeout-(c.clock.network.now()-sentAt))
+}
+
+// lookUpKey reads as pollen.Client does, with a deadline that does not depend on the event loop.
+func (c *child) lookUpKey(request world.Request, sentAt time.Duration) {
+	timeout := c.computeTimeout(request, sentAt)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout+contextDelay)
+	defer cancel()
+	result, err := c.daemon.Get(ctx, request.Key, lookup.GetOptions{Timeout: timeout})
+	if errors.Is(err, daemon.ErrClosed) {
+		return
+	}
+	result.Err = cmp.Or(err, result.Err)
+	reply := agent.DescribeLookup(result)
+	reply.ID = request.ID
+	c.report(report{Reply: &reply})
+	if err != nil {
+		c.requireLoopTurn()
+	}
+}
+
+// requireLoopTurn panics, which fails the run, if the event loop takes no turn in maxLoopStallSeconds.
+// It counts sleeps, so that a suspension of the process counts as one second.
+func (c *child) requireLoopTurn() {
+	var hasTurned atomic.Bool
+	go c.daemon.Do(func(*node.Node) { hasTurned.Store(true) })
+	for range maxLoopStallSeconds {
+		if time.Sleep(time.Second); hasTurned.Load() {
+			return
+		}
+	}
+	panic(fmt.Sprintf("event loop took no turn in %d s after a lookup's deadline", maxLoopStallSeconds))
 }
 
 func (c *child) setPreloading(isPreloading bool) {
