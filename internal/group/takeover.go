@@ -26,6 +26,10 @@ func (m *membership) acquireState() {
 	if !m.ready && m.cancelLateTakeover == nil && m.isLate() {
 		m.startLateTakeover()
 	}
+	// The late takeover needs half as many sources, and both share the uplink of a member that is slow.
+	if m.cancelLateTakeover != nil && m.isActive() {
+		m.cancelTakeover.Stop()
+	}
 	if m.ready && m.cancelCatchUp == nil {
 		m.cancelCatchUp = m.mergeFromQuorum(reconcile.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
