@@ -94,7 +94,7 @@ func checkHistory(h history) (violations []violation) {
 		}
 		h.checkOutcome(o, report)
 		h.checkAuthenticity(o, operationsByName[o.Name], report)
-		h.checkExpiry(o, report)
+		h.checkExpiry(o, operationsByName[o.Name], report)
 		checkOrder(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
 	}
@@ -140,20 +140,31 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 }
 
 // checkExpiry compares an answer with the clock, which all processes share. ExpiresAt has a
-// resolution of 1 s, so either answer is valid within that second.
-func (h history) checkExpiry(o operation, report reportFunc) {
+// resolution of 1 s, so either answer is valid within that second. An answer is decided after its
+// request began and after its record was sent, which is the later time for most events.
+func (h history) checkExpiry(o operation, sameKey []operation, report reportFunc) {
+	isLive := o.isAnswer() && !o.IsExpired && o.ExpiresAt != 0
+	beganAfterExpiry := func(other operation) bool { return h.StartedAt.Add(other.Start).Unix() > o.ExpiresAt }
+	hasSameVersion := func(matches func(operation) bool) bool {
+		return slices.ContainsFunc(sameKey, func(other operation) bool { return other.Version == o.Version && matches(other) })
+	}
 	switch {
 	case o.IsExpired && (o.ExpiresAt == 0 || h.StartedAt.Add(o.End).Unix() < o.ExpiresAt):
 		report("expiry", "expired before ExpiresAt")
-	case o.isAnswer() && !o.IsExpired && o.ExpiresAt != 0 && h.StartedAt.Add(o.Start).Unix() > o.ExpiresAt:
+	case !isLive:
+	case beganAfterExpiry(o), hasSameVersion(func(write operation) bool { return write.IsWrite && beganAfterExpiry(write) }):
 		report("expiry", "returned a value after ExpiresAt")
+	case hasSameVersion(func(other operation) bool { return other.IsExpired && other.Client == o.Client && other.End < o.Start }):
+		report("expiry", "returned a value that this client had returned as expired")
 	}
 }
 
-// checkEventOrder checks that an event is newer than the earlier events of its stream.
+// checkEventOrder checks that an event is newer than the earlier events of its stream, or
+// reports the expiry of the latest.
 func checkEventOrder(o operation, sameKey []operation, report reportFunc) {
 	if o.IsEvent && slices.ContainsFunc(sameKey, func(other operation) bool {
-		return other.Client == o.Client && other.End < o.End && o.Version.compare(other.Version) <= 0
+		isExpiry := o.Version == other.Version && o.IsExpired && !other.IsExpired
+		return other.Client == o.Client && other.End < o.End && o.Version.compare(other.Version) <= 0 && !isExpiry
 	}) {
 		report("watch", "not newer than an earlier event")
 	}

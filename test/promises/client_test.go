@@ -127,15 +127,19 @@ type jsonResult struct {
 	Address, Hash, Outcome string
 	Sequence               uint64
 	Record                 struct {
-		Sequence uint64 `json:"sequence,string"`
-		Value    []byte
+		Sequence  uint64 `json:"sequence,string"`
+		ExpiresAt int64  `json:"expires_at,string"`
+		Value     []byte
 	}
 }
 
-// copyRecord makes the value or tombstone of r the answer of o.
+// copyRecord makes the record of r the answer of o.
 func (r jsonResult) copyRecord(o *operation) {
 	o.Outcome, o.Version = outcomeOK, version{r.Record.Sequence, r.Hash}
 	o.Value, o.IsTombstone = string(r.Record.Value), r.Outcome == "deleted"
+	if o.ExpiresAt, o.IsExpired = r.Record.ExpiresAt, r.Outcome == "expired"; o.IsExpired {
+		o.Value = o.Name // A pruned record has no value.
+	}
 }
 
 // callCommand performs o in a new pollen process.

@@ -104,6 +104,10 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.Operations[otherClientGet].IsExpired = true
 	h.convertToEvents(earlyGet, getOfUnknown)
 	assert.Empty(t, checkHistory(h), "a record may expire, and a watch may skip versions")
+
+	h.convertToEvents(getOfSecond, otherClientGet)
+	h.Operations[getOfUnknown].Client = "other stream"
+	assert.Empty(t, checkHistory(h), "a watch may report the expiry of its latest version")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -133,6 +137,22 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"P6", "unavailable with a quorum", func(h *history) { h.setFailure(getOfSecond, outcomeUnavailable) }},
 		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
 		{"expiry", "value after its expiry", func(h *history) { h.setExpiry(45) }},
+		{"expiry", "unsaved value after its expiry", func(h *history) {
+			h.setExpiry(45)
+			h.Operations[secondPut].Outcome = outcomeUnavailable
+		}},
+		{"expiry", "event of a value that had expired when it was sent", func(h *history) {
+			h.setExpiry(15)
+			h.Operations[otherClientGet].IsExpired = true
+			h.convertToEvents(getOfSecond)
+		}},
+		{"expiry", "live again for one client", func(h *history) {
+			h.setExpiry(60)
+			expired := h.Operations[otherClientGet]
+			expired.End, expired.IsExpired = expired.Start+time.Millisecond, true
+			h.Operations[otherClientGet].Start += 2 * time.Millisecond
+			h.Operations = append(h.Operations, expired)
+		}},
 		{"expiry", "expired early", func(h *history) {
 			h.setExpiry(100)
 			h.Operations[otherClientGet].IsExpired = true

@@ -173,6 +173,9 @@ func (r *run) checkRun() {
 	counts := map[string]int{}
 	for _, o := range r.history.Operations {
 		counts[o.getKind()+"/"+string(o.Outcome)]++
+		if o.IsExpired {
+			counts[o.getKind()+"/of_which_expired"]++
+		}
 	}
 	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)
 	violations := checkHistory(r.history)

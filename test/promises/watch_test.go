@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// watcherCount is the number of daemons through which all hot keys are watched.
+// watcherCount is the number of daemons through which all hot keys and the lease are watched.
 const watcherCount = 3
 
 // startWatches keeps one stream open to each watching daemon, for at most maxDuration.
@@ -44,7 +44,7 @@ func (p *process) formatStreamPrefix() string {
 
 // recordEvents records one stream of p until it ends.
 func (w *workload) recordEvents(ctx context.Context, p *process) {
-	path, start := "/v1/watch?", w.getTime()
+	path, start := "/v1/watch?address=self/"+leaseName+"&", w.getTime()
 	for index := range hotKeyCount {
 		path += fmt.Sprintf("address=self/hot-%d&", index)
 	}
@@ -73,7 +73,7 @@ func parseEvent(data string) operation {
 	_, name, _ := strings.Cut(result.Address, "/")
 	o := operation{IsEvent: true, Name: name}
 	switch {
-	case err == nil && (result.Outcome == "ok" || result.Outcome == "deleted"):
+	case err == nil && (result.Outcome == "ok" || result.Outcome == "deleted" || result.Outcome == "expired"):
 		result.copyRecord(&o)
 	case err == nil && result.Outcome == "not_found":
 		o.Outcome = outcomeNotFound

@@ -19,6 +19,8 @@ const (
 	requestInterval, commandInterval = 20 * time.Millisecond, 250 * time.Millisecond
 	// A blob or an expiring record is written or read in each extraInterval.
 	extraInterval = 100 * time.Millisecond
+	// In each leaseInterval, the one key leaseName is read, or written with a new expiry time.
+	leaseName, leaseInterval = "lease", 150 * time.Millisecond
 	// recordLifetime is short enough that reads occur both before and after the expiry.
 	recordLifetime      = 3 * time.Second
 	maxRequestsInFlight = 512
@@ -118,6 +120,18 @@ func (w *workload) chooseExtraRequest(random *rand.Rand) func() {
 	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
 }
 
+// chooseLeaseRequest returns a get or a write of leaseName. Some writes are interrupted, and some
+// have expired before they are sent, so versions that few members hold expire too.
+func (w *workload) chooseLeaseRequest(random *rand.Rand) func() {
+	o, timeout := operation{Name: leaseName, IsWrite: random.IntN(4) == 0}, getTimeout
+	if o.IsWrite {
+		o.Value, o.Version.Sequence, o.ExpiresAt = o.Name, uint64(time.Now().UnixMilli()), time.Now().Unix()+random.Int64N(5)-2
+		timeout = writeTimeouts[random.IntN(len(writeTimeouts))]
+	}
+	peer := w.peers[random.IntN(len(w.peers))]
+	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
+}
+
 // generateLoad starts one operation per period, unless maxInFlight are running, until ctx ends.
 func generateLoad(ctx context.Context, period time.Duration, maxInFlight int, choose func(*rand.Rand) func()) {
 	random, permits := rand.New(rand.NewPCG(1, uint64(period))), make(chan struct{}, maxInFlight)
@@ -140,6 +154,7 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 	generators.Go(func() { generateLoad(ctx, requestInterval, maxRequestsInFlight, w.chooseRequest) })
 	generators.Go(func() { generateLoad(ctx, commandInterval, maxCommandsInFlight, w.chooseCommand) })
 	generators.Go(func() { generateLoad(ctx, extraInterval, maxRequestsInFlight, w.chooseExtraRequest) })
+	generators.Go(func() { generateLoad(ctx, leaseInterval, maxRequestsInFlight, w.chooseLeaseRequest) })
 	return func() {
 		cancel()
 		generators.Wait()
