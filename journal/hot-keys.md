@@ -58,7 +58,9 @@ fixes and with a 30 s warm-up and 12 reconfigurations, gave 1,680 and 1,770, and
 A 10 s crowd with reference links on that code had 3,400 ms for the group's other keys, from about 90 lookups. `load_surge.toml` held before the
 fixes: p99 191 ms from 10 s after the surge.
 
-## What is still slow
+## What was still slow
+
+This list predates the next section.
 
 - **80 to 150 reads a second** is the worst range for the design. Anchors shed, but 60 roots have almost nothing to
   batch, and a one-time reader has not learned which aggregators withhold. The key's p99 is 1.1 to 1.5 s. It was 735 ms at 150 before reads were
@@ -69,6 +71,46 @@ fixes: p99 191 ms from 10 s after the surge.
 - **A crash of 8% of the peers** during the crowd caused 24 reconfigurations, whose traffic shares the aggregators' uplinks: 2,630 ms over 40 s.
 - **Real processes** ran only once: 256 peers with reference links, 500 a second, on a machine with a load average of 750. No answer was wrong and 0.09% failed, but p99
   was 6.1 s, and 7.0 s for other keys. The simulator gives 1,610 ms for that scenario. The run says nothing about speed.
+
+## The miss on real processes
+
+`hot_key.toml` on five machines of 8 cores had a p99 of 6,360 ms for the key and 7,190 for its group, against 1,320 in simulation.
+So the first guess, that a shared machine had caused the earlier miss, was wrong. The machines were 79 to 87% busy in the steady
+part, and the first 30 s never caught up. The simulator charges nothing for computation.
+
+| Cause | Change | Measured alone |
+|---|---|---|
+| Readers and leaves checked 43 signatures one by one, 3,800 times a second | One batch | 2.4 to 1.55 ms in a benchmark on a loaded machine |
+| The same 64 public keys were decompressed each time | A cache of expanded keys | 1.55 to 1.07 ms |
+| A member shed only at a full upload queue, which one that lacks CPU never has | A share of the upload for hot keys | No |
+| Readers went on hedging after hints: 4.4 million queries and 465,000 hints | No query while hints outnumber votes | No |
+
+With all but the cache, on the same layout, the scenario passed: p99 1,460 ms for the popular keys, 286 for the others, 114,000 hints, and
+machines at 63% in the median. That run still had 3.5 million votes, because members served 300 ordinary reads a second
+beside the signed ones. Signed votes now count against the same share. That was not run on real processes.
+
+### The onset behind NAT
+
+[Named aggregators](storm-tail.md#hints-that-name-aggregators) first made the onset of a crowd worse. The table counts lookups
+above 2 s in the first 7 s of 4,000 a second with the NAT types of `reference.toml`, simulated, with one seed. The scenario allows 3,600 in 90 s.
+
+| Variant | Hints that named roots | Lookups above 2 s |
+|---|---|---|
+| Before: two leaves at once, found by routing | 0 | 1,077 |
+| Members name leaves after a burst of 96 shed reads, and roots before | 1,526 to 2,231 | 3,503 to 4,791 |
+| A burst of 32 | 805 | 2,707 |
+| The same with 250 hints a second instead of 400 | 851 | 2,743 |
+| The same with a lower backlog for readers at an aggregator | 893 | 2,764 |
+| The same with hints at the highest upload priority; and with two leaves at once too | 1,430 | 4,288; 4,257 |
+| A burst of 16, for the hot key too | 428 | 1,021 |
+| **That with a rate of 400 a second, held for 3 s, and two refusals for a tier** | 352 | 1,016 |
+
+The guess was that hints waited too long in the anchors' queues. They do wait 300 to 600 ms, behind the roots' relayed first requests,
+but sending them sooner made it worse. What mattered was how many readers began with three requests at the roots.
+
+At 20,000 lookups a second the leaves then ran near their limit: p99 was 2,020 ms over 90 s, and 2,000 at 40,000. In 20 s runs, the p99 after the first 5 s was 1,670 ms.
+Sending a reader to the last tier once its path shows a crowd gave 1,740, and was removed. With that and 550 ms between a client's reads, requests fell by
+a quarter and p99 to 1,590. The interval was kept, although it had gained nothing in the earlier design.
 
 ## Shedding at the receiver
 

@@ -7,7 +7,8 @@ Over the whole run, absent keys had 1,050 ms and all lookups 1,930. The two most
 from clients that read them once in minutes. The message counts suggest about 150,000 reads through aggregators, which is 2% of all
 lookups, and about as many root batches. So the aggregators had almost nothing to batch.
 
-**The miss was not reproduced at its real severity, and the change below has not run at 50,000 peers.**
+**The miss was not reproduced at its real severity, and no change below has run at 50,000 peers.**
+The sections up to "Only suspected" describe a first attempt, which [hints that name aggregators](#hints-that-name-aggregators) replaced.
 
 ## Reproduction
 
@@ -58,3 +59,55 @@ The 90 s measurements in the manual precede the change.
 - That the difference comes from what a ring of 8 groups lacks: walks to the aggregators' groups, old routes with dead anchors, and leaves that rarely
   use a root. Record copies and machines at 90% CPU may add to it. Writes, whose keys are uniform, also had a p99 of up to 2.9 s, so handoffs may matter too.
 - That the cluster near 2.5 s is the fallback to the members. This is unlikely, because only a second read of the key within 10 s uses that timer.
+
+## Hints that name aggregators
+
+### Reproduction
+
+A flash crowd can now come from new processes (`cold_client_share`), as in `scenarios/one_time_readers.toml`. Half of them have no route. The
+figures below are simulated with a shorter form of it: 1,024 peers in 16 groups, 5 records for each, and 40 s in which 4% crash. That is
+too short for reconfigurations. Public-key operations were replaced by hashes, which does not change virtual time. Each figure is one run.
+
+| Reads a second | Before: p50 / p99, ms | After |
+|---|---|---|
+| 100 | 332 / 887 | 352 / 826 |
+| 200 | 1,303 / 7,290 | 456 / 1,230; another seed 433 / 1,020 |
+| 470 | 1,985 / 15% fail | 792 / 1,950 |
+| 470, a tenth without a route, 12 s | Not run | 684 / 1,390 |
+
+Other keys have a median of 270 to 320 ms. `popular_key.toml`, whose readers repeat, went from 1,770 to 1,430 ms. The overload handling of the
+transport changed between the two columns.
+
+So the old design had a cliff between 100 and 200 reads a second, and the top keys of the real run were at its edge, with record copies on the same
+uplinks. Traces showed a cause that the first attempt had missed: **the route**. A reader without one fetched 3 kB from the congested anchors and hedged every
+110 ms, which made 11 kB of route replies for each read.
+
+### Steps
+
+| Step | p99 at 200 a second | At 470, mostly 12 s runs |
+|---|---|---|
+| Before | 7,290 | 15% fail |
+| A hint names roots, the reader asks three and pauses, and hot keys get 30 kB/s of a member | 1,270 | 5,350 |
+| A hint is followed before the route has arrived, and the route comes from the aggregator | 1,140 | 3,710 |
+| Referrals say that the group sheds, so the query precedes the request for the route; two leaves at once | | 2,510 |
+| Members name inner leaves above a rate, instead of leaving that to refusals; two at once | | 1,790 |
+| The same with three at once | 1,460 | 1,660 |
+| On the new overload handling: a higher rate for that, and no member of the key's group as an aggregator | 1,380 | 3,030 |
+| A congested member that sheds sends no whole route | 1,480 | 1,930 |
+| A longer warm-up at 200; shorter bursts | 1,160 | 2,060 |
+| Two refusals to leave a tier; ten groups of inner leaves instead of seven | 1,200 | 2,000; 1,970 |
+
+- **Deepening by refusals alone failed.** It keeps the roots saturated, so every path is slow and most reads pay a round trip for a refusal.
+  But naming leaves at 200 a second, when the roots suffice, raised the median from 480 to 620 ms.
+- **The share for ordinary reads** is a trade-off. At 100 a second, 30 kB/s gave 421 / 1,110 ms, worse than before, and 50 kB/s gave 371 / 947.
+  It is now 60 kB/s less the signed votes.
+- **Shedding by rate** had been rejected, because a cheap flood would make a key less available. A reader whose aggregators fail now sets a flag,
+  and only congestion sheds such a read.
+- **The collapse at 3,030** was metastable: route replies delayed the hints, so walks timed out and asked for more routes.
+- The most congested peers were in the key's group and in a tier at once. That is common only in a small ring.
+- Not built: members could prefer aggregators that they have heard from. Dead ones are about 4% in a storm, and colluders 17%, so it would gain little.
+
+### What remains
+
+At 470 a second with half of the readers lacking the route, aggregators and anchors still send each route about 2.5 times, and p99 is 2 s. In a ring of 4,096 groups a
+running client should have the top key's route, because it reads that key about every ten minutes.
