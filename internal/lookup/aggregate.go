@@ -28,10 +28,11 @@ const (
 	// rootInterval and leafInterval are the shortest times between two batches of one key.
 	rootInterval = 300 * time.Millisecond
 	leafInterval = 350 * time.Millisecond
-	// A request of a reader is refused while the accepted work, or the upload queue, exceeds
-	// maxReaderBacklog. That of a leaf has priority, up to maxLeafBacklog.
-	maxReaderBacklog = 350 * time.Millisecond
-	maxLeafBacklog   = 550 * time.Millisecond
+	// A request is refused while the accepted work, or the upload queue, exceeds the limit for its
+	// sender and receiver. A root keeps its last capacity for leaves.
+	maxReaderToRootBacklog = 200 * time.Millisecond
+	maxReaderToLeafBacklog = 350 * time.Millisecond
+	maxLeafToRootBacklog   = 550 * time.Millisecond
 	// maxRefusalDelay is the length of the upload queue above which even refusals are omitted.
 	maxRefusalDelay = 700 * time.Millisecond
 )
@@ -71,9 +72,11 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if !request.Address.IsValid() && request.From != a.transport.Self() {
 		return
 	}
-	maxBacklog := maxReaderBacklog
+	maxBacklog := maxReaderToLeafBacklog
 	if m.IsFromLeaf {
-		maxBacklog = maxLeafBacklog
+		maxBacklog = maxLeafToRootBacklog
+	} else if m.Tier == message.TierRoot {
+		maxBacklog = maxReaderToRootBacklog
 	}
 	if max(a.upload.GetBacklog(a.env.Now()), a.transport.GetQueueDelay()) > maxBacklog {
 		a.refuseRequest(request, m)

@@ -60,7 +60,7 @@ func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
 }
 
 func TestHintsNameTheFirstTierThatCanServeTheRate(t *testing.T) {
-	for rate, expected := range map[int]message.Tier{50: message.TierRoot, 200: message.TierInnerLeaf, 1000: message.TierLeaf} {
+	for rate, expected := range map[int]message.Tier{25: message.TierRoot, 200: message.TierInnerLeaf, 1000: message.TierLeaf} {
 		var meter readMeter
 		var tier message.Tier
 		for index := range 2 * rate {

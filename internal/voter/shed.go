@@ -33,7 +33,7 @@ var (
 	// tierRates holds the shed reads above which hints name each tier, because the one before it is
 	// full. The short burst of the last tier keeps the onset of a crowd away from the others.
 	tierRates = [...]ratelimit.Rate{
-		message.TierInnerLeaf: {Interval: time.Second / 80, Burst: 48},
+		message.TierInnerLeaf: {Interval: time.Second / 35, Burst: 48},
 		message.TierLeaf:      {Interval: time.Second / 400, Burst: 16},
 	}
 )
