@@ -17,8 +17,8 @@ const (
 	// queueDelayFactor covers the traffic that a forwarder queues after it has reported its queue.
 	queueDelayFactor = 4
 	// A read replaces maxImmediateBusyCount busy forwarders without a backoff, and maxBusyCount in all.
-	maxImmediateBusyCount = 4
-	maxBusyCount          = 12
+	maxImmediateBusyCount = 7
+	maxBusyCount          = 15
 	// shedLevelStep is what each busy forwarder subtracts from the shed level of a delegation.
 	shedLevelStep = 32
 	// overloadMemory is how long a sign of an overload affects the client's new reads.
@@ -63,14 +63,15 @@ func (c *Client) hasSeenOverload() bool {
 }
 
 // startSlowly prepares a read that members may shed, if the client has just seen an overload. Even
-// a shed query takes processor time, so a direct read starts like a retry, with a few probes.
+// a shed query takes processor time, so a direct read starts like a retry, with a few probes, and a
+// delegation starts at level 0.
 func (r *read) startSlowly() {
 	if !r.hasSeenOverload() {
 		return
 	}
 	r.congestionDelay = maxCongestionDelay
 	if r.delegation.isActive() {
-		r.delegation.busyCount = maxImmediateBusyCount
+		r.delegation.busyCount = (message.MaxShedLevel + 1) / shedLevelStep
 	} else {
 		r.round = 1
 		r.resetWindow()
