@@ -121,10 +121,10 @@ type Introduction struct {
 // Code implements wire.Value.
 func (m *Introduction) Code(c *wire.Codec) { m.Peer.Code(c) }
 
-// Busy tells the sender of a Query that its forwarder is overloaded.
+// Busy tells the sender of a Query that its receiver is overloaded.
 type Busy struct {
 	// QueueMillis, if positive, is the length of the queues behind which the votes follow. If it is zero,
-	// none follows, not even the forwarder's.
+	// none follows, not even the receiver's.
 	QueueMillis uint32
 }
 

@@ -56,6 +56,9 @@ const AllOtherSlots = ^ring.Slots(0)
 // MaxShedLevel is the highest QueryHeader.ShedLevel.
 const MaxShedLevel = 127
 
+// DeriveShedLevel returns the shed level of the operation with nonce.
+func DeriveShedLevel(nonce [8]byte) uint8 { return nonce[0] % (MaxShedLevel + 1) }
+
 // QueryHeader names the configuration and the path of a Query.
 type QueryHeader struct {
 	// Ref is the configuration in which the client asks for votes.

@@ -45,11 +45,12 @@ type Endpoint struct {
 	self    identity.ID
 	handler func(*rpc.Request)
 
-	links   *linkTable
-	cookies *cookieIssuer
-	limits  *limits
-	uplink  *uplink
-	stats   Stats
+	links    *linkTable
+	cookies  *cookieIssuer
+	limits   *limits
+	uplink   *uplink
+	stats    Stats
+	overload overloadState
 	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
 	// repeat after a restart.
 	counter uint64

@@ -3,7 +3,9 @@ package transport
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -16,6 +18,21 @@ const (
 	// maxQueryDelay applies to forwarded reads, requests to sign, and datagrams to relay.
 	maxQueryDelay = time.Second
 )
+
+const (
+	// An overload lasts for overloadDuration after the shed reads exceed toleratedShedRate. The
+	// member then admits one write in each overloadWriteInterval.
+	overloadDuration      = 3 * time.Second
+	overloadWriteInterval = time.Second
+)
+
+var toleratedShedRate = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
+
+// overloadState detects a sustained overload, and meters the writes during it.
+type overloadState struct {
+	shedReads, writes ratelimit.Bucket
+	seenAt            time.Duration
+}
 
 // readForwardBytes is about the size of the queries for one delegated read.
 const readForwardBytes = 6 << 10
@@ -33,6 +50,8 @@ var (
 	// readForwardLimit and writeForwardLimit apply to the upload queues of forwarded queries.
 	readForwardLimit  = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
 	writeForwardLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
+	// writeBacklogLimit applies to the backlog of overloadState.writes.
+	writeBacklogLimit = delayLimit{2 * time.Second, 18 * time.Second}
 
 	classRead         = getClass(&message.Read{})
 	classWrite        = getClass(&message.Write{})
@@ -61,9 +80,9 @@ func (t *Endpoint) shedRequest(request *rpc.Request) bool {
 			// The forwarder has admitted the read, and has done most of its work.
 			return t.shedIfLate(maxQueryDelay)
 		}
-		return t.isOverloadedFor(m) && t.shedQuery(request, m)
+		return t.shedRead(request, m)
 	case *message.Write:
-		return m.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), m.ShedLevel) && t.shedQuery(request, m)
+		return t.shedWrite(request, m)
 	case *message.AttestRequest, *message.PuzzleRequest, *message.RouteRequest, *message.ReferralRequest:
 		return t.shedIfLate(maxFanoutDelay)
 	case *message.SignRequest:
@@ -81,12 +100,39 @@ func (t *Endpoint) isOverloadedFor(read *message.Read) bool {
 		read.Forward != 0 && readForwardLimit.isExceeded(u.estimateDelay(classRead, readForwardBytes), level)
 }
 
-// shedQuery counts the drop of query and returns true. Only a query to forward gets a reply,
-// because for any other that would cost as much as the vote.
-func (t *Endpoint) shedQuery(request *rpc.Request, query message.Query) bool {
+// shedRead answers only a read to forward with Busy. For any other that would cost as much as the vote.
+func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
+	if !t.isOverloadedFor(read) {
+		return false
+	}
 	t.stats.Drops[dropOverload]++
-	if query.Header().Forward != 0 {
+	if read.Forward != 0 {
 		request.Reply(&message.Busy{})
 	}
+	// Hedges, and delegations above level 0, are shed long before the capacity is reached.
+	isEssential := read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel
+	if now := t.env.Now(); isEssential && !t.overload.shedReads.Take(now, toleratedShedRate) {
+		t.overload.seenAt = now
+	}
 	return true
+}
+
+// shedWrite limits the rate of writes during an overload. Most would fail after reaching a few
+// members, and the next handoff would have to find each of them and copy it to all.
+func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
+	now, level := t.env.Now(), write.ShedLevel
+	if write.IsForwarded() {
+		level = message.DeriveShedLevel(write.Nonce)
+	}
+	isLimited := env.IsRecent(t.overload.seenAt, now, overloadDuration)
+	if isLimited && writeBacklogLimit.isExceeded(t.overload.writes.GetBacklog(now), level) ||
+		write.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), level) {
+		t.stats.Drops[dropOverload]++
+		request.Reply(&message.Busy{})
+		return true
+	}
+	if isLimited {
+		t.overload.writes.Charge(now, overloadWriteInterval)
+	}
+	return false
 }
