@@ -45,12 +45,13 @@ type Endpoint struct {
 	self    identity.ID
 	handler func(*rpc.Request)
 
-	links    *linkTable
-	cookies  *cookieIssuer
-	limits   *limits
-	uplink   *uplink
-	stats    Stats
-	overload overloadState
+	links   *linkTable
+	cookies *cookieIssuer
+	limits  *limits
+	uplink  *uplink
+	stats   Stats
+	// writes counts the incoming writes.
+	writes rateDetector
 	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
 	// repeat after a restart.
 	counter uint64

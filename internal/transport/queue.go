@@ -7,8 +7,13 @@ import (
 )
 
 // priorityWeights are the shares of the upload limit, in percent, while all priorities are busy.
-var priorityWeights = [...]int{
-	message.PriorityMembership: 30, message.PriorityControl: 20, message.PriorityNormal: 10, message.PriorityReconcile: 30, message.PriorityBulk: 10,
+// During an overload lookups fail anyway, and a handoff that takes minutes loses the group.
+var priorityWeights = [...]struct{ usual, overloaded int }{
+	message.PriorityMembership: {30, 30},
+	message.PriorityControl:    {20, 7},
+	message.PriorityNormal:     {10, 3},
+	message.PriorityReconcile:  {30, 40},
+	message.PriorityBulk:       {10, 20},
 }
 
 // fairQueue holds one queue for each class, and serves them by start-time fair queueing. The busy
@@ -19,7 +24,8 @@ type fairQueue struct {
 	// busyCounts and byteCounts are the busy queues of each priority, and their bytes.
 	busyCounts, byteCounts [len(priorityWeights)]int
 	// virtualTime is the virtual start time of the latest packet removed.
-	virtualTime int64
+	virtualTime  int64
+	isOverloaded bool
 }
 
 type queue struct {
@@ -27,6 +33,13 @@ type queue struct {
 	byteCount int
 	// virtualTime is the virtual start time of the first packet.
 	virtualTime int64
+}
+
+func (f *fairQueue) getWeight(priority message.Priority) int {
+	if f.isOverloaded {
+		return priorityWeights[priority].overloaded
+	}
+	return priorityWeights[priority].usual
 }
 
 // countBytesAhead returns the queued bytes that leave before the last of size further bytes of c,
@@ -40,7 +53,7 @@ func (f *fairQueue) countBytesAhead(c class, size int) (lowest, highest float64)
 	}
 	for _, q := range f.busy {
 		other := q.packets[0].priority
-		ratio := float64(priorityWeights[other]*busyCounts[c.priority]) / float64(priorityWeights[c.priority]*busyCounts[other])
+		ratio := float64(f.getWeight(other)*busyCounts[c.priority]) / float64(f.getWeight(c.priority)*busyCounts[other])
 		lowest, highest = lowest+min(float64(q.byteCount), ratio*float64(size)), highest+ratio*float64(size)
 	}
 	return lowest, highest
@@ -85,7 +98,7 @@ func (f *fairQueue) removePacket(skipBulk bool) packet {
 	q.packets = q.packets[1:]
 	f.countBytes(q, &p, -p.getSize())
 	f.virtualTime = max(f.virtualTime, q.virtualTime)
-	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / priorityWeights[p.priority])
+	q.virtualTime += int64(100 * p.getSize() * f.busyCounts[p.priority] / f.getWeight(p.priority))
 	if len(q.packets) == 0 {
 		q.packets, f.busy = nil, slices.Delete(f.busy, index, index+1)
 		f.busyCounts[p.priority]--

@@ -20,18 +20,31 @@ const (
 )
 
 const (
-	// An overload lasts for overloadDuration after the shed reads exceed toleratedShedRate. The
-	// member then admits one write in each overloadWriteInterval.
-	overloadDuration      = 3 * time.Second
-	overloadWriteInterval = time.Second
+	// A rateDetector stays set for overloadDuration.
+	overloadDuration = 3 * time.Second
+	// maxOverloadWriteLevel is the highest shed level of a write while both detectors are set.
+	maxOverloadWriteLevel = 1
 )
 
-var toleratedShedRate = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
+var (
+	toleratedShedRate  = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
+	toleratedWriteRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 10}
+)
 
-// overloadState detects a sustained overload, and meters the writes during it.
-type overloadState struct {
-	shedReads, writes ratelimit.Bucket
-	seenAt            time.Duration
+// rateDetector notices that events exceed a rate.
+type rateDetector struct {
+	bucket     ratelimit.Bucket
+	exceededAt time.Duration
+}
+
+func (d *rateDetector) addEvent(now time.Duration, rate ratelimit.Rate) {
+	if !d.bucket.Take(now, rate) {
+		d.exceededAt = now
+	}
+}
+
+func (d *rateDetector) isSet(now time.Duration) bool {
+	return env.IsRecent(d.exceededAt, now, overloadDuration)
 }
 
 // readForwardBytes is about the size of the queries for one delegated read.
@@ -50,8 +63,6 @@ var (
 	// readForwardLimit and writeForwardLimit apply to the upload queues of forwarded queries.
 	readForwardLimit  = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
 	writeForwardLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
-	// writeBacklogLimit applies to the backlog of overloadState.writes.
-	writeBacklogLimit = delayLimit{2 * time.Second, 18 * time.Second}
 
 	classRead         = getClass(&message.Read{})
 	classWrite        = getClass(&message.Write{})
@@ -110,29 +121,25 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 		request.Reply(&message.Busy{})
 	}
 	// Hedges, and delegations above level 0, are shed long before the capacity is reached.
-	isEssential := read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel
-	if now := t.env.Now(); isEssential && !t.overload.shedReads.Take(now, toleratedShedRate) {
-		t.overload.seenAt = now
+	if read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel {
+		t.uplink.shedReads.addEvent(t.env.Now(), toleratedShedRate)
 	}
 	return true
 }
 
-// shedWrite limits the rate of writes during an overload. Most would fail after reaching a few
-// members, and the next handoff would have to find each of them and copy it to all.
+// shedWrite admits few writes during an overload, and the same ones at all members. Others would fail
+// after reaching a few, and each of those lengthens all sessions of the next handoff.
 func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
 	now, level := t.env.Now(), write.ShedLevel
 	if write.IsForwarded() {
 		level = message.DeriveShedLevel(write.Nonce)
 	}
-	isLimited := env.IsRecent(t.overload.seenAt, now, overloadDuration)
-	if isLimited && writeBacklogLimit.isExceeded(t.overload.writes.GetBacklog(now), level) ||
-		write.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), level) {
+	t.writes.addEvent(now, toleratedWriteRate)
+	isShed := level > maxOverloadWriteLevel && t.uplink.shedReads.isSet(now) && t.writes.isSet(now) ||
+		write.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), level)
+	if isShed {
 		t.stats.Drops[dropOverload]++
 		request.Reply(&message.Busy{})
-		return true
 	}
-	if isLimited {
-		t.overload.writes.Charge(now, overloadWriteInterval)
-	}
-	return false
+	return isShed
 }

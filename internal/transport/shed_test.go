@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -42,4 +43,27 @@ func TestLateReadToForwardIsAnsweredWithBusy(t *testing.T) {
 	server.host.SetReceiveDelay(maxQueryDelay)
 	result := n.runCall(client, server.getContact(), &message.Read{QueryHeader: message.QueryHeader{Forward: 1}}, rpc.CallOptions{})
 	require.Equal(t, &message.Busy{}, result.reply)
+}
+
+func TestWritesAreLimitedOnlyDuringAnOverload(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	countAdmitted := func(m message.Message) (admittedCount int) {
+		server.SetHandler(func(*rpc.Request) { admittedCount++ })
+		for range 100 {
+			client.Call(server.getContact(), m, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		}
+		n.RunFor(time.Second)
+		return admittedCount
+	}
+	signed, err := record.Sign(record.Record{Name: "name", Sequence: 1, Value: []byte("value")}, [32]byte{}, identity.NewKey(identity.Seed{}))
+	require.NoError(t, err)
+	write := &message.Write{QueryHeader: message.QueryHeader{ShedLevel: maxOverloadWriteLevel + 1}, Records: []*record.Record{signed}}
+	server.host.SetReceiveDelay(maxQueryDelay)
+	require.Equal(t, 100, countAdmitted(write))
+	require.Zero(t, countAdmitted(&message.Read{}))
+	require.Zero(t, countAdmitted(write))
+	require.Equal(t, 100, countAdmitted(&message.Write{Records: write.Records}))
+	n.RunFor(overloadDuration)
+	require.Equal(t, 100, countAdmitted(write))
 }

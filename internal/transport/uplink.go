@@ -58,6 +58,8 @@ type uplink struct {
 	rate, burst, tokens float64
 	refilledAt          time.Duration
 
+	// shedReads is set during an overload.
+	shedReads  rateDetector
 	queued     fairQueue
 	congestion congestion
 	stopTimer  env.Cancel
@@ -113,6 +115,7 @@ func (u *uplink) send(p packet) {
 
 func (u *uplink) refillTokens() {
 	now := u.env.Now()
+	u.queued.isOverloaded = u.shedReads.isSet(now)
 	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
 }
 
