@@ -93,7 +93,7 @@ func (c *call) isMostlySilent() bool {
 // handleBusy ends the exchange unless its votes will follow. A delegation then goes on with other
 // forwarders, because naming the members would cost the same anchors more.
 func (x *exchange) handleBusy(busy *message.Busy) {
-	if busy.QueueMillis > 0 {
+	if busy.QueueMillis > 0 && x.forward != 0 {
 		x.congestionDelay = max(x.congestionDelay, min(queueDelayFactor*time.Duration(busy.QueueMillis)*time.Millisecond, maxCongestionDelay))
 		return
 	}

@@ -22,6 +22,8 @@ const (
 const (
 	// A rateDetector stays set for overloadDuration.
 	overloadDuration = 3 * time.Second
+	// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
+	maxWriteForwardDelay = 300 * time.Millisecond
 	// maxOverloadWriteLevel is the highest shed level of a write while both detectors are set.
 	maxOverloadWriteLevel = 1
 )
@@ -58,16 +60,14 @@ type delayLimit struct{ lowest, highest time.Duration }
 var (
 	// receiveLimit applies to the time that a read has waited for the processor.
 	receiveLimit = delayLimit{150 * time.Millisecond, 450 * time.Millisecond}
-	// replyLimit applies to the upload queues of votes and values.
+	// replyLimit applies to the upload queue of votes. Values need no level: any one member can supply them.
 	replyLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
-	// readForwardLimit and writeForwardLimit apply to the upload queues of forwarded queries.
-	readForwardLimit  = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
-	writeForwardLimit = delayLimit{100 * time.Millisecond, 300 * time.Millisecond}
+	// readForwardLimit applies to the upload queue of forwarded reads.
+	readForwardLimit = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
 
-	classRead         = getClass(&message.Read{})
-	classWrite        = getClass(&message.Write{})
-	classBallot       = getClass(&message.Ballot{})
-	classRecordBallot = getClass(&message.RecordBallot{})
+	classRead   = getClass(&message.Read{})
+	classWrite  = getClass(&message.Write{})
+	classBallot = getClass(&message.Ballot{})
 )
 
 func (l delayLimit) isExceeded(delay time.Duration, shedLevel uint8) bool {
@@ -107,7 +107,6 @@ func (t *Endpoint) isOverloadedFor(read *message.Read) bool {
 	level, u := read.ShedLevel, t.uplink
 	return receiveLimit.isExceeded(t.env.GetReceiveDelay(), level) ||
 		replyLimit.isExceeded(u.estimateDelay(classBallot, 0), level) ||
-		read.NeedsValue && replyLimit.isExceeded(u.estimateDelay(classRecordBallot, 0), level) ||
 		read.Forward != 0 && readForwardLimit.isExceeded(u.estimateDelay(classRead, readForwardBytes), level)
 }
 
@@ -136,7 +135,7 @@ func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
 	}
 	t.writes.addEvent(now, toleratedWriteRate)
 	isShed := level > maxOverloadWriteLevel && t.uplink.shedReads.isSet(now) && t.writes.isSet(now) ||
-		write.Forward != 0 && writeForwardLimit.isExceeded(t.uplink.estimateDelay(classWrite, 0), level)
+		write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++
 		request.Reply(&message.Busy{})
