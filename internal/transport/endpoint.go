@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -51,7 +52,7 @@ type Endpoint struct {
 	uplink  *uplink
 	stats   Stats
 	// writes counts the incoming writes.
-	writes rateDetector
+	writes ratelimit.Alarm
 	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
 	// repeat after a restart.
 	counter uint64

@@ -3,7 +3,6 @@ package transport
 import (
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
@@ -20,11 +19,10 @@ const (
 )
 
 const (
-	// A rateDetector stays set for overloadDuration.
-	overloadDuration = 3 * time.Second
 	// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
 	maxWriteForwardDelay = 300 * time.Millisecond
-	// maxOverloadWriteLevel is the highest shed level of a write while both detectors are set.
+	// maxOverloadWriteLevel is the highest shed level of a write while shed reads and writes exceed the
+	// tolerated rates.
 	maxOverloadWriteLevel = 1
 )
 
@@ -32,22 +30,6 @@ var (
 	toleratedShedRate  = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
 	toleratedWriteRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 10}
 )
-
-// rateDetector notices that events exceed a rate.
-type rateDetector struct {
-	bucket     ratelimit.Bucket
-	exceededAt time.Duration
-}
-
-func (d *rateDetector) addEvent(now time.Duration, rate ratelimit.Rate) {
-	if !d.bucket.Take(now, rate) {
-		d.exceededAt = now
-	}
-}
-
-func (d *rateDetector) isSet(now time.Duration) bool {
-	return env.IsRecent(d.exceededAt, now, overloadDuration)
-}
 
 // readForwardBytes is about the size of the queries for one delegated read.
 const readForwardBytes = 6 << 10
@@ -121,7 +103,7 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 	}
 	// Hedges, and delegations above level 0, are shed long before the capacity is reached.
 	if read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel {
-		t.uplink.shedReads.addEvent(t.env.Now(), toleratedShedRate)
+		t.uplink.shedReads.CountEvent(t.env.Now(), toleratedShedRate)
 	}
 	return true
 }
@@ -133,8 +115,8 @@ func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
 	if write.IsForwarded() {
 		level = message.DeriveShedLevel(write.Nonce)
 	}
-	t.writes.addEvent(now, toleratedWriteRate)
-	isShed := level > maxOverloadWriteLevel && t.uplink.shedReads.isSet(now) && t.writes.isSet(now) ||
+	areWritesFrequent := t.writes.CountEvent(now, toleratedWriteRate)
+	isShed := level > maxOverloadWriteLevel && t.uplink.shedReads.IsSet(now) && areWritesFrequent ||
 		write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++

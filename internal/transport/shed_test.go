@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -64,6 +65,6 @@ func TestWritesAreLimitedOnlyDuringAnOverload(t *testing.T) {
 	require.Zero(t, countAdmitted(&message.Read{}))
 	require.Zero(t, countAdmitted(write))
 	require.Equal(t, 100, countAdmitted(&message.Write{Records: write.Records}))
-	n.RunFor(overloadDuration)
+	n.RunFor(ratelimit.AlarmDuration)
 	require.Equal(t, 100, countAdmitted(write))
 }

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
@@ -59,7 +60,7 @@ type uplink struct {
 	refilledAt          time.Duration
 
 	// shedReads is set during an overload.
-	shedReads  rateDetector
+	shedReads  ratelimit.Alarm
 	queued     fairQueue
 	congestion congestion
 	stopTimer  env.Cancel
@@ -115,7 +116,7 @@ func (u *uplink) send(p packet) {
 
 func (u *uplink) refillTokens() {
 	now := u.env.Now()
-	u.queued.isOverloaded = u.shedReads.isSet(now)
+	u.queued.isOverloaded = u.shedReads.IsSet(now)
 	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
 }
 

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -55,7 +56,7 @@ func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
 	rootCount := tierRates[message.TierLeaf].Burst
 	require.Equal(t, map[message.Tier]int{message.TierRoot: rootCount, message.TierLeaf: hintRate.Burst - rootCount}, hintCounts)
 	require.Equal(t, message.VoteVersion, f.getVote(cold).Status)
-	f.RunFor(hotDuration)
+	f.RunFor(ratelimit.AlarmDuration)
 	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
 }
 

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// A rate counts as exceeded for hotDuration after its bucket was empty.
-	hotDuration = 3 * time.Second
 	// Reads of a hot key are shed while the upload queue holds more than minShedDelay.
 	minShedDelay = 50 * time.Millisecond
 	// The upload for one vote, one signed vote, and each member that a forwarder asks, in bytes.
@@ -38,26 +36,12 @@ var (
 	}
 )
 
-// rateAlarm detects that events exceed a rate.
-type rateAlarm struct {
-	events        ratelimit.Bucket
-	exceededUntil time.Duration
-}
-
-// countEvent records an event, and reports whether rate was exceeded within hotDuration.
-func (a *rateAlarm) countEvent(now time.Duration, rate ratelimit.Rate) bool {
-	if !a.events.Take(now, rate) {
-		a.exceededUntil = now + hotDuration
-	}
-	return now < a.exceededUntil
-}
-
 // readMeter finds hot keys without state per key.
 type readMeter struct {
 	// Keys with the same last byte count together.
-	keys          [256]rateAlarm
+	keys          [256]ratelimit.Alarm
 	upload, hints ratelimit.Bucket
-	tiers         [len(tierRates)]rateAlarm
+	tiers         [len(tierRates)]ratelimit.Alarm
 	// buildHint is nil until ServeHotKeys has run.
 	buildHint HintFunc
 }
@@ -67,7 +51,7 @@ type HintFunc func(key keyspace.Key, tier message.Tier, count int) *message.KeyH
 
 // countRead records a read of key, and reports whether key is hot.
 func (m *readMeter) countRead(key keyspace.Key, now time.Duration) bool {
-	return m.keys[key[len(key)-1]].countEvent(now, hotReadRate)
+	return m.keys[key[len(key)-1]].CountEvent(now, hotReadRate)
 }
 
 // admitRead charges a read of a hot key to hotUploadRate, unless that is used up.
@@ -95,7 +79,7 @@ func (m *readMeter) chargeUpload(byteCount int, maxBacklog, now time.Duration) b
 func (m *readMeter) chooseTier(weight int, now time.Duration) (chosen message.Tier) {
 	for range weight {
 		for tier := message.TierInnerLeaf; tier <= message.TierLeaf; tier++ {
-			if m.tiers[tier].countEvent(now, tierRates[tier]) {
+			if m.tiers[tier].CountEvent(now, tierRates[tier]) {
 				chosen = tier
 			}
 		}
