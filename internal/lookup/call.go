@@ -99,7 +99,7 @@ type memberState struct {
 // start runs the call once gate admits weight and a route is known.
 func (c *call) start(gate *semaphore, weight int) {
 	binary.LittleEndian.PutUint64(c.nonce[:], c.env.Random().Uint64())
-	c.shedLevel = message.DeriveShedLevel(c.nonce)
+	c.shedLevel = c.nonce[0] % (message.MaxShedLevel + 1)
 	c.acquire(gate, weight, c.findRoute)
 }
 

@@ -56,9 +56,6 @@ const AllOtherSlots = ^ring.Slots(0)
 // MaxShedLevel is the highest QueryHeader.ShedLevel.
 const MaxShedLevel = 127
 
-// DeriveShedLevel returns the shed level of the operation with nonce.
-func DeriveShedLevel(nonce [8]byte) uint8 { return nonce[0] % (MaxShedLevel + 1) }
-
 // QueryHeader names the configuration and the path of a Query.
 type QueryHeader struct {
 	// Ref is the configuration in which the client asks for votes.
@@ -68,7 +65,7 @@ type QueryHeader struct {
 	// VoteCount, if positive, lets the receiver choose among Forward until it has that many equal
 	// votes, or a quorum with its own.
 	VoteCount uint8
-	// ShedLevel, up to MaxShedLevel, orders the queries under overload: members drop the highest
+	// ShedLevel, up to MaxShedLevel, orders the reads under overload: members drop the highest
 	// levels first. A forwarded query omits it.
 	ShedLevel uint8
 	// Client is set by a forwarder to the sender of the original query, and is otherwise zero.

@@ -18,14 +18,10 @@ const (
 	maxQueryDelay = time.Second
 )
 
-const (
-	// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
-	maxWriteForwardDelay = 300 * time.Millisecond
-	// maxOverloadWriteLevel is the highest shed level of a write while shed reads and writes exceed the
-	// tolerated rates.
-	maxOverloadWriteLevel = 1
-)
+// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
+const maxWriteForwardDelay = 300 * time.Millisecond
 
+// A member is overloaded while it sheds reads above toleratedShedRate.
 var (
 	toleratedShedRate  = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
 	toleratedWriteRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 10}
@@ -108,15 +104,11 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 	return true
 }
 
-// shedWrite admits few writes during an overload, and the same ones at all members. Others would fail
-// after reaching a few, and each of those lengthens all sessions of the next handoff.
+// shedWrite refuses frequent writes during an overload. They would fail after reaching a few members,
+// and each such record lengthens all sessions of the next handoff.
 func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
-	now, level := t.env.Now(), write.ShedLevel
-	if write.IsForwarded() {
-		level = message.DeriveShedLevel(write.Nonce)
-	}
-	areWritesFrequent := t.writes.CountEvent(now, toleratedWriteRate)
-	isShed := level > maxOverloadWriteLevel && t.uplink.shedReads.IsSet(now) && areWritesFrequent ||
+	now := t.env.Now()
+	isShed := t.writes.CountEvent(now, toleratedWriteRate) && t.uplink.shedReads.IsSet(now) ||
 		write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++

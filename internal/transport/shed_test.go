@@ -59,12 +59,11 @@ func TestWritesAreLimitedOnlyDuringAnOverload(t *testing.T) {
 	}
 	signed, err := record.Sign(record.Record{Name: "name", Sequence: 1, Value: []byte("value")}, [32]byte{}, identity.NewKey(identity.Seed{}))
 	require.NoError(t, err)
-	write := &message.Write{QueryHeader: message.QueryHeader{ShedLevel: maxOverloadWriteLevel + 1}, Records: []*record.Record{signed}}
+	write := &message.Write{Records: []*record.Record{signed}}
 	server.host.SetReceiveDelay(maxQueryDelay)
 	require.Equal(t, 100, countAdmitted(write))
 	require.Zero(t, countAdmitted(&message.Read{}))
 	require.Zero(t, countAdmitted(write))
-	require.Equal(t, 100, countAdmitted(&message.Write{Records: write.Records}))
 	n.RunFor(ratelimit.AlarmDuration)
 	require.Equal(t, 100, countAdmitted(write))
 }
