@@ -187,3 +187,27 @@ The stop was clean, with no handoff in progress; other states of the disk were n
 
 At 577291d, 57 clients of 19 daemons read one key for 30 s while another daemon rewrote it, with an upload limit of 32,000 bytes/s and three peers paused
 for 5 s. The peers sent 1.4 MB of attestations. All 7,661 gets were answered, with no violation of P3, P4 or P7. Only 15 writes were made, so this is weak evidence of freshness.
+
+## The third check
+
+A third model that wrote none of the code compared the check with P1 to P6, P7, and all changes to the manual after 1f50d0f. The earlier
+rules, operations, faults and seeds are unchanged.
+
+| Source | New promise | Check |
+|---|---|---|
+| `records.md` | A write that was not saved expires on time | The rule existed, but few expiring writes failed. New load: one key whose writes expire within 2 s or have already expired, two in five with a timeout of 1 or 3 ms |
+| `records.md` | A watch delivers no expired value as live, and reports the expiry | New. The three streams include that key. A value that had expired when it was sent must not arrive as live. Other late events are not checked, because a paused daemon may deliver them |
+| `records.md` | An expired version stays expired for one client | New, but weak: all processes share one clock |
+| `protocol.md` | Writes resume after a restart of the whole group | Existing: each hot key must be saved after all processes were killed. The 20 s are not checked |
+| `protocol.md`, `storage.md` | A late member stores writes without acknowledging them; takeovers converge first | Existing: P1, P2 and P4 through replacements. No fault makes a member late on purpose |
+| `go.md` | A lookup returns at its deadline while the event loop is busy | Not from outside, because tests make no speed assertions |
+| `hot-keys.md`, `lookup.md`, `transport.md`, `admission.md`, `threat-model.md` | Named aggregators, shedding, retired routes, the rules for splits and merges, expiry with colluders or wrong clocks | Not from outside. The load causes no hot key, overload or resize |
+
+### Runs
+
+These are all the runs, with real processes on a shared machine.
+
+| Product | Rounds | Load average | Time | Operations | Answered gets | Events | Saved writes | Violations |
+|---|---|---|---|---|---|---|---|---|
+| e1f9cbd | 1 | 97 | 72 s | 6,803 | 2,743 | 2,357 | 836 | 0 |
+| 1f50d0f, to test the new load | 1 | Not recorded | 96 s | 9,674 | 3,676 | 3,794 | 757 | **24, all expiry**, the known defect of that commit |

@@ -77,3 +77,59 @@ their action counters with older tactics, so no counter shows that they ran; `Te
 | The first yield test no longer asserts that the lower half absorbs | As strict: the upper half votes to yield only after that commitment |
 | Tests of scope and transitions that moved | Same assertions |
 | Lookup harness: all members send heartbeats. `BenchmarkCall` warms its anchors, and its colluders withhold instead of voting "absent" | Closer to production, but the benchmark's old and new figures are not comparable |
+
+## Safety review of the changes after 1f50d0f
+
+The question and the method were those above, without mutations. **No wrong answer, lost write or biased sample was found.
+Two cheap denials of service were**, both caused by shed levels.
+
+| Change | Why it holds |
+|---|---|
+| Expiry deadlines | Both answers need more than f votes of one proven configuration. The deadline is in the digest, the MAC and the signature, and each check has its own nonce. A vote counts only if its deadline implies the answer |
+| Named aggregators, routes from them, batch verification | They choose only whom to ask. The attestation still needs the reader's nonce and a quorum, and a read takes no further callers once that nonce exists. Hints delay the members' turn by at most 2.5 s |
+| `Busy` and shed levels | They carry no vote |
+| Retired routes | The client's clock and the epoch gap choose only the target. Tallies stay separate |
+| Writes wait after a restart | `CaughtUp` affects only when writes resume, for at most one scaled heartbeat. A vote still needs the catch-up from a quorum |
+| A late member stores writes | It acknowledges none, and anti-entropy could bring the same records |
+| Repairs from random pairs, and a late takeover that stops the regular one | A source still counts only after its own digest or session. The thresholds are unchanged |
+| A lower half leaves a superseded merge out of its plan | `superseded.pml` assumes that the merge has the lower half's members, and `deriveResize` gives that. The floor is written before the promise, to the same log |
+| Deferred lists, and the parent's list that ends no term | Candidates still come from a signed list in its order. Only the supervisor's push is deferred, and a member asks again after 1.5 list intervals |
+| New maps and queues | All are bounded: 8 suggestions, 8 avoided aggregators, 128 cached signers, one deferred list |
+
+### Findings
+
+The floods come from one client that is no member, against one group of 64 on virtual time.
+
+| # | Finding | Evidence | Status |
+|---|---|---|---|
+| 1 | A flood of requests for a 4 kB value keeps the queue of values above the limit of every honest level. A sender that poses as a forwarder has no level at all | At 120 to 430 kB/s, 18 of 20 reads failed with level 0, and 20 of 20 with the pose. At 1f50d0f none failed, with a median of 0.7 to 1.2 s | FIX1 |
+| 2 | A flood of writes to forward at level 0 does the same to the writes of a group behind NAT | At 240 kB/s the first write failed after 60 s. At 1f50d0f the median was 2.9 s | FIX2 |
+| 3 | A flood of reads to forward at level 0 competes with honest delegations, which give up after a fixed number of refusals | At 72 kB/s from 4 identities, 2 of 10 reads failed, and none at 1f50d0f. From one identity none failed | FIX3 |
+| 4 | Any member can add 400 ms to the timeouts of a direct read with `Busy` | Median 649 ms with the 10 nearest members doing so; an honest group takes 148 ms | FIX4 |
+| 5 | `Get` with no deadline still waited for a late event loop | Reading | Fixed |
+| 6 | With 11 vacant slots, which colluders can cause by leaving, a group is stalled after 5 or 10 s instead of 40 s. Recoveries, which tolerate fewer colluders, are thus easier to cause | Reading; not tested | Open. It is within the documented assumption Recovery |
+| 7 | An expiry check ignores hints, and keeps its random key. If that shares its last byte with a hot key, members can shed the check until the timeout | Reading; 1 in 255 checks for each hot key | Open |
+
+Levels make members drop the same calls. That matters only for a step that needs a quorum; any one member can supply a value or forward a write.
+
+One suspicion was wrong: that colluding anchors could use up a delegation's attempts with `Busy`. With the 10 nearest of 20 doing so,
+none of 60 reads failed, and the slowest took 1.55 s, against 1.51 s if they were silent.
+
+### Tests that were changed
+
+No existing scenario file, seed or campaign rule was changed.
+
+| Change | Verdict |
+|---|---|
+| Test processes read through `Daemon.Get` | **The first version was weaker**: an event loop that is stuck for ever became "unavailable". It now fails the run after 60 s. A read that the lookup layer never completes is caught only by the simulator, which calls that layer directly. A loop that is late by less is no longer "unanswered", so **a report must state the count of "context deadline exceeded"**. It still counts as infinite latency |
+| `max_missing_machines`, `max_paused_machines` | As strict at their default of 0. Above it, operations during a pause are checked but not scored, and keys of a lost machine are checked only against known puts, so **a report must state `unverified` and `unmatched_answers`** |
+| Forgery is excused only for keys of a missing writer; an unchecked partition fails the run | Stricter. Before, all keys were excused, and the partition was a note |
+| The audit samples keys on their owner's machine | As strict: the same share of the same keys |
+| The barrier test moved to `gather` | Stricter: it adds a late arrival |
+| Two tests moved to `stale_route_test.go` | Same assertions |
+| `isRefused` checks the type of the last reply | As strict. Only a refusal sends a batch at once |
+| `TestLateReadsAreShedBeforeOtherRequests`, and the shares in `uplink_test.go` | They follow the new limits, with the same tolerance. The bound on each queue's bytes became one on its delay, which is tighter |
+| `TestOnlyCongestedMemberShedsOnlyHotKey` was replaced | A changed promise, which `hot-keys.md` states: a member with a free uplink now sheds too. The old assertion remains for fallback reads |
+| A first read asks three aggregators instead of two | Follows the design, with exact counts |
+| `derive_test.go` gives its list the group's prefix | Same assertions; a new test covers the parent's list |
+| `test/promises` lost its excuse for unsaved values | Stricter |
