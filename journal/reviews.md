@@ -81,7 +81,7 @@ their action counters with older tactics, so no counter shows that they ran; `Te
 ## Safety review of the changes after 1f50d0f
 
 The question and the method were those above, without mutations. **No wrong answer, lost write or biased sample was found.
-Two cheap denials of service were**, both caused by shed levels.
+Three cheap denials of service were** (1, 2 and 8), all caused by load shedding.
 
 | Change | Why it holds |
 |---|---|
@@ -98,17 +98,18 @@ Two cheap denials of service were**, both caused by shed levels.
 
 ### Findings
 
-The floods come from one client that is no member, against one group of 64 on virtual time.
+The floods come from clients that are no members, one unless stated, against one group of 64 on virtual time.
 
 | # | Finding | Evidence | Status |
 |---|---|---|---|
-| 1 | A flood of requests for a 4 kB value keeps the queue of values above the limit of every honest level. A sender that poses as a forwarder has no level at all | At 120 to 430 kB/s, 18 of 20 reads failed with level 0, and 20 of 20 with the pose. At 1f50d0f none failed, with a median of 0.7 to 1.2 s | FIX1 |
-| 2 | A flood of writes to forward at level 0 does the same to the writes of a group behind NAT | At 240 kB/s the first write failed after 60 s. At 1f50d0f the median was 2.9 s | FIX2 |
-| 3 | A flood of reads to forward at level 0 competes with honest delegations, which give up after a fixed number of refusals | At 72 kB/s from 4 identities, 2 of 10 reads failed, and none at 1f50d0f. From one identity none failed | FIX3 |
-| 4 | Any member can add 400 ms to the timeouts of a direct read with `Busy` | Median 649 ms with the 10 nearest members doing so; an honest group takes 148 ms | FIX4 |
+| 1 | A flood of requests for a 4 kB value keeps the queue of values above the limit of every honest level. A sender that poses as a forwarder has no level at all | At 120 to 430 kB/s, 20 of 20 reads failed if the sender posed as a forwarder. With level 0, 18 did, or 2 behind NAT. At 1f50d0f none failed, with a median of 0.7 to 1.2 s | Fixed: values have no level. No read fails, also with 16 senders |
+| 2 | A flood of writes to forward at level 0 does the same to the writes of a group behind NAT | At 240 kB/s the first write failed after 60 s. At 1f50d0f the median was 2.9 s | Fixed: one limit for all levels. The median is 0.9 s |
+| 3 | A flood of reads to forward at level 0 competes with honest delegations, which give up after a fixed number of refusals | At 72 kB/s from 4 addresses, 2 of 10 reads failed, and none at 1f50d0f. From one address none failed | Narrowed by more attempts: none fails, and the slowest takes 7.2 s |
+| 4 | Any member can add 400 ms to the timeouts of a direct read with `Busy` | Median 649 ms with the 10 nearest members doing so; an honest group takes 148 ms | Fixed: only a forwarder can |
 | 5 | `Get` with no deadline still waited for a late event loop | Reading | Fixed |
 | 6 | With 11 vacant slots, which colluders can cause by leaving, a group is stalled after 5 or 10 s instead of 40 s. Recoveries, which tolerate fewer colluders, are thus easier to cause | Reading; not tested | Open. It is within the documented assumption Recovery |
 | 7 | An expiry check ignores hints, and keeps its random key. If that shares its last byte with a hot key, members can shed the check until the timeout | Reading; 1 in 255 checks for each hot key | Open |
+| 8 | The flood of 3, with three writes a second, makes the anchors refuse all writes as in an overload | At about 110 kB/s from 4 addresses, the first write to a group behind NAT failed after 60 s. At 1f50d0f, or from one address, the median was 0.3 s | Open, and documented. The rule keeps an overloaded group from losing its records |
 
 Levels make members drop the same calls. That matters only for a step that needs a quorum; any one member can supply a value or forward a write.
 
@@ -131,5 +132,6 @@ No existing scenario file, seed or campaign rule was changed.
 | `TestLateReadsAreShedBeforeOtherRequests`, and the shares in `uplink_test.go` | They follow the new limits, with the same tolerance. The bound on each queue's bytes became one on its delay, which is tighter |
 | `TestOnlyCongestedMemberShedsOnlyHotKey` was replaced | A changed promise, which `hot-keys.md` states: a member with a free uplink now sheds too. The old assertion remains for fallback reads |
 | A first read asks three aggregators instead of two | Follows the design, with exact counts |
+| The test of tiers uses 25 reads a second instead of 50 for the roots | Follows a limit that fell from 80 to 35 |
 | `derive_test.go` gives its list the group's prefix | Same assertions; a new test covers the parent's list |
 | `test/promises` lost its excuse for unsaved values | Stricter |
