@@ -21,7 +21,8 @@ const (
 // maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
 const maxWriteForwardDelay = 300 * time.Millisecond
 
-// A member is overloaded while it sheds reads above toleratedShedRate.
+// A member is overloaded while the reads that it sheds, or that meet a long queue of values, exceed
+// toleratedShedRate.
 var (
 	toleratedShedRate  = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
 	toleratedWriteRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 10}
@@ -43,9 +44,10 @@ var (
 	// readForwardLimit applies to the upload queue of forwarded reads.
 	readForwardLimit = delayLimit{70 * time.Millisecond, 250 * time.Millisecond}
 
-	classRead   = getClass(&message.Read{})
-	classWrite  = getClass(&message.Write{})
-	classBallot = getClass(&message.Ballot{})
+	classRead         = getClass(&message.Read{})
+	classWrite        = getClass(&message.Write{})
+	classBallot       = getClass(&message.Ballot{})
+	classRecordBallot = getClass(&message.RecordBallot{})
 )
 
 func (l delayLimit) isExceeded(delay time.Duration, shedLevel uint8) bool {
@@ -90,25 +92,26 @@ func (t *Endpoint) isOverloadedFor(read *message.Read) bool {
 
 // shedRead answers only a read to forward with Busy. For any other that would cost as much as the vote.
 func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
-	if !t.isOverloadedFor(read) {
-		return false
-	}
-	t.stats.Drops[dropOverload]++
-	if read.Forward != 0 {
-		request.Reply(&message.Busy{})
-	}
+	isShed := t.isOverloadedFor(read)
 	// Hedges, and delegations above level 0, are shed long before the capacity is reached.
-	if read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel {
-		t.uplink.shedReads.CountEvent(t.env.Now(), toleratedShedRate)
+	isEssential := read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel
+	if isEssential && (isShed || t.uplink.estimateDelay(classRecordBallot, 0) > replyLimit.highest) {
+		t.uplink.overload.CountEvent(t.env.Now(), toleratedShedRate)
 	}
-	return true
+	if isShed {
+		t.stats.Drops[dropOverload]++
+		if read.Forward != 0 {
+			request.Reply(&message.Busy{})
+		}
+	}
+	return isShed
 }
 
 // shedWrite refuses frequent writes during an overload. They would fail after reaching a few members,
 // and each such record lengthens all sessions of the next handoff.
 func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
 	now := t.env.Now()
-	isShed := t.writes.CountEvent(now, toleratedWriteRate) && t.uplink.shedReads.IsSet(now) ||
+	isShed := t.writes.CountEvent(now, toleratedWriteRate) && t.uplink.overload.IsSet(now) ||
 		write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++

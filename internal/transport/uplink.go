@@ -59,8 +59,8 @@ type uplink struct {
 	rate, burst, tokens float64
 	refilledAt          time.Duration
 
-	// shedReads is set during an overload.
-	shedReads  ratelimit.Alarm
+	// overload is set by shedRead.
+	overload   ratelimit.Alarm
 	queued     fairQueue
 	congestion congestion
 	stopTimer  env.Cancel
@@ -116,7 +116,7 @@ func (u *uplink) send(p packet) {
 
 func (u *uplink) refillTokens() {
 	now := u.env.Now()
-	u.queued.isOverloaded = u.shedReads.IsSet(now)
+	u.queued.isOverloaded = u.overload.IsSet(now)
 	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
 }
 
