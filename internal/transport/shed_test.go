@@ -67,3 +67,17 @@ func TestWritesAreLimitedOnlyDuringAnOverload(t *testing.T) {
 	n.RunFor(ratelimit.AlarmDuration)
 	require.Equal(t, 100, countAdmitted(write))
 }
+
+func TestLongQueueOfValuesIsAnOverload(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	for range 140 {
+		server.uplink.send(packet{class: classRecordBallot, address: server.host.Address(), datagram: make([]byte, 1000)})
+	}
+	for range 100 {
+		client.Call(server.getContact(), &message.Read{}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+	}
+	n.RunFor(testRTT)
+	require.Len(t, server.requests, 100)
+	require.True(t, server.uplink.overload.IsSet(server.host.Now()))
+}
