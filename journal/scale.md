@@ -6,7 +6,7 @@ A test ring of 2,000 peers has 32 groups. Every route is cached and every member
 production ring of 4,096 groups. All figures here are simulated, with one seed each, on a shared 32-core AMD EPYC
 machine under heavy load. [Simulation](../docs/simulation.md#the-production-ring) has the model and the current results.
 
-## The whole protocol does not reach 50,000 peers
+## First attempt at 50,000 peers
 
 The scenario is `reports/scale/reference_short.toml`.
 
@@ -22,6 +22,35 @@ about 20%. The heap is decoded configurations, candidate lists, links and cached
 owns. Only a parallel simulator and state shared between peers would change the order of magnitude. Real processes on
 many machines cover that size instead.
 
+## Reaching 50,000 peers
+
+The live heap at 2,000 peers was 1 MB a peer: links 34%, and decoded configurations, candidate lists and memory disks 15% each. X25519 and HKDF were 21 to 28% of the CPU time.
+The machine's load average was 25 to 300, and each figure is one run. The changes were not timed one by one.
+
+| Step | Result |
+|---|---|
+| A tenth of the load and a fifth of the records | Each lookup creates up to 90 links of about 500 bytes, so the full load would need over 1 MB a peer within minutes |
+| Share equal candidate lists and members | With the smaller load, 0.37 MB a peer at 2,000. Lists left the profile. Sharing only the route to a request's target missed the intermediate hops, 32 kB a peer |
+| One thread, no X25519 | 8,192 peers needed 92 s for 6 virtual seconds after genesis. We stopped a run of 50,000 during registration |
+| 16 lanes, with windows of half the lowest round-trip time | Used 5 to 7.7 of 8 cores at 50,000 peers, garbage collection included. The histories with 2 and 8 threads are identical at 2,000 peers. The race detector found nothing at 130 |
+| 50,000 peers, all searching for fingers | Ring after 7 minutes. Then 20 s or more for each virtual second, and 31 GB live with 72% of the CPU time in garbage collection. Stopped after 20 minutes, in the preload |
+| **Seed the first fingers** | Passed: 305 virtual seconds in 30 minutes, with a peak of 43.7 GB. The heap grew from 23 to 31 GB, and the last 15 virtual seconds took 9 minutes |
+
+The wrong guess was that steady traffic would be the cost. It was the cold start: after genesis no peer has fingers, and all search at once.
+Route replies, which the transport keeps for 5 to 10 s, were a quarter of the heap.
+
+Without seeding, in the 60 s after the preload, an honest peer sent 10 route requests and 26 kB of route replies at 2,000 peers, but 124 and 283 kB at 8,192. Those runs ended with 548 and 952 kB of
+state, and lookup p99 was 797 and 1,280 ms. **Open:** the cost of that simultaneous start is not flat. A restart of all peers without saved routes may behave alike; that was not measured.
+
+The three recorded runs are of 3ca5625 with the seeding, and the model's of 4e976d9. The 50,000-peer run also had a profiler, and asked for huge pages with `madvise`;
+their gain was not measured, and they are not in the tree. Seeded peers hold the fingers of two positions, with and without a slot, so at 128 groups they have 128 routes
+where the model's members have 70. Lookup p99 is above the 668 ms of the earlier run at 8,192 peers with the full load; we did not find out why.
+
+State is measured by walking a node with reflection, because a heap profile cannot charge shared data to each peer. The walk misses what only closures hold.
+
+At 300,000 peers, even 150 kB each would be 45 GB, which is less than the membership state alone. So one group runs in the modelled ring. The model's state at 1,024 groups
+is 9% below that of the 50,000-peer run.
+
 ## Options for 4,096 groups
 
 | Option | Verdict |
@@ -36,7 +65,7 @@ Datagrams inherit an account from the event that caused them, so heartbeats, fin
 
 The links of a group cost about 2,200 key derivations. A `go build -overlay` that replaces the X25519 and HKDF calls in
 `deriveKeys` with a hash of the two identities took a run of 550 lookups from 102 s to 28 s, with identical latencies
-and byte counts. The recorded runs used it. It is not in the tree, so that no build of the product can contain it.
+and byte counts. The recorded runs used it. A similar one is now in `simulate/testdata`, which no build includes by default.
 
 ## Wrong turns
 
