@@ -24,6 +24,9 @@ const (
 	groupsPerOrder = 32
 	// minMergingGroups is the lowest limit for merges, which take three epochs and reduce the slots.
 	minMergingGroups = 8
+	// A census that finds minStormLoss fewer peers, and 1/stormLossDivisor of all, shows a storm.
+	minStormLoss     = 8
+	stormLossDivisor = 100
 	// orderLifetimeLists is the number of list intervals after which an order that a group has
 	// not carried out is withdrawn, so that stalled groups do not block the others.
 	orderLifetimeLists = 4
@@ -54,6 +57,19 @@ func (s *Supervisor) reviewResizes() {
 func (s *Supervisor) updatePressure(g *group) {
 	if pressure := s.computePressure(g); pressure != g.pressure {
 		g.pressure, g.pressureSince = pressure, s.env.Now()
+	}
+}
+
+// postponeMerges restarts the delay of merges during a storm. Their copies would compete with
+// those that replace the lost members.
+func (s *Supervisor) postponeMerges(previousPopulation int) {
+	if previousPopulation-s.census.Population < max(minStormLoss, previousPopulation/stormLossDivisor) {
+		return
+	}
+	for _, g := range s.groups {
+		if g.pressure == ring.ResizeMerge {
+			g.pressureSince = s.env.Now()
+		}
 	}
 }
 

@@ -133,5 +133,6 @@ func (s *Supervisor) reviewRegistry() {
 	previous := s.census
 	s.census = s.registry.TakeCensus(s.env.Now())
 	s.reviewRefill(previous)
+	s.postponeMerges(previous.Population)
 	s.store.Sync(func() {})
 }
