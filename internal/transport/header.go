@@ -15,7 +15,7 @@ import (
 type form uint8
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	formMask        = 0x0f
 )
 
