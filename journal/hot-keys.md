@@ -110,7 +110,8 @@ but sending them sooner made it worse. What mattered was how many readers began 
 
 At 20,000 lookups a second the leaves then ran near their limit: p99 was 2,020 ms over 90 s, and 2,000 at 40,000. In 20 s runs, the p99 after the first 5 s was 1,670 ms.
 Sending a reader to the last tier once its path shows a crowd gave 1,740, and was removed. With that and 550 ms between a client's reads, requests fell by
-a quarter and p99 to 1,590. The interval was kept, although it had gained nothing in the earlier design.
+a quarter and p99 to 1,590. The interval was kept, although it had gained nothing in the earlier design. Over 90 s it gives 1,920 ms at 20,000 a second
+and 1,740 at 4,000; 40,000 was not repeated. On real processes, with 450 ms, `hot_key_nat.toml` had missed with 2,140 ms, and 1,010 for the key's group.
 
 ## Shedding at the receiver
 

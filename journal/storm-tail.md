@@ -70,12 +70,12 @@ too short for reconfigurations. Public-key operations were replaced by hashes, w
 
 | Reads a second | Before: p50 / p99, ms | After |
 |---|---|---|
-| 100 | 332 / 887 | 352 / 826 |
-| 200 | 1,303 / 7,290 | 456 / 1,230; another seed 433 / 1,020 |
-| 470 | 1,985 / 15% fail | 792 / 1,950 |
-| 470, a tenth without a route, 12 s | Not run | 684 / 1,390 |
+| 100 | 332 / 887 | 343 / 821 |
+| 200 | 1,303 / 7,290 | 494 / 1,170 |
+| 470 | 1,985 / 15% fail | 762 / 1,870 |
+| 470, a tenth without a route, 12 s | Not run | 674 / 1,260 |
 
-Other keys have a median of 270 to 320 ms. `popular_key.toml`, whose readers repeat, went from 1,770 to 1,430 ms. The overload handling of the
+Other keys have a median of 270 to 320 ms. `popular_key.toml`, whose readers repeat, went from 1,770 to 1,430 ms before the last step. The overload handling of the
 transport changed between the two columns.
 
 So the old design had a cliff between 100 and 200 reads a second, and the top keys of the real run were at its edge, with record copies on the same
@@ -107,7 +107,27 @@ uplinks. Traces showed a cause that the first attempt had missed: **the route**.
 - The most congested peers were in the key's group and in a tier at once. That is common only in a small ring.
 - Not built: members could prefer aggregators that they have heard from. Dead ones are about 4% in a storm, and colluders 17%, so it would gain little.
 
+### Reconfigurations
+
+The short runs hid the main cost of a storm. The whole scenario, simulated with 68 reconfigurations, had 733 / 2,710 ms: about 1 s in the first half
+minute, and over 2 s once handoffs were frequent. Roots are anchors of their own groups, so copies and agreement took the upload that direct readers had filled to the limit.
+On real processes, at an earlier commit, 1.2% of the new processes' reads failed. Those machines were 72 to 91% busy, partly from starting 200 processes a second, and
+other keys had a p99 of 2,420 ms against 956 in simulation.
+
+These runs have 1,024 peers with 20 records each, and lose 4.5% in 60 s. Their p99 follows the number of reconfigurations, which differs, so the count is the better figure.
+
+| Variant | Reconfigurations | p50 / p90 / p99, ms | Reads above 1.5 s, of 12,400 |
+|---|---|---|---|
+| Before | 10 | 560 / 1,180 / 1,930 | 460 |
+| Attestations at the priority of votes | 14 | 517 / 1,130 / 2,440 | 549 |
+| That, and inner leaves above 35 shed reads a second instead of 80 | 11 | 609 / 994 / 2,060 | 291 |
+| **The lower rate, and roots refuse readers at a backlog of 200 ms instead of 350** | 7 | 613 / 989 / 1,810 | 230 |
+
+The whole scenario has not been repeated with the last row, and probably still misses 1,500 ms.
+
 ### What remains
+
+A root spends 30 kB/s or more on asking the members, however few readers it has. Untried: more roots with longer intervals, and roots that refuse while their own group hands off.
 
 At 470 a second with half of the readers lacking the route, aggregators and anchors still send each route about 2.5 times, and p99 is 2 s. In a ring of 4,096 groups a
 running client should have the top key's route, because it reads that key about every ten minutes.
