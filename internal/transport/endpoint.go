@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -51,8 +50,6 @@ type Endpoint struct {
 	limits  *limits
 	uplink  *uplink
 	stats   Stats
-	// writes counts the incoming writes.
-	writes ratelimit.Alarm
 	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
 	// repeat after a restart.
 	counter uint64

@@ -23,10 +23,7 @@ const maxWriteForwardDelay = 300 * time.Millisecond
 
 // A member is overloaded while the reads that it sheds, or that meet a long queue of values, exceed
 // toleratedShedRate.
-var (
-	toleratedShedRate  = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
-	toleratedWriteRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 10}
-)
+var toleratedShedRate = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
 
 // readForwardBytes is about the size of the queries for one delegated read.
 const readForwardBytes = 6 << 10
@@ -107,12 +104,10 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 	return isShed
 }
 
-// shedWrite refuses frequent writes during an overload. They would fail after reaching a few members,
+// shedWrite refuses all writes during an overload. They would fail after reaching a few members,
 // and each such record lengthens all sessions of the next handoff.
 func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
-	now := t.env.Now()
-	isShed := t.writes.CountEvent(now, toleratedWriteRate) && t.uplink.overload.IsSet(now) ||
-		write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
+	isShed := t.uplink.overload.IsSet(t.env.Now()) || write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++
 		request.Reply(&message.Busy{})

@@ -46,7 +46,7 @@ func TestLateReadToForwardIsAnsweredWithBusy(t *testing.T) {
 	require.Equal(t, &message.Busy{}, result.reply)
 }
 
-func TestWritesAreLimitedOnlyDuringAnOverload(t *testing.T) {
+func TestWritesAreRefusedOnlyDuringAnOverload(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, server := n.addPeer(0), n.addPeer(10)
 	countAdmitted := func(m message.Message) (admittedCount int) {
