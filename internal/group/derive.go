@@ -88,7 +88,11 @@ func (a *assignment) replaceVacant(vacant ring.Slots, replacementLimit int) {
 // replacement inherits what is left of it.
 func (a *assignment) rotate(vacant ring.Slots, replacementLimit int) {
 	size := a.next.Size()
-	for range max(1, size/ring.ListsPerTerm) {
+	termCount := max(1, size/ring.ListsPerTerm)
+	if a.list.Resize == ring.ResizePrepare {
+		termCount *= 2
+	}
+	for range termCount {
 		slot := int(a.next.RotationCursor) % size
 		if !vacant.Has(slot) {
 			if len(a.chosen) >= replacementLimit {

@@ -84,3 +84,9 @@ func TestListOfTheParentFillsVacanciesButEndsNoTerm(t *testing.T) {
 	require.Equal(t, []uint16{18}, filled.chosen)
 	require.EqualValues(t, 10, filled.next.ListNumber)
 }
+
+func TestListBeforeAnOverdueSplitEndsTwiceTheTerms(t *testing.T) {
+	list := buildList(11, 64, 0)
+	list.Resize = ring.ResizePrepare
+	require.Len(t, assignSlots(buildGroup(64), list, &message.Proposal{}, 21).chosen, 8)
+}

@@ -28,6 +28,8 @@ const (
 	ResizeNone Resize = iota
 	ResizeSplit
 	ResizeMerge
+	// ResizePrepare ends twice as many terms, in a group whose split is overdue and waits for rotation.
+	ResizePrepare
 )
 
 // CandidateList is a signed uniform sample of the registry from which one group fills its slots.

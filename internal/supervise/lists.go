@@ -33,6 +33,11 @@ type listing struct {
 	builtAt, nextListAt time.Duration
 }
 
+// hasCurrentOrder reports whether the list of g, which is not nil, carries its order.
+func (g *group) hasCurrentOrder() bool {
+	return g.list.Resize == g.order || g.list.Resize == ring.ResizePrepare && g.order == ring.ResizeNone
+}
+
 // staggerLists spreads the next lists over half an interval, when all of them are overdue.
 func (s *Supervisor) staggerLists() {
 	window := min(s.network.Timing.ListInterval/2, time.Duration(len(s.groups))*maxTickInterval)
@@ -56,13 +61,13 @@ func (s *Supervisor) isListDue(g *group) bool {
 	switch {
 	case g.builtAt != 0 && age < min(timing.Heartbeat, timing.ListInterval)/4:
 		return false
-	case g.list != nil && g.list.Resize == g.order && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
+	case g.list != nil && g.hasCurrentOrder() && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
 		return false
 	case now >= g.nextListAt:
 		return true
 	case g.list == nil:
 		return config.ReplacementCount >= earlyRenewalCount
-	case g.list.Resize != g.order, config.ListNumber > g.list.Number:
+	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
 		return true
 	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
 		return true
@@ -123,6 +128,9 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	g.list = &ring.CandidateList{
 		Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order,
 		Candidates: admission.ArrangeCandidates(entries, size),
+	}
+	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
+		g.list.Resize = ring.ResizePrepare
 	}
 	g.list.Sign(s.network.ID, s.key)
 	g.firstListNumber, g.shortSample = 0, nil

@@ -14,6 +14,8 @@ import (
 const (
 	splitSlotsPerPeer = 0.6
 	mergeSlotsPerPeer = 1.8
+	// overdueSlotsPerPeer is the load below which a group that waits for its split rotates faster.
+	overdueSlotsPerPeer = 0.45
 	// splitBytes is the size above which a group splits whatever the population, unless that
 	// takes it beyond maxSlotsPerPeer. Halves above a quarter of it do not merge.
 	splitBytes      = 64 << 20
@@ -148,7 +150,7 @@ func (s *Supervisor) issueOrder(g *group, countPeerSlots func() map[identity.ID]
 
 // hasExcessSlots reports whether the members of g hold, on average, too many more slots than a
 // random sample of the peers. A split keeps its members, so without rotation in between a few peers
-// would hold every slot of the ring. The limit is one slot, plus one for each doubling of the
+// would hold every slot of the ring. The limit is half a slot, plus half for each doubling of the
 // population since the split became due, so that the largest ranges split first.
 func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bool {
 	otherSlotCount := 0
@@ -156,7 +158,12 @@ func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bo
 		otherSlotCount += slotCounts[member.ID] - 1
 	}
 	excess := float64(otherSlotCount)/float64(g.config().Size()) - s.computeSlotsPerPeer(len(s.groups))
-	return excess > 1+max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+	return 2*excess > 1+max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+}
+
+func (s *Supervisor) isSplitOverdue(g *group) bool {
+	return g.pressure == ring.ResizeSplit && s.env.Now()-g.pressureSince >= s.network.Timing.ResizeDelay &&
+		s.computeSlotsPerPeer(1<<g.prefix().Length) < overdueSlotsPerPeer
 }
 
 func (s *Supervisor) computeSlotsPerPeer(groupCount int) float64 {
