@@ -158,7 +158,9 @@ func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bo
 		otherSlotCount += slotCounts[member.ID] - 1
 	}
 	excess := float64(otherSlotCount)/float64(g.config().Size()) - s.computeSlotsPerPeer(len(s.groups))
-	return 2*excess > 1+max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+	doublingCount := max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+	// The mean of a small group is noisy.
+	return excess > max(0.5, 8/float64(g.config().Size()))+doublingCount/2
 }
 
 func (s *Supervisor) isSplitOverdue(g *group) bool {
