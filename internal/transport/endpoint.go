@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -50,6 +51,8 @@ type Endpoint struct {
 	limits  *limits
 	uplink  *uplink
 	stats   Stats
+	// writesResumeAt ends the refusal of writes after an overload.
+	writesResumeAt time.Duration
 	// counter numbers the sealed datagrams. It starts at a random value, so that nonces do not
 	// repeat after a restart.
 	counter uint64

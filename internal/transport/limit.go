@@ -31,12 +31,12 @@ const (
 // limits holds the rate limiters that are not part of a link. Sources share a fixed number of
 // buckets by a salted hash, so spoofed addresses cost no memory.
 type limits struct {
-	env               env.Env
-	salt              uint64
-	sources           [sourceBucketCount]ratelimit.Bucket
-	unknownSenders    ratelimit.Bucket
-	unknownSenderRate ratelimit.Rate
-	punches           ratelimit.Bucket
+	env                env.Env
+	salt               uint64
+	sources, shedReads [sourceBucketCount]ratelimit.Bucket
+	unknownSenders     ratelimit.Bucket
+	unknownSenderRate  ratelimit.Rate
+	punches            ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
@@ -46,9 +46,15 @@ func newLimits(e env.Env, maxLinks int) *limits {
 
 // admitUnknownSender reports whether to spend work on an unauthenticated datagram from source.
 func (l *limits) admitUnknownSender(source netip.AddrPort) bool {
+	now := l.env.Now()
+	return l.sources[l.hashSource(source)].Take(now, sourceRate) && l.unknownSenders.Take(now, l.unknownSenderRate)
+}
+
+// hashSource returns the index of the buckets of source.
+func (l *limits) hashSource(source netip.AddrPort) uint64 {
 	prefix := source.Addr().AsSlice()
 	digest := fnv.New64a()
 	_, _ = digest.Write(append(binary.LittleEndian.AppendUint64(nil, l.salt), prefix[:min(len(prefix), ipv6PrefixBytes)]...))
-	sum, now := digest.Sum64(), l.env.Now()
-	return l.sources[(sum^sum>>32)%sourceBucketCount].Take(now, sourceRate) && l.unknownSenders.Take(now, l.unknownSenderRate)
+	sum := digest.Sum64()
+	return (sum ^ sum>>32) % sourceBucketCount
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/message"
@@ -18,12 +19,19 @@ const (
 	maxQueryDelay = time.Second
 )
 
-// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
-const maxWriteForwardDelay = 300 * time.Millisecond
+const (
+	// maxWriteForwardDelay is the upload queue of writes at which a member forwards no further one.
+	maxWriteForwardDelay = 300 * time.Millisecond
+	// writePause outlasts the gaps in an overload, which arise while most clients back off.
+	writePause = 15 * time.Second
+)
 
 // A member is overloaded while the reads that it sheds, or that meet a long queue of values, exceed
-// toleratedShedRate.
-var toleratedShedRate = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
+// toleratedShedRate. One address counts up to sourceShedRate.
+var (
+	toleratedShedRate = ratelimit.Rate{Interval: time.Second / 10, Burst: 50}
+	sourceShedRate    = ratelimit.Rate{Interval: 2 * time.Second, Burst: 2}
+)
 
 // readForwardBytes is about the size of the queries for one delegated read.
 const readForwardBytes = 6 << 10
@@ -93,7 +101,7 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 	// Hedges, and delegations above level 0, are shed long before the capacity is reached.
 	isEssential := read.ShedLevel == 0 || read.Forward == 0 && read.ShedLevel < message.MaxShedLevel
 	if isEssential && (isShed || t.uplink.estimateDelay(classRecordBallot, 0) > replyLimit.highest) {
-		t.uplink.overload.CountEvent(t.env.Now(), toleratedShedRate)
+		t.countOverloadEvent(request.Address)
 	}
 	if isShed {
 		t.stats.Drops[dropOverload]++
@@ -104,10 +112,18 @@ func (t *Endpoint) shedRead(request *rpc.Request, read *message.Read) bool {
 	return isShed
 }
 
+// countOverloadEvent limits the events of one address, so that a single client cannot stop the writes.
+func (t *Endpoint) countOverloadEvent(source netip.AddrPort) {
+	now := t.env.Now()
+	if t.limits.shedReads[t.limits.hashSource(source)].Take(now, sourceShedRate) && t.uplink.overload.CountEvent(now, toleratedShedRate) {
+		t.writesResumeAt = now + writePause
+	}
+}
+
 // shedWrite refuses all writes during an overload. They would fail after reaching a few members,
 // and each such record lengthens all sessions of the next handoff.
 func (t *Endpoint) shedWrite(request *rpc.Request, write *message.Write) bool {
-	isShed := t.uplink.overload.IsSet(t.env.Now()) || write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
+	isShed := t.env.Now() < t.writesResumeAt || write.Forward != 0 && t.uplink.estimateDelay(classWrite, 0) > maxWriteForwardDelay
 	if isShed {
 		t.stats.Drops[dropOverload]++
 		request.Reply(&message.Busy{})

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -46,38 +46,40 @@ func TestLateReadToForwardIsAnsweredWithBusy(t *testing.T) {
 	require.Equal(t, &message.Busy{}, result.reply)
 }
 
-func TestWritesAreRefusedOnlyDuringAnOverload(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	client, server := n.addPeer(0), n.addPeer(10)
-	countAdmitted := func(m message.Message) (admittedCount int) {
-		server.SetHandler(func(*rpc.Request) { admittedCount++ })
-		for range 100 {
-			client.Call(server.getContact(), m, rpc.CallOptions{Once: true}, func(message.Message, error) {})
-		}
-		n.RunFor(time.Second)
-		return admittedCount
+// countAdmitted sends m once from each client, and returns how many reach the handler of server.
+func countAdmitted(n *testNetwork, clients []*testPeer, server *testPeer, m message.Message) int {
+	server.requests = nil
+	for _, client := range clients {
+		client.Call(server.getContact(), m, rpc.CallOptions{Once: true}, func(message.Message, error) {})
 	}
+	n.RunFor(testRTT)
+	return len(server.requests)
+}
+
+func TestWritesPauseAfterAnOverloadByManyAddresses(t *testing.T) {
 	signed, err := record.Sign(record.Record{Name: "name", Sequence: 1, Value: []byte("value")}, [32]byte{}, identity.NewKey(identity.Seed{}))
 	require.NoError(t, err)
 	write := &message.Write{Records: []*record.Record{signed}}
-	server.host.SetReceiveDelay(maxQueryDelay)
-	require.Equal(t, 100, countAdmitted(write))
-	require.Zero(t, countAdmitted(&message.Read{}))
-	require.Zero(t, countAdmitted(write))
-	n.RunFor(ratelimit.AlarmDuration)
-	require.Equal(t, 100, countAdmitted(write))
-}
-
-func TestLongQueueOfValuesIsAnOverload(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	client, server := n.addPeer(0), n.addPeer(10)
-	for range 140 {
-		server.uplink.send(packet{class: classRecordBallot, address: server.host.Address(), datagram: make([]byte, 1000)})
+	for name, overload := range map[string]func(*testPeer){
+		"late reads": func(server *testPeer) { server.host.SetReceiveDelay(maxQueryDelay) },
+		"queued values": func(server *testPeer) {
+			for range 140 {
+				server.uplink.send(packet{class: classRecordBallot, address: server.host.Address(), datagram: make([]byte, 1000)})
+			}
+		},
+	} {
+		n := newTestNetwork(t, 1)
+		server, clients := n.addPeer(0), make([]*testPeer, 100)
+		for index := range clients {
+			clients[index] = n.addPeer(0)
+		}
+		overload(server)
+		countAdmitted(n, slices.Repeat(clients[:1], len(clients)), server, &message.Read{})
+		require.Equal(t, 1, countAdmitted(n, clients[:1], server, write), name)
+		countAdmitted(n, clients, server, &message.Read{})
+		n.RunFor(writePause / 2)
+		require.Zero(t, countAdmitted(n, clients[:1], server, write), name)
+		n.RunFor(writePause / 2)
+		require.Equal(t, 1, countAdmitted(n, clients[:1], server, write), name)
 	}
-	for range 100 {
-		client.Call(server.getContact(), &message.Read{}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
-	}
-	n.RunFor(testRTT)
-	require.Len(t, server.requests, 100)
-	require.True(t, server.uplink.overload.IsSet(server.host.Now()))
 }
