@@ -190,7 +190,7 @@ for 5 s. The peers sent 1.4 MB of attestations. All 7,661 gets were answered, wi
 
 ## The third check
 
-A third model that wrote none of the code compared the check with P1 to P6, P7, and all changes to the manual after 1f50d0f. The earlier
+A third model that wrote none of the code compared the check with P1 to P7 and all changes to the manual after 1f50d0f. The earlier
 rules, operations, faults and seeds are unchanged.
 
 | Source | New promise | Check |
@@ -211,3 +211,5 @@ These are all the runs, with real processes on a shared machine.
 |---|---|---|---|---|---|---|---|---|
 | e1f9cbd | 1 | 97 | 72 s | 6,803 | 2,743 | 2,357 | 836 | 0 |
 | 1f50d0f, to test the new load | 1 | Not recorded | 96 s | 9,674 | 3,676 | 3,794 | 757 | **24, all expiry**, the known defect of that commit |
+| 7ce7966 | 5 | 53 to 250 | 314 s | 31,484 | 13,200 | 10,281 | 3,630 | 0 |
+| 1b03613, after further product changes | 5 | 47 to 220 | 305 s | 30,424 | 12,916 | 9,603 | 3,609 | 0 |

@@ -81,7 +81,7 @@ their action counters with older tactics, so no counter shows that they ran; `Te
 ## Safety review of the changes after 1f50d0f
 
 The question and the method were those above, without mutations. **No wrong answer, lost write or biased sample was found.
-Three cheap denials of service were** (1, 2 and 8), all caused by load shedding.
+Four cheap denials of service were** (1, 2, 8 and 9), all caused by load shedding.
 
 | Change | Why it holds |
 |---|---|
@@ -94,6 +94,7 @@ Three cheap denials of service were** (1, 2 and 8), all caused by load shedding.
 | Repairs from random pairs, and a late takeover that stops the regular one | A source still counts only after its own digest or session. The thresholds are unchanged |
 | A lower half leaves a superseded merge out of its plan | `superseded.pml` assumes that the merge has the lower half's members, and `deriveResize` gives that. The floor is written before the promise, to the same log |
 | Deferred lists, and the parent's list that ends no term | Candidates still come from a signed list in its order. Only the supervisor's push is deferred, and a member asks again after 1.5 list intervals |
+| Twice the terms before an overdue split; no merge in a storm | The supervisor decides both. Candidates remain a uniform sample, with at most f replacements in an epoch |
 | New maps and queues | All are bounded: 8 suggestions, 8 avoided aggregators, 128 cached signers, one deferred list |
 
 ### Findings
@@ -109,7 +110,8 @@ The floods come from clients that are no members, one unless stated, against one
 | 5 | `Get` with no deadline still waited for a late event loop | Reading | Fixed |
 | 6 | With 11 vacant slots, which colluders can cause by leaving, a group is stalled after 5 or 10 s instead of 40 s. Recoveries, which tolerate fewer colluders, are thus easier to cause | Reading; not tested | Open. It is within the documented assumption Recovery |
 | 7 | An expiry check ignores hints, and keeps its random key. If that shares its last byte with a hot key, members can shed the check until the timeout | Reading; 1 in 255 checks for each hot key | Open |
-| 8 | The flood of 3, with three writes a second, makes the anchors refuse all writes as in an overload | At about 110 kB/s from 4 addresses, the first write to a group behind NAT failed after 60 s. At 1f50d0f, or from one address, the median was 0.3 s | Open, and documented. The rule keeps an overloaded group from losing its records |
+| 8 | The flood of 3, with three writes a second, makes the anchors refuse all writes as in an overload | At about 110 kB/s from 4 addresses, the first write to a group behind NAT failed after 60 s. At 1f50d0f, or from one address, the median was 0.3 s | Narrowed; see 9. The rule keeps an overloaded group from losing its records |
+| 9 | Once a long queue of values counted as an overload, the flood of 1 stopped all writes | At 117 kB/s from one client to 24 members, the first write failed after 60 s, with and without NAT | Narrowed by 1b03613: the write takes 0.3 s. Honest readers' addresses still count, so with 20 and 40 of their reads a second it takes 1.2 and 2.1 s without NAT. By the code, over 20 addresses can still stop writes, with one burst every 15 s |
 
 Levels make members drop the same calls. That matters only for a step that needs a quorum; any one member can supply a value or forward a write.
 
@@ -133,5 +135,6 @@ No existing scenario file, seed or campaign rule was changed.
 | `TestOnlyCongestedMemberShedsOnlyHotKey` was replaced | A changed promise, which `hot-keys.md` states: a member with a free uplink now sheds too. The old assertion remains for fallback reads |
 | A first read asks three aggregators instead of two | Follows the design, with exact counts |
 | The test of tiers uses 25 reads a second instead of 50 for the roots | Follows a limit that fell from 80 to 35 |
+| Two tests of the overload became `TestWritesPauseAfterAnOverloadByManyAddresses` | Follows the new rule. Both causes must now end in refused writes, and one address must not. It no longer asserts that reads behind queued values are admitted; `TestFloodOfValueRequestsDoesNotDisplaceReads` does |
 | `derive_test.go` gives its list the group's prefix | Same assertions; a new test covers the parent's list |
 | `test/promises` lost its excuse for unsaved values | Stricter |
