@@ -196,3 +196,18 @@ The test also showed that the recovered upper half yields again at once, because
 
 The merge takes the higher generation of the two halves, so it could outrank the upper half's recovery. That recovery now takes a generation above the lower
 half's. This rests on the upper half's route to its sibling: if the lower half is recovered in between, the merge can still outrank it. No test covers that part.
+
+## A late order for the parent of a split
+
+Seed 7877 of 10,000 did not converge at 1b03613. A parent requested its recovery during a split, and the order came after both halves were active. Both
+halves then stalled, and their plans replaced that order too, so they covered the whole parent. The lower half promised to such a plan. The upper half had meanwhile
+decided a successor, and did not. The lower half could neither take its promise back nor cover a sibling that kept changing.
+
+| Option | Verdict |
+|---|---|
+| A member drops its promise once the sibling has a later active configuration | Not built: it needs a model, like `spec/superseded.pml` |
+| The arbiter accepts a half's request that leaves the parent's order out | Not built: it weakens the rule that only one ordered successor survives |
+| An active half ignores an order that replaces its parent | Chosen. It is the same as losing that message, so it adds no behaviour |
+
+The upper half has the parent's arbiter, which still wants that order replaced. If it stalls in its first epoch after such an order, it needs the operator, and if the
+operator gave the order, it needs its members back. That case is from reading the code.

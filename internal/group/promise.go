@@ -17,6 +17,11 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 	for _, predecessor := range successor.predecessors {
 		m := g.join(predecessor)
+		// A half ignores a late order for its parent. A plan that replaced it would include the
+		// other half, which may move on while this one has promised.
+		if m != nil && m.isOutdatedOrder(successor) && successor.config.Prefix != m.config.Prefix {
+			continue
+		}
 		// An equally new order is the operator's rival to the arbiter's. The next plan must cover both.
 		if m == nil || successor == m.promised || successor == m.ordered || m.ordered != nil && m.ordered.config.Compare(successor.config.Ref) > 0 {
 			continue
@@ -46,11 +51,16 @@ func (v *view) sharesPredecessor(other *view) bool {
 	return slices.ContainsFunc(v.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(other.config.Predecessors, hash) })
 }
 
+// isOutdatedOrder reports whether successor was to replace a handoff that has completed, so that it
+// can never be proven.
+func (m *membership) isOutdatedOrder(successor *view) bool {
+	return m.isActive() && successor.sharesPredecessor(m.view)
+}
+
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
-	// An order that arrives after the handoff that it was meant to replace could never be proven.
-	if m.isActive() && successor.sharesPredecessor(m.view) {
+	if m.isOutdatedOrder(successor) {
 		return false
 	}
 	isLeftOut := func(v *view) bool { return v != nil && !successor.succeeds(v) }
