@@ -64,3 +64,30 @@ The loss of 20% of the nodes is the weak case. Lookup p99 was 411, 411 and 481 m
 write p99 was 1,224, 651 and 752 ms. In the short run of 128 nodes they were 1,227 and 2,901 ms, worse than the 848 and
 1,370 ms of BEP 44; all its operations ran within about 9 s of the failure. During the 40 s of lookups the published run
 sent 46 MB instead of 5.8 MB, although the network holds only 150 records.
+
+## After load shedding and faster failure detection
+
+Two runs of Pollen and BEP 44 alone. Without faults nothing changed: 140 / 185 and 140 / 184 ms, 14.8 and 14.5 kB.
+
+| Commit | Load average | CPU ms per lookup, Pollen / BEP 44 | 20% dead: lookup p99, ms | Failed lookups | Write p99, ms | MB during writes / lookups |
+|---|---|---|--:|--:|--:|---|
+| Published before | 13 to 30 | 22.0 / 34.2 | 427 | 0 | 880 | 38 / 33 |
+| `f669fc2` | 57 to 222 | 25.9 / 44.1 | 293 | 0 | 3,316 | 69 / 6 |
+| `ed469f7` (published) | 15 to 21 | 25.8 / 43.0 | 320 | 1 | 2,958 | 49 / 16 |
+
+The write p99 is a regression. We first blamed the machine's load, but the second run had 8 late datagrams in 140,881 during
+its writes. The repair traffic has moved into the write interval, so the probable cause is that the handoff, which pauses
+writes, now comes [sooner](reconfiguration.md). We did not confirm that, or find out why the lookup failed.
+
+The rows that these replaced:
+
+| Condition | System | Lookup p50 / p99, ms | Correct lookups | Stale / missing / wrong | Write p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup | Late datagrams |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| no faults | pollen | 140 / 185 | 100.0% | 0 / 0 / 0 | 229 / 397 | 100.0% | 14.4 | 22.0 | 0.0% |
+| no faults | bep44-tuned | 485 / 788 | 100.0% | 0 / 0 / 0 | 819 / 1310 | 100.0% | 26.7 | 34.2 | 0.1% |
+| 5% old versions | pollen | 140 / 187 | 100.0% | 0 / 0 / 0 | 216 / 390 | 100.0% | 14.3 | 21.4 | 0.0% |
+| 5% old versions | bep44-tuned | 534 / 791 | 100.0% | 0 / 0 / 0 | 804 / 1306 | 100.0% | 27.1 | 37.4 | 0.0% |
+| 5% dropping | pollen | 147 / 190 | 100.0% | 0 / 0 / 0 | 222 / 392 | 100.0% | 14.7 | 21.9 | 0.0% |
+| 5% dropping | bep44-tuned | 674 / 807 | 100.0% | 0 / 0 / 0 | 913 / 1389 | 100.0% | 26.3 | 38.5 | 0.0% |
+| 20% dead | pollen | 161 / 427 | 100.0% | 0 / 0 / 0 | 458 / 880 | 100.0% | 82.7 | 57.6 | 0.2% |
+| 20% dead | bep44-tuned | 726 / 936 | 100.0% | 0 / 0 / 0 | 991 / 1438 | 100.0% | 24.5 | 37.6 | 0.0% |
