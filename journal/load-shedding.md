@@ -78,3 +78,9 @@ The writes of its first seconds still remain. Admitting a write at all members o
 - `load_surge_home.toml` with 2,000 processes on 35 cores, before delegations changed their level, saturated the processors: 36% succeeded.
 - Senders choose their levels, and identities are free, so a flood can pose as the most important traffic. From over 20 addresses it stops the writes of a group.
 - One-core machines that saturated after a partition stayed saturated in `machine_faults`. We did not investigate that.
+
+## The copy rate of a learner
+
+In `sustained_overload.toml` with 2,000 processes, a group waits its full 60 s for learners that have not copied 10 MB. We guessed that the bulk window reads the sources' upload queues as congestion of the
+learner's downlink. A shared window of at least 8 calls, with 40% of an overloaded uplink for copies, took success from 24.6% to 30.3% and ended the run within its latency window, in one run each.
+Both made two handoffs. That window queues 460 ms on a 4 Mbit/s downlink, where `TestBulkCopy` allows 200, so we did not keep it. A source that reports its own queue time would separate the two causes.

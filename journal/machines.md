@@ -89,3 +89,10 @@ Local test, real processes: nine runners on loopback addresses of one loaded 32-
 the same moment, and a third was killed and started again. The run passed: 5,032 operations and no violation; 674 answers were unverified, 95 of them unmatched; 98.4% of the lookups
 succeeded. A kill keeps the page cache, so this did not test fsync. In an earlier attempt the stopped runner ended with "interrupted", probably by SIGHUP when the launching shell exited. With three machines
 missing, that run failed, as it should.
+
+### On real machines
+
+`machine_faults.toml` ran twice with the same faults, on 20 machines with an MTU of 60,000. With one core each, at b1fbb22, the first minute had a p99 of 761 ms. The pause and the delay
+between the sites took success to 93%, the partition to 57%, and it then fell to 1% and stayed there through the audit. No message type dominated: reads and votes were 6.1 million
+datagrams, summaries 3.0, pings 1.7, routes and referrals 1.7, updates 1.4 and address discovery 1.2. Load shedding had already landed, so it does not end this collapse, and we found no single
+amplifier to remove. With two cores each, at 1b03613, the run passed. We changed the machines and the commit together, so we do not know whether the later commit would hold on one core.
