@@ -113,3 +113,7 @@ before the end. In the last 30 s of the shrink 0.7% of the lookups failed.
   the default limit, 40 times the lookups left handoffs at 3 to 5 s. A source could say which known entries it lacks: the requester could then verify a leaf against its digest,
   and skip the other sources with that digest.
 - A recovery converges badly while members keep leaving, because 33 survivors must sign the same plan. In the first run of the table one group never got an order.
+
+## The final runs
+
+At 1b03613, on 5 machines of 7 cores, seeds 1 and 2 both passed: no lost write, 15 and 16 splits, 9 and 10 merges, no recovery, and a worst minute of 791 and 990 ms at p99.
