@@ -211,3 +211,5 @@ decided a successor, and did not. The lower half could neither take its promise 
 
 The upper half has the parent's arbiter, which still wants that order replaced. If it stalls in its first epoch after such an order, it needs the operator, and if the
 operator gave the order, it needs its members back. That case is from reading the code.
+
+All 10,000 seeds were then repeated, and pass. Seed 7877 now converges by a recovery with 2 faulty members of 7, so it counts as outside the assumptions.
