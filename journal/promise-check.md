@@ -213,3 +213,4 @@ These are all the runs, with real processes on a shared machine.
 | 1f50d0f, to test the new load | 1 | Not recorded | 96 s | 9,674 | 3,676 | 3,794 | 757 | **24, all expiry**, the known defect of that commit |
 | 7ce7966 | 5 | 53 to 250 | 314 s | 31,484 | 13,200 | 10,281 | 3,630 | 0 |
 | 1b03613, after further product changes | 5 | 47 to 220 | 305 s | 30,424 | 12,916 | 9,603 | 3,609 | 0 |
+| ed469f7, the last product change | 5 | Not recorded | 309 s | 32,834 | 13,899 | 10,614 | 4,027 | 0 |
