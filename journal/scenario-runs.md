@@ -20,3 +20,5 @@ All had 2,000 real processes and seed 1. "Shared" is one 32-core machine that ra
 | `all_strategies` | c7b5865, shared | Write p99 5.2 s; 665 ms at 5ef6efe on its own machines |
 
 Our wrong guess was that 40 cores are enough for every scenario. A crowd, a surge and a restart of all processes need about 80, and a run with fewer measures the machines.
+
+The simulated 8-hour outage, with 256 peers, had no failed lookup and 39% unsaved writes at e7d3b90, and 7 and 55% at ed469f7. We did not look for the cause of the difference.
