@@ -6,7 +6,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 win
 BUILD := CGO_ENABLED=0 $(GO) build -trimpath
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
-.PHONY: build run test test-js test-browser test-readme test-bench test-planted bench lint release clean
+.PHONY: build run test test-js test-browser test-readme test-bench test-mutation bench lint release clean
 
 # Write pollen and pollen-testnet to bin/.
 build:
@@ -37,15 +37,15 @@ test-bench:
 	cd bench && $(GO) test ./...
 
 # Check that the random-fault campaign finds each planted protocol bug.
-test-planted:
-	$(GO) test -count=1 -tags planted -run Planted -timeout 60m ./internal/testnet/campaign
+test-mutation:
+	$(GO) test -count=1 -tags mutation -run Mutation -timeout 60m ./internal/testnet/faultinjection
 
 # Compare Pollen with other DHTs on an in-memory network.
 bench:
 	cd bench && $(GO) run -buildvcs=true .
 
 lint: $(LINT)
-	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser,planted ./...); done
+	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser,mutation ./...); done
 
 $(LINT):
 	GOBIN=$(dir $(LINT)) $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

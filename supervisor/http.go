@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/supervise"
 )
 
 //go:embed page/index.html page/status.js page/status.css
@@ -72,7 +72,7 @@ func (s *Supervisor) checkLiveness(context.Context) error {
 
 func (s *Supervisor) checkReadiness(context.Context) error {
 	status, err := s.Status()
-	if err == nil && (status.State != supervise.StateRunning || len(status.Gaps) > 0) {
+	if err == nil && (status.State != coordinator.StateRunning || len(status.Gaps) > 0) {
 		return fmt.Errorf("state is %s, with %d gaps in the ring", status.State, len(status.Gaps))
 	}
 	return err
@@ -83,7 +83,7 @@ func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
 	if err != nil {
 		return
 	}
-	groupCounts := map[string]float64{supervise.HealthOK: 0, supervise.HealthListExhausted: 0, supervise.HealthSilent: 0}
+	groupCounts := map[string]float64{coordinator.HealthOK: 0, coordinator.HealthListExhausted: 0, coordinator.HealthSilent: 0}
 	var recordCount uint64
 	for _, group := range status.Groups {
 		groupCounts[group.Health]++
@@ -93,7 +93,7 @@ func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
 		samples.AddGauge("groups", "Groups, by health.", count, httpapi.Labels{"health": health})
 	}
 	admission := status.Admission
-	samples.AddFlag("supervisor_running", "Whether the supervisor signs candidate lists.", status.State == supervise.StateRunning)
+	samples.AddFlag("supervisor_running", "Whether the supervisor signs candidate lists.", status.State == coordinator.StateRunning)
 	samples.AddFlag("storage_failing", "Whether writes to the disk fail.", status.StorageError != "")
 	samples.AddGauge("ring_gaps", "Ranges without a known configuration.", float64(len(status.Gaps)), nil)
 	samples.AddGauge("ring_records", "Records in the network, as members estimate.", float64(recordCount), nil)

@@ -2,7 +2,7 @@ package supervisor
 
 import (
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/supervise"
+	"pollen.example/pollen/internal/coordinator"
 )
 
 // Status is the supervisor's view of the network.
@@ -64,7 +64,7 @@ type Admission struct {
 // Status returns a snapshot. Its only error is pollen.ErrClosed.
 func (s *Supervisor) Status() (status Status, err error) {
 	err = pollen.ErrClosed
-	s.daemon.Do(func(state *supervise.Supervisor) {
+	s.daemon.Do(func(state *coordinator.Supervisor) {
 		status, err = describeStatus(state.Status()), nil
 		if storeErr := s.daemon.StoreError(); storeErr != nil {
 			status.StorageError = storeErr.Error()
@@ -74,7 +74,7 @@ func (s *Supervisor) Status() (status Status, err error) {
 	return status, err
 }
 
-func describeStatus(local supervise.Status) Status {
+func describeStatus(local coordinator.Status) Status {
 	status := Status{
 		Role: "supervisor", State: local.State, Groups: []Group{}, Gaps: []string{},
 		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures,

@@ -10,13 +10,13 @@ import (
 	"log/slog"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/httpapi"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/supervise"
 )
 
 // The errors of this package. Test for them with [errors.Is].
@@ -26,13 +26,13 @@ var (
 	// ErrLocked means that another daemon uses the data directory.
 	ErrLocked = daemon.ErrLocked
 	// ErrUnknownRange means that no group or gap has exactly the given prefix.
-	ErrUnknownRange = supervise.ErrUnknownRange
+	ErrUnknownRange = coordinator.ErrUnknownRange
 	// ErrNotStalled means that no majority of the group requests a recovery.
-	ErrNotStalled = supervise.ErrNotStalled
+	ErrNotStalled = coordinator.ErrNotStalled
 	// ErrRangeAlive means that a majority of the group answers, so it must not be reopened.
-	ErrRangeAlive = supervise.ErrRangeAlive
+	ErrRangeAlive = coordinator.ErrRangeAlive
 	// ErrTooFewPeers means that too few peers are registered to form a group.
-	ErrTooFewPeers = supervise.ErrTooFewPeers
+	ErrTooFewPeers = coordinator.ErrTooFewPeers
 )
 
 // Options configure a Supervisor. Only DataDirectory is required.
@@ -114,23 +114,23 @@ func describeRef(ref ring.Ref) Configuration {
 // RecoverRange orders the recovery that a majority of the stalled group at prefix requests, and
 // returns the ordered successor. It is needed only where no neighbouring group can do so.
 func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, prefix, (*supervise.Supervisor).Recover)
+	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Recover)
 }
 
 // ReopenRange restarts a range that has lost its majority, with fresh members. It gives up the
 // records of the range: each is served again only after its owner has written it again.
 func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, prefix, (*supervise.Supervisor).Reopen)
+	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Reopen)
 }
 
-type action func(state *supervise.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error))
+type action func(state *coordinator.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error))
 
 func (s *Supervisor) runAction(ctx context.Context, prefixText string, start action) (Configuration, error) {
 	prefix, err := keyspace.ParsePrefix(prefixText)
 	if err != nil {
 		return Configuration{}, fmt.Errorf("%w: %w", ErrUnknownRange, err)
 	}
-	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *supervise.Supervisor, finish func(ring.Ref, error)) env.Cancel {
+	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *coordinator.Supervisor, finish func(ring.Ref, error)) env.Cancel {
 		start(state, prefix, finish)
 		return nil
 	})

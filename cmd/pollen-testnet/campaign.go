@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"pollen.example/pollen/internal/testnet/campaign"
+	"pollen.example/pollen/internal/testnet/faultinjection"
 )
 
 // campaignGCPercent trades memory, of which a seed needs little, for fewer collections.
@@ -25,7 +25,7 @@ type campaignCommand struct {
 
 func (c *campaignCommand) Run(ctx context.Context) error {
 	if c.Seed != nil {
-		result := campaign.RunSeed(*c.Seed, os.Stdout)
+		result := faultinjection.RunSeed(*c.Seed, os.Stdout)
 		if fmt.Print(result.Describe()); result.IsFailure() {
 			return errors.New("the seed failed")
 		}
@@ -34,9 +34,9 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(campaignGCPercent)
 	runContext, stop := context.WithCancel(ctx)
 	defer stop()
-	summary := campaign.Run(runContext, campaign.Options{
+	summary := faultinjection.Run(runContext, faultinjection.Options{
 		FirstSeed: c.FirstSeed, SeedCount: c.Seeds, WorkerCount: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
-		OnResult: func(result campaign.Result) {
+		OnResult: func(result faultinjection.Result) {
 			if result.IsFailure() {
 				if fmt.Print(result.Describe()); c.FailFast {
 					stop()

@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"os"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 //go:embed demo.toml
@@ -34,5 +34,5 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	fmt.Printf("Starting %d peer processes on emulated home links, in groups of %d. They save and look up\n"+
 		"signed records for %s while peers are killed and colluders lie. Every answer is checked.\n\n",
 		demo.PeerCount(), demo.Pollen.GroupSize, demo.Duration)
-	return runProcesses(ctx, demo, world.Options{Directory: directory}, slog.LevelWarn)
+	return runProcesses(ctx, demo, driver.Options{Directory: directory}, slog.LevelWarn)
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"pollen.example/pollen/internal/testnet/registration"
+	"pollen.example/pollen/internal/testnet/registrationload"
 )
 
 type registrationCommand struct {
@@ -14,7 +14,7 @@ type registrationCommand struct {
 }
 
 func (c *registrationCommand) Run() error {
-	report, err := registration.Run(c.Peers, c.Seed, func(phase registration.Phase) {
+	report, err := registrationload.Run(c.Peers, c.Seed, func(phase registrationload.Phase) {
 		fmt.Fprintf(os.Stderr, "%s: %.0f s at %.0f%% of a core\n", phase.Name, phase.Seconds, 100*phase.MeanCoreShare)
 	})
 	if err != nil {

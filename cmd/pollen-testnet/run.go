@@ -8,10 +8,10 @@ import (
 	"os"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/process"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/shard"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // scenarioArguments are common to run and simulate.
@@ -69,11 +69,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := world.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError, MachineTimeout: c.MachineTimeout}
+	options := driver.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError, MachineTimeout: c.MachineTimeout}
 	return runProcesses(ctx, loaded, options, c.LogLevel)
 }
 
-func runProcesses(ctx context.Context, s *scenario.Scenario, options world.Options, logLevel slog.Level) error {
+func runProcesses(ctx context.Context, s *scenario.Scenario, options driver.Options, logLevel slog.Level) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -83,9 +83,9 @@ func runProcesses(ctx context.Context, s *scenario.Scenario, options world.Optio
 }
 
 // runScenario prints progress and a summary, and fails unless every expectation holds.
-func runScenario(ctx context.Context, s *scenario.Scenario, backend world.Backend, options world.Options) error {
+func runScenario(ctx context.Context, s *scenario.Scenario, backend driver.Backend, options driver.Options) error {
 	options.Progress = os.Stderr
-	report, err := world.Run(ctx, s, backend, options)
+	report, err := driver.Run(ctx, s, backend, options)
 	if err != nil || report == nil {
 		return err
 	}

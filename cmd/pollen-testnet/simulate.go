@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/simulate"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 type simulateCommand struct {
@@ -22,7 +22,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel, SeedFingers: c.SeedFingers})
-	err = runScenario(ctx, loaded, backend, world.Options{Directory: c.Directory})
+	err = runScenario(ctx, loaded, backend, driver.Options{Directory: c.Directory})
 	findings := backend.Findings()
 	if findings.BrokenAssumption != "" {
 		fmt.Println("The run left the protocol's assumptions", findings.BrokenAssumption)

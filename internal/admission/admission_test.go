@@ -117,7 +117,7 @@ func TestEntriesPerAddressAreLimited(t *testing.T) {
 	}
 	_, err := f.Register(f.makeContact(1), source, 0)
 	assert.ErrorIs(t, err, ErrFull)
-	assert.Equal(t, 10+populationCapFactor, f.TakeCensus(0).Population)
+	assert.Equal(t, 10+populationCapFactor, f.CountEntries(0).Population)
 }
 
 func TestListOfSmallRegistryHasEveryPeerInItsReserve(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// populationCapFactor limits the peers of one address in Census.Population, as a multiple of
+// populationCapFactor limits the peers of one address in RegistryCounts.Population, as a multiple of
 // the median over all addresses.
 const populationCapFactor = 2
 
-// Census counts a Registry.
-type Census struct {
+// RegistryCounts counts a Registry.
+type RegistryCounts struct {
 	// EntryCount includes abandoned entries, and AddressCount their addresses.
 	EntryCount, AddressCount int
 	// LeaseCount is the number of peers that hold a lease.
@@ -25,15 +25,15 @@ type Census struct {
 // EntryCount returns the number of entries, abandoned ones included.
 func (r *Registry) EntryCount() int { return r.entryCount }
 
-// TakeCensus counts the registry in linear time.
-func (r *Registry) TakeCensus(now time.Duration) Census {
-	census := Census{EntryCount: r.entryCount, AddressCount: len(r.addresses)}
+// CountEntries counts the registry in linear time.
+func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
+	registryCounts := RegistryCounts{EntryCount: r.entryCount, AddressCount: len(r.addresses)}
 	peerCounts := make([]int, 0, len(r.addresses))
 	for _, a := range r.addresses {
 		peerCount := 0
 		for _, entry := range a.entries {
 			if entry.IsLive(now) {
-				census.LeaseCount++
+				registryCounts.LeaseCount++
 				if !entry.isSilent {
 					peerCount++
 				}
@@ -45,10 +45,10 @@ func (r *Registry) TakeCensus(now time.Duration) Census {
 	}
 	slices.Sort(peerCounts)
 	for _, peerCount := range peerCounts {
-		census.PeerCount += peerCount
-		census.Population += min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])
+		registryCounts.PeerCount += peerCount
+		registryCounts.Population += min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])
 	}
-	return census
+	return registryCounts
 }
 
 // HasEligiblePeerOutside reports whether a responsive peer past probation is missing from

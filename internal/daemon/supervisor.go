@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/supervise"
 )
 
 // SupervisorKeyFileName is the key file in the data directory of a supervisor.
@@ -43,7 +43,7 @@ type SupervisorOptions struct {
 type Supervisor struct {
 	*host
 
-	state *supervise.Supervisor
+	state *coordinator.Supervisor
 }
 
 // InitNetwork creates the data directory of the supervisor of a new network. Only a supervisor
@@ -63,7 +63,7 @@ func InitNetwork(directory string, networkID [32]byte, key *identity.Key) (err e
 		return err
 	}
 	s := h.store
-	supervise.AllowGenesis(s)
+	coordinator.AllowGenesis(s)
 	isDurable := false
 	s.Sync(func() { isDurable = true })
 	for !isDurable && s.Err() == nil {
@@ -102,7 +102,7 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	if err := s.openStore(options.DataDirectory, options.Network.ID, s.loop.Post); err != nil {
 		return err
 	}
-	s.state, err = supervise.New(supervise.Options{
+	s.state, err = coordinator.New(coordinator.Options{
 		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: options.Network, Key: key, Store: s.store,
 		UploadLimit: options.UploadLimit,
 	})
@@ -114,11 +114,11 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 }
 
 // Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.
-func (s *Supervisor) Do(action func(*supervise.Supervisor)) {
+func (s *Supervisor) Do(action func(*coordinator.Supervisor)) {
 	_ = s.loop.Do(func() { action(s.state) })
 }
 
 // AwaitSupervisor is Await for a Supervisor.
-func AwaitSupervisor[T any](ctx context.Context, s *Supervisor, start func(state *supervise.Supervisor, finish func(T, error)) env.Cancel) (T, error) {
+func AwaitSupervisor[T any](ctx context.Context, s *Supervisor, start func(state *coordinator.Supervisor, finish func(T, error)) env.Cancel) (T, error) {
 	return await(ctx, s.host, func(finish func(T, error)) env.Cancel { return start(s.state, finish) })
 }

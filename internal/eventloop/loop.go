@@ -84,9 +84,9 @@ type Loop struct {
 	timerCount uint64
 	// receiveDelay is zero unless a datagram from the socket is being handled.
 	receiveDelay time.Duration
-	// alarm is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
-	alarm  Alarm
-	wakeAt time.Duration
+	// wake timer is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
+	wakeTimer WakeTimer
+	wakeAt    time.Duration
 }
 
 // New returns a Loop that owns socket. Timers and posted callbacks wait until Run starts.
@@ -111,11 +111,11 @@ func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagr
 	defer close(finished)
 	go l.serveTurnRequests(finished)
 	defer context.AfterFunc(ctx, func() { _ = l.socket.Close() })()
-	alarm := NewAlarm()
-	defer alarm.Close()
-	_ = l.Do(func() { l.alarm = alarm })
+	wakeTimer := NewWakeTimer()
+	defer wakeTimer.Close()
+	_ = l.Do(func() { l.wakeTimer = wakeTimer })
 	go func() {
-		for alarm.Wait() {
+		for wakeTimer.Wait() {
 			_ = l.Do(func() { l.wakeAt = 0 })
 		}
 	}()
@@ -163,7 +163,7 @@ func (l *Loop) Do(callback func()) error {
 	}
 	l.posted.beginTurn()
 	callback()
-	if l.alarm != nil {
+	if l.wakeTimer != nil {
 		l.finishTurn()
 	}
 	return nil
@@ -177,7 +177,7 @@ func (l *Loop) finishTurn() {
 			break
 		}
 	}
-	l.setAlarm()
+	l.setWakeTimer()
 	if l.posted.endTurn() {
 		l.requestTurn()
 	}

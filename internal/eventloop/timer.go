@@ -44,12 +44,12 @@ func (l *Loop) runDueTimer() bool {
 	return true
 }
 
-// setAlarm follows the earliest deadline, so a cancelled timer causes no wake-up unless it was
+// setWakeTimer follows the earliest deadline, so a cancelled timer causes no wake-up unless it was
 // the only one.
-func (l *Loop) setAlarm() {
+func (l *Loop) setWakeTimer() {
 	if len(l.timers) > 0 && l.timers[0].deadline != l.wakeAt {
 		l.wakeAt = l.timers[0].deadline
-		l.alarm.Set(l.wakeAt - l.Now())
+		l.wakeTimer.Set(l.wakeAt - l.Now())
 	}
 }
 

@@ -202,7 +202,7 @@ func (m *membership) decide() bool {
 		predecessors = append(predecessors, m.yielded.predecessors[0].config)
 	}
 	m.log("successor decided", "successor", next.Ref, "round", precommits.Round)
-	m.learn(&message.Description{
+	m.applyDescription(&message.Description{
 		Succession: ring.Succession{Config: next, Predecessors: predecessors},
 		Proof:      m.proof.Extend(ring.Step{Config: next, Certificate: precommits}),
 	})

@@ -24,7 +24,7 @@ func (m *membership) contactSupervisor() {
 		// The supervisor pushes a list as soon as it has one.
 		interval = m.timing.heartbeat * 3 / 4
 	}
-	if (isUrgent || list == nil || isOverdue) && len(m.successors) == 0 && m.isDue(&m.announcedAt, interval) && m.env.Random().IntN(m.config.Size()) == 0 {
+	if (isUrgent || list == nil || isOverdue) && len(m.successors) == 0 && m.tryStartInterval(&m.announcedAt, interval) && m.env.Random().IntN(m.config.Size()) == 0 {
 		m.announce()
 	}
 }

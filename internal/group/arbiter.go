@@ -70,7 +70,7 @@ func (m *membership) acceptRecoveryRequest(request *ring.RecoveryRequest) {
 	for range requestFanout {
 		m.transport.Send(m.config.Contact(m.pickSlot(m.config.AllSlots())), &message.OrderRequest{RecoveryRequest: *request})
 	}
-	if m.isDue(&m.sampledAt, m.timing.repair) {
+	if m.tryStartInterval(&m.sampledAt, m.timing.repair) {
 		m.sampleConnectivity(request)
 	}
 	m.scheduleTick(m.timing.debounce)

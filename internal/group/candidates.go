@@ -31,7 +31,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
 	}
 	local := *proposal
-	local.Vacant |= m.listStormLosses()
+	local.Vacant |= m.listCorrelatedFailures()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
 	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
 		m.invite(index)
@@ -51,7 +51,7 @@ func (m *membership) invite(index uint16) {
 		state = &candidateState{}
 		m.candidates.states[index] = state
 	}
-	if state.pending || !m.isDue(&state.invitedAt, m.timing.heartbeat*3/4) {
+	if state.pending || !m.tryStartInterval(&state.invitedAt, m.timing.heartbeat*3/4) {
 		return
 	}
 	state.pending = true

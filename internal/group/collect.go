@@ -8,7 +8,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// A member sends each statement to a few anchors, the collectors. Each collector forwards the
+// A member sends each statement to a few monitors, the collectors. Each collector forwards the
 // statements in batches to its shard of the recipients. Statements are signed, so a collector can
 // only withhold them: its shard then polls other collectors, and the signers broadcast what has had
 // no effect.
@@ -27,7 +27,7 @@ const (
 )
 
 func hasCollectors(config *ring.Config) bool {
-	return config.Size() >= minCollectingSize && config.Anchors() != 0
+	return config.Size() >= minCollectingSize && config.Monitors() != 0
 }
 
 // isCollected reports whether statement travels through the collectors of config. Those of a
@@ -47,14 +47,14 @@ func isCollected(config *ring.Config, statement *ring.Statement) bool {
 }
 
 // listCollectors returns, for each shard, the slot that collects the statements of kind. The
-// choice rotates with the epoch and the kind, and the next anchor replaces a suspect.
+// choice rotates with the epoch and the kind, and the next monitor replaces a suspect.
 func listCollectors(config *ring.Config, kind ring.ClaimKind, suspects ring.Slots) []int {
-	anchors := slices.Collect(config.Anchors().All())
+	monitors := slices.Collect(config.Monitors().All())
 	collectors := make([]int, min(maxShardCount, config.Size()/minShardSize))
 	for shard := range collectors {
-		first := int(config.Epoch%ring.MaxAnchors) + int(kind) + shard*len(anchors)/len(collectors)
-		for offset := range anchors {
-			if collectors[shard] = anchors[(first+offset)%len(anchors)]; !suspects.Has(collectors[shard]) {
+		first := int(config.Epoch%ring.MaxMonitors) + int(kind) + shard*len(monitors)/len(collectors)
+		for offset := range monitors {
+			if collectors[shard] = monitors[(first+offset)%len(monitors)]; !suspects.Has(collectors[shard]) {
 				break
 			}
 		}
@@ -146,7 +146,7 @@ func (m *membership) lacksSupport(own *ring.Statement) bool {
 // after a delay.
 func (m *membership) collect(statement *ring.Statement) {
 	kind := statement.Kind
-	if !m.config.Anchors().Has(m.slot) || !isCollected(m.config, statement) {
+	if !m.config.Monitors().Has(m.slot) || !isCollected(m.config, statement) {
 		return
 	}
 	wasEmpty := m.pool.unforwarded[kind] == 0

@@ -37,9 +37,9 @@ type health struct {
 	watchedSince, watchedAt time.Duration
 }
 
-// sendHeartbeats contacts each anchor of config that has had no other recent datagram.
+// sendHeartbeats contacts each monitor of config that has had no other recent datagram.
 func (d *detector) sendHeartbeats(config *ring.Config) {
-	for slot := range config.Anchors().All() {
+	for slot := range config.Monitors().All() {
 		id := config.Members[slot].ID
 		lastSent := d.transport.GetLink(id).LastSent
 		if id != d.transport.Self() && (lastSent == 0 || d.env.Now()-lastSent > d.timing.heartbeat-d.timing.tick) {

@@ -73,7 +73,7 @@ func (m *membership) listReplacements() []*view {
 	if m.promised != nil && m.promised.proof != nil {
 		return []*view{m.promised}
 	}
-	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool { return v.config.Origin == ring.OriginYield })
+	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool { return v.config.Origin == ring.OriginMergeRelease })
 }
 
 // areAllReplacements reports whether the member has replacements and each satisfies condition.
@@ -99,7 +99,7 @@ func (m *membership) advanceHandoff() {
 	}
 	if m.proof != nil && m.promised == nil {
 		m.acquireState()
-		m.confirmYield()
+		m.confirmMergeRelease()
 		m.retireIfSuccessorsAreReady()
 	}
 	if m.isActive() && !m.reportedActive {
@@ -130,8 +130,8 @@ func (m *membership) retireIfSuccessorsAreReady() {
 
 // pullHandoffFacts repairs the lost statements and notifications of a handoff.
 func (m *membership) pullHandoffFacts() {
-	if m.yielded != nil && len(m.successors) == 0 && !m.isYieldConfirmed() {
-		m.pull(m.yielded.predecessors[0], ring.ClaimYield)
+	if m.yielded != nil && len(m.successors) == 0 && !m.isMergeReleaseConfirmed() {
+		m.pull(m.yielded.predecessors[0], ring.ClaimMergeRelease)
 	}
 	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
 		for _, predecessor := range m.predecessors {
@@ -162,7 +162,7 @@ func (m *membership) notifyUnreadyMember(v *view) {
 
 // repair runs anti-entropy with a random member.
 func (m *membership) repair() {
-	if m.caughtUp && m.promised == nil && m.isDue(&m.repairedAt, m.load.scaleTimeout(m.timing.repair)) {
+	if m.caughtUp && m.promised == nil && m.tryStartInterval(&m.repairedAt, m.load.scaleTimeout(m.timing.repair)) {
 		m.pullFromRandomMember(m.view, &m.repairing)
 	}
 }

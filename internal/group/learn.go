@@ -25,20 +25,20 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
 		return
 	}
-	if v := g.learn(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
+	if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
 		g.completeView(v)
 	}
 }
 
 // completeView asks a member of v for the proof or the predecessors that v lacks.
 func (g *Manager) completeView(v *view) {
-	if member, found := g.pickMember(v.config); found && !g.isBelowFloor(v.config.Ref) {
+	if member, found := g.pickMember(v.config); found && !g.isDropped(v.config.Ref) {
 		g.requestDescription(v.tag, member)
 	}
 }
 
-// learn applies a verified description to every membership that it concerns.
-func (g *Manager) learn(description *message.Description) *view {
+// applyDescription applies a verified description to every membership that it concerns.
+func (g *Manager) applyDescription(description *message.Description) *view {
 	v := g.internDescription(description)
 	if v.proof == nil {
 		g.applyOrder(v)
@@ -76,10 +76,10 @@ func (g *Manager) applyProven(v *view) {
 			// Some configuration after this membership was active, so nobody needs it.
 			m.drop()
 		default:
-			m.acceptYield(v)
+			m.acceptMergeRelease(v)
 		}
 	}
-	if v.proof == nil || v.config.Origin == ring.OriginYield {
+	if v.proof == nil || v.config.Origin == ring.OriginMergeRelease {
 		return
 	}
 	g.publishRoute(v)
@@ -100,7 +100,7 @@ func (g *Manager) publishRoute(v *view) {
 // join returns the local membership in v, and creates it if the peer holds a slot and has
 // never held it before. Otherwise it returns nil.
 func (g *Manager) join(v *view) *membership {
-	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isBelowFloor(v.config.Ref) {
+	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isDropped(v.config.Ref) {
 		return v.member
 	}
 	if v.proof != nil && g.FindConfig(v.config.Ref) != nil {
@@ -139,7 +139,7 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 		rpc.Call(g.transport, from, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
 			delete(g.describing, tag)
 			if err == nil && message.NewTag(description.Config.Hash()) == tag && g.verifyDescription(description) == nil {
-				if v := g.learn(description); v.proof != nil && v.isComplete() {
+				if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
 					g.ignoredTags.Add(tag, g.env.Now())
 					g.countEarlyInvitations(v)
 				}
@@ -205,7 +205,7 @@ func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
 
 func (g *Manager) handleDescription(request *rpc.Request, description *message.Description) {
 	if g.verifyDescription(description) == nil {
-		g.learn(description)
+		g.applyDescription(description)
 		request.Reply(&message.Ack{})
 	}
 }

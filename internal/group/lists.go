@@ -84,7 +84,7 @@ func (m *membership) fetchList() {
 		holders = m.config.AllSlots()
 	}
 	holders = holders.Without(m.slot) &^ m.detector.listSuspects(m.config) &^ m.listFailures
-	if holders == 0 && m.isDue(&m.listFailuresResetAt, m.timing.heartbeat) {
+	if holders == 0 && m.tryStartInterval(&m.listFailuresResetAt, m.timing.heartbeat) {
 		m.listFailures = 0
 	}
 	if direct := holders & m.config.Reachable(); direct != 0 {

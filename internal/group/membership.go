@@ -52,7 +52,7 @@ func (m *membership) drop() {
 	m.cancelRound.Stop()
 	m.stopTransfers()
 	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
-	m.raiseFloor(m.config.Ref)
+	m.markDropped(m.config.Ref)
 	m.store.SetState(m.buildStateName(), nil)
 	m.markReleased(m.config.Prefix)
 	m.log("membership dropped")
@@ -113,7 +113,7 @@ func (m *membership) tick() {
 		return
 	}
 	if m.proof != nil && !m.isReplaced() {
-		m.review()
+		m.runPeriodicChecks()
 	}
 	m.Manager.advance()
 	delay := m.timing.tick
@@ -125,7 +125,7 @@ func (m *membership) tick() {
 	m.scheduleTick(env.AddJitter(m.env, delay))
 }
 
-func (m *membership) review() {
+func (m *membership) runPeriodicChecks() {
 	m.detector.sendHeartbeats(m.config)
 	m.pullFacts()
 	m.repair()
@@ -145,8 +145,8 @@ func (m *membership) review() {
 	m.publishReport()
 }
 
-// isDue reports whether interval has passed since *last, and if so sets *last to now.
-func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
+// tryStartInterval reports whether interval has passed since *last, and if so sets *last to now.
+func (g *Manager) tryStartInterval(last *time.Duration, interval time.Duration) bool {
 	if env.IsRecent(*last, g.env.Now(), interval) {
 		return false
 	}
@@ -159,7 +159,7 @@ func (g *Manager) isDue(last *time.Duration, interval time.Duration) bool {
 func (m *membership) checkForNewerConfiguration() {
 	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
 	isIsolated := m.detector.listSuspects(m.config).Count() > m.config.FaultLimit()
-	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.isDue(&m.checkedAt, m.timing.heartbeat) {
+	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
 		m.router.Resolve(m.config.Prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
 			if err == nil {
 				m.Learn(proof)

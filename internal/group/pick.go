@@ -7,13 +7,13 @@ import (
 )
 
 // pickMember returns a random other member of config that is not a suspect, if there is one.
-// It prefers anchors, which need no relay.
+// It prefers monitors, which need no relay.
 func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
 	others := g.listOtherSlots(config)
 	responsive := others &^ g.detector.listSuspects(config)
 	preferred := responsive
 	if g.env.Random().IntN(4) != 0 {
-		preferred &= config.Anchors()
+		preferred &= config.Monitors()
 	}
 	for _, slots := range []ring.Slots{preferred, responsive, others} {
 		if slots != 0 {

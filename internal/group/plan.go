@@ -94,7 +94,7 @@ func (m *membership) reviewPlan() {
 		// After genesis every group has new addresses. Their epochs must not coincide.
 		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}
-	if m.isSweeping() && !hasTransition {
+	if m.isFullProbeRunning() && !hasTransition {
 		m.scheduleTick(m.timing.overdue)
 	} else if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
 		m.dueSince = now
@@ -176,7 +176,7 @@ func (m *membership) chooseTransition() message.Transition {
 		maxVacantCount = 0
 	}
 	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
-		transitions = append(transitions, message.TransitionYield, message.TransitionAbsorb, message.TransitionSplit)
+		transitions = append(transitions, message.TransitionMergeRelease, message.TransitionAbsorb, message.TransitionSplit)
 	}
 	for _, transition := range transitions {
 		if m.allowsTransition(transition) {

@@ -97,7 +97,7 @@ func (m *membership) advanceRecovery() {
 	}
 	for _, successor := range m.listUnprovenRecoveries() {
 		if recoveryProof := buildRecoveryProof(successor); recoveryProof != nil && m.proof != nil && successor.proof == nil {
-			m.learn(&message.Description{
+			m.applyDescription(&message.Description{
 				Succession: ring.Succession{Config: successor.config},
 				Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
 			})

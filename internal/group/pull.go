@@ -20,7 +20,7 @@ func (m *membership) pullFacts() {
 	if m.isBusy() || m.pendingSince != 0 && m.env.Now()-m.pulledAt > m.timing.tick {
 		interval = fastTick / 2
 	}
-	if !m.isDue(&m.pulledAt, m.load.scaleTimeout(interval)) {
+	if !m.tryStartInterval(&m.pulledAt, m.load.scaleTimeout(interval)) {
 		return
 	}
 	kinds := []ring.ClaimKind{ring.ClaimReport}
@@ -70,7 +70,7 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 	update := &message.Update{Tag: pull.Tag, Related: g.listNewerTags(pull)}
 	v := g.views[pull.Tag]
 	if v == nil {
-		if !g.isBelowFloor(pull.Ref) {
+		if !g.isDropped(pull.Ref) {
 			g.requestDescription(pull.Tag, buildSenderContact(request))
 		}
 		request.Reply(update)

@@ -79,11 +79,11 @@ func (m *membership) publishReport() {
 		// A recovery waits for this report, and the failures before it have used up the burst.
 		m.hasReportedStall, m.reportBucket, m.reportCount = true, 0, 0
 	}
-	if wait := max(m.reportBucket.GetBacklog(now)-reportBurst*m.timing.tick, m.getSweepBacklog()); wait > 0 {
+	if wait := max(m.reportBucket.GetBacklog(now)-reportBurst*m.timing.tick, m.getFullProbeBacklog()); wait > 0 {
 		m.scheduleTick(wait)
 		return
 	}
-	if !m.isDue(&m.reportedAt, 2*m.timing.debounce) {
+	if !m.tryStartInterval(&m.reportedAt, 2*m.timing.debounce) {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}

@@ -34,18 +34,18 @@ func (m *membership) isSibling(config *ring.Config) bool {
 
 // awaitsMerge reports whether the group has yielded and knows no merged successor yet.
 func (m *membership) awaitsMerge() bool {
-	return len(m.successors) == 1 && m.successors[0].config.Origin == ring.OriginYield
+	return len(m.successors) == 1 && m.successors[0].config.Origin == ring.OriginMergeRelease
 }
 
 // prepareMerge follows the sibling while a merge is ordered or in progress.
 func (m *membership) prepareMerge() {
 	prefix := m.config.Prefix
-	isPreparing := len(m.successors) == 0 && (m.config.Absorbing || m.isOrdered(ring.ResizeMerge))
+	isPreparing := len(m.successors) == 0 && (m.config.MergePrepared || m.isOrdered(ring.ResizeMerge))
 	if prefix.Length == 0 || !isPreparing && !m.awaitsMerge() {
 		return
 	}
 	siblingKey := prefix.Sibling().FirstKey()
-	if m.isDue(&m.siblingCheckedAt, m.timing.repair) {
+	if m.tryStartInterval(&m.siblingCheckedAt, m.timing.repair) {
 		m.router.Resolve(siblingKey, true, func(*ring.Proof, error) { m.scheduleTick(m.timing.debounce) })
 	}
 	proof := m.router.Find(siblingKey)
@@ -53,7 +53,7 @@ func (m *membership) prepareMerge() {
 		return
 	}
 	m.sibling = proof.Config()
-	if m.yielded != nil && !m.isYieldCurrent(m.yielded) {
+	if m.yielded != nil && !m.isMergeReleaseCurrent(m.yielded) {
 		m.yielded = nil
 	}
 	if m.awaitsMerge() {
@@ -65,37 +65,37 @@ func (m *membership) prepareMerge() {
 	}
 }
 
-// isYieldCurrent is false for a yield that colluders hid until the upper half had been recovered.
-func (m *membership) isYieldCurrent(yield *view) bool {
+// isMergeReleaseCurrent is false for a yield that colluders hid until the upper half had been recovered.
+func (m *membership) isMergeReleaseCurrent(yield *view) bool {
 	route := m.router.Find(yield.config.Prefix.FirstKey())
 	return route == nil || !route.Config().Supersedes(yield.config.Ref)
 }
 
-func buildYieldClaim(yield *view) ring.Claim {
-	return ring.Claim{Kind: ring.ClaimYield, Subject: yield.hash}
+func buildMergeReleaseClaim(yield *view) ring.Claim {
+	return ring.Claim{Kind: ring.ClaimMergeRelease, Subject: yield.hash}
 }
 
-// confirmYield tells the lower half that the member does not support a recovery of the upper half
+// confirmMergeRelease tells the lower half that the member does not support a recovery of the upper half
 // alone. It has signed none, and a member that awaits the merge signs none.
-func (m *membership) confirmYield() {
+func (m *membership) confirmMergeRelease() {
 	if m.awaitsMerge() && m.caughtUp && m.ordered == nil && len(m.recoveryPlans) == 0 {
-		m.publish(buildYieldClaim(m.successors[0]))
+		m.publish(buildMergeReleaseClaim(m.successors[0]))
 	}
 }
 
-// isYieldConfirmed reports whether too few members are left to request a recovery of the upper half
+// isMergeReleaseConfirmed reports whether too few members are left to request a recovery of the upper half
 // alone, after which the merged configuration would never find its sources.
-func (m *membership) isYieldConfirmed() bool {
+func (m *membership) isMergeReleaseConfirmed() bool {
 	upper := m.yielded.predecessors[0]
-	return upper.pool.listSigners(buildYieldClaim(m.yielded)).Count() >= upper.config.Quorum()
+	return upper.pool.listSigners(buildMergeReleaseClaim(m.yielded)).Count() >= upper.config.Quorum()
 }
 
-// acceptYield keeps v if it is the decision that this group waits for.
-func (m *membership) acceptYield(v *view) {
-	isYield := v.config.Origin == ring.OriginYield && v.isComplete() && len(v.predecessors) == 1
+// acceptMergeRelease keeps v if it is the decision that this group waits for.
+func (m *membership) acceptMergeRelease(v *view) {
+	isMergeRelease := v.config.Origin == ring.OriginMergeRelease && v.isComplete() && len(v.predecessors) == 1
 	// The commitment may be in a successor whose handoff has stalled.
-	isAbsorbing := m.config.Absorbing || slices.ContainsFunc(m.successors, func(successor *view) bool { return successor.config.Absorbing })
-	if isYield && m.yielded != v && isAbsorbing && m.isSibling(v.config) && m.isYieldCurrent(v) {
+	isMergePrepared := m.config.MergePrepared || slices.ContainsFunc(m.successors, func(successor *view) bool { return successor.config.MergePrepared })
+	if isMergeRelease && m.yielded != v && isMergePrepared && m.isSibling(v.config) && m.isMergeReleaseCurrent(v) {
 		m.yielded = v
 		m.scheduleTick(m.timing.debounce)
 	}
@@ -103,19 +103,19 @@ func (m *membership) acceptYield(v *view) {
 
 func (m *membership) allowsResize(transition message.Transition) bool {
 	prefix := m.config.Prefix
-	isMergeable := !m.config.Absorbing && m.sibling != nil && m.isOrdered(ring.ResizeMerge)
+	isMergeable := !m.config.MergePrepared && m.sibling != nil && m.isOrdered(ring.ResizeMerge)
 	switch transition {
 	case message.TransitionSplit:
-		return !m.config.Absorbing && prefix.Length < ring.MaxDepth && m.isOrdered(ring.ResizeSplit)
+		return !m.config.MergePrepared && prefix.Length < ring.MaxDepth && m.isOrdered(ring.ResizeSplit)
 	case message.TransitionAbsorb:
 		return isMergeable && !prefix.IsUpperHalf() && m.holdsCopy(prefix.Sibling())
-	case message.TransitionYield:
+	case message.TransitionMergeRelease:
 		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
 		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&
 			m.sibling.Compare(m.config.Order.Newest) <= 0
 		// After an order for its own range, even one that came too late, a group could not confirm a
 		// yield, and the arbiter would refuse to recover both halves. It yields in a later epoch.
-		return isMergeable && m.sibling.Absorbing && !isOrderOpen && m.ordered == nil
+		return isMergeable && m.sibling.MergePrepared && !isOrderOpen && m.ordered == nil
 	case message.TransitionMerge:
 		return m.yielded != nil
 	default:
@@ -125,13 +125,13 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 
 // widenToParent makes the draft of a lower half hold both halves.
 func widenToParent(draft *ring.Config) {
-	draft.Prefix, draft.Absorbing = draft.Prefix.Parent(), false
+	draft.Prefix, draft.MergePrepared = draft.Prefix.Parent(), false
 	draft.SplitEpochs = draft.SplitEpochs[:max(0, len(draft.SplitEpochs)-1)]
 }
 
 func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 	// Without a confirmation the agreement stalls, and the arbiter chooses between the recoveries.
-	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.isYieldConfirmed() {
+	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.isMergeReleaseConfirmed() {
 		return nil
 	}
 	next := draftSuccessor(m.config, ring.OriginChange)
@@ -140,9 +140,9 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
 		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.Epoch)
 	case message.TransitionAbsorb:
-		next.Absorbing = true
-	case message.TransitionYield:
-		next.Origin = ring.OriginYield
+		next.MergePrepared = true
+	case message.TransitionMergeRelease:
+		next.Origin = ring.OriginMergeRelease
 	default:
 		upper := m.yielded.config
 		next.Origin = ring.OriginMerge

@@ -18,30 +18,30 @@ func isTakeover(scope reconcile.Scope) bool {
 	return scope.Successor != scope.Source && scope.Successor != [8]byte{}
 }
 
-// GradeSource implements reconcile.Host. The scope names the configuration whose state is
+// GetSourceState implements reconcile.Host. The scope names the configuration whose state is
 // requested and, for a takeover, the successor that the source must be frozen for. request
 // is nil if nobody has asked.
-func (g *Manager) GradeSource(request *rpc.Request, scope reconcile.Scope, prefix keyspace.Prefix) uint8 {
+func (g *Manager) GetSourceState(request *rpc.Request, scope reconcile.Scope, prefix keyspace.Prefix) uint8 {
 	source, successor := message.Tag(scope.Source), message.Tag(scope.Successor)
 	if isTakeover(scope) && request != nil {
 		g.requestDescription(successor, buildSenderContact(request))
 	}
 	m := g.findMembership(source)
 	if m == nil || !m.config.Prefix.Covers(prefix) {
-		return reconcile.GradeRefused
+		return reconcile.SourceRefused
 	}
 	if isTakeover(scope) {
 		v := g.views[successor]
 		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v {
-			return reconcile.GradeRefused
+			return reconcile.SourceRefused
 		}
 	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {
-		return reconcile.GradeRefused
+		return reconcile.SourceRefused
 	}
 	if m.caughtUp {
-		return reconcile.GradeRunning
+		return reconcile.SourceRunning
 	}
-	return reconcile.GradeRestarted
+	return reconcile.SourceRestarted
 }
 
 // AcceptRecord implements reconcile.Host. A source may prune a value only after the group's

@@ -12,13 +12,13 @@ import (
 
 // Names of the state entries in the store.
 const (
-	membershipStatePrefix = "group/membership/"
-	listStatePrefix       = "group/list/"
-	floorsStateName       = "group/floors"
+	membershipStatePrefix   = "group/membership/"
+	listStatePrefix         = "group/list/"
+	droppedConfigsStateName = "group/floors"
 
 	stateFormatVersion = 1
 	maxSuccessors      = 4
-	maxFloors          = 1 << 16
+	maxDroppedConfigs  = 1 << 16
 )
 
 // savedMembership is the durable part of a membership.
@@ -81,7 +81,7 @@ func (m *membership) save() {
 
 // restore loads the floors, lists and memberships.
 func (g *Manager) restore() error {
-	if err := g.readState(floorsStateName, wire.Func(g.codeFloors)); err != nil {
+	if err := g.readState(droppedConfigsStateName, wire.Func(g.codeDroppedConfigs)); err != nil {
 		return err
 	}
 	for _, name := range g.store.StateNames(listStatePrefix) {
@@ -122,15 +122,17 @@ func (g *Manager) restoreMembership(saved *savedMembership) {
 	g.publishRoute(m.view)
 }
 
-func (g *Manager) codeFloors(c *wire.Codec) { wire.Slice(c, &g.floors, maxFloors) }
-
-func (g *Manager) raiseFloor(ref ring.Ref) {
-	g.floors = append(slices.DeleteFunc(g.floors, func(floor ring.Ref) bool {
-		return ref.Prefix.Covers(floor.Prefix) && ref.Compare(floor) >= 0
-	}), ref)
-	g.writeState(floorsStateName, wire.Func(g.codeFloors))
+func (g *Manager) codeDroppedConfigs(c *wire.Codec) {
+	wire.Slice(c, &g.droppedConfigs, maxDroppedConfigs)
 }
 
-func (g *Manager) isBelowFloor(ref ring.Ref) bool {
-	return slices.ContainsFunc(g.floors, func(floor ring.Ref) bool { return floor == ref || floor.Supersedes(ref) })
+func (g *Manager) markDropped(ref ring.Ref) {
+	g.droppedConfigs = append(slices.DeleteFunc(g.droppedConfigs, func(dropped ring.Ref) bool {
+		return ref.Prefix.Covers(dropped.Prefix) && ref.Compare(dropped) >= 0
+	}), ref)
+	g.writeState(droppedConfigsStateName, wire.Func(g.codeDroppedConfigs))
+}
+
+func (g *Manager) isDropped(ref ring.Ref) bool {
+	return slices.ContainsFunc(g.droppedConfigs, func(dropped ring.Ref) bool { return dropped == ref || dropped.Supersedes(ref) })
 }

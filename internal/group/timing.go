@@ -28,9 +28,9 @@ type timing struct {
 	probe time.Duration
 	// overdue is the time within which a peer normally answers: 1.25 s.
 	overdue time.Duration
-	// sweep is the time from probing all members to holding the reports of the others: 7.5 s.
-	sweep time.Duration
-	// silence is the time without a datagram after which an anchor probes a member: 24 s.
+	// full probe is the time from probing all members to holding the reports of the others: 7.5 s.
+	fullProbe time.Duration
+	// silence is the time without a datagram after which a monitor probes a member: 24 s.
 	silence time.Duration
 	// repair separates two anti-entropy sessions: 10 s.
 	repair time.Duration
@@ -56,7 +56,7 @@ func newTiming(heartbeat time.Duration) timing {
 		debounce:    heartbeat / 40,
 		probe:       probe,
 		overdue:     overdue,
-		sweep:       probe + 2*overdue,
+		fullProbe:   probe + 2*overdue,
 		silence:     heartbeat * 6 / 5,
 		repair:      heartbeat / 2,
 		grace:       max(heartbeat/4, time.Second),

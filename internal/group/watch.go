@@ -13,41 +13,41 @@ import (
 const (
 	// sampleSize is the number of random members that one overdue probe causes to be probed.
 	sampleSize = 8
-	// stormSize is the number of overdue probes that cause all members to be probed.
-	stormSize = 3
+	// correlatedFailureSize is the number of overdue probes that cause all members to be probed.
+	correlatedFailureSize = 3
 )
 
 // watching is a member's state in searching for many simultaneous failures. Each step runs at
 // most once per heartbeat.
 type watching struct {
-	sampledMembersAt, sweptAt, alarmedAt time.Duration
+	sampledMembersAt, fullProbeAt, failureNoticeAt time.Duration
 }
 
-// watchMembers chooses the members to probe. Anchors notice silence, because every member sends
+// watchMembers chooses the members to probe. Monitors notice silence, because every member sends
 // them heartbeats; the others probe a member once enough reports accuse it.
 func (m *membership) watchMembers() {
-	anchors, accused := m.config.Anchors(), m.listAccused()|m.listSilentNewcomers()
+	monitors, accused := m.config.Monitors(), m.listAccused()|m.listSilentNewcomers()
 	maxSilence := time.Duration(math.MaxInt64)
-	if anchors.Has(m.slot) {
+	if monitors.Has(m.slot) {
 		maxSilence = m.load.scaleTimeout(m.timing.silence)
 	}
 	for slot := range m.config.AllSlots().Without(m.slot).All() {
 		m.detector.watch(m.config, slot, maxSilence, accused.Has(slot))
 	}
-	// Without new samples the estimate of an overload would expire, and a sweep would find false suspects.
-	if m.load.isOverloaded() && m.isDue(&m.sampledMembersAt, m.timing.heartbeat) {
+	// Without new samples the estimate of an overload would expire, and a full probe would find false suspects.
+	if m.load.isOverloaded() && m.tryStartInterval(&m.sampledMembersAt, m.timing.heartbeat) {
 		m.probeMembers(m.config.AllSlots().Without(m.slot)&^m.detector.listSuspects(m.config), sampleSize)
 	}
 }
 
 func (m *membership) listAccused() ring.Slots {
-	anchors, suspects := m.config.Anchors(), m.detector.listSuspects(m.config)
+	monitors, suspects := m.config.Monitors(), m.detector.listSuspects(m.config)
 	switch {
-	case suspects.Count() <= anchors.Count()/3:
-		// A third of the anchors is more than the colluders hold, so they cannot trigger probes.
-		return m.tallySuspects(max(1, anchors.Count()/3))
-	case anchors&^suspects != 0:
-		// Too few anchors may be left to reach that count.
+	case suspects.Count() <= monitors.Count()/3:
+		// A third of the monitors is more than the colluders hold, so they cannot trigger probes.
+		return m.tallySuspects(max(1, monitors.Count()/3))
+	case monitors&^suspects != 0:
+		// Too few monitors may be left to reach that count.
 		return m.tallySuspects(1)
 	default:
 		return m.config.AllSlots()
@@ -90,48 +90,48 @@ func (m *membership) searchForStorm() {
 	overdue := m.detector.listOverdue(m.config)
 	unsuspected := m.config.AllSlots().Without(m.slot) &^ m.detector.listSuspects(m.config)
 	switch {
-	// Agreement waits for a sweep, so at least half of the time must be free of sweeps.
-	case overdue.Count() >= stormSize && m.isDue(&m.sweptAt, max(m.timing.heartbeat, 2*m.timing.sweep)):
+	// Agreement waits for a full probe, so at least half of the time must be free of full probes.
+	case overdue.Count() >= correlatedFailureSize && m.tryStartInterval(&m.fullProbeAt, max(m.timing.heartbeat, 2*m.timing.fullProbe)):
 		m.probeMembers(unsuspected, ring.MaxGroupSize)
 		m.scheduleTick(m.timing.overdue + m.timing.debounce/2)
-		if m.isDue(&m.alarmedAt, m.timing.heartbeat) {
-			m.sendToMembers([]*ring.Config{m.config}, &message.Alarm{Tag: m.tag, Overdue: overdue})
+		if m.tryStartInterval(&m.failureNoticeAt, m.timing.heartbeat) {
+			m.sendToMembers([]*ring.Config{m.config}, &message.FailureNotice{Tag: m.tag, Overdue: overdue})
 		}
-	case overdue&^m.listAccused() != 0 && m.isDue(&m.sampledMembersAt, m.timing.heartbeat):
+	case overdue&^m.listAccused() != 0 && m.tryStartInterval(&m.sampledMembersAt, m.timing.heartbeat):
 		m.probeMembers(unsuspected&^overdue, sampleSize)
 	}
 }
 
-// listStormLosses returns the members that are overdue or suspects, if a sweep has found so many
+// listCorrelatedFailures returns the members that are overdue or suspects, if a full probe has found so many
 // that the group may lose its quorum. Their candidates are invited before the probes time out.
 // Without prompt answers from a majority, the cause is more likely a slow network.
-func (m *membership) listStormLosses() ring.Slots {
+func (m *membership) listCorrelatedFailures() ring.Slots {
 	missing := m.detector.listOverdue(m.config) | m.detector.listSuspects(m.config)
-	isStorm := 2*missing.Count() > m.config.FaultLimit() && m.config.Size()-missing.Count() >= m.config.Majority()
-	if !isStorm || !m.isSweeping() || m.env.Now()-m.sweptAt <= m.timing.overdue || m.load.isOverloaded() {
+	isCorrelatedFailure := 2*missing.Count() > m.config.FaultLimit() && m.config.Size()-missing.Count() >= m.config.Majority()
+	if !isCorrelatedFailure || !m.isFullProbeRunning() || m.env.Now()-m.fullProbeAt <= m.timing.overdue || m.load.isOverloaded() {
 		return 0
 	}
 	return missing
 }
 
-// getSweepBacklog returns the time until the probes of the latest sweep have ended, or zero.
-func (m *membership) getSweepBacklog() time.Duration {
-	if m.sweptAt == 0 || m.detector.listOverdue(m.config) == 0 {
+// getFullProbeBacklog returns the time until the probes of the latest full probe have ended, or zero.
+func (m *membership) getFullProbeBacklog() time.Duration {
+	if m.fullProbeAt == 0 || m.detector.listOverdue(m.config) == 0 {
 		return 0
 	}
-	return max(0, m.sweptAt+m.timing.probe+m.timing.debounce-m.env.Now())
+	return max(0, m.fullProbeAt+m.timing.probe+m.timing.debounce-m.env.Now())
 }
 
-// isSweeping reports whether the results of probing all members may still be on their way.
-func (m *membership) isSweeping() bool {
-	return env.IsRecent(m.sweptAt, m.env.Now(), m.timing.sweep)
+// isFullProbeRunning reports whether the results of probing all members may still be on their way.
+func (m *membership) isFullProbeRunning() bool {
+	return env.IsRecent(m.fullProbeAt, m.env.Now(), m.timing.fullProbe)
 }
 
-// handleAlarm verifies the claim of another member with a few probes of its own.
-func (g *Manager) handleAlarm(request *rpc.Request, alarm *message.Alarm) {
-	m := g.findMembership(alarm.Tag)
-	if m != nil && m.config.FindSlot(request.From) >= 0 && !g.load.isOverloaded() && m.isDue(&m.alarmedAt, m.timing.heartbeat) {
-		m.probeMembers(alarm.Overdue&m.config.AllSlots(), stormSize)
+// handleFailureNotice verifies the claim of another member with a few probes of its own.
+func (g *Manager) handleFailureNotice(request *rpc.Request, notice *message.FailureNotice) {
+	m := g.findMembership(notice.Tag)
+	if m != nil && m.config.FindSlot(request.From) >= 0 && !g.load.isOverloaded() && m.tryStartInterval(&m.failureNoticeAt, m.timing.heartbeat) {
+		m.probeMembers(notice.Overdue&m.config.AllSlots(), correlatedFailureSize)
 	}
 }
 

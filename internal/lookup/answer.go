@@ -25,12 +25,12 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	if answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target}); answer != nil {
 		config := answer.config
 		referral.Prefix = config.Prefix
-		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.anchors == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.monitors == 0 || config.FindSlot(r.transport.Self()) >= 0)
 		referral.IsHot = r.isShedding()
-		slots := slices.Collect(answer.anchors.All())
+		slots := slices.Collect(answer.monitors.All())
 		for _, index := range r.env.Random().Perm(len(slots)) {
-			if !referral.HasRoute && len(referral.Anchors) < min(int(m.AnchorCount), message.MaxReferralAnchors) {
-				referral.Anchors = append(referral.Anchors, config.Members[slots[index]])
+			if !referral.HasRoute && len(referral.Monitors) < min(int(m.MonitorCount), message.MaxReferralMonitors) {
+				referral.Monitors = append(referral.Monitors, config.Members[slots[index]])
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func (m *modelCluster) addModelMembers() []*testPeer {
 	return members
 }
 
-// settle gives the anchors of groups the traffic of a running network, and then kills some members.
+// settle gives the monitors of groups the traffic of a running network, and then kills some members.
 func (m *modelCluster) settle(groups ...[]*testPeer) {
 	client := m.addReader()
 	m.connect(client, true)
@@ -109,7 +109,7 @@ func (m *modelCluster) settle(groups ...[]*testPeer) {
 		m.RunFor(2 * time.Second)
 		for _, members := range groups {
 			config := members[0].memberships[0].Config
-			for slot := range config.Anchors().All() {
+			for slot := range config.Monitors().All() {
 				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot), VoteCount: uint8(config.Quorum())}
 				m.After(time.Duration(slot)*10*time.Millisecond, func() {
 					client.endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})

@@ -12,12 +12,12 @@ import (
 func (s *search) askBootstrap() {
 	index := s.bootstrapOrder[0]
 	s.bootstrapOrder = s.bootstrapOrder[1:]
-	if s.helpers != nil {
-		s.ask(s.helpers[index], func(bool) {})
+	if s.seedPeers != nil {
+		s.requestRoute(s.seedPeers[index], func(bool) {})
 		return
 	}
 	if index == len(s.bootstrap) {
-		s.ask(s.network.Supervisor, func(bool) {})
+		s.requestRoute(s.network.Supervisor, func(bool) {})
 		return
 	}
 	s.identifyBootstrap(index, s.trace, func(err error) {
@@ -25,7 +25,7 @@ func (s *search) askBootstrap() {
 			s.handleResult(identity.ID{}, nil, err)
 			return
 		}
-		s.ask(s.bootstrap[index], func(isHelpful bool) {
+		s.requestRoute(s.bootstrap[index], func(isHelpful bool) {
 			// A bootstrap peer that lost its disk has a new ID, so a failure leads to discovery.
 			if !isHelpful {
 				s.bootstrap[index].ID = identity.ID{}

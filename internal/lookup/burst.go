@@ -6,12 +6,12 @@ const (
 	// With more than burstThreshold reads in progress, a client delegates each even if it can
 	// reach a quorum itself. That spares its uplink and its NAT table.
 	burstThreshold = 4
-	// A read probes up to maxProbeCount anchors, and a read of a burst one plus its share of burstProbeCount.
+	// A read probes up to maxProbeCount monitors, and a read of a burst one plus its share of burstProbeCount.
 	maxProbeCount   = 6
 	burstProbeCount = 120
-	// A client runs readsPerAnchor reads in one group for each anchor, or minGroupReads if that is more.
-	readsPerAnchor = 2
-	minGroupReads  = 16
+	// A client runs readsPerMonitor reads in one group for each monitor, or minGroupReads if that is more.
+	readsPerMonitor = 2
+	minGroupReads   = 16
 	// A group with at most one directShare-th of its members behind NAT is read directly.
 	directShare = 5
 )
@@ -20,11 +20,11 @@ const (
 func (r *read) choosePath(target *route) {
 	r.policy = readPolicy
 	size, isBurst := target.config.Size(), r.countActiveReads() > burstThreshold
-	if target.anchors == 0 || !isBurst && r.delegation.early == nil && directShare*(size-target.reachable.Count()) <= size {
+	if target.monitors == 0 || !isBurst && r.delegation.early == nil && directShare*(size-target.reachable.Count()) <= size {
 		return
 	}
 	r.policy.savesUpload, r.valueQuota = isBurst, 0
-	r.delegation.probeCount = max(min(countProbes(r.updateBurstSize()), target.anchors.Count()/max(target.reads.used, 1)), 1)
+	r.delegation.probeCount = max(min(countProbes(r.updateBurstSize()), target.monitors.Count()/max(target.reads.used, 1)), 1)
 }
 
 // updateBurstSize returns the highest number of reads in progress since there were only a few.
@@ -45,8 +45,8 @@ func (c *Client) chooseWalkWidth() int {
 	return countProbes(min(c.updateBurstSize(), 1<<c.router.estimateDepth()))
 }
 
-// awaitBurstTurn runs onReady once the anchors of target have capacity for another read.
+// awaitBurstTurn runs onReady once the monitors of target have capacity for another read.
 func (r *read) awaitBurstTurn(target *route, onReady func()) {
-	target.reads.env, target.reads.capacity = r.env, max(readsPerAnchor*target.anchors.Count(), minGroupReads)
+	target.reads.env, target.reads.capacity = r.env, max(readsPerMonitor*target.monitors.Count(), minGroupReads)
 	r.acquire(&target.reads, 1, onReady)
 }

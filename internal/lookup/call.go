@@ -191,7 +191,7 @@ func (c *call) addVote(requested *route, slot int, vote message.Vote) {
 			return
 		}
 	}
-	c.locator.park(parkedVote{Vote: vote, voter: voter, requested: requested, slot: slot})
+	c.locator.park(unresolvedVote{Vote: vote, voter: voter, requested: requested, slot: slot})
 }
 
 func (c *call) advance() {

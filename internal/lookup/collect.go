@@ -45,8 +45,8 @@ type collection struct {
 	hasChangedDeadline bool
 
 	tallies []*signedTally
-	// ballots holds the latest reply of each slot of target, or nil.
-	ballots [ring.MaxGroupSize]*message.SignedBallot
+	// vote replies holds the latest reply of each slot of target, or nil.
+	voteReplies [ring.MaxGroupSize]*message.SignedVoteReply
 	// newerVoteCount counts votes above complete, and unprovenVoteCount those in unknown configurations.
 	newerVoteCount, unprovenVoteCount int
 	isDone                            bool
@@ -72,7 +72,7 @@ func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.H
 // askAgain asks the members that have no useful vote, and suspects the route if almost none answered.
 func (x *collection) askAgain() {
 	for slot := range x.target.config.Members {
-		if x.ballots[slot] == nil || x.ballots[slot].Deadline != x.deadline || x.isNewer(slot) {
+		if x.voteReplies[slot] == nil || x.voteReplies[slot].Deadline != x.deadline || x.isNewer(slot) {
 			x.askMember(slot, x.isNewer(slot))
 		}
 	}
@@ -102,29 +102,29 @@ func (x *collection) stop() {
 }
 
 func (x *collection) isNewer(slot int) bool {
-	return x.ballots[slot] != nil && x.ballots[slot].Version.Compare(getVersion(x.complete)) > 0
+	return x.voteReplies[slot] != nil && x.voteReplies[slot].Version.Compare(getVersion(x.complete)) > 0
 }
 
 func (x *collection) askMember(slot int, withRecord bool) {
 	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: getVersion(x.complete), Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
-	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(ballot *message.SignedBallot, err error) {
+	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
 		if err == nil {
-			x.handleBallot(slot, ballot)
+			x.handleVoteReply(slot, voteReply)
 		}
 	}))
 }
 
-func (x *collection) handleBallot(slot int, ballot *message.SignedBallot) {
-	isFirst := x.ballots[slot] == nil
-	x.ballots[slot] = ballot
-	x.addRecord(ballot.Record)
+func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteReply) {
+	isFirst := x.voteReplies[slot] == nil
+	x.voteReplies[slot] = voteReply
+	x.addRecord(voteReply.Record)
 	if isFirst && x.isNewer(slot) {
 		if x.newerVoteCount++; x.newerVoteCount%sourceStep == 1 {
 			x.askMember(slot, true)
 		}
 	}
-	if isFirst && x.router.table.findRef(ballot.Ref) == nil {
+	if isFirst && x.router.table.findRef(voteReply.Ref) == nil {
 		if x.unprovenVoteCount++; x.unprovenVoteCount%sourceStep == 0 {
 			x.fetchConfiguration(slot)
 		}
@@ -135,12 +135,12 @@ func (x *collection) handleBallot(slot int, ballot *message.SignedBallot) {
 
 // fetchConfiguration asks a member for the configuration of its vote, and then counts all votes again.
 func (x *collection) fetchConfiguration(slot int) {
-	x.router.fetch(x.target.config.Contact(slot), x.key, &x.ballots[slot].Ref, func(_ *route, err error) {
+	x.router.fetch(x.target.config.Contact(slot), x.key, &x.voteReplies[slot].Ref, func(_ *route, err error) {
 		if err != nil || x.isDone {
 			return
 		}
-		for other, ballot := range x.ballots {
-			if ballot != nil {
+		for other, voteReply := range x.voteReplies {
+			if voteReply != nil {
 				x.addVote(other)
 			}
 		}
@@ -168,20 +168,20 @@ func (x *collection) addRecord(attachment *record.Record) {
 // addVote counts the first authentic vote of a member in each proven configuration, and replaces
 // it by the first one on a changed deadline.
 func (x *collection) addVote(slot int) {
-	ballot := x.ballots[slot]
-	voter, proven := x.target.config.Members[slot].ID, x.router.table.findRef(ballot.Ref)
-	if proven == nil || !ballot.Ref.Prefix.Contains(x.key) || !voter.Verify(ballot.EncodeForSigning(x.network.ID, x.key, x.root), ballot.Signature) {
+	voteReply := x.voteReplies[slot]
+	voter, proven := x.target.config.Members[slot].ID, x.router.table.findRef(voteReply.Ref)
+	if proven == nil || !voteReply.Ref.Prefix.Contains(x.key) || !voter.Verify(voteReply.EncodeForSigning(x.network.ID, x.key, x.root), voteReply.Signature) {
 		return
 	}
-	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.config.Ref == ballot.Ref })
+	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.config.Ref == voteReply.Ref })
 	if index < 0 {
 		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{tally: newTally(proven)})
 	}
 	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 &&
-		(!t.voted.Has(ownSlot) || ballot.Deadline == x.deadline && t.votes[ownSlot].Deadline != x.deadline) {
+		(!t.voted.Has(ownSlot) || voteReply.Deadline == x.deadline && t.votes[ownSlot].Deadline != x.deadline) {
 		t.voted = t.voted.Without(ownSlot)
-		t.add(voter, ballot.Vote)
-		t.signatures[ownSlot] = ballot.Signature
+		t.add(voter, voteReply.Vote)
+		t.signatures[ownSlot] = voteReply.Signature
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// most maxProbeAttempts times.
 	maxDelegates     = 3
 	maxProbeAttempts = 4
-	// With at least minComparedProbes probes, a forwarder must have voted like another anchor.
+	// With at least minComparedProbes probes, a forwarder must have voted like another monitor.
 	minComparedProbes = 4
 	// progressTimeout is the time from a forwarder's own vote to its first batch, and
 	// completionTimeout that from there to its final batch.
@@ -25,14 +25,14 @@ const (
 	maxTestedRTT = 100 * time.Millisecond
 )
 
-// response is the direct vote of an anchor.
+// response is the direct vote of a monitor.
 type response struct {
 	slot int
 	vote message.Vote
 }
 
 // delegation is the first phase of a read that leaves the choice of members to one forwarder,
-// which knows the nearest reliable ones. Probes, which are direct queries to a few anchors, find
+// which knows the nearest reliable ones. Probes, which are direct queries to a few monitors, find
 // a near forwarder and verify the client's address to it. The zero delegation is inactive.
 type delegation struct {
 	// probeCount is the number of probes in one attempt. It is zero once the phase is over.
@@ -114,7 +114,7 @@ func (c *call) canDelegateAgain() bool {
 // findDelegate sends the query to a forwarder, or else waits for probes. It reports whether it can do either.
 func (c *call) findDelegate() bool {
 	d, t, now := &c.delegation, c.target, c.env.Now()
-	unused := t.anchors &^ d.delegates
+	unused := t.monitors &^ d.delegates
 	if slot := d.findEarlyForwarder(t.config); slot >= 0 {
 		forward := t.config.AllSlots().Without(slot)
 		d.delegates, d.current = d.delegates.With(slot), c.send(assignment{slot, forward, max(t.config.Quorum()-1, 1), d.early})
@@ -134,18 +134,18 @@ func (c *call) findDelegate() bool {
 		c.scheduleWake(d.probesDueAt)
 		return true
 	}
-	anchors := c.rankForwarders(unused &^ d.probed)
-	if len(anchors) == 0 || d.busyCount == 0 && (d.attemptCount == maxProbeAttempts || c.window <= 0) {
+	monitors := c.rankForwarders(unused &^ d.probed)
+	if len(monitors) == 0 || d.busyCount == 0 && (d.attemptCount == maxProbeAttempts || c.window <= 0) {
 		return false
 	}
-	if d.busyCount > 0 || !c.needsProbe(anchors[0]) {
-		return c.delegate(anchors[0], 1)
+	if d.busyCount > 0 || !c.needsProbe(monitors[0]) {
+		return c.delegate(monitors[0], 1)
 	}
-	c.sendProbes(anchors[:min(len(anchors), max(d.probeCount, d.attemptCount+1))])
+	c.sendProbes(monitors[:min(len(monitors), max(d.probeCount, d.attemptCount+1))])
 	return true
 }
 
-// needsProbe reports whether probes are likely to find a better forwarder than the anchor in slot.
+// needsProbe reports whether probes are likely to find a better forwarder than the monitor in slot.
 func (c *call) needsProbe(slot int) bool {
 	t := c.target
 	lastReceived := c.transport.GetLink(t.config.Members[slot].ID).LastReceived
@@ -159,11 +159,11 @@ func (c *call) isAnyPending(slots ring.Slots) bool {
 	return slices.ContainsFunc(slices.Collect((slots & c.target.config.AllSlots()).All()), func(slot int) bool { return c.members[slot].dueAt > c.env.Now() })
 }
 
-func (c *call) sendProbes(anchors []int) {
+func (c *call) sendProbes(monitors []int) {
 	d := &c.delegation
 	d.attemptCount++
-	c.trace.emit(TraceQuery, identity.ID{}, "probe %d anchors", len(anchors))
-	for _, slot := range anchors {
+	c.trace.emit(TraceQuery, identity.ID{}, "probe %d monitors", len(monitors))
+	for _, slot := range monitors {
 		d.probed, d.probesDueAt = d.probed.With(slot), max(d.probesDueAt, c.send(assignment{slot: slot}).dueAt)
 	}
 	if c.fastestReply == 0 {
@@ -172,7 +172,7 @@ func (c *call) sendProbes(anchors []int) {
 	c.scheduleWake(d.probesDueAt)
 }
 
-// delegate asks the anchor in slot for the votes that a quorum lacks. equalCount members, itself
+// delegate asks the monitor in slot for the votes that a quorum lacks. equalCount members, itself
 // included, are known to vote like it. It reports whether anybody is left to ask.
 func (c *call) delegate(slot, equalCount int) bool {
 	d, t := &c.delegation, c.target

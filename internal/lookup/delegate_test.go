@@ -21,9 +21,9 @@ func startHomeGroup(t *testing.T) (c *cluster, members []*testPeer, proof *ring.
 	putBehindNAT(members[24:]...)
 	proof, saved = c.startGroup("*", 1, members), c.signValue("presence", 1)
 	c.storeRecord(saved, members)
-	for _, anchor := range members[:ring.MaxAnchors] {
+	for _, monitor := range members[:ring.MaxMonitors] {
 		for slot := range members {
-			anchor.endpoint.Call(proof.Config().Contact(slot), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+			monitor.endpoint.Call(proof.Config().Contact(slot), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		}
 	}
 	c.RunFor(time.Second)
@@ -56,15 +56,15 @@ func TestForwarderAvoidsFailedMembers(t *testing.T) {
 	for range 4 {
 		reader.endpoint.Call(proof.Config().Contact(0), query, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
-		askedCounts = append(askedCounts, countSent(faulty, "ballot"))
+		askedCounts = append(askedCounts, countSent(faulty, "vote_reply"))
 	}
 	require.NotZero(t, askedCounts[0])
 	require.Equal(t, askedCounts[2], askedCounts[3])
 }
 
 func TestReadReplacesForwardersThatWithholdVotes(t *testing.T) {
-	for _, colluderCount := range []int{1, 2, 3, ring.MaxAnchors - 1} {
-		t.Run(fmt.Sprint(colluderCount, " anchors"), func(t *testing.T) {
+	for _, colluderCount := range []int{1, 2, 3, ring.MaxMonitors - 1} {
+		t.Run(fmt.Sprint(colluderCount, " monitors"), func(t *testing.T) {
 			c, members, proof, saved := startHomeGroup(t)
 			for _, p := range members[:colluderCount] {
 				p.delay = time.Millisecond

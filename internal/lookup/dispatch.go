@@ -163,7 +163,7 @@ func (c *call) dispatch(chosen []int) {
 	}
 	c.isRoundStart = false
 	c.chargeWindow(len(chosen), isRetry)
-	if c.target.anchors == 0 {
+	if c.target.monitors == 0 {
 		indirect = 0
 	}
 	assignments := c.assignForwarders(indirect)

@@ -47,7 +47,7 @@ type earlyReply struct {
 
 // sendEarlyQuery asks a peer that claims to be a member for a quorum of votes and for the value.
 func (r *read) sendEarlyQuery(receiver ring.Contact, onFirstReply func(isRedirected bool)) {
-	r.offer(r.cache.getRecord(r.key))
+	r.updateNewestRecord(r.cache.getRecord(r.key))
 	query := &message.Read{
 		QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize, Nonce: r.nonce, ShedLevel: r.shedLevel},
 		Key:         r.key, NeedsValue: true, Known: r.complete.version,

@@ -88,9 +88,9 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.handleBusy(busy)
 		return
 	}
-	if batch, isBatch := reply.(*message.BallotBatch); isBatch && len(batch.Sets) > 0 {
+	if batch, isBatch := reply.(*message.VoteBatch); isBatch && len(batch.Sets) > 0 {
 		x.addBatch(batch)
-	} else if !x.addBallot(reply) {
+	} else if !x.addVoteReply(reply) {
 		x.close(err)
 		x.advance()
 		return
@@ -101,21 +101,21 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 	x.advance()
 }
 
-// addBallot handles the receiver's own vote, and reports whether reply is one.
-func (x *exchange) addBallot(reply message.Message) bool {
-	ballot, attachment := message.UnpackBallot(reply)
-	if ballot == nil || !x.missing.Has(x.slot) {
-		return ballot != nil
+// addVoteReply handles the receiver's own vote, and reports whether reply is one.
+func (x *exchange) addVoteReply(reply message.Message) bool {
+	voteReply, attachment := message.UnpackVoteReply(reply)
+	if voteReply == nil || !x.missing.Has(x.slot) {
+		return voteReply != nil
 	}
 	x.missing = x.missing.Without(x.slot)
-	countOutcome(&x.requested.stats[x.slot].failureCount, ballot.Status != message.VoteAbstain)
+	countOutcome(&x.requested.stats[x.slot].failureCount, voteReply.Status != message.VoteAbstain)
 	x.router.saveRTT(x.requested, x.slot)
 	replyTime := max(x.env.Now()-x.sentAt, 1)
 	x.fastestReply = min(cmp.Or(x.fastestReply, replyTime), replyTime)
 	if !x.isDone {
 		x.setDueTime(max(x.dueAt, x.env.Now()+x.estimateBatchDelay()))
-		x.delegation.addResponse(x.slot, ballot.Vote)
-		x.addVote(x.requested, x.slot, ballot.Vote)
+		x.delegation.addResponse(x.slot, voteReply.Vote)
+		x.addVote(x.requested, x.slot, voteReply.Vote)
 		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
 	}
 	return true
@@ -131,7 +131,7 @@ func (x *exchange) estimateBatchDelay() time.Duration {
 
 // addBatch handles forwarded votes. Each member is heard once, so a forwarder cannot cause
 // unbounded work.
-func (x *exchange) addBatch(batch *message.BallotBatch) {
+func (x *exchange) addBatch(batch *message.VoteBatch) {
 	missingBefore := x.missing
 	for _, set := range batch.Sets {
 		for index, slot := range slices.Collect(set.Voters.All()) {
@@ -165,7 +165,7 @@ func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.Vot
 	if x.isDone {
 		return
 	}
-	forwarded := forwardedVote{parkedVote{Vote: vote, requested: x.requested, slot: slot}, mac}
+	forwarded := forwardedVote{unresolvedVote{Vote: vote, requested: x.requested, slot: slot}, mac}
 	switch {
 	case x.countForwardedVote(forwarded):
 	case vote.Status != message.VoteAbstain && x.router.table.findRef(vote.Ref) == nil:
@@ -181,7 +181,7 @@ func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.Vot
 
 // forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
 type forwardedVote struct {
-	parkedVote
+	unresolvedVote
 	mac message.VoteMAC
 }
 

@@ -18,8 +18,8 @@ const (
 	fingerPassInterval = time.Minute
 	// fingerWorkerCount is the number of searches that fill an empty table at once.
 	fingerWorkerCount = 2
-	// helperDelay gives the supervisor time to name helpers before the first pass.
-	helperDelay = time.Second
+	// seedPeerDelay gives the supervisor time to name seed peers before the first pass.
+	seedPeerDelay = time.Second
 	// After a failed search, the next pass starts after a delay that doubles up to a limit.
 	minFingerRetryDelay = time.Second
 	maxFingerRetryDelay = 16 * time.Second
@@ -38,8 +38,8 @@ type fingers struct {
 func startFingers(r *Router) {
 	f := &fingers{Router: r}
 	var delay time.Duration
-	if r.options.ListHelpers != nil {
-		delay = helperDelay
+	if r.options.ListSeedPeers != nil {
+		delay = seedPeerDelay
 	}
 	r.env.After(delay, f.startPass)
 }

@@ -14,12 +14,12 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// startFlood makes one client send query to each anchor of proof in every interval, and lets the queues fill.
+// startFlood makes one client send query to each monitor of proof in every interval, and lets the queues fill.
 func (c *cluster) startFlood(proof *ring.Proof, interval time.Duration, query message.Query) {
 	flooder := c.addReader()
 	flooder.endpoint.SetUploadLimit(10_000_000)
 	env.Repeat(flooder, interval, func() {
-		for slot := range proof.Config().Anchors().All() {
+		for slot := range proof.Config().Monitors().All() {
 			flooder.endpoint.Call(proof.Config().Contact(slot), query, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}, func(message.Message, error) {})
 		}
 	})

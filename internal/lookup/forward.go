@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// untestedPenalty applies to an anchor that has not delivered votes to this process, and
+	// untestedPenalty applies to a monitor that has not delivered votes to this process, and
 	// undeliveredPenalty for each query of this call whose votes it still owes.
 	untestedPenalty    = 400 * time.Millisecond
 	undeliveredPenalty = 650 * time.Millisecond
@@ -26,7 +26,7 @@ type assignment struct {
 	early *earlyQuery
 }
 
-// rankForwarders returns slots, which are anchors of the target, the best forwarder first.
+// rankForwarders returns slots, which are monitors of the target, the best forwarder first.
 func (c *call) rankForwarders(slots ring.Slots) []int {
 	t, useful := c.target, c.operation.listUseful(c.target)
 	return c.router.rankMembers(t.route, slots, func(slot int) time.Duration {
@@ -46,17 +46,17 @@ func (c *call) rankForwarders(slots ring.Slots) []int {
 	})
 }
 
-// assignForwarders splits indirect over the best anchors. A forwarder casts its own vote too.
+// assignForwarders splits indirect over the best monitors. A forwarder casts its own vote too.
 func (c *call) assignForwarders(indirect ring.Slots) (assignments []assignment) {
 	if indirect == 0 {
 		return nil
 	}
-	anchors, fanout := c.rankForwarders(c.target.config.Anchors()), c.policy.fanout
+	monitors, fanout := c.rankForwarders(c.target.config.Monitors()), c.policy.fanout
 	if c.round > 0 && indirect.Count() <= probeCount {
 		// Probes test forwarders as well as members.
 		fanout = 1
 	}
-	for _, slot := range anchors[:min(len(anchors), (indirect.Count()+fanout-1)/fanout)] {
+	for _, slot := range monitors[:min(len(monitors), (indirect.Count()+fanout-1)/fanout)] {
 		assignments, indirect = append(assignments, assignment{slot: slot}), indirect.Without(slot)
 	}
 	for index, slot := range slices.Collect(indirect.All()) {

@@ -10,7 +10,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-func TestTranslatedAnchorsForwardOnlyWhenFrontendsFail(t *testing.T) {
+func TestTranslatedMonitorsForwardOnlyWhenFrontendsFail(t *testing.T) {
 	const translatedCount, reachableCount = 12, 24
 	c := newCluster(t)
 	members := c.addMembers(64)

@@ -15,13 +15,13 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
-	"pollen.example/pollen/internal/voter"
 )
 
 // testTimeout is the virtual time within which every operation must call back.
@@ -38,7 +38,7 @@ type cluster struct {
 	lossShare  float64
 }
 
-// testPeer is a member or a client. It implements voter.Authority.
+// testPeer is a member or a client. It implements replica.Authority.
 type testPeer struct {
 	*virtual.Host
 	endpoint *transport.Endpoint
@@ -47,9 +47,9 @@ type testPeer struct {
 	client   *Client
 	store    *store.Store
 	disk     *store.MemoryDisk
-	voter    *voter.Voter
+	voter    *replica.Replica
 
-	memberships []voter.Membership
+	memberships []replica.Membership
 	configs     []*ring.Config
 	// intercept, if set, sees each request first, and returns true to consume it.
 	intercept func(*rpc.Request) bool
@@ -112,7 +112,7 @@ func (c *cluster) addMembers(count int) []*testPeer {
 		var err error
 		p.store, err = store.Open(p.disk)
 		require.NoError(c.t, err)
-		p.voter = voter.New(p, p.endpoint, p.mux, c.network.ID, p.store, p)
+		p.voter = replica.New(p, p.endpoint, p.mux, c.network.ID, p.store, p)
 		members[index] = p
 	}
 	return members
@@ -150,10 +150,10 @@ func addMemberships(proof *ring.Proof, members []*testPeer, isWritable bool) {
 	removeMemberships(proof, members)
 	for _, p := range members {
 		p.router.Add(proof)
-		p.memberships = append(p.memberships, voter.Membership{Config: config, Writable: isWritable})
+		p.memberships = append(p.memberships, replica.Membership{Config: config, Writable: isWritable})
 		p.configs = append(p.configs, config)
 		sendHeartbeats := func() {
-			for slot := range config.Anchors().All() {
+			for slot := range config.Monitors().All() {
 				p.endpoint.Send(config.Contact(slot), &message.Heartbeat{})
 			}
 		}
@@ -164,7 +164,7 @@ func addMemberships(proof *ring.Proof, members []*testPeer, isWritable bool) {
 
 func removeMemberships(proof *ring.Proof, members []*testPeer) {
 	for _, p := range members {
-		p.memberships = slices.DeleteFunc(p.memberships, func(membership voter.Membership) bool { return membership.Config.Ref == proof.Config().Ref })
+		p.memberships = slices.DeleteFunc(p.memberships, func(membership replica.Membership) bool { return membership.Config.Ref == proof.Config().Ref })
 	}
 }
 
@@ -180,7 +180,7 @@ func killPeers(peers []*testPeer) {
 	}
 }
 
-func (p *testPeer) SelectMembership(key keyspace.Key, preferred ring.Ref) (best voter.Membership, found bool) {
+func (p *testPeer) SelectMembership(key keyspace.Key, preferred ring.Ref) (best replica.Membership, found bool) {
 	for _, membership := range p.memberships {
 		switch {
 		case !membership.Config.Prefix.Contains(key):
@@ -211,12 +211,12 @@ func corrupt(members []*testPeer, lie func(message.Query) (message.Vote, *record
 				return false
 			}
 			vote, attachment := lie(query)
-			ballot := message.Ballot{Vote: vote}
+			voteReply := message.VoteReply{Vote: vote}
 			if header := query.Header(); header.IsForwarded() {
 				voteKey, _ := p.endpoint.DeriveVoteKey(header.Client)
-				ballot.MAC = new(vote.ComputeMAC(voteKey, p.endpoint.Self(), header.Nonce, query.Digest()))
+				voteReply.MAC = new(vote.ComputeMAC(voteKey, p.endpoint.Self(), header.Nonce, query.Digest()))
 			}
-			request.Reply(message.PackBallot(ballot, attachment))
+			request.Reply(message.PackVoteReply(voteReply, attachment))
 			return true
 		}
 	}
@@ -324,7 +324,7 @@ func runWithAndWithoutNAT(t *testing.T, test func(c *cluster, members []*testPee
 	}
 }
 
-// pickColluders returns 21 of 64 members, half of the anchors among them, and the others.
+// pickColluders returns 21 of 64 members, half of the monitors among them, and the others.
 func pickColluders(members []*testPeer) (colluders, honest []*testPeer) {
 	return slices.Concat(members[:10], members[53:]), members[10:53]
 }

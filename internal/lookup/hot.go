@@ -116,7 +116,7 @@ func (r *read) reviewHints(tier message.Tier) {
 // that have answered shed it.
 func (c *call) isWaitingForAggregators() bool {
 	r, isRead := c.operation.(*read)
-	return isRead && r.hinted.Count() > max(c.target.voted.Count()+len(c.locator.parked), 1) && !r.isFallback()
+	return isRead && r.hinted.Count() > max(c.target.voted.Count()+len(c.locator.unresolved), 1) && !r.isFallback()
 }
 
 // isFallback reports whether aggregators have failed to answer r in time.
@@ -162,11 +162,11 @@ func (r *read) askAggregators(tier message.Tier) *hotKey {
 		if r.hinted.Count() > 1 || len(result.Path) >= minSharedPathLength {
 			hot.usesRoutes, hot.hotUntil = true, r.env.Now()+hotLifetime
 		}
-		r.offer(result.record)
+		r.updateNewestRecord(result.record)
 		if isBlob(r.complete.record) {
 			r.finish(GetResult{Record: r.complete.record})
 		} else {
-			// If the record is below the client's floor, the members decide the read.
+			// If the record is below the client's minimum version, the members decide the read.
 			r.decide(result.tally)
 		}
 	}))

@@ -29,12 +29,12 @@ type hotRing struct {
 
 func newHotRing(t *testing.T, createRecord func(*cluster) *record.Record) (*hotRing, *record.Record) {
 	h := &hotRing{cluster: newCluster(t), keys: map[identity.ID]*identity.Key{}}
-	h.members, h.aggregators = h.addMembers(64), h.addMembers(3*ring.MaxAnchors)
+	h.members, h.aggregators = h.addMembers(64), h.addMembers(3*ring.MaxMonitors)
 	putBehindNAT(h.members[24:]...)
 	saved := createRecord(h.cluster)
 	prefix := saved.Key().Prefix(2)
 	h.proofs = append(h.proofs, h.startGroup(prefix.String(), 1, h.members))
-	for members := range slices.Chunk(h.aggregators, ring.MaxAnchors) {
+	for members := range slices.Chunk(h.aggregators, ring.MaxMonitors) {
 		prefix.Bits += 1 << (keyspace.MaxPrefixLength - 2)
 		h.proofs = append(h.proofs, h.startGroup(prefix.String(), 1, members))
 	}
@@ -109,7 +109,7 @@ func countSent(peers []*testPeer, name string) (datagramCount uint64) {
 	return datagramCount
 }
 
-func TestCrowdMovesToAggregatorsAndStaysFresh(t *testing.T) {
+func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	h.lossShare = 0.01
 	readers := make([]*testPeer, 250)
@@ -228,7 +228,7 @@ func TestReaderRejectsFaultyAttestations(t *testing.T) {
 			alterAttestations(f.aggregators, func(request *message.AttestRequest, a message.Attestation) *message.Attestation {
 				return lie(f, request, a)
 			})
-			for _, p := range f.aggregators[ring.MaxAnchors:] {
+			for _, p := range f.aggregators[ring.MaxMonitors:] {
 				p.intercept = nil
 			}
 			for range 5 {
@@ -372,7 +372,7 @@ func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	killPeers(h.aggregators)
 	flooder, config := h.addReader(), h.proofs[0].Config()
-	for _, p := range h.members[:ring.MaxAnchors] {
+	for _, p := range h.members[:ring.MaxMonitors] {
 		// These requests use up the upload for hot keys, and send nothing.
 		stop := env.Repeat(p, 10*time.Millisecond, func() {
 			read := &message.Read{QueryHeader: message.QueryHeader{Forward: config.AllSlots()}, Key: saved.Key()}

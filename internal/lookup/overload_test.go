@@ -77,7 +77,7 @@ func TestOverloadedGroupKeepsServingReads(t *testing.T) {
 		// A direct read costs each member about 80 bytes, or two datagrams. The capacities are 140 and 60 reads a second.
 		{"direct reads, upload", 0, 95, 250, limitUpload},
 		{"direct reads, processor", 0, 20, 100, func(c *cluster, p *testPeer) { limitProcessor(c, p, 10*time.Millisecond) }},
-		// A delegated read costs one of 4 anchors about 9 kB at the default upload limit, which allows 55.
+		// A delegated read costs one of 4 monitors about 9 kB at the default upload limit, which allows 55.
 		{"delegated reads, upload", 60, 40, 120, func(*cluster, *testPeer) {}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -75,7 +75,7 @@ func (p *put) startTimeout() {
 func (p *put) startAttempt() { p.cancelStep = p.awaitRoute(p.key, searchOptions{}, p.write) }
 
 func (p *put) write(target *route) {
-	p.knownSequence = max(p.knownSequence, p.cache.getFloor(p.key).Sequence)
+	p.knownSequence = max(p.knownSequence, p.cache.getMinVersion(p.key).Sequence)
 	signed, err := p.sign(p.chooseSequence(target.config.Era))
 	if err == nil && signed.Kind != record.KindBlob && signed.Sequence <= p.knownSequence {
 		err = fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, p.knownSequence)

@@ -98,7 +98,7 @@ func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
 }
 
 func (r *read) acceptRoute(target *route) {
-	r.offer(r.cache.getRecord(r.key))
+	r.updateNewestRecord(r.cache.getRecord(r.key))
 	if r.sentBytes == 0 {
 		r.choosePath(target)
 		r.startSlowly()
@@ -126,7 +126,7 @@ func (r *read) addRecord(from identity.ID, query message.Query, attachment *reco
 	}
 	r.trace.emit(TraceRecord, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
 	if attachment.Era() <= r.target.config.Era {
-		r.offer(attachment)
+		r.updateNewestRecord(attachment)
 	}
 }
 
@@ -138,8 +138,8 @@ func (c *Client) verifyRecord(key keyspace.Key, r *record.Record) error {
 	return r.Verify(c.network.ID)
 }
 
-// offer keeps verified, which may be nil, if it is the newest record of its form.
-func (r *read) offer(verified *record.Record) {
+// updateNewestRecord keeps verified, which may be nil, if it is the newest record of its form.
+func (r *read) updateNewestRecord(verified *record.Record) {
 	if verified == nil {
 		return
 	}
@@ -183,12 +183,12 @@ func isReturnable(r *record.Record, state expiryState) bool {
 
 // decide applies the read rule to t, and reports whether that ended the call.
 func (r *read) decide(t *tally) bool {
-	// A concurrent operation of this client may have raised the floor.
-	r.offer(r.cache.getRecord(r.key))
-	floor := r.cache.getFloor(r.key)
+	// A concurrent operation of this client may have raised the minimum version.
+	r.updateNewestRecord(r.cache.getRecord(r.key))
+	minVersion := r.cache.getMinVersion(r.key)
 	for index, held := range []candidate{r.complete, r.pruned} {
 		agreeing := listAtMost(t, held.version)
-		if !t.isQuorum(agreeing) || held.version.Compare(floor) < 0 || index > 0 && held.record == nil {
+		if !t.isQuorum(agreeing) || held.version.Compare(minVersion) < 0 || index > 0 && held.record == nil {
 			continue
 		}
 		state := r.findExpiry(t, held.record)

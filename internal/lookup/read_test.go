@@ -98,7 +98,7 @@ func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
 		"other version": func(request *rpc.Request, _ *message.Read) {
 			reply := request.Reply
 			request.Reply = func(m message.Message) {
-				if batch, isBatch := m.(*message.BallotBatch); isBatch {
+				if batch, isBatch := m.(*message.VoteBatch); isBatch {
 					batch.Sets[0].Version = record.Version{}
 				}
 				reply(m)
@@ -112,8 +112,8 @@ func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
 			putBehindNAT(members[2:]...)
 			proof, saved := c.startGroup("*", 1, members), c.signValue("presence", 1)
 			c.storeRecord(saved, members[2:])
-			for _, anchor := range members[:2] {
-				anchor.intercept = func(request *rpc.Request) bool {
+			for _, monitor := range members[:2] {
+				monitor.intercept = func(request *rpc.Request) bool {
 					if read, isRead := request.Message.(*message.Read); isRead {
 						attack(request, read)
 					}
@@ -162,7 +162,7 @@ func TestVotesInUnusableConfigurationsDoNotCount(t *testing.T) {
 	key := newCluster(t).signValue("presence", 1).Key()
 	edits := map[string]func(*ring.Config){
 		"other range":   func(config *ring.Config) { config.Prefix = key.Prefix(1).Sibling() },
-		"yield":         func(config *ring.Config) { config.Origin = ring.OriginYield },
+		"yield":         func(config *ring.Config) { config.Origin = ring.OriginMergeRelease },
 		"other network": func(config *ring.Config) { config.NetworkID[0]++ },
 	}
 	for name, edit := range edits {
@@ -198,7 +198,7 @@ func TestGetIsMonotonic(t *testing.T) {
 	c.requireRecord(c.addReader(proof), old)
 
 	reader.client.cache.records.Purge()
-	require.ErrorIs(t, c.get(reader, old.Key()).Err, ErrUnavailable, "the floor outlives the cached record")
+	require.ErrorIs(t, c.get(reader, old.Key()).Err, ErrUnavailable, "the minimum version outlives the cached record")
 }
 
 func TestExpiryFollowsTheMembers(t *testing.T) {

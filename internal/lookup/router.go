@@ -37,9 +37,9 @@ type RouterOptions struct {
 	MaintainFingers bool
 	// OwnPrefixes, if set, returns the ranges of the local memberships.
 	OwnPrefixes func() []keyspace.Prefix
-	// ListHelpers, if set, returns random reachable peers. Background searches ask them instead of
+	// ListSeedPeers, if set, returns random reachable peers. Background searches ask them instead of
 	// the bootstrap peers, whose load would otherwise grow with the network.
-	ListHelpers func() []ring.Contact
+	ListSeedPeers func() []ring.Contact
 	// OnLearn, if set, receives each new route that the router itself fetched.
 	OnLearn func(*ring.Proof)
 }
@@ -101,7 +101,7 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
 		known.confirmedAt = max(known.confirmedAt, confirmedAt)
 		return known
 	}
-	if config.Origin == ring.OriginYield || r.table.isSuperseded(config.Ref) {
+	if config.Origin == ring.OriginMergeRelease || r.table.isSuperseded(config.Ref) {
 		return nil
 	}
 	added := newRoute(proof)
@@ -195,7 +195,7 @@ func (r *Router) acceptReply(reply *message.RouteReply, held *ring.Config, exact
 		return known, nil
 	}
 	isSuperseded := r.table.isSuperseded(config.Ref)
-	if config.Origin == ring.OriginYield || isSuperseded && (exact == nil || *exact != config.Ref) {
+	if config.Origin == ring.OriginMergeRelease || isSuperseded && (exact == nil || *exact != config.Ref) {
 		return nil, fmt.Errorf("route %s no longer serves", config.Ref)
 	}
 	if err := proof.Verify(r.network); err != nil {

@@ -64,7 +64,7 @@ func TestCacheFollowsSplitsAndMerges(t *testing.T) {
 		router.Add(c.certify(step.prefix, step.epoch, members))
 		require.Equal(t, step.expected, listRefs(router))
 	}
-	router.Add(c.certify("1", 6, members, func(config *ring.Config) { config.Origin = ring.OriginYield }))
+	router.Add(c.certify("1", 6, members, func(config *ring.Config) { config.Origin = ring.OriginMergeRelease }))
 	require.Equal(t, []string{"*/0.5"}, listRefs(router))
 }
 

@@ -32,9 +32,9 @@ func (s *search) startIfUnblocked() {
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *search) bool { return other == s })
 	s.running = append(s.running, s)
 	s.asked, s.bootstrapOrder = map[keyspace.Prefix]ring.Slots{}, append(s.env.Random().Perm(len(s.bootstrap)), len(s.bootstrap))
-	if s.isBackground && s.options.ListHelpers != nil {
-		if helpers := s.options.ListHelpers(); len(helpers) >= minHelperCount {
-			s.helpers, s.bootstrapOrder = helpers, s.env.Random().Perm(len(helpers))[:minHelperCount]
+	if s.isBackground && s.options.ListSeedPeers != nil {
+		if seedPeers := s.options.ListSeedPeers(); len(seedPeers) >= minSeedPeerCount {
+			s.seedPeers, s.bootstrapOrder = seedPeers, s.env.Random().Perm(len(seedPeers))[:minSeedPeerCount]
 		}
 	}
 	if s.walkWidth > 0 {

@@ -22,8 +22,8 @@ const (
 	maxRefreshRequests = 12
 	// bootstrapPeriod makes every n-th request without progress go to a bootstrap peer.
 	bootstrapPeriod = 4
-	// minHelperCount is the number of helpers that replace the bootstrap peers in one search.
-	minHelperCount = 6
+	// minSeedPeerCount is the number of seed peers that replace the bootstrap peers in one search.
+	minSeedPeerCount = 6
 	// refreshConfirmations is the number of peers that must know nothing newer to end a refresh.
 	refreshConfirmations = 6
 )
@@ -62,8 +62,8 @@ type search struct {
 	// bootstrapOrder holds the indexes of the contacts not yet asked. The supervisor comes last,
 	// with the index len(Router.bootstrap).
 	bootstrapOrder []int
-	// helpers, if not nil, are the contacts that bootstrapOrder refers to instead.
-	helpers []ring.Contact
+	// seed peers, if not nil, are the contacts that bootstrapOrder refers to instead.
+	seedPeers []ring.Contact
 	// closestLength is the number of bits that the closest known group shares with key.
 	closestLength                            int
 	requestCount, pendingCount, stalledCount int
@@ -220,12 +220,12 @@ func (s *search) rankUnasked(group *route) []int {
 func (s *search) askMember(group *route) time.Duration {
 	slot := s.rankUnasked(group)[0]
 	s.asked[group.config.Prefix] = s.asked[group.config.Prefix].With(slot)
-	s.ask(group.config.Contact(slot), func(isHelpful bool) { countOutcome(&group.stats[slot].failureCount, isHelpful) })
+	s.requestRoute(group.config.Contact(slot), func(isHelpful bool) { countOutcome(&group.stats[slot].failureCount, isHelpful) })
 	return s.estimateTimeout(group, slot)
 }
 
-// ask sends one request, and tells onOutcome whether the answer was valid.
-func (s *search) ask(contact ring.Contact, onOutcome func(isHelpful bool)) {
+// requestRoute sends one request, and tells onOutcome whether the answer was valid.
+func (s *search) requestRoute(contact ring.Contact, onOutcome func(isHelpful bool)) {
 	s.trace.emit(TraceRoute, contact.ID, "request route from %s", contact.Address)
 	s.fetch(contact, s.key, nil, func(found *route, err error) {
 		onOutcome(err == nil || errors.Is(err, errNoBetterRoute))

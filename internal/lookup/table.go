@@ -17,9 +17,9 @@ const maxRetiredRoutes = 16
 type route struct {
 	proof  *ring.Proof
 	config *ring.Config
-	// reachable and anchors hold frontends only. The other anchors forward when those fail.
-	reachable, anchors ring.Slots
-	stats              []memberStats
+	// reachable and monitors hold frontends only. The other monitors forward when those fail.
+	reachable, monitors ring.Slots
+	stats               []memberStats
 	// confirmedAt is when the route was last seen to be current, or zero.
 	confirmedAt time.Duration
 	// storedAt is when the route entered the cache, or its estimated origin if it is from an earlier run.
@@ -35,7 +35,7 @@ type route struct {
 func newRoute(proof *ring.Proof) *route {
 	config := proof.Config()
 	return &route{
-		proof: proof, config: config, reachable: config.Frontends(), anchors: config.Anchors() & config.Frontends(),
+		proof: proof, config: config, reachable: config.Frontends(), monitors: config.Monitors() & config.Frontends(),
 		stats: make([]memberStats, config.Size()),
 	}
 }

@@ -12,7 +12,7 @@ import (
 func (c *call) startRound() {
 	c.round, c.nextRoundAt, c.isRoundStart = c.round+1, 0, true
 	c.target.failedAt = c.env.Now()
-	c.locator.parked, c.locator.unverified = nil, nil
+	c.locator.unresolved, c.locator.unverified = nil, nil
 	// Members that have voted are not asked again, so they cannot show that the range has moved on.
 	if newest := c.router.findRoute(c.key); newest != nil {
 		c.findTally(newest.config.Ref)

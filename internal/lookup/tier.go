@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	// tierGroupCounts holds the number of groups whose anchors form each tier. One root serves about
+	// tierGroupCounts holds the number of groups whose monitors form each tier. One root serves about
 	// six leaves. The inner leaves are fewer, so that their batches leave the roots some capacity.
 	tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierInnerLeaf: 10, message.TierLeaf: 16}
 	// tierSearchRate limits the searches for the routes from which a peer suggests aggregators.
@@ -49,7 +49,7 @@ type tierRoutes struct {
 	*Client
 	// home is the route of the key, or nil.
 	home *route
-	// groups holds the routes that have anchors, and outdated a key of each missing or old route.
+	// groups holds the routes that have monitors, and outdated a key of each missing or old route.
 	groups   []*route
 	outdated []keyspace.Key
 }
@@ -61,7 +61,7 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 	}
 	for _, tierKey := range listTierKeys(key, home, tier) {
 		group := c.router.findRoute(tierKey)
-		if group != nil && group.anchors != 0 {
+		if group != nil && group.monitors != 0 {
 			t.groups = append(t.groups, group)
 		}
 		if group == nil || !group.isConfirmedSince(c.env.Now()-maxTierRouteAge) {
@@ -76,7 +76,7 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
 	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
 		group := t.groups[t.env.Random().IntN(len(t.groups))]
-		slots := slices.Collect(group.anchors.All())
+		slots := slices.Collect(group.monitors.All())
 		drawn := group.config.Members[slots[t.env.Random().IntN(len(slots))]]
 		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {

@@ -21,11 +21,11 @@ const (
 	maxHopWidth = 3
 	// discoveryCount is the number of bootstrap peers from which a walk takes the nearest.
 	discoveryCount = 6
-	// A referral names spareAnchorCount anchors beyond those asked first, and at least minAnchorCount.
-	minAnchorCount   = 4
-	spareAnchorCount = 2
-	// anchorSize is the usual size of one anchor in a Referral, in bytes.
-	anchorSize = 40
+	// A referral names spareMonitorCount monitors beyond those asked first, and at least minMonitorCount.
+	minMonitorCount   = 4
+	spareMonitorCount = 2
+	// monitorSize is the usual size of one monitor in a Referral, in bytes.
+	monitorSize = 40
 	// walkTimeout is the time after which a peer without a known round-trip time is overdue.
 	walkTimeout = 200 * time.Millisecond
 	// nearRTT is the round-trip time below which a peer is asked alone.
@@ -40,9 +40,9 @@ type peerList struct {
 	isOwner bool
 	// group is the cached route from which the peers come, or nil.
 	group *route
-	// peers are best first. Each is a slot of group, an index of anchors, or else one of Router.bootstrap.
+	// peers are best first. Each is a slot of group, an index of monitors, or else one of Router.bootstrap.
 	peers      []int
-	anchors    []ring.Member
+	monitors   []ring.Member
 	askedCount int
 }
 
@@ -175,7 +175,7 @@ func (w *walk) takeNextStep() {
 
 func (w *walk) askPeer(l *peerList, peer int) {
 	if l.group == nil {
-		w.requestReferral(ring.Contact{ID: l.anchors[peer].ID, Address: l.anchors[peer].Address}, func(bool) {}, l)
+		w.requestReferral(ring.Contact{ID: l.monitors[peer].ID, Address: l.monitors[peer].Address}, func(bool) {}, l)
 		return
 	}
 	w.requestReferral(l.group.config.Contact(peer), func(isHelpful bool) {
@@ -187,10 +187,10 @@ func (w *walk) askPeer(l *peerList, peer int) {
 // requestReferral asks a peer of l, and tells onOutcome whether its answer was progress.
 func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bool), l *peerList) {
 	w.trace.emit(TraceRoute, contact.ID, "request referral from %s", contact.Address)
-	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), AnchorCount: uint8(max(w.walkWidth+spareAnchorCount, minAnchorCount))}
+	request := &message.ReferralRequest{Target: w.key.Prefix(ring.MaxDepth), MonitorCount: uint8(max(w.walkWidth+spareMonitorCount, minMonitorCount))}
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true}
 	if !l.isOwner {
-		options.ReplySize = anchorSize * int(request.AnchorCount+1)
+		options.ReplySize = monitorSize * int(request.MonitorCount+1)
 	}
 	sentAt := w.env.Now()
 	w.sentCount, w.outstandingCount = w.sentCount+1, w.outstandingCount+1
@@ -209,11 +209,11 @@ func (w *walk) requestReferral(contact ring.Contact, onOutcome func(isHelpful bo
 func (w *walk) addReferral(from ring.Contact, referral *message.Referral) {
 	added := &peerList{
 		commonLength: int(referral.Prefix.CommonLength(w.key.Prefix(ring.MaxDepth))), isOwner: referral.Prefix.Contains(w.key),
-		anchors: referral.Anchors,
+		monitors: referral.Monitors,
 	}
-	for index, anchor := range referral.Anchors {
-		isNew := !slices.ContainsFunc(w.lists, func(l *peerList) bool { return slices.Contains(l.anchors, anchor) })
-		if isNew && rpc.IsInScope(from.Address.Addr(), anchor.Address.Addr()) {
+	for index, monitor := range referral.Monitors {
+		isNew := !slices.ContainsFunc(w.lists, func(l *peerList) bool { return slices.Contains(l.monitors, monitor) })
+		if isNew && rpc.IsInScope(from.Address.Addr(), monitor.Address.Addr()) {
 			added.peers = append(added.peers, index)
 		}
 	}

@@ -47,12 +47,12 @@ func TestReadSurvivesFalseReferrals(t *testing.T) {
 		"empty":     func(*cluster, keyspace.Prefix) *message.Referral { return &message.Referral{} },
 		"own route": func(*cluster, keyspace.Prefix) *message.Referral { return &message.Referral{HasRoute: true} },
 		"no address": func(*cluster, keyspace.Prefix) *message.Referral {
-			return &message.Referral{Anchors: make([]ring.Member, 3)}
+			return &message.Referral{Monitors: make([]ring.Member, 3)}
 		},
-		"absent anchors": func(c *cluster, target keyspace.Prefix) *message.Referral {
+		"absent monitors": func(c *cluster, target keyspace.Prefix) *message.Referral {
 			referral := &message.Referral{Prefix: target}
-			for range message.MaxReferralAnchors {
-				referral.Anchors = append(referral.Anchors, ring.Member{ID: makeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
+			for range message.MaxReferralMonitors {
+				referral.Monitors = append(referral.Monitors, ring.Member{ID: makeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
 			}
 			return referral
 		},
@@ -88,7 +88,7 @@ func TestGetNeverSharesEarlyVotesThatPrecedeIt(t *testing.T) {
 	reader, latest := c.addReader(), c.signValue("presence", 2)
 	reader.client.Get(old.Key(), GetOptions{}, func(GetResult) {})
 	c.RunFor(700 * time.Millisecond)
-	require.NotZero(t, members[0].endpoint.Stats().Sent["ballot_batch"].Datagrams)
+	require.NotZero(t, members[0].endpoint.Stats().Sent["vote_batch"].Datagrams)
 	require.Empty(t, reader.router.Routes())
 	c.storeRecord(latest, members)
 	c.requireRecord(reader, latest)

@@ -175,14 +175,14 @@ func (w *watch) subscribe(s *subscription) {
 	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
 	member, isFirstReply := group.config.Contact(s.slot), true
 	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.version}, options, func(reply message.Message, _ error) {
-		ballot, pushed := message.UnpackBallot(reply)
-		if ballot == nil {
+		voteReply, pushed := message.UnpackVoteReply(reply)
+		if voteReply == nil {
 			return
 		}
-		if isFirstReply && (ballot.Status != message.VoteVersion || w.router.table.findRef(ballot.Ref) == nil) {
+		if isFirstReply && (voteReply.Status != message.VoteVersion || w.router.table.findRef(voteReply.Ref) == nil) {
 			w.router.fetch(member, w.key, nil, func(*route, error) {})
 		}
-		if isFirstReply && ballot.Status == message.VoteVersion {
+		if isFirstReply && voteReply.Status == message.VoteVersion {
 			s.cancelTimer.Stop()
 			s.failureCount, s.cancelTimer = 0, w.env.After(env.AddJitter(w.env, renewalInterval), func() { w.subscribe(s) })
 		}
@@ -220,7 +220,7 @@ func (w *watch) handleNotification(pushed *record.Record) {
 	group := w.router.findRoute(w.key)
 	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && !w.bound.precedes(w.env, pushed.ExpiresAt) ||
 		group == nil || pushed.Kind != record.KindBlob && pushed.Era() != group.config.Era ||
-		pushed.Version().Compare(w.cache.getFloor(w.key)) < 0
+		pushed.Version().Compare(w.cache.getMinVersion(w.key)) < 0
 	if needsQuorum {
 		w.schedulePoll(minPollDelay)
 		return

@@ -49,7 +49,7 @@ func TestWatchSurvivesFalseNotifications(t *testing.T) {
 				_, isSubscribe := request.Message.(*message.Subscribe)
 				for _, r := range []*record.Record{c.signValue("presence", 1), c.signValue("other", 9), &forged} {
 					if isSubscribe {
-						request.Reply(message.PackBallot(message.Ballot{Vote: message.Vote{Status: message.VoteVersion}}, r))
+						request.Reply(message.PackVoteReply(message.VoteReply{Vote: message.Vote{Status: message.VoteVersion}}, r))
 					}
 				}
 				return isSubscribe

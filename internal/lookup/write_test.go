@@ -10,8 +10,8 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/voter"
 )
 
 func TestWriteReachesAllMembersFromFewCopies(t *testing.T) {
@@ -145,7 +145,7 @@ func TestConcurrentPutsGetDistinctSequences(t *testing.T) {
 func TestWriteSolvesWorkAndStopsAtHardCap(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(7)
-	writer, limits := c.addReader(c.startGroup("*", 1, members)), voter.DefaultLimits()
+	writer, limits := c.addReader(c.startGroup("*", 1, members)), replica.DefaultLimits()
 	limits.MaxRecordCount = 5
 	for _, p := range members {
 		p.voter.SetLimits(limits)

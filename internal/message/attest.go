@@ -16,7 +16,7 @@ func init() {
 	register[AttestAck](114, "attest_ack", PriorityControl)
 	register[Attestation](115, "attestation", PriorityNormal)
 	register[SignRequest](116, "sign_request", PriorityControl)
-	register[SignedBallot](117, "signed_ballot", PriorityControl)
+	register[SignedVoteReply](117, "signed_vote_reply", PriorityControl)
 }
 
 const (
@@ -147,8 +147,8 @@ func (m *SignRequest) Code(c *wire.Codec) {
 	c.Address(&m.Address)
 }
 
-// SignedBallot answers a SignRequest.
-type SignedBallot struct {
+// SignedVoteReply answers a SignRequest.
+type SignedVoteReply struct {
 	Vote
 	Signature identity.Signature
 	// Record is the stored record if the request asked for it, or nil.
@@ -156,7 +156,7 @@ type SignedBallot struct {
 }
 
 // Code implements wire.Value.
-func (m *SignedBallot) Code(c *wire.Codec) {
+func (m *SignedVoteReply) Code(c *wire.Codec) {
 	m.Vote.Code(c)
 	m.Signature.Code(c)
 	wire.Optional(c, &m.Record)

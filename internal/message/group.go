@@ -71,7 +71,7 @@ const (
 	TransitionMembers Transition = iota
 	TransitionSplit
 	TransitionAbsorb
-	TransitionYield
+	TransitionMergeRelease
 	TransitionMerge
 	TransitionOrder
 	TransitionStrictOrder

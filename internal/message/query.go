@@ -17,9 +17,9 @@ import (
 func init() {
 	register[Read](16, "read", PriorityControl)
 	register[Write](17, "write", PriorityNormal)
-	register[Ballot](18, "ballot", PriorityControl)
-	register[RecordBallot](19, "record_ballot", PriorityNormal)
-	register[BallotBatch](20, "ballot_batch", PriorityControl)
+	register[VoteReply](18, "vote_reply", PriorityControl)
+	register[RecordVoteReply](19, "record_vote_reply", PriorityNormal)
+	register[VoteBatch](20, "vote_batch", PriorityControl)
 	register[Subscribe](21, "subscribe", PriorityNormal)
 }
 
@@ -38,8 +38,8 @@ const (
 	workDomain  = "pollen write work v1\x00"
 )
 
-// Query is a request for votes: a Read or a Write. The receiver answers with its own Ballot or
-// RecordBallot, and then with BallotBatch replies if it was asked to forward.
+// Query is a request for votes: a Read or a Write. The receiver answers with its own VoteReply or
+// RecordVoteReply, and then with VoteBatch replies if it was asked to forward.
 type Query interface {
 	Message
 	// Header returns the addressing of the query.
@@ -206,7 +206,7 @@ func CountWorkBits(challenge ring.Hash, work uint64) uint8 {
 const SubscriptionLease = 30 * time.Second
 
 // Subscribe asks a member for the versions of Key above Known during one SubscriptionLease. The
-// member answers as it would a Read, and then sends a RecordBallot for each write.
+// member answers as it would a Read, and then sends a RecordVoteReply for each write.
 type Subscribe struct {
 	Key   keyspace.Key
 	Known record.Version

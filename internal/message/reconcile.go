@@ -38,8 +38,8 @@ func (s *Scope) Code(c *wire.Codec) {
 // FrozenDigest tells a member of a successor what a frozen source holds, before it asks.
 type FrozenDigest struct {
 	Scope Scope
-	// Grade is as in Summary.
-	Grade uint8
+	// SourceState is as in Summary.
+	SourceState uint8
 	// Digest is the Merkle hash of the records that the successor takes over.
 	Digest [32]byte
 }
@@ -47,7 +47,7 @@ type FrozenDigest struct {
 // Code implements wire.Value.
 func (m *FrozenDigest) Code(c *wire.Codec) {
 	m.Scope.Code(c)
-	wire.Uint(c, &m.Grade)
+	wire.Uint(c, &m.SourceState)
 	c.Fixed(m.Digest[:])
 }
 
@@ -84,16 +84,16 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 // Summary answers SummaryRequest. It has Children for a large prefix, Entries for a small one,
 // and neither if the requester lacks nothing.
 type Summary struct {
-	// Grade is the source's rating of its own state. Zero refuses the request.
-	Grade    uint8
-	Children []ChildSummary
+	// SourceState is the source's rating of its own state. Zero refuses the request.
+	SourceState uint8
+	Children    []ChildSummary
 	// Entries are sorted by key.
 	Entries []EntrySummary
 }
 
 // Code implements wire.Value.
 func (m *Summary) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Grade)
+	wire.Uint(c, &m.SourceState)
 	wire.Slice(c, &m.Children, maxSummaryChildren)
 	wire.Slice(c, &m.Entries, MaxSummaryEntries)
 }

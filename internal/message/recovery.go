@@ -11,18 +11,18 @@ func init() {
 	register[OrderReply](81, "order_reply", PriorityMembership)
 	register[RecoveryStatusRequest](82, "recovery_status_request", PriorityMembership)
 	register[RecoveryStatus](83, "recovery_status", PriorityMembership)
-	register[Alarm](84, "alarm", PriorityMembership)
+	register[FailureNotice](84, "alarm", PriorityMembership)
 	register[CaughtUp](85, "caught_up", PriorityMembership)
 }
 
-// Alarm tells the other members of a configuration, one-way, that many may have failed at once.
-type Alarm struct {
+// FailureNotice tells the other members of a configuration, one-way, that many may have failed at once.
+type FailureNotice struct {
 	Tag     Tag
 	Overdue ring.Slots
 }
 
 // Code implements wire.Value.
-func (m *Alarm) Code(c *wire.Codec) {
+func (m *FailureNotice) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	wire.Uint(c, &m.Overdue)
 }

@@ -20,8 +20,8 @@ const (
 	// maxRouteSize limits the encoding of the proof in a RouteReply, in bytes.
 	maxRouteSize    = 96 << 10
 	fingerprintSize = 2
-	// MaxReferralAnchors limits the members that a Referral names.
-	MaxReferralAnchors = 8
+	// MaxReferralMonitors limits the members that a Referral names.
+	MaxReferralMonitors = 8
 )
 
 // RouteRequest asks any peer, or the supervisor, for the route to a key or one closer to it.
@@ -101,21 +101,21 @@ func (m *RouteReply) Code(c *wire.Codec) { c.Bytes(&m.Delta, maxRouteSize) }
 // ReferralRequest asks any peer for a few members of the closest group to Target that it knows.
 type ReferralRequest struct {
 	// Target holds the first ring.MaxDepth bits of the key.
-	Target      keyspace.Prefix
-	AnchorCount uint8
+	Target       keyspace.Prefix
+	MonitorCount uint8
 }
 
 // Code implements wire.Value.
 func (m *ReferralRequest) Code(c *wire.Codec) {
 	m.Target.Code(c)
-	wire.Uint(c, &m.AnchorCount)
+	wire.Uint(c, &m.MonitorCount)
 }
 
 // Referral answers ReferralRequest. It proves nothing, and only tells whom to ask next.
 type Referral struct {
-	// Anchors are members of the group of Prefix.
-	Prefix  keyspace.Prefix
-	Anchors []ring.Member
+	// Monitors are members of the group of Prefix.
+	Prefix   keyspace.Prefix
+	Monitors []ring.Member
 	// HasRoute says that the sender itself is the peer to ask for the route to the target.
 	HasRoute bool
 	// IsHot says that the sender sheds the reads of a hot key, and should be spared its route too.
@@ -126,5 +126,5 @@ type Referral struct {
 func (m *Referral) Code(c *wire.Codec) {
 	c.Flags(&m.HasRoute, &m.IsHot)
 	m.Prefix.Code(c)
-	wire.Slice(c, &m.Anchors, MaxReferralAnchors)
+	wire.Slice(c, &m.Monitors, MaxReferralMonitors)
 }

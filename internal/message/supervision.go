@@ -12,8 +12,8 @@ import (
 const (
 	// MaxKnownRefs limits PuzzleRequest.Known.
 	MaxKnownRefs = 8
-	// MaxHelpers limits PuzzleReply.Helpers.
-	MaxHelpers = 12
+	// MaxSeedPeers limits PuzzleReply.SeedPeers.
+	MaxSeedPeers = 12
 )
 
 func init() {
@@ -64,21 +64,21 @@ func (m *Assignment) Code(c *wire.Codec) {
 type PuzzleRequest struct {
 	// Known names configurations whose proofs the peer holds.
 	Known []ring.Ref
-	// NeedsHelpers asks for PuzzleReply.Helpers.
-	NeedsHelpers bool
+	// NeedsSeedPeers asks for PuzzleReply.SeedPeers.
+	NeedsSeedPeers bool
 }
 
 // Code implements wire.Value.
 func (m *PuzzleRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Known, MaxKnownRefs)
-	c.Flags(&m.NeedsHelpers)
+	c.Flags(&m.NeedsSeedPeers)
 }
 
 // PuzzleReply answers PuzzleRequest.
 type PuzzleReply struct {
 	Puzzle admission.Puzzle
-	// Helpers are random reachable peers, for NAT detection and as relays.
-	Helpers []ring.Contact
+	// SeedPeers are random reachable peers, for NAT detection and as relays.
+	SeedPeers []ring.Contact
 	// Missing is an entry of PuzzleRequest.Known that is new to the supervisor, or nil.
 	Missing *ring.Ref
 }
@@ -86,7 +86,7 @@ type PuzzleReply struct {
 // Code implements wire.Value.
 func (m *PuzzleReply) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
-	wire.Slice(c, &m.Helpers, MaxHelpers)
+	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
 }
 

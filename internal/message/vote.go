@@ -85,46 +85,46 @@ func (v *Vote) ComputeMAC(voteKey [32]byte, voter identity.ID, nonce [8]byte, qu
 	return VoteMAC(mac.Sum(input[:0]))
 }
 
-// Ballot carries the vote of its sender.
-type Ballot struct {
+// VoteReply carries the vote of its sender.
+type VoteReply struct {
 	Vote
 	// MAC is set if the query was forwarded.
 	MAC *VoteMAC
 }
 
 // Code implements wire.Value.
-func (m *Ballot) Code(c *wire.Codec) {
+func (m *VoteReply) Code(c *wire.Codec) {
 	m.Vote.Code(c)
 	wire.Optional(c, &m.MAC)
 }
 
-// RecordBallot is a Ballot with the sender's stored record.
-type RecordBallot struct {
-	Ballot
+// RecordVoteReply is a VoteReply with the sender's stored record.
+type RecordVoteReply struct {
+	VoteReply
 	Record *record.Record
 }
 
 // Code implements wire.Value.
-func (m *RecordBallot) Code(c *wire.Codec) {
-	m.Ballot.Code(c)
+func (m *RecordVoteReply) Code(c *wire.Codec) {
+	m.VoteReply.Code(c)
 	wire.Ref(c, &m.Record)
 }
 
-// PackBallot returns ballot as a message, with r unless that is nil.
-func PackBallot(ballot Ballot, r *record.Record) Message {
+// PackVoteReply returns vote reply as a message, with r unless that is nil.
+func PackVoteReply(voteReply VoteReply, r *record.Record) Message {
 	if r == nil {
-		return &ballot
+		return &voteReply
 	}
-	return &RecordBallot{ballot, r}
+	return &RecordVoteReply{voteReply, r}
 }
 
-// UnpackBallot is the inverse of PackBallot. It returns a nil ballot for any other message.
-func UnpackBallot(m Message) (*Ballot, *record.Record) {
-	if withRecord, matches := m.(*RecordBallot); matches {
-		return &withRecord.Ballot, withRecord.Record
+// UnpackVoteReply is the inverse of PackVoteReply. It returns a nil vote reply for any other message.
+func UnpackVoteReply(m Message) (*VoteReply, *record.Record) {
+	if withRecord, matches := m.(*RecordVoteReply); matches {
+		return &withRecord.VoteReply, withRecord.Record
 	}
-	ballot, _ := m.(*Ballot)
-	return ballot, nil
+	voteReply, _ := m.(*VoteReply)
+	return voteReply, nil
 }
 
 // VoteSet is one vote that several members cast.
@@ -144,8 +144,8 @@ func (s *VoteSet) Code(c *wire.Codec) {
 	c.Require(len(s.MACs) == s.Voters.Count(), "voter and MAC counts differ")
 }
 
-// BallotBatch carries votes that a forwarder collected. An empty batch is a refusal to forward.
-type BallotBatch struct {
+// VoteBatch carries votes that a forwarder collected. An empty batch is a refusal to forward.
+type VoteBatch struct {
 	Sets []VoteSet
 	// Record is a conflicting record that a voter attached, or nil.
 	Record *record.Record
@@ -154,7 +154,7 @@ type BallotBatch struct {
 }
 
 // Code implements wire.Value.
-func (m *BallotBatch) Code(c *wire.Codec) {
+func (m *VoteBatch) Code(c *wire.Codec) {
 	c.Flags(&m.IsFinal)
 	wire.Slice(c, &m.Sets, ring.MaxGroupSize)
 	wire.Optional(c, &m.Record)

@@ -8,7 +8,7 @@ import (
 )
 
 // The supervisor is the only bootstrap contact of a test network.
-func TestJoiningPeersFetchRoutesFromHelpers(t *testing.T) {
+func TestJoiningPeersFetchRoutesFromSeedPeers(t *testing.T) {
 	n := startNetwork(t, 40, 8, 2)
 	n.RunFor(time.Minute)
 	previous := n.supervisor.Transport.Stats().Sent["route_reply"]

@@ -50,15 +50,15 @@ func TestEpochCostsFewerUpdatesThanTwoAllToAllExchanges(t *testing.T) {
 	require.Less(t, n.countDatagrams("update")-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
 }
 
-func TestEpochCompletesWhenAllAnchorsWithholdVotes(t *testing.T) {
+func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config := n.waitUntilHealthy(time.Second)[0]
-	// The anchors send their own reports and proposals, and no other statement.
+	// The monitors send their own reports and proposals, and no other statement.
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		update, isUpdate := m.(*message.Update)
 		slot := config.FindSlot(peer.Transport.Self())
-		if !isUpdate || len(update.Statements) == 0 || update.Proposal != nil || slot < 0 || !config.Anchors().Has(slot) {
+		if !isUpdate || len(update.Statements) == 0 || update.Proposal != nil || slot < 0 || !config.Monitors().Has(slot) {
 			return false
 		}
 		first := update.Statements[0]

@@ -61,18 +61,18 @@ func TestSimultaneousCrashesAreReplacedInOneEpoch(t *testing.T) {
 	n.RunFor(time.Minute)
 	config := n.waitUntilHealthy(time.Second)[0]
 	crashPeers(slices.DeleteFunc(n.listMembers(config), func(peer *testPeer) bool { return config.FindSlot(peer.Transport.Self())%4 != 0 }))
-	// An anchor alone would not notice the last crash within this time.
+	// A monitor alone would not notice the last crash within this time.
 	require.Equal(t, config.Epoch+1, n.waitUntilHealthy(25 * time.Second)[0].Epoch)
 }
 
-func TestRepeatedAlarmsDoNotPostponeAgreementWithAShortHeartbeat(t *testing.T) {
+func TestRepeatedFailureNoticesDoNotPostponeAgreementWithAShortHeartbeat(t *testing.T) {
 	n := startNetwork(t, 16, 13, 0, func(timing *ring.Timing) { timing.Heartbeat = 3 * time.Second })
 	n.RunFor(time.Minute)
 	config := n.waitUntilHealthy(time.Second)[0]
 	members := n.listMembers(config)
-	slow, alarm := members[:3], &message.Alarm{Tag: message.NewTag(config.Hash())}
+	slow, notice := members[:3], &message.FailureNotice{Tag: message.NewTag(config.Hash())}
 	for _, peer := range slow {
-		alarm.Overdue = alarm.Overdue.With(config.FindSlot(peer.key.ID()))
+		notice.Overdue = notice.Overdue.With(config.FindSlot(peer.key.ID()))
 	}
 	n.SetLink(func(from *virtual.Host, packet virtual.Packet) {
 		delay := virtual.DefaultDelay
@@ -83,7 +83,7 @@ func TestRepeatedAlarmsDoNotPostponeAgreementWithAShortHeartbeat(t *testing.T) {
 	})
 	env.Repeat(slow[0].host, 50*time.Millisecond, func() {
 		for slot := range config.Members {
-			slow[0].Transport.Send(config.Contact(slot), alarm)
+			slow[0].Transport.Send(config.Contact(slot), notice)
 		}
 	})
 	n.RunFor(10 * time.Second)

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/supervise"
 )
 
 // tagPlaceholder stands for the tag of the current configuration in a fuzzed message.
@@ -23,7 +23,7 @@ func FuzzHandlers(f *testing.F) {
 	f.Add(message.Encode(&message.Update{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Invitation{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Read{NeedsValue: true}))
-	f.Add(message.Encode(&message.PuzzleRequest{NeedsHelpers: true}))
+	f.Add(message.Encode(&message.PuzzleRequest{NeedsSeedPeers: true}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := message.Decode(data); err != nil {
 			return
@@ -77,7 +77,7 @@ func FuzzRestoreState(f *testing.F) {
 		supervisorStore, err := store.Open(n.supervisorDisk)
 		require.NoError(t, err)
 		patchEntry(supervisorStore)
-		if started, err := supervise.New(supervise.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: supervisorStore}); err == nil {
+		if started, err := coordinator.New(coordinator.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: supervisorStore}); err == nil {
 			host.SetReceiver(started.Receive)
 		}
 		n.RunFor(10 * time.Second)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
@@ -20,7 +21,6 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -38,7 +38,7 @@ type testNetwork struct {
 	parameters     *ring.Network
 	supervisorHost *virtual.Host
 	supervisorDisk *store.MemoryDisk
-	supervisor     *supervise.Supervisor
+	supervisor     *coordinator.Supervisor
 	peers          []*testPeer
 	client         *node.Node
 	// saved holds the latest saved value of each name.
@@ -83,8 +83,8 @@ func startNetworkAt(t *testing.T, makeAddress func(int) netip.AddrPort, peerCoun
 	n.supervisorDisk = store.NewMemoryDisk(n.supervisorHost)
 	supervisorStore, err := store.Open(n.supervisorDisk)
 	require.NoError(t, err)
-	supervise.AllowGenesis(supervisorStore)
-	n.supervisor, err = supervise.New(supervise.Options{Env: n.supervisorHost, Network: n.parameters, Key: supervisorKey, Store: supervisorStore})
+	coordinator.AllowGenesis(supervisorStore)
+	n.supervisor, err = coordinator.New(coordinator.Options{Env: n.supervisorHost, Network: n.parameters, Key: supervisorKey, Store: supervisorStore})
 	require.NoError(t, err)
 	n.supervisorHost.SetReceiver(n.supervisor.Receive)
 	n.addPeers(peerCount)

@@ -7,19 +7,19 @@ import (
 	"fmt"
 	"net/netip"
 
-	"pollen.example/pollen/internal/enroll"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/reach"
+	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/registration"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/transport"
 	"pollen.example/pollen/internal/tunnel"
-	"pollen.example/pollen/internal/voter"
 )
 
 // Options configure a Node.
@@ -53,8 +53,8 @@ type Node struct {
 
 	store      *store.Store
 	tunnel     *tunnel.Tunnel
-	monitor    *reach.Monitor
-	enrollment *enroll.Client
+	monitor    *nat.Monitor
+	enrollment *registration.Client
 	hasLeft    bool
 }
 
@@ -81,7 +81,7 @@ func New(options Options) (*Node, error) {
 	messenger.SetHandler(mux.Dispatch)
 	n.Router = lookup.NewRouter(options.Env, messenger, mux, options.Network, lookup.RouterOptions{
 		Routes: options.Routes, MaintainFingers: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
-		ListHelpers: n.listHelpers,
+		ListSeedPeers: n.listSeedPeers,
 		OnLearn: func(proof *ring.Proof) {
 			if n.Groups != nil {
 				// Deferred, because the group manager itself adds routes.
@@ -117,17 +117,17 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	if err != nil {
 		return err
 	}
-	voter.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.BuildHint)
+	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.BuildHint)
 	n.Client.ServeAggregation(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
-	n.enrollment = enroll.New(e, messenger, mux, network, enroll.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
-	n.monitor = reach.New(e, messenger, mux, reach.Options{
+	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
+	n.monitor = nat.New(e, messenger, mux, nat.Options{
 		PublicAddress:  options.PublicAddress,
 		IsLocalAddress: options.IsLocalAddress,
 		IsTunnelled:    n.tunnel.IsActive,
-		FindHelpers: func(count int) []ring.Contact {
-			helpers := append(n.Router.SampleContacts(count), n.enrollment.Helpers()...)
-			helpers = append(helpers, network.Supervisor)
-			return helpers[:min(count, len(helpers))]
+		FindSeedPeers: func(count int) []ring.Contact {
+			seedPeers := append(n.Router.SampleContacts(count), n.enrollment.SeedPeers()...)
+			seedPeers = append(seedPeers, network.Supervisor)
+			return seedPeers[:min(count, len(seedPeers))]
 		},
 		OnChange: func(ring.Contact) { n.enrollment.Refresh() },
 	})
@@ -150,11 +150,11 @@ func (n *Node) listKnownProofs() []*ring.Proof {
 	return routes[:min(1, len(routes))]
 }
 
-func (n *Node) listHelpers() []ring.Contact {
+func (n *Node) listSeedPeers() []ring.Contact {
 	if n.enrollment == nil {
 		return nil
 	}
-	return n.enrollment.Helpers()
+	return n.enrollment.SeedPeers()
 }
 
 func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {

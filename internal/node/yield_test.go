@@ -15,9 +15,9 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// hiddenYield withholds and collects the precommits for the yield of one upper half. It also
+// hiddenMergeRelease withholds and collects the precommits for the yield of one upper half. It also
 // withholds the promises to its recovery, and the pulls that would fetch either.
-type hiddenYield struct {
+type hiddenMergeRelease struct {
 	upper *ring.Proof
 	// previous is the predecessor of upper.
 	previous   *ring.Proof
@@ -26,11 +26,11 @@ type hiddenYield struct {
 	isPromised bool
 }
 
-func newHiddenYield(upper *ring.Proof) *hiddenYield {
+func newHiddenMergeRelease(upper *ring.Proof) *hiddenMergeRelease {
 	config := *upper.Config()
 	config.Epoch++
-	config.Origin, config.Predecessors = ring.OriginYield, []ring.Hash{upper.Config().Hash()}
-	return &hiddenYield{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
+	config.Origin, config.Predecessors = ring.OriginMergeRelease, []ring.Hash{upper.Config().Hash()}
+	return &hiddenMergeRelease{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
 }
 
 // findStatement returns the first statement of m, if m is an update and that has the given kind.
@@ -41,7 +41,7 @@ func findStatement(m message.Message, kind ring.ClaimKind) *ring.Statement {
 	return nil
 }
 
-func (h *hiddenYield) isWithheld(m message.Message) bool {
+func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 	if vote := findStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
 		if vote.Round == 1 {
 			h.precommits[int(vote.Slot)] = vote
@@ -67,7 +67,7 @@ func buildCertificate(statements []*ring.Statement) *ring.Certificate {
 }
 
 // describeDecision returns the yield with the precommits of round 1.
-func (h *hiddenYield) describeDecision() *message.Description {
+func (h *hiddenMergeRelease) describeDecision() *message.Description {
 	certificate := buildCertificate(slices.Collect(maps.Values(h.precommits)))
 	return &message.Description{
 		Succession: ring.Succession{Config: h.config, Predecessors: []*ring.Config{h.upper.Config()}},
@@ -75,18 +75,18 @@ func (h *hiddenYield) describeDecision() *message.Description {
 	}
 }
 
-// hideYield runs until the range 01* votes to yield, and stops the supervisor. From then on it
-// withholds what hiddenYield does, and the messages that satisfy isAlsoWithheld.
-func (n *testNetwork) hideYield(isAlsoWithheld func(message.Message) bool) (hidden *hiddenYield) {
+// hideMergeRelease runs until the range 01* votes to yield, and stops the supervisor. From then on it
+// withholds what hiddenMergeRelease does, and the messages that satisfy isAlsoWithheld.
+func (n *testNetwork) hideMergeRelease(isAlsoWithheld func(message.Message) bool) (hidden *hiddenMergeRelease) {
 	proofs := map[ring.Ref]*ring.Proof{}
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
 			proofs[proof.Config().Ref] = proof
 			vote, isUpper := findStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
-			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenYield(proof).config.Hash() {
+			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenMergeRelease(proof).config.Hash() {
 				previous := proof.Config().Ref
 				previous.Epoch--
-				hidden = newHiddenYield(proof)
+				hidden = newHiddenMergeRelease(proof)
 				hidden.previous = proofs[previous]
 				n.supervisorHost.Kill()
 			}
@@ -116,9 +116,9 @@ func (n *testNetwork) signAsMembers(config *ring.Config, claim ring.Claim) (stat
 
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
 
-func TestYieldRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
+func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
 	n := startNetwork(t, 14, 7, 2, shortenLists)
-	hidden := n.hideYield(func(message.Message) bool { return false })
+	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
 	n.RunFor(20 * time.Second)
 	require.NoError(t, hidden.describeDecision().Proof.Verify(n.parameters))
@@ -132,7 +132,7 @@ func TestYieldRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t
 func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 	n := startNetwork(t, 14, 7, 2, shortenLists)
 	var request *message.OrderRequest
-	hidden := n.hideYield(func(m message.Message) bool {
+	hidden := n.hideMergeRelease(func(m message.Message) bool {
 		orderRequest, isRequest := m.(*message.OrderRequest)
 		if isRequest {
 			request = orderRequest
@@ -151,12 +151,12 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 
 func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 	n := startNetwork(t, 14, 7, 2, shortenLists)
-	hidden := n.hideYield(func(message.Message) bool { return false })
+	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
 	n.RunFor(20 * time.Second)
 	// The members confirm the yield although they have promised, as colluders would.
 	upper, lowerKey := hidden.upper.Config(), hidden.config.Prefix.Sibling().FirstKey()
-	confirmations := n.signAsMembers(upper, ring.Claim{Kind: ring.ClaimYield, Subject: hidden.config.Hash()})
+	confirmations := n.signAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: hidden.config.Hash()})
 	n.sendToRange(lowerKey, hidden.describeDecision())
 	n.RunFor(time.Second)
 	n.sendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
@@ -169,9 +169,9 @@ func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 	n.serveFor(time.Second)
 }
 
-func TestOutdatedOrderThatArrivesDuringTheYieldDoesNotFreezeTheUpperHalf(t *testing.T) {
+func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(t *testing.T) {
 	n := startNetwork(t, 14, 7, 2, shortenLists)
-	hidden := n.hideYield(func(message.Message) bool { return false })
+	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	// The previous epoch requested this recovery during its handoff, and the request was delayed.
 	previous, upper, successor := hidden.previous.Config(), hidden.upper.Config(), *hidden.config
 	successor.Origin, successor.Generation, successor.Predecessors = ring.OriginRecovery, upper.Generation+1, []ring.Hash{previous.Hash(), upper.Hash()}

@@ -107,7 +107,7 @@ func (p *session) listKnownEntries(prefix keyspace.Prefix) (known []message.Fing
 }
 
 func (p *session) handleSummary(prefix keyspace.Prefix, summary *message.Summary) error {
-	if p.result.Grade = min(p.result.Grade, summary.Grade); summary.Grade == GradeRefused {
+	if p.result.SourceState = min(p.result.SourceState, summary.SourceState); summary.SourceState == SourceRefused {
 		return ErrRefused
 	}
 	if err := p.checkSummaryBudget(); err != nil {

@@ -43,7 +43,7 @@ type peer struct {
 	contact        ring.Contact
 	endpoint       *transport.Endpoint
 	disk           *store.MemoryDisk
-	grade          uint8
+	sourceState    uint8
 	rejectsRecords bool
 	requestCount   int
 	// suppliedCount is the number of records in the replies of this peer.
@@ -66,7 +66,7 @@ func newCluster(t testing.TB) *cluster {
 func (c *cluster) addPeer(records ...*record.Record) *peer {
 	index := len(c.peers)
 	host, key := c.AddHost(fmt.Sprint(index), virtual.MakeAddress(index)), identity.NewKey(identity.Seed{byte(index)})
-	p := &peer{cluster: c, contact: ring.Contact{ID: key.ID(), Address: host.Address()}, disk: store.NewMemoryDisk(host), grade: 2}
+	p := &peer{cluster: c, contact: ring.Contact{ID: key.ID(), Address: host.Address()}, disk: store.NewMemoryDisk(host), sourceState: 2}
 	p.endpoint = transport.New(host, key, testNetworkID, transport.Options{UploadLimit: 1 << 20})
 	host.SetReceiver(p.endpoint.Receive)
 	s, err := store.Open(p.disk)
@@ -79,8 +79,8 @@ func (c *cluster) addPeer(records ...*record.Record) *peer {
 	return p
 }
 
-func (p *peer) GradeSource(*rpc.Request, Scope, keyspace.Prefix) uint8 { return p.grade }
-func (p *peer) AcceptRecord(*record.Record) bool                       { return !p.rejectsRecords }
+func (p *peer) GetSourceState(*rpc.Request, Scope, keyspace.Prefix) uint8 { return p.sourceState }
+func (p *peer) AcceptRecord(*record.Record) bool                          { return !p.rejectsRecords }
 
 func (p *peer) interceptReply(request rpc.Request) *rpc.Request {
 	p.requestCount++

@@ -46,9 +46,9 @@ func TestInvalidSummaryFailsTheSession(t *testing.T) {
 		expected error
 	}{
 		"refusal":            {message.Summary{}, ErrRefused},
-		"key outside prefix": {message.Summary{Grade: 1, Entries: outside}, ErrInvalidReply},
-		"repeated key":       {message.Summary{Grade: 1, Entries: make([]message.EntrySummary, 2)}, ErrInvalidReply},
-		"wrong child count":  {message.Summary{Grade: 1, Children: make([]message.ChildSummary, 3)}, ErrInvalidReply},
+		"key outside prefix": {message.Summary{SourceState: 1, Entries: outside}, ErrInvalidReply},
+		"repeated key":       {message.Summary{SourceState: 1, Entries: make([]message.EntrySummary, 2)}, ErrInvalidReply},
+		"wrong child count":  {message.Summary{SourceState: 1, Children: make([]message.ChildSummary, 3)}, ErrInvalidReply},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
@@ -89,8 +89,8 @@ func FuzzMessage(f *testing.F) {
 	records := signRecords(f, 70, 1, 10)
 	f.Add(message.Encode(&message.SummaryRequest{Known: make([]message.Fingerprint, 2)}))
 	f.Add(message.Encode(&message.RecordBatchRequest{Keys: []keyspace.Key{records[0].Key()}}))
-	f.Add(message.Encode(&message.Summary{Grade: 1, Children: slices.Repeat([]message.ChildSummary{{RecordCount: 1}}, store.Fanout)}))
-	f.Add(message.Encode(&message.Summary{Grade: 1, Entries: []message.EntrySummary{{Version: records[0].Version()}}}))
+	f.Add(message.Encode(&message.Summary{SourceState: 1, Children: slices.Repeat([]message.ChildSummary{{RecordCount: 1}}, store.Fanout)}))
+	f.Add(message.Encode(&message.Summary{SourceState: 1, Entries: []message.EntrySummary{{Version: records[0].Version()}}}))
 	f.Add(message.Encode(&message.RecordBatch{Records: records[:2]}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := message.Decode(data)

@@ -52,7 +52,7 @@ func (p *peer) mergeFrom(sources []*peer) time.Duration {
 
 func pushDigests(sources []*peer, member *peer) {
 	for _, source := range sources {
-		source.endpoint.Send(member.contact, &message.FrozenDigest{Scope: takeoverScope, Grade: source.grade, Digest: source.store.Digest(wholeRing)})
+		source.endpoint.Send(member.contact, &message.FrozenDigest{Scope: takeoverScope, SourceState: source.sourceState, Digest: source.store.Digest(wholeRing)})
 	}
 }
 
@@ -166,7 +166,7 @@ func TestRestartedSourcesDoNotRefuteARecord(t *testing.T) {
 	saved := signRecords(t, 1, 1, 10)
 	sources[0].putRecords(saved...)
 	for _, source := range sources[1:] {
-		source.grade = GradeRestarted
+		source.sourceState = SourceRestarted
 	}
 	pushDigests(sources, member)
 	require.GreaterOrEqual(t, member.mergeFrom(sources), testGrace)

@@ -57,8 +57,8 @@ type Session struct {
 
 // Result is the outcome of a session.
 type Result struct {
-	// Grade is the lowest grade that the source gave itself in any reply, or zero after an error.
-	Grade uint8
+	// SourceState is the lowest source state that the source gave itself in any reply, or zero after an error.
+	SourceState uint8
 	// Err is nil if the store now holds, for the prefix, at least all that the source held when
 	// it first answered, except skipped records. That data is durable after the next Sync.
 	Err error
@@ -68,8 +68,8 @@ type Result struct {
 
 // Host makes the decisions that depend on group membership.
 type Host interface {
-	// GradeSource rates the local store as a source of scope for prefix. Zero refuses.
-	GradeSource(from *rpc.Request, scope Scope, prefix keyspace.Prefix) uint8
+	// GetSourceState rates the local store as a source of scope for prefix. Zero refuses.
+	GetSourceState(from *rpc.Request, scope Scope, prefix keyspace.Prefix) uint8
 	// AcceptRecord is called after signature verification. False fails the session.
 	AcceptRecord(r *record.Record) bool
 }

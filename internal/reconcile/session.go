@@ -67,7 +67,7 @@ func (s *Service) Pull(options Session, onDone func(Result)) env.Cancel {
 // addSession returns a session that has not sent a request.
 func (s *Service) addSession(options Session, onDone func(Result)) *session {
 	options.MaxRecordCount = cmp.Or(options.MaxRecordCount, defaultMaxRecordCount)
-	p := &session{Service: s, Session: options, onDone: onDone, result: Result{Grade: math.MaxUint8}}
+	p := &session{Service: s, Session: options, onDone: onDone, result: Result{SourceState: math.MaxUint8}}
 	binary.BigEndian.PutUint64(p.salt[:], s.env.Random().Uint64())
 	s.sessions = append(s.sessions, p)
 	if options.ProgressTimeout > 0 {
@@ -180,7 +180,7 @@ func (p *session) finish(err error) {
 	}
 	p.stop()
 	if p.result.Err = err; err != nil {
-		p.result.Grade = 0
+		p.result.SourceState = 0
 	}
 	p.onDone(p.result)
 }

@@ -20,7 +20,7 @@ func TestTrafficFollowsTheDifference(t *testing.T) {
 		previousBytes := c.countSentBytes()
 		source.requestCount = 0
 		o := learner.pullFrom(source)
-		require.Equal(t, Result{Grade: 2, FetchedCount: expectedCount}, o.Result)
+		require.Equal(t, Result{SourceState: 2, FetchedCount: expectedCount}, o.Result)
 		t.Logf("%s: %d requests, %d bytes, %s", name, source.requestCount, c.countSentBytes()-previousBytes, o.duration)
 		return c.countSentBytes() - previousBytes
 	}
@@ -67,10 +67,10 @@ func TestSourceChangesDuringTheSession(t *testing.T) {
 	source, learner := c.addPeer(records...), c.addPeer()
 	o := learner.startPull(source, wholeRing)
 	require.True(t, c.RunUntil(time.Minute, func() bool { return source.suppliedCount > 0 }))
-	source.grade = 1
+	source.sourceState = 1
 	source.putRecords(signRecords(t, 600, 2, 3000)...)
 	require.NoError(t, c.waitFor(o).Err)
-	require.Equal(t, uint8(1), o.Grade)
+	require.Equal(t, uint8(1), o.SourceState)
 	requireHolds(t, learner, records...)
 }
 

@@ -15,10 +15,10 @@ const maxBatchSize = 16 << 10
 func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryRequest) {
 	var summary message.Summary
 	if !errors.Is(s.store.Err(), store.ErrCorrupt) {
-		summary.Grade = s.host.GradeSource(request, m.Scope, m.Prefix)
+		summary.SourceState = s.host.GetSourceState(request, m.Scope, m.Prefix)
 	}
 	switch {
-	case summary.Grade == GradeRefused || s.fingerprintPrefix(m.Salt, m.Prefix) == m.Digest:
+	case summary.SourceState == SourceRefused || s.fingerprintPrefix(m.Salt, m.Prefix) == m.Digest:
 	case isListed(m.Prefix, s.countRecords(m.Prefix), m.Digest == computeFingerprint(m.Salt, new(store.Digest)[:])):
 		summary.Entries = s.summarizeEntries(m)
 	default:
@@ -49,7 +49,7 @@ func (s *Service) summarizeChildren(m *message.SummaryRequest) (children []messa
 	return children
 }
 
-// handleBatchRequest needs no grade: records are public and certify themselves.
+// handleBatchRequest needs no source state: records are public and certify themselves.
 func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatchRequest) {
 	var batch message.RecordBatch
 	var batchSize uint32

@@ -15,8 +15,8 @@ import (
 const (
 	// MaxPredecessors limits the configurations that one configuration takes over from.
 	MaxPredecessors = 8
-	// MaxAnchors limits the members of a group that receive heartbeats and forward.
-	MaxAnchors = 20
+	// MaxMonitors limits the members of a group that receive heartbeats and forward.
+	MaxMonitors = 20
 	// minFrontends is the number of untranslated addresses that can serve the clients of a group.
 	minFrontends = 8
 
@@ -67,9 +67,9 @@ const (
 	OriginGenesis Origin = iota
 	OriginChange
 	OriginSplit
-	// OriginYield is the last decision of an upper half that its sibling absorbs. It never
+	// OriginMergeRelease is the last decision of an upper half that its sibling absorbs. It never
 	// serves and is never a route.
-	OriginYield
+	OriginMergeRelease
 	OriginMerge
 	OriginRecovery
 	OriginReopening
@@ -127,8 +127,8 @@ type Config struct {
 	ReplacementCount uint16
 	// RotationCursor is the next slot whose term ends.
 	RotationCursor uint8
-	// Absorbing commits a lower half to absorb its sibling before it splits or yields.
-	Absorbing bool
+	// MergePrepared commits a lower half to absorb its sibling before it splits or yields.
+	MergePrepared bool
 	// SplitEpochs are the epochs of the splits that lead to Prefix, without those before
 	// genesis. Two halves merge only if they come from the same split.
 	SplitEpochs []uint64
@@ -196,29 +196,29 @@ func (c *Config) Frontends() Slots {
 	return public
 }
 
-// Anchors returns the first MaxAnchors reachable members, frontends first. Every member sends them
+// Monitors returns the first MaxMonitors reachable members, frontends first. Every member sends them
 // heartbeats, so they detect failures first and can forward to members behind NAT.
-func (c *Config) Anchors() (anchors Slots) {
+func (c *Config) Monitors() (monitors Slots) {
 	for _, class := range [...]Slots{c.Frontends(), c.Reachable()} {
 		for slot := range class.All() {
-			if anchors.Count() < MaxAnchors {
-				anchors = anchors.With(slot)
+			if monitors.Count() < MaxMonitors {
+				monitors = monitors.With(slot)
 			}
 		}
 	}
-	return anchors
+	return monitors
 }
 
-// Contact returns the contact of a slot. The relays of a member behind NAT are the anchors
+// Contact returns the contact of a slot. The relays of a member behind NAT are the monitors
 // that follow its slot.
 func (c *Config) Contact(slot int) Contact {
 	contact := Contact{ID: c.Members[slot].ID, Address: c.Members[slot].Address}
 	if contact.IsReachable() {
 		return contact
 	}
-	anchors := slices.Collect(c.Anchors().All())
-	for index := range min(len(anchors), MaxRelays) {
-		contact.Relays = append(contact.Relays, c.Contact(anchors[(slot+index)%len(anchors)]))
+	monitors := slices.Collect(c.Monitors().All())
+	for index := range min(len(monitors), MaxRelays) {
+		contact.Relays = append(contact.Relays, c.Contact(monitors[(slot+index)%len(monitors)]))
 	}
 	return contact
 }
@@ -258,7 +258,7 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	wire.Uint(codec, &c.ReserveCursor)
 	wire.Uint(codec, &c.ReplacementCount)
 	wire.Uint(codec, &c.RotationCursor)
-	codec.Flags(&c.Absorbing)
+	codec.Flags(&c.MergePrepared)
 	wire.SliceFunc(codec, &c.SplitEpochs, MaxDepth, wire.Uint[uint64])
 	wire.Optional(codec, &c.Order)
 	c.codeMembers(codec, base)

@@ -25,11 +25,11 @@ func buildMixedConfig(translatedCount, publicCount int) *Config {
 func TestTranslatedMembersAreFrontendsOnlyIfPublicOnesAreFew(t *testing.T) {
 	config := buildMixedConfig(30, minFrontends)
 	require.Equal(t, Slots(1<<minFrontends-1)<<30, config.Frontends())
-	require.Equal(t, config.Frontends()|(1<<(MaxAnchors-minFrontends)-1), config.Anchors())
+	require.Equal(t, config.Frontends()|(1<<(MaxMonitors-minFrontends)-1), config.Monitors())
 
 	config = buildMixedConfig(30, minFrontends-1)
 	require.Equal(t, config.Reachable(), config.Frontends())
-	require.Equal(t, Slots(1<<MaxAnchors-1), config.Anchors())
+	require.Equal(t, Slots(1<<MaxMonitors-1), config.Monitors())
 }
 
 func TestTranslatedFlagIsOneOptionalByte(t *testing.T) {

@@ -48,7 +48,7 @@ type Timing struct {
 	Probation time.Duration
 	// ResizeDelay is how long the load must stay out of range before a split or merge.
 	ResizeDelay time.Duration
-	// Heartbeat is the longest silence of a member towards an anchor. It is below the shortest
+	// Heartbeat is the longest silence of a member towards a monitor. It is below the shortest
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
 }

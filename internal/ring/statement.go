@@ -36,9 +36,9 @@ const (
 	ClaimStall
 	// ClaimPromise gives up this configuration for the recovery Subject of generation Round.
 	ClaimPromise
-	// ClaimYield announces that the member is frozen for the yield Subject, and that it has signed
+	// ClaimMergeRelease announces that the member is frozen for the yield Subject, and that it has signed
 	// no ClaimStall in this configuration.
-	ClaimYield
+	ClaimMergeRelease
 	// ClaimKindCount is the number of kinds.
 	ClaimKindCount
 )

@@ -14,7 +14,7 @@ var (
 	// linkRate limits the datagrams of one peer, other than responses.
 	linkRate = ratelimit.Rate{Interval: time.Second / 2000, Burst: 2000}
 	// sourceRate limits the key derivations and stateless answers for one IPv4 address or one
-	// IPv6 /56. Many peers can share an address behind carrier-grade NAT.
+	// IPv6 /56. Many peers can share an address behind carrier-source state NAT.
 	sourceRate = ratelimit.Rate{Interval: time.Second / minUnknownSendersPerSecond, Burst: 1000}
 	// forwardRate limits the datagrams relayed for one sender.
 	forwardRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 400}

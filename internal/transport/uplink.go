@@ -60,7 +60,7 @@ type uplink struct {
 	refilledAt          time.Duration
 
 	// overload is set by shedRead.
-	overload   ratelimit.Alarm
+	overload   ratelimit.RateDetector
 	queued     fairQueue
 	congestion congestion
 	stopTimer  env.Cancel

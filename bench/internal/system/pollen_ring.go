@@ -8,11 +8,11 @@ import (
 
 	"pollen.example/pollen/bench/internal/memnet"
 	"pollen.example/pollen/bench/internal/workload"
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/supervise"
 )
 
 const (
@@ -53,8 +53,8 @@ func startSupervisor(ctx context.Context, socket *memnet.Socket, network *ring.N
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
-	supervise.AllowGenesis(supervisorStore)
-	supervisor, err := supervise.New(supervise.Options{Env: loop, Network: network, Key: key, Store: supervisorStore})
+	coordinator.AllowGenesis(supervisorStore)
+	supervisor, err := coordinator.New(coordinator.Options{Env: loop, Network: network, Key: key, Store: supervisorStore})
 	if err != nil {
 		return err
 	}

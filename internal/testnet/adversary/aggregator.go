@@ -45,9 +45,9 @@ func rollBackHotKey(c *Colluder, request *rpc.Request, reply message.Message) bo
 	switch honest := reply.(type) {
 	case *message.Attestation:
 		return replayReply(c, request, reply)
-	case *message.SignedBallot:
+	case *message.SignedVoteReply:
 		asked, vote := request.Message.(*message.SignRequest), message.Vote{Status: message.VoteVersion, Ref: honest.Ref}
-		request.Reply(&message.SignedBallot{Vote: vote, Signature: c.key.Sign(vote.EncodeForSigning(c.network.ID, asked.Read.Key, asked.Root))})
+		request.Reply(&message.SignedVoteReply{Vote: vote, Signature: c.key.Sign(vote.EncodeForSigning(c.network.ID, asked.Read.Key, asked.Root))})
 		return true
 	}
 	return false

@@ -52,7 +52,7 @@ func suppressOwnVote(c *Colluder, _ ring.Contact, m message.Message) bool {
 
 func withholdStatements(c *Colluder, _ ring.Contact, m message.Message) bool {
 	s, _ := c.matchStatement(m, ring.ClaimReport, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit,
-		ring.ClaimReady, ring.ClaimRetire, ring.ClaimPromise, ring.ClaimYield)
+		ring.ClaimReady, ring.ClaimRetire, ring.ClaimPromise, ring.ClaimMergeRelease)
 	return s != nil
 }
 

@@ -58,7 +58,7 @@ func injectRecords(c *Colluder, request *rpc.Request) bool {
 	case *message.SummaryRequest:
 		keys := slices.DeleteFunc(slices.Clone(c.loadRecordPool().keys), func(key keyspace.Key) bool { return !m.Prefix.Contains(key) })
 		keys = keys[c.env.Random().IntN(1+max(0, len(keys)-message.MaxKeyCount)):]
-		summary := &message.Summary{Grade: reconcile.GradeRunning}
+		summary := &message.Summary{SourceState: reconcile.SourceRunning}
 		for _, key := range keys[:min(len(keys), message.MaxKeyCount)] {
 			summary.Entries = append(summary.Entries, message.EntrySummary{Key: key, Version: c.signInjectedRecord(key).Version()})
 		}

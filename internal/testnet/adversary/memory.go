@@ -69,7 +69,7 @@ func (c *Colluder) remember(m message.Message) {
 			c.rememberRecord(c.loadOwnRecord(r.Key()))
 			c.rememberRecord(r)
 		}
-	case *message.RecordBallot:
+	case *message.RecordVoteReply:
 		c.rememberRecord(m.Record)
 	case *message.Update:
 		if len(m.Statements) > 0 {
@@ -81,7 +81,7 @@ func (c *Colluder) remember(m message.Message) {
 func (c *Colluder) rememberReply(reply message.Message) {
 	kind := message.GetType(reply).Kind
 	c.oldReplies[kind] = addSample(c, c.oldReplies[kind], reply, maxOldReplies)
-	if _, r := message.UnpackBallot(reply); r != nil {
+	if _, r := message.UnpackVoteReply(reply); r != nil {
 		c.rememberRecord(r)
 	}
 }
@@ -98,7 +98,7 @@ func (c *Colluder) rememberRecord(r *record.Record) {
 
 // loadOwnRecord returns the record that the honest node would serve for key, or nil.
 func (c *Colluder) loadOwnRecord(key keyspace.Key) *record.Record {
-	_, stored := message.UnpackBallot(c.askOwnNode(&message.Read{Key: key, NeedsValue: true}))
+	_, stored := message.UnpackVoteReply(c.askOwnNode(&message.Read{Key: key, NeedsValue: true}))
 	return stored
 }
 

@@ -6,8 +6,8 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // Plan is the state that all colluders of a run share. The zero Plan means honest behaviour.
@@ -23,7 +23,7 @@ type Plan struct {
 }
 
 // NewPlan returns the plan of a scenario run.
-func NewPlan(setup *world.Setup) Plan {
+func NewPlan(setup *driver.Setup) Plan {
 	attack := setup.Scenario.Attack
 	return Plan{
 		Strategies: attack.Strategies, DelayMilliseconds: attack.DelayMilliseconds,

@@ -52,11 +52,11 @@ func forgeRoute(c *Colluder, request *rpc.Request, _ message.Message) bool {
 // doubts its route and asks the colluder for another.
 func redirectClient(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	query, isQuery := request.Message.(message.Query)
-	ballot, _ := message.UnpackBallot(reply)
-	if !isQuery || ballot == nil || ballot.Status == message.VoteAbstain {
+	voteReply, _ := message.UnpackVoteReply(reply)
+	if !isQuery || voteReply == nil || voteReply.Status == message.VoteAbstain {
 		return false
 	}
-	vote := ballot.Vote
+	vote := voteReply.Vote
 	vote.Ref.Epoch = pickRandom(c, []uint64{vote.Ref.Epoch - 1, vote.Ref.Epoch + 1, math.MaxUint32})
 	return c.castVote(request, query, vote, nil)
 }

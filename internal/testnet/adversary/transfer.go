@@ -14,7 +14,7 @@ import (
 func omitRecords(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	_, isSummary := request.Message.(*message.SummaryRequest)
 	if isSummary {
-		request.Reply(&message.Summary{Grade: reconcile.GradeRunning})
+		request.Reply(&message.Summary{SourceState: reconcile.SourceRunning})
 	}
 	return isSummary
 }
@@ -27,11 +27,11 @@ func mirrorDigest(c *Colluder, request *rpc.Request) bool {
 		return false
 	}
 	s := c.findMembership(digest.Scope.Source)
-	if s == nil || s.config.FindSlot(request.From) < 0 || digest.Grade > reconcile.GradeRunning {
+	if s == nil || s.config.FindSlot(request.From) < 0 || digest.SourceState > reconcile.SourceRunning {
 		return false
 	}
-	// The grade marks the copy, so that two colluders do not mirror each other for ever.
-	mirrored := &message.FrozenDigest{Scope: digest.Scope, Grade: reconcile.GradeRunning + 1, Digest: digest.Digest}
+	// The source state marks the copy, so that two colluders do not mirror each other for ever.
+	mirrored := &message.FrozenDigest{Scope: digest.Scope, SourceState: reconcile.SourceRunning + 1, Digest: digest.Digest}
 	c.transport.Send(s.config.Contact(s.config.FindSlot(request.From)), mirrored)
 	c.dispatch(request)
 	return true

@@ -10,13 +10,13 @@ import (
 
 // castVote answers the query in request with a correctly authenticated vote.
 func (c *Colluder) castVote(request *rpc.Request, query message.Query, vote message.Vote, attachment *record.Record) bool {
-	ballot := message.Ballot{Vote: vote}
+	voteReply := message.VoteReply{Vote: vote}
 	if header := query.Header(); header.IsForwarded() {
 		voteKey, _ := c.transport.DeriveVoteKey(header.Client)
 		mac := vote.ComputeMAC(voteKey, c.key.ID(), header.Nonce, query.Digest())
-		ballot.MAC = &mac
+		voteReply.MAC = &mac
 	}
-	request.Reply(message.PackBallot(ballot, attachment))
+	request.Reply(message.PackVoteReply(voteReply, attachment))
 	return true
 }
 
@@ -32,33 +32,33 @@ func (c *Colluder) voteForRecord(request *rpc.Request, read *message.Read, r *re
 	return c.castVote(request, read, vote, r)
 }
 
-// matchRead returns the read in request and the honest ballot, or two nils for other messages.
-func matchRead(request *rpc.Request, reply message.Message) (*message.Read, *message.Ballot) {
+// matchRead returns the read in request and the honest vote reply, or two nils for other messages.
+func matchRead(request *rpc.Request, reply message.Message) (*message.Read, *message.VoteReply) {
 	read, isRead := request.Message.(*message.Read)
-	if ballot, _ := message.UnpackBallot(reply); isRead && ballot != nil {
-		return read, ballot
+	if voteReply, _ := message.UnpackVoteReply(reply); isRead && voteReply != nil {
+		return read, voteReply
 	}
 	return nil, nil
 }
 
 func voteAbsent(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	read, ballot := matchRead(request, reply)
-	return read != nil && ballot.Version.Sequence > 0 && c.voteForRecord(request, read, nil)
+	read, voteReply := matchRead(request, reply)
+	return read != nil && voteReply.Version.Sequence > 0 && c.voteForRecord(request, read, nil)
 }
 
 func voteOldVersion(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	read, ballot := matchRead(request, reply)
+	read, voteReply := matchRead(request, reply)
 	if read == nil {
 		return false
 	}
 	old, found := c.oldRecords.Get(read.Key)
-	return found && old.Version().Compare(ballot.Version) < 0 && c.voteForRecord(request, read, old)
+	return found && old.Version().Compare(voteReply.Version) < 0 && c.voteForRecord(request, read, old)
 }
 
 // voteAfterRetirement gives a client with an outdated route a vote in that configuration.
 func voteAfterRetirement(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	read, ballot := matchRead(request, reply)
-	if read == nil || ballot.Status != message.VoteAbstain && ballot.Ref == read.Ref {
+	read, voteReply := matchRead(request, reply)
+	if read == nil || voteReply.Status != message.VoteAbstain && voteReply.Ref == read.Ref {
 		return false
 	}
 	old, _ := c.oldRecords.Get(read.Key)
@@ -87,13 +87,13 @@ func substituteRecord(c *Colluder, request *rpc.Request, reply message.Message) 
 
 // claimExpiry votes that a live record has expired, and supplies it without its value.
 func claimExpiry(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	read, ballot := matchRead(request, reply)
-	if read == nil || ballot.Version.Sequence == 0 {
+	read, voteReply := matchRead(request, reply)
+	if read == nil || voteReply.Version.Sequence == 0 {
 		return false
 	}
-	vote := ballot.Vote
+	vote := voteReply.Vote
 	vote.Expired = true
-	_, stored := message.UnpackBallot(reply)
+	_, stored := message.UnpackVoteReply(reply)
 	if stored != nil {
 		stored = stored.Prune()
 	}
@@ -109,8 +109,8 @@ func (c *Colluder) forgeRecord(template *record.Record) *record.Record {
 
 // forgeVote answers a read with a version that does not exist, and a write with a false refusal.
 func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	ballot, _ := message.UnpackBallot(reply)
-	if ballot == nil {
+	voteReply, _ := message.UnpackVoteReply(reply)
+	if voteReply == nil {
 		return false
 	}
 	switch query := request.Message.(type) {
@@ -118,7 +118,7 @@ func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
 		if stored := c.loadOwnRecord(query.Key); stored != nil && c.env.Random().IntN(2) == 0 {
 			return c.voteForRecord(request, query, c.forgeRecord(stored))
 		}
-		version := record.Version{Sequence: ballot.Version.Sequence + 1}
+		version := record.Version{Sequence: voteReply.Version.Sequence + 1}
 		return c.castVote(request, query, message.Vote{Status: message.VoteVersion, Ref: query.Ref, Version: version}, nil)
 	case *message.Write:
 		refusals := []message.VoteStatus{message.VoteSuperseded, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid}
@@ -133,7 +133,7 @@ func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
 
 // forgeBatch, as a forwarder, changes the members' votes to "absent" or "saved" and keeps their MACs.
 func forgeBatch(_ *Colluder, request *rpc.Request, reply message.Message) bool {
-	batch, isBatch := reply.(*message.BallotBatch)
+	batch, isBatch := reply.(*message.VoteBatch)
 	query, isQuery := request.Message.(message.Query)
 	if !isBatch || !isQuery || len(batch.Sets) == 0 {
 		return false
@@ -142,7 +142,7 @@ func forgeBatch(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 	if _, isWrite := query.(*message.Write); isWrite {
 		vote.Status = message.VoteSaved
 	}
-	forged := &message.BallotBatch{Sets: slices.Clone(batch.Sets)}
+	forged := &message.VoteBatch{Sets: slices.Clone(batch.Sets)}
 	for index := range forged.Sets {
 		forged.Sets[index].Vote = vote
 	}
@@ -152,16 +152,16 @@ func forgeBatch(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 
 // omitNewestVotes, as a forwarder, passes on only the votes below the colluder's own version.
 func omitNewestVotes(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	batch, isBatch := reply.(*message.BallotBatch)
+	batch, isBatch := reply.(*message.VoteBatch)
 	read, isRead := request.Message.(*message.Read)
 	if !isBatch || !isRead {
 		return false
 	}
-	own, _ := message.UnpackBallot(c.askOwnNode(&message.Read{Key: read.Key}))
+	own, _ := message.UnpackVoteReply(c.askOwnNode(&message.Read{Key: read.Key}))
 	sets := slices.DeleteFunc(slices.Clone(batch.Sets), func(set message.VoteSet) bool { return set.Version.Compare(own.Version) >= 0 })
 	// An empty batch is a refusal, which would let the client try another forwarder sooner.
 	if len(sets) > 0 {
-		request.Reply(&message.BallotBatch{Sets: sets})
+		request.Reply(&message.VoteBatch{Sets: sets})
 	}
 	return true
 }

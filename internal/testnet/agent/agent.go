@@ -12,7 +12,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -22,88 +22,88 @@ const maxRoutes = 1024
 // Agent wraps one node.
 type Agent struct {
 	node      *node.Node
-	setup     *world.Setup
+	setup     *driver.Setup
 	ownerKeys map[int]*identity.Key
 }
 
 // New returns the agent of n.
-func New(n *node.Node, setup *world.Setup) *Agent {
+func New(n *node.Node, setup *driver.Setup) *Agent {
 	return &Agent{node: n, setup: setup, ownerKeys: map[int]*identity.Key{}}
 }
 
 // Handle starts request and passes its replies to emit. An attempt is emitted before its records
 // are sent, so emit must have handed it over when it returns.
-func (a *Agent) Handle(request world.Request, emit func(world.Reply)) {
-	reply := func(reply world.Reply) {
+func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
+	reply := func(reply driver.Reply) {
 		reply.ID = request.ID
 		emit(reply)
 	}
 	switch request.Action {
-	case world.ActionGet:
+	case driver.ActionGet:
 		a.node.Client.Get(request.Key, lookup.GetOptions{Timeout: request.Timeout}, func(result lookup.GetResult) {
 			reply(DescribeLookup(result))
 		})
-	case world.ActionPut:
+	case driver.ActionPut:
 		a.putRecord(request, reply)
-	case world.ActionPreload:
+	case driver.ActionPreload:
 		a.preloadRecords(request, reply)
-	case world.ActionRegister:
+	case driver.ActionRegister:
 		a.registerAgain(request.Timeout)
-	case world.ActionStatus:
-		reply(world.Reply{Status: a.getStatus()})
-	case world.ActionRoutes:
+	case driver.ActionStatus:
+		reply(driver.Reply{Status: a.getStatus()})
+	case driver.ActionRoutes:
 		routes := routeList(a.node.Router.Routes())
 		routes = routes[:min(len(routes), maxRoutes)]
-		reply(world.Reply{Routes: wire.Encode(&routes)})
+		reply(driver.Reply{Routes: wire.Encode(&routes)})
 	}
 }
 
 // DescribeLookup returns the reply for result, without an ID.
-func DescribeLookup(result lookup.GetResult) world.Reply {
+func DescribeLookup(result lookup.GetResult) driver.Reply {
 	if result.Err == nil && result.Record == nil {
-		return world.Reply{Outcome: world.OutcomeNotFound}
+		return driver.Reply{Outcome: driver.OutcomeNotFound}
 	}
 	return describeResult(result.Err, result.Record)
 }
 
-func describeResult(err error, records ...*record.Record) world.Reply {
+func describeResult(err error, records ...*record.Record) driver.Reply {
 	if err != nil {
-		return world.Reply{Outcome: world.OutcomeUnavailable, Error: err.Error()}
+		return driver.Reply{Outcome: driver.OutcomeUnavailable, Error: err.Error()}
 	}
-	return world.Reply{Versions: listVersions(records...)}
+	return driver.Reply{Versions: listVersions(records...)}
 }
 
 // listVersions hashes the values themselves, and does not trust the value hashes of the records.
-func listVersions(records ...*record.Record) (versions []world.Version) {
+func listVersions(records ...*record.Record) (versions []driver.Version) {
 	for _, r := range records {
 		rehashed := *r
 		rehashed.ValueHash = sha256.Sum256(r.Value)
-		versions = append(versions, world.Version{Sequence: r.Sequence, Hash: rehashed.Hash()})
+		versions = append(versions, driver.Version{Sequence: r.Sequence, Hash: rehashed.Hash()})
 	}
 	return versions
 }
 
 // buildRecord returns the owner's key and an unsigned record, whose value depends only on the
 // draft and salt.
-func (a *Agent) buildRecord(draft world.Draft, salt uint64) (*identity.Key, record.Record) {
+func (a *Agent) buildRecord(draft driver.Draft, salt uint64) (*identity.Key, record.Record) {
 	if a.ownerKeys[draft.Owner] == nil {
-		a.ownerKeys[draft.Owner] = world.DeriveOwnerKey(a.setup.Scenario.Seed, draft.Owner)
+		a.ownerKeys[draft.Owner] = driver.DeriveOwnerKey(a.setup.Scenario.Seed, draft.Owner)
 	}
 	value := make([]byte, draft.ValueSize)
 	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, draft, salt))).Read(value) // It never fails.
 	return a.ownerKeys[draft.Owner], record.Record{Name: draft.Name, Sequence: draft.Sequence, Value: value}
 }
 
-func (a *Agent) putRecord(request world.Request, reply func(world.Reply)) {
+func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
 	owner, draft := a.buildRecord(request.Drafts[0], request.ID)
 	options := lookup.WriteOptions{Timeout: request.Timeout, OnAttempt: func(r *record.Record) {
-		reply(world.Reply{Outcome: world.OutcomeAttempt, Versions: listVersions(r)})
+		reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(r)})
 	}}
 	a.node.Client.Put(owner, draft, options, func(saved *record.Record, err error) { reply(describeResult(err, saved)) })
 }
 
 // preloadRecords uses no salt, so that a retried batch sends the same records.
-func (a *Agent) preloadRecords(request world.Request, reply func(world.Reply)) {
+func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply)) {
 	var records []*record.Record
 	for _, draft := range request.Drafts {
 		owner, unsigned := a.buildRecord(draft, 0)
@@ -114,25 +114,25 @@ func (a *Agent) preloadRecords(request world.Request, reply func(world.Reply)) {
 		}
 		records = append(records, signed)
 	}
-	reply(world.Reply{Outcome: world.OutcomeAttempt, Versions: listVersions(records...)})
+	reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(records...)})
 	a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, func(err error) { reply(describeResult(err, records...)) })
 }
 
-func (a *Agent) getStatus() *world.Status {
+func (a *Agent) getStatus() *driver.Status {
 	nodeStatus := a.node.Status()
-	status := &world.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]world.Traffic{}}
+	status := &driver.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]driver.Traffic{}}
 	for _, m := range nodeStatus.Memberships {
-		status.Memberships = append(status.Memberships, world.Membership{
+		status.Memberships = append(status.Memberships, driver.Membership{
 			Ref: m.Config.Ref, GroupSize: m.Config.Size(), Ready: m.Ready, Active: m.Active, Retired: m.Retired,
 		})
 	}
 	for name, traffic := range a.node.Transport.Stats().Sent {
-		status.Messages[name] = world.Traffic(traffic)
+		status.Messages[name] = driver.Traffic(traffic)
 	}
 	return status
 }
 
-// routeList is the format of world.Reply.Routes.
+// routeList is the format of driver.Reply.Routes.
 type routeList []*ring.Proof
 
 // Code implements wire.Value.

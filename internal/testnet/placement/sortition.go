@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// peersPerSharedNAT is the number of honest peers on one carrier-grade NAT address.
+	// peersPerSharedNAT is the number of honest peers on one carrier-source state NAT address.
 	peersPerSharedNAT = 4
 	// neverLeaves is the departure tick of a colluder, who keeps each slot until its term ends.
 	neverLeaves = math.MaxInt32

@@ -18,9 +18,9 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 const (
@@ -39,10 +39,10 @@ type Options struct {
 	LogLevel  slog.Level
 }
 
-// Backend implements world.Backend.
+// Backend implements driver.Backend.
 type Backend struct {
 	options  Options
-	listener world.Listener
+	listener driver.Listener
 	clock    networkClock
 	// template holds the fields of a launch that are the same for all children.
 	template launch
@@ -56,7 +56,7 @@ type Backend struct {
 
 	// These fields belong to the thread of the driver.
 	isFinished   bool
-	machines     map[world.ProcessID]*machine
+	machines     map[driver.ProcessID]*machine
 	isPreloading bool
 	isAttacking  bool
 }
@@ -67,15 +67,15 @@ func New(options Options) *Backend {
 		options:  options,
 		events:   make(chan func(), maxPendingEvents),
 		finished: make(chan struct{}),
-		machines: map[world.ProcessID]*machine{},
+		machines: map[driver.ProcessID]*machine{},
 	}
 }
 
-// Name implements world.Backend.
+// Name implements driver.Backend.
 func (b *Backend) Name() string { return "processes" }
 
-// Run implements world.Backend.
-func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Listener) (err error) {
+// Run implements driver.Backend.
+func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.Listener) (err error) {
 	if err := checkPlatform(); err != nil {
 		return err
 	}
@@ -148,13 +148,13 @@ func (b *Backend) deliver(event func()) {
 	}
 }
 
-// Finish implements world.Backend.
+// Finish implements driver.Backend.
 func (b *Backend) Finish() { b.isFinished = true }
 
-// Now implements world.Backend.
+// Now implements driver.Backend.
 func (b *Backend) Now() time.Duration { return b.clock.now() }
 
-// After implements world.Backend.
+// After implements driver.Backend.
 func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
 	isCancelled := false
 	timer := time.AfterFunc(delay, func() {
@@ -171,7 +171,7 @@ func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
 }
 
 // post queues action for the machine of id, and reports its error as a failure of that process.
-func (b *Backend) post(id world.ProcessID, action func(*machine) error) {
+func (b *Backend) post(id driver.ProcessID, action func(*machine) error) {
 	m := b.machines[id]
 	if m == nil {
 		m = newMachine(b, id)
@@ -186,19 +186,19 @@ func (b *Backend) post(id world.ProcessID, action func(*machine) error) {
 	})
 }
 
-func (b *Backend) postInfallible(id world.ProcessID, action func(*machine)) {
+func (b *Backend) postInfallible(id driver.ProcessID, action func(*machine)) {
 	b.post(id, func(m *machine) error {
 		action(m)
 		return nil
 	})
 }
 
-func (b *Backend) send(id world.ProcessID, c command) {
+func (b *Backend) send(id driver.ProcessID, c command) {
 	b.postInfallible(id, func(m *machine) { m.send(c) })
 }
 
-// Start implements world.Backend.
-func (b *Backend) Start(spec world.ProcessSpec) {
+// Start implements driver.Backend.
+func (b *Backend) Start(spec driver.ProcessSpec) {
 	b.post(spec.ID, func(m *machine) error { return m.start(spec) })
 	if b.isPreloading {
 		b.send(spec.ID, command{Kind: commandSetPreloading, IsPreloading: true})
@@ -208,58 +208,58 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 	}
 }
 
-// Kill implements world.Backend.
-func (b *Backend) Kill(id world.ProcessID) { b.postInfallible(id, (*machine).kill) }
+// Kill implements driver.Backend.
+func (b *Backend) Kill(id driver.ProcessID) { b.postInfallible(id, (*machine).kill) }
 
-// Stop implements world.Backend.
-func (b *Backend) Stop(id world.ProcessID) { b.postInfallible(id, (*machine).stop) }
+// Stop implements driver.Backend.
+func (b *Backend) Stop(id driver.ProcessID) { b.postInfallible(id, (*machine).stop) }
 
-// Pause implements world.Backend.
-func (b *Backend) Pause(id world.ProcessID, clockStops bool) {
+// Pause implements driver.Backend.
+func (b *Backend) Pause(id driver.ProcessID, clockStops bool) {
 	b.postInfallible(id, func(m *machine) { m.pause(clockStops) })
 }
 
-// Resume implements world.Backend.
-func (b *Backend) Resume(id world.ProcessID) { b.postInfallible(id, (*machine).resume) }
+// Resume implements driver.Backend.
+func (b *Backend) Resume(id driver.ProcessID) { b.postInfallible(id, (*machine).resume) }
 
-// SetConditions implements world.Backend.
-func (b *Backend) SetConditions(id world.ProcessID, conditions link.Conditions) {
+// SetConditions implements driver.Backend.
+func (b *Backend) SetConditions(id driver.ProcessID, conditions link.Conditions) {
 	b.send(id, command{Kind: commandSetConditions, Conditions: conditions})
 }
 
-// SetClockOffset implements world.Backend.
-func (b *Backend) SetClockOffset(id world.ProcessID, offset time.Duration) {
+// SetClockOffset implements driver.Backend.
+func (b *Backend) SetClockOffset(id driver.ProcessID, offset time.Duration) {
 	b.send(id, command{Kind: commandSetClockOffset, ClockOffset: offset})
 }
 
-// Send implements world.Backend.
-func (b *Backend) Send(id world.ProcessID, request world.Request) {
+// Send implements driver.Backend.
+func (b *Backend) Send(id driver.ProcessID, request driver.Request) {
 	b.send(id, command{Kind: commandRequest, Request: request, SentAt: b.Now()})
 }
 
-// SaveDisk implements world.Backend.
-func (b *Backend) SaveDisk(id world.ProcessID, image int) {
+// SaveDisk implements driver.Backend.
+func (b *Backend) SaveDisk(id driver.ProcessID, image int) {
 	b.post(id, func(m *machine) error { return m.saveDisk(image) })
 }
 
-// RestoreDisk implements world.Backend.
-func (b *Backend) RestoreDisk(id world.ProcessID, image int) {
+// RestoreDisk implements driver.Backend.
+func (b *Backend) RestoreDisk(id driver.ProcessID, image int) {
 	b.post(id, func(m *machine) error { return m.restoreDisk(image) })
 }
 
-// DamageDisk implements world.Backend.
-func (b *Backend) DamageDisk(id world.ProcessID, fault world.DiskFault) {
+// DamageDisk implements driver.Backend.
+func (b *Backend) DamageDisk(id driver.ProcessID, fault driver.DiskFault) {
 	b.post(id, func(m *machine) error { return m.damageDisk(fault) })
 }
 
-// SetPreloading implements world.Backend.
+// SetPreloading implements driver.Backend.
 func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
 	b.isPreloading = isPreloading
 	b.broadcast(command{Kind: commandSetPreloading, IsPreloading: isPreloading})
 	return true
 }
 
-// StartAttack implements world.Backend.
+// StartAttack implements driver.Backend.
 func (b *Backend) StartAttack() {
 	b.isAttacking = true
 	b.broadcast(command{Kind: commandStartAttack})

@@ -16,14 +16,14 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 const (
 	childArgument = "run-as-child"
-	peerID        = world.ProcessID(1)
+	peerID        = driver.ProcessID(1)
 )
 
 func TestMain(m *testing.M) {
@@ -38,22 +38,22 @@ func TestMain(m *testing.M) {
 type fixture struct {
 	*testing.T
 	backend  *Backend
-	replies  chan world.Reply
+	replies  chan driver.Reply
 	failures chan error
 }
 
-func (f *fixture) OnStart()                                     {}
-func (f *fixture) OnReply(_ world.ProcessID, reply world.Reply) { f.replies <- reply }
-func (f *fixture) OnFailure(_ world.ProcessID, err error)       { f.failures <- err }
+func (f *fixture) OnStart()                                       {}
+func (f *fixture) OnReply(_ driver.ProcessID, reply driver.Reply) { f.replies <- reply }
+func (f *fixture) OnFailure(_ driver.ProcessID, err error)        { f.failures <- err }
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	directory := t.TempDir()
 	f := &fixture{
-		T: t, replies: make(chan world.Reply, 16), failures: make(chan error, 16),
+		T: t, replies: make(chan driver.Reply, 16), failures: make(chan error, 16),
 		backend: New(Options{Command: []string{os.Args[0], childArgument}, Directory: directory}),
 	}
-	setup := &world.Setup{Scenario: &scenario.Scenario{}, Network: &ring.Network{
+	setup := &driver.Setup{Scenario: &scenario.Scenario{}, Network: &ring.Network{
 		Supervisor: ring.Contact{ID: identity.NewKey(identity.Seed{}).ID(), Address: link.Site{}.Address(0)},
 		GroupSize:  4, GenesisPeers: 4, Timing: netfile.LocalTiming(),
 	}}
@@ -72,14 +72,14 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) drive(action func(*Backend)) { f.backend.deliver(func() { action(f.backend) }) }
 
 func startPeer(b *Backend) {
-	b.Start(world.ProcessSpec{ID: peerID, Profile: link.Profile{Site: link.Site{Host: 1}}})
+	b.Start(driver.ProcessSpec{ID: peerID, Profile: link.Profile{Site: link.Site{Host: 1}}})
 }
 
 func requestStatus(b *Backend) {
-	b.Send(peerID, world.Request{Action: world.ActionStatus, MeasureResources: true})
+	b.Send(peerID, driver.Request{Action: driver.ActionStatus, MeasureResources: true})
 }
 
-func (f *fixture) receiveStatus() *world.Status {
+func (f *fixture) receiveStatus() *driver.Status {
 	select {
 	case reply := <-f.replies:
 		return reply.Status
@@ -115,12 +115,12 @@ func TestDiskFaultsAndImages(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, original, 0o600))
 	require.NoError(t, m.saveDisk(7))
 
-	require.NoError(t, m.damageDisk(world.DiskCorrupt))
+	require.NoError(t, m.damageDisk(driver.DiskCorrupt))
 	corrupted, err := os.ReadFile(path)
 	require.NoError(t, err)
 	assert.Equal(t, corruptByteCount, bytes.Count(corrupted, []byte{0xff}))
 
-	require.NoError(t, m.damageDisk(world.DiskErased))
+	require.NoError(t, m.damageDisk(driver.DiskErased))
 	assert.NoFileExists(t, path)
 	require.NoError(t, m.restoreDisk(7))
 	restored, err := os.ReadFile(path)
@@ -145,10 +145,10 @@ func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
 	f := newFixture(t)
 	f.drive(func(b *Backend) {
-		b.Start(world.ProcessSpec{Kind: world.KindSupervisor, AllowGenesis: true})
-		b.Stop(world.SupervisorID)
-		b.DamageDisk(world.SupervisorID, world.DiskErased)
-		b.Start(world.ProcessSpec{Kind: world.KindSupervisor})
+		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor, AllowGenesis: true})
+		b.Stop(driver.SupervisorID)
+		b.DamageDisk(driver.SupervisorID, driver.DiskErased)
+		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor})
 		startPeer(b)
 	})
 	for isRegistered := false; !isRegistered; time.Sleep(50 * time.Millisecond) {
@@ -166,7 +166,7 @@ func TestStartFailureNamesItsCause(t *testing.T) {
 	})
 	f.receiveStatus()
 	f.drive(func(b *Backend) {
-		b.Start(world.ProcessSpec{ID: peerID + 1, Profile: link.Profile{Site: link.Site{Host: 1}}})
+		b.Start(driver.ProcessSpec{ID: peerID + 1, Profile: link.Profile{Site: link.Site{Host: 1}}})
 	})
 	assert.ErrorContains(t, <-f.failures, "address already in use")
 }

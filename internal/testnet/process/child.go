@@ -24,8 +24,8 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/agent"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // contextDelay lets the timeout of a read precede that of its context. The report then has the
@@ -95,7 +95,7 @@ func (c *child) start() (err error) {
 		return err
 	}
 	c.streams.Dial = c.socket.dialStream
-	if c.Spec.Kind != world.KindClient && model.IsListening(model.Address()) {
+	if c.Spec.Kind != driver.KindClient && model.IsListening(model.Address()) {
 		if c.streams.Listener, err = c.socket.listenStreams(); err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (c *child) start() (err error) {
 			return err
 		}
 	}
-	if c.Spec.Kind == world.KindSupervisor {
+	if c.Spec.Kind == driver.KindSupervisor {
 		return c.startSupervisor()
 	}
 	return c.startDaemon()
@@ -143,7 +143,7 @@ func (c *child) startDaemon() (err error) {
 		Socket: c.socket, Streams: c.streams, Clock: c.clock, UploadLimit: c.Spec.UploadLimit, Logger: c.logger,
 		IsLocalAddress: c.Spec.Profile.NAT.IsLocalAddress,
 	}
-	if c.Spec.Kind == world.KindClient {
+	if c.Spec.Kind == driver.KindClient {
 		options.ClientOnly, options.DataDirectory = true, ""
 	}
 	if c.Spec.Profile.Role == link.Colluder {
@@ -194,19 +194,19 @@ func (c *child) serveCommands(commands *gob.Decoder) error {
 	}
 }
 
-func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
+func (c *child) handleRequest(request driver.Request, sentAt time.Duration) {
 	var memoryBytes uint64
 	var cpuTime time.Duration
 	if request.MeasureResources {
 		memoryBytes, cpuTime = measureResources()
 	}
 	if c.daemon == nil { // The supervisor answers only status requests.
-		status := &world.Status{MemoryBytes: memoryBytes, CPUTime: cpuTime}
+		status := &driver.Status{MemoryBytes: memoryBytes, CPUTime: cpuTime}
 		c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
-		c.report(report{Reply: &world.Reply{ID: request.ID, Status: status}})
+		c.report(report{Reply: &driver.Reply{ID: request.ID, Status: status}})
 		return
 	}
-	if request.Action == world.ActionGet {
+	if request.Action == driver.ActionGet {
 		go c.lookUpKey(request, sentAt)
 		return
 	}
@@ -214,7 +214,7 @@ func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 		if request.Timeout > 0 {
 			request.Timeout = c.computeTimeout(request, sentAt)
 		}
-		c.agent.Handle(request, func(reply world.Reply) {
+		c.agent.Handle(request, func(reply driver.Reply) {
 			if status := reply.Status; status != nil {
 				status.MemoryBytes, status.CPUTime = memoryBytes, cpuTime
 				c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
@@ -228,12 +228,12 @@ func (c *child) handleRequest(request world.Request, sentAt time.Duration) {
 }
 
 // computeTimeout returns what is left of request.Timeout. The start of this process counts towards it.
-func (c *child) computeTimeout(request world.Request, sentAt time.Duration) time.Duration {
+func (c *child) computeTimeout(request driver.Request, sentAt time.Duration) time.Duration {
 	return max(time.Millisecond, request.Timeout-(c.clock.network.now()-sentAt))
 }
 
 // lookUpKey reads as pollen.Client does, with a deadline that does not depend on the event loop.
-func (c *child) lookUpKey(request world.Request, sentAt time.Duration) {
+func (c *child) lookUpKey(request driver.Request, sentAt time.Duration) {
 	timeout := c.computeTimeout(request, sentAt)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+contextDelay)
 	defer cancel()
@@ -267,7 +267,7 @@ func (c *child) setPreloading(isPreloading bool) {
 	c.socket.setPreloading(isPreloading)
 	limit := c.Spec.UploadLimit
 	if isPreloading {
-		limit = max(limit, world.PreloadUploadLimit)
+		limit = max(limit, driver.PreloadUploadLimit)
 	}
 	if c.daemon != nil {
 		c.daemon.Do(func(n *node.Node) { n.Transport.SetUploadLimit(limit) })

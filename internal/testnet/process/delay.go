@@ -18,15 +18,15 @@ const (
 
 // delayQueue holds datagrams until their arrival time. One goroutine may push while another pops.
 type delayQueue struct {
-	clock networkClock
-	alarm eventloop.Alarm
+	clock     networkClock
+	wakeTimer eventloop.WakeTimer
 
 	mutex     sync.Mutex
 	datagrams []envelope // sorted by arrival time
 }
 
 func newDelayQueue(clock networkClock) *delayQueue {
-	return &delayQueue{clock: clock, alarm: eventloop.NewAlarm()}
+	return &delayQueue{clock: clock, wakeTimer: eventloop.NewWakeTimer()}
 }
 
 func (q *delayQueue) push(datagram envelope) {
@@ -43,7 +43,7 @@ func (q *delayQueue) push(datagram envelope) {
 		q.datagrams = slices.Insert(q.datagrams, index, datagram)
 	}
 	if index == 0 {
-		q.alarm.Set(q.computeDelay())
+		q.wakeTimer.Set(q.computeDelay())
 	}
 }
 
@@ -58,7 +58,7 @@ func (q *delayQueue) pop() (datagram envelope, isOpen bool) {
 		if datagram, isDue := q.popIfDue(); isDue {
 			return datagram, true
 		}
-		if !q.alarm.Wait() {
+		if !q.wakeTimer.Wait() {
 			return envelope{}, false
 		}
 	}
@@ -71,7 +71,7 @@ func (q *delayQueue) popIfDue() (datagram envelope, isDue bool) {
 		return envelope{}, false
 	}
 	if delay := q.computeDelay(); delay > 0 {
-		q.alarm.Set(delay)
+		q.wakeTimer.Set(delay)
 		return envelope{}, false
 	}
 	datagram = q.datagrams[0]
@@ -79,4 +79,4 @@ func (q *delayQueue) popIfDue() (datagram envelope, isDue bool) {
 	return datagram, true
 }
 
-func (q *delayQueue) close() { q.alarm.Close() }
+func (q *delayQueue) close() { q.wakeTimer.Close() }

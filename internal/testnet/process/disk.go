@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 
 	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/testnet/driver"
 )
 
-// corruptByteCount is the number of bytes that world.DiskCorrupt inverts.
+// corruptByteCount is the number of bytes that driver.DiskCorrupt inverts.
 const corruptByteCount = 16
 
 func (m *machine) getImageDirectory(image int) string {
@@ -39,13 +39,13 @@ func replaceDirectory(destination, source string) error {
 	return os.CopyFS(destination, os.DirFS(source))
 }
 
-func (m *machine) damageDisk(fault world.DiskFault) error {
+func (m *machine) damageDisk(fault driver.DiskFault) error {
 	switch fault {
-	case world.DiskErased:
+	case driver.DiskErased:
 		return os.RemoveAll(m.dataDirectory)
-	case world.DiskCorrupt:
+	case driver.DiskCorrupt:
 		return corruptLargestFile(filepath.Join(m.dataDirectory, "store"))
-	case world.DiskFull:
+	case driver.DiskFull:
 		m.isDiskFull = true
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"sync/atomic"
 
-	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/testnet/driver"
 )
 
 // childHandle is the runner's side of a child.
@@ -23,9 +23,9 @@ type childHandle struct {
 	isExitExpected atomic.Bool
 }
 
-func startChild(arguments []string, kind world.ProcessKind, logFile *os.File, onReply func(world.Reply), onFailure func(error)) (*childHandle, error) {
+func startChild(arguments []string, kind driver.ProcessKind, logFile *os.File, onReply func(driver.Reply), onFailure func(error)) (*childHandle, error) {
 	cmd := exec.Command(arguments[0], arguments[1:]...) //nolint:gosec,noctx // The runner starts itself, and kills every child.
-	if kind != world.KindSupervisor {
+	if kind != driver.KindSupervisor {
 		// With one processor the runtime starts fewer threads and does not spin to look for work.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
@@ -55,7 +55,7 @@ func startChild(arguments []string, kind world.ProcessKind, logFile *os.File, on
 }
 
 // readReports returns, at the end of output, the reason for the exit of the child.
-func (c *childHandle) readReports(output io.Reader, onReply func(world.Reply)) (failure string) {
+func (c *childHandle) readReports(output io.Reader, onReply func(driver.Reply)) (failure string) {
 	failure = "unexpected exit, see " + LogFileName
 	for decoder := gob.NewDecoder(output); ; {
 		var r report

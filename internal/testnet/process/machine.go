@@ -6,16 +6,16 @@ import (
 	"strconv"
 	"time"
 
-	"pollen.example/pollen/internal/testnet/world"
+	"pollen.example/pollen/internal/testnet/driver"
 )
 
 // confirmationTimeout is how long a child may take to confirm a pause or to exit after leaving.
 const confirmationTimeout = 5 * time.Second
 
-// machine is one world.ProcessID: a disk and the child that currently runs on it.
+// machine is one driver.ProcessID: a disk and the child that currently runs on it.
 type machine struct {
 	backend       *Backend
-	id            world.ProcessID
+	id            driver.ProcessID
 	dataDirectory string
 	actions       serialQueue
 
@@ -25,11 +25,11 @@ type machine struct {
 	isDiskFull bool
 }
 
-func newMachine(backend *Backend, id world.ProcessID) *machine {
+func newMachine(backend *Backend, id driver.ProcessID) *machine {
 	return &machine{backend: backend, id: id, dataDirectory: filepath.Join(backend.diskDirectory, strconv.Itoa(int(id)))}
 }
 
-func (m *machine) reportReply(reply world.Reply) {
+func (m *machine) reportReply(reply driver.Reply) {
 	m.backend.deliver(func() { m.backend.listener.OnReply(m.id, reply) })
 }
 
@@ -39,7 +39,7 @@ func (m *machine) reportFailure(err error) {
 	}
 }
 
-func (m *machine) start(spec world.ProcessSpec) (err error) {
+func (m *machine) start(spec driver.ProcessSpec) (err error) {
 	m.kill() // It releases a child that failed.
 	m.child, err = startChild(m.backend.options.Command, spec.Kind, m.backend.logFile, m.reportReply, m.reportFailure)
 	if err != nil {

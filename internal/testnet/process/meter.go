@@ -5,7 +5,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 )
 
-// MeasureMachine implements world.MachineMeter. Time that a hypervisor took counts as busy. A value
+// MeasureMachine implements driver.MachineMeter. Time that a hypervisor took counts as busy. A value
 // that the kernel does not supply is zero.
 func (*Backend) MeasureMachine() (cpuShare float64, memoryBytes uint64) {
 	if percents, err := cpu.Percent(0, false); err == nil && len(percents) > 0 {

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // The runner and a child exchange gob streams: a launch and then commands on the child's standard
@@ -13,8 +13,8 @@ import (
 
 // launch is everything that a child needs to start.
 type launch struct {
-	Setup *world.Setup
-	Spec  world.ProcessSpec
+	Setup *driver.Setup
+	Spec  driver.ProcessSpec
 	// Origin is time zero of the network clock.
 	Origin time.Time
 	// BasePort is the port of the real sockets of this network.
@@ -41,7 +41,7 @@ const (
 // command holds the field that its Kind uses.
 type command struct {
 	Kind    commandKind
-	Request world.Request
+	Request driver.Request
 	// SentAt is the network time at which the timeout of Request began.
 	SentAt       time.Duration
 	Conditions   link.Conditions
@@ -52,7 +52,7 @@ type command struct {
 
 // report has exactly one field set.
 type report struct {
-	Reply    *world.Reply
+	Reply    *driver.Reply
 	IsPaused bool
 	// Failure is the reason for which the child is about to exit.
 	Failure string

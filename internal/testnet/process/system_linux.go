@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// childTimerSlack lets the kernel extend the sleeps of a child, but not its eventloop.Alarm.
+// childTimerSlack lets the kernel extend the sleeps of a child, but not its eventloop.WakeTimer.
 const childTimerSlack = time.Millisecond
 
 func checkPlatform() error { return nil }

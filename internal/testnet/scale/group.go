@@ -16,11 +16,11 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/footprint"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/world"
 	"pollen.example/pollen/internal/transport"
 )
 
@@ -130,7 +130,7 @@ func (s *study) startLiveGroup() *liveGroup {
 
 // addCandidate adds a peer with a public address, which starts at its first datagram.
 func (g *liveGroup) addCandidate() ring.Contact {
-	profile := world.DrawHomeProfile(&g.study.scenario.Network, g.study.random)
+	profile := driver.DrawHomeProfile(&g.study.scenario.Network, g.study.random)
 	profile.NAT = link.NAT{}
 	p := g.study.addPeer(profile)
 	p.isLive, g.peersByID[p.ID] = true, p

@@ -11,15 +11,15 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/testnet/world"
 	"pollen.example/pollen/internal/transport"
-	"pollen.example/pollen/internal/voter"
 )
 
 const (
@@ -72,7 +72,7 @@ func (s *study) addPeer(profile link.Profile) *peer {
 }
 
 func (s *study) addHomePeer() *peer {
-	return s.addPeer(world.DrawHomeProfile(&s.scenario.Network, s.random))
+	return s.addPeer(driver.DrawHomeProfile(&s.scenario.Network, s.random))
 }
 
 // addMember returns a peer that joins g at joinedAt. Colluders do not leave.
@@ -140,7 +140,7 @@ func (p *peer) ensureRunning() {
 	messenger, mux := p.start(lookup.RouterOptions{})
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
-	voter.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
+	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
 	p.stopWhenIdle()
 }
 
@@ -183,13 +183,13 @@ func (p *peer) loadRoutes(target keyspace.Prefix) {
 	p.node.Router.Add(p.group.getProof(0))
 }
 
-func (p *peer) findMembership() (voter.Membership, bool) {
+func (p *peer) findMembership() (replica.Membership, bool) {
 	p.group.advance()
-	return voter.Membership{Config: p.group.getProof(0).Config()}, slices.Contains(p.group.members, p)
+	return replica.Membership{Config: p.group.getProof(0).Config()}, slices.Contains(p.group.members, p)
 }
 
-// SelectMembership implements voter.Authority. It also stores the record of key on first use.
-func (p *peer) SelectMembership(key keyspace.Key, _ ring.Ref) (voter.Membership, bool) {
+// SelectMembership implements replica.Authority. It also stores the record of key on first use.
+func (p *peer) SelectMembership(key keyspace.Key, _ ring.Ref) (replica.Membership, bool) {
 	if _, isStored := p.store.Lookup(key); !isStored && p.study.records[key] != nil {
 		_, _ = p.store.Put(p.study.records[key]) // A memory disk without a capacity does not fail.
 	}
@@ -197,7 +197,7 @@ func (p *peer) SelectMembership(key keyspace.Key, _ ring.Ref) (voter.Membership,
 	return membership, isMember && p.group.prefix.Contains(key)
 }
 
-// FindConfig implements voter.Authority.
+// FindConfig implements replica.Authority.
 func (p *peer) FindConfig(ref ring.Ref) *ring.Config {
 	if membership, isMember := p.findMembership(); isMember && membership.Config.Ref == ref {
 		return membership.Config

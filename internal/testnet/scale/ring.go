@@ -108,7 +108,7 @@ func (g *history) sendHeartbeats() {
 	s.charge(nil, func() {
 		for _, p := range g.members {
 			p.ensureRunning()
-			for slot := range config.Anchors().All() {
+			for slot := range config.Monitors().All() {
 				if g.members[slot] != p {
 					p.node.Transport.Send(config.Contact(slot), &message.Heartbeat{})
 				}

@@ -18,11 +18,11 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 const (
@@ -133,17 +133,17 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 }
 
 func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *study {
-	setup := &world.Setup{Scenario: loaded}
+	setup := &driver.Setup{Scenario: loaded}
 	s := &study{
 		Options: options, ctx: ctx, scenario: loaded, topology: setup.NewTopology(), clock: virtual.New(loaded.Seed),
-		supervisorKey: world.DeriveOwnerKey(loaded.Seed, 0), ownerKey: world.DeriveOwnerKey(loaded.Seed, 1), attackPlan: adversary.NewPlan(setup),
+		supervisorKey: driver.DeriveOwnerKey(loaded.Seed, 0), ownerKey: driver.DeriveOwnerKey(loaded.Seed, 1), attackPlan: adversary.NewPlan(setup),
 		groups: map[keyspace.Prefix]*history{}, records: map[keyspace.Key]*record.Record{}, stoppedMessages: map[string]float64{},
 	}
 	// Forging a route needs a complete node. A client treats such a route like a misrouted one.
 	if index := slices.Index(s.attackPlan.Strategies, "forge"); index >= 0 {
 		s.attackPlan.Strategies = slices.Replace(slices.Clone(s.attackPlan.Strategies), index, index+1, "forged_vote", "forged_batch")
 	}
-	s.source = rand.NewChaCha8(world.DeriveOwnerKey(loaded.Seed, 2).Seed())
+	s.source = rand.NewChaCha8(driver.DeriveOwnerKey(loaded.Seed, 2).Seed())
 	s.random = rand.New(s.source)
 	s.network = &ring.Network{
 		GroupSize: loaded.Pollen.GroupSize, GenesisDepth: uint8(bits.Len(uint(options.Groups)) - 1), Timing: ring.DefaultTiming(),
@@ -151,7 +151,7 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{Host: link.MaxHosts - 1}.Address(0)},
 	}
 	for range bootstrapCount {
-		profile := world.DrawHomeProfile(&loaded.Network, s.random)
+		profile := driver.DrawHomeProfile(&loaded.Network, s.random)
 		profile.NAT = link.NAT{}
 		p := s.addPeer(profile)
 		p.group = s.getGroup(keyspace.Key(p.ID))

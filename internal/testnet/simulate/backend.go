@@ -9,15 +9,15 @@ import (
 	"log/slog"
 	"time"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/invariant"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 const (
@@ -41,19 +41,19 @@ type Options struct {
 	SeedFingers bool
 }
 
-// Backend implements world.Backend.
+// Backend implements driver.Backend.
 type Backend struct {
 	options  Options
-	setup    *world.Setup
-	listener world.Listener
+	setup    *driver.Setup
+	listener driver.Listener
 	driver   *lane
 	// supervisor is the one that started last.
-	supervisor *supervise.Supervisor
+	supervisor *coordinator.Supervisor
 	lanes      []*lane
 	topology   *link.Topology
 	monitor    *invariant.Monitor
 
-	// machines is indexed by world.ProcessID.
+	// machines is indexed by driver.ProcessID.
 	machines []*machine
 	bySite   map[link.Site]*process
 	images   map[diskImage]store.Snapshot
@@ -64,7 +64,7 @@ type Backend struct {
 	isPreloading, isFinished bool
 }
 
-var _ world.Backend = (*Backend)(nil)
+var _ driver.Backend = (*Backend)(nil)
 
 // New returns a Backend for one run.
 func New(options Options) *Backend {
@@ -76,11 +76,11 @@ func New(options Options) *Backend {
 	return b
 }
 
-// Name implements world.Backend.
+// Name implements driver.Backend.
 func (b *Backend) Name() string { return "simulation" }
 
-// Run implements world.Backend. A broken invariant does not end the run; see Findings.
-func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Listener) error {
+// Run implements driver.Backend. A broken invariant does not end the run; see Findings.
+func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.Listener) error {
 	identity.SetVerifyCacheSize(VerifyCacheSize)
 	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
 	b.createLanes()
@@ -99,25 +99,25 @@ func (b *Backend) Run(ctx context.Context, setup *world.Setup, listener world.Li
 // Findings returns what the invariant monitor found during Run.
 func (b *Backend) Findings() invariant.Findings { return b.monitor.Findings() }
 
-// Finish implements world.Backend.
+// Finish implements driver.Backend.
 func (b *Backend) Finish() { b.isFinished = true }
 
-// Now implements world.Backend.
+// Now implements driver.Backend.
 func (b *Backend) Now() time.Duration { return b.driver.Now() }
 
-// After implements world.Backend.
+// After implements driver.Backend.
 func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
 	return b.driver.After(delay, callback)
 }
 
-// SetPreloading implements world.Backend.
+// SetPreloading implements driver.Backend.
 func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
 	b.isPreloading = isPreloading
 	b.forEachProcess(b.applyPreloading)
 	return true
 }
 
-// StartAttack implements world.Backend.
+// StartAttack implements driver.Backend.
 func (b *Backend) StartAttack() {
 	b.attackPlan = adversary.NewPlan(b.setup)
 	b.forEachProcess(b.applyAttackPlan)

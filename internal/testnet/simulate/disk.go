@@ -2,12 +2,12 @@ package simulate
 
 import (
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 type diskImage struct {
-	id    world.ProcessID
+	id    driver.ProcessID
 	image int
 }
 
@@ -23,28 +23,28 @@ func (m *machine) prepareDisk(host *virtual.Host) {
 	}
 }
 
-// SaveDisk implements world.Backend.
-func (b *Backend) SaveDisk(id world.ProcessID, image int) {
+// SaveDisk implements driver.Backend.
+func (b *Backend) SaveDisk(id driver.ProcessID, image int) {
 	if disk := b.getMachine(id).disk; disk != nil {
 		b.images[diskImage{id, image}] = disk.Snapshot()
 	}
 }
 
-// RestoreDisk implements world.Backend.
-func (b *Backend) RestoreDisk(id world.ProcessID, image int) {
+// RestoreDisk implements driver.Backend.
+func (b *Backend) RestoreDisk(id driver.ProcessID, image int) {
 	if m := b.getMachine(id); m.disk != nil {
 		m.disk.Restore(b.images[diskImage{id, image}])
 		m.hasOldDisk = true
 	}
 }
 
-// DamageDisk implements world.Backend.
-func (b *Backend) DamageDisk(id world.ProcessID, fault world.DiskFault) {
+// DamageDisk implements driver.Backend.
+func (b *Backend) DamageDisk(id driver.ProcessID, fault driver.DiskFault) {
 	m := b.getMachine(id)
 	switch {
-	case fault == world.DiskFull:
+	case fault == driver.DiskFull:
 		m.isDiskFull = true
-	case fault == world.DiskErased:
+	case fault == driver.DiskErased:
 		m.disk, m.hasOldDisk = nil, false
 	case m.disk != nil:
 		m.disk.Corrupt()

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"time"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/supervise"
 	"pollen.example/pollen/internal/testnet/agent"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // machine is what outlives a process: its disk.
@@ -37,7 +37,7 @@ type process struct {
 	agent *agent.Agent
 }
 
-func (b *Backend) getMachine(id world.ProcessID) *machine {
+func (b *Backend) getMachine(id driver.ProcessID) *machine {
 	for int(id) >= len(b.machines) {
 		b.machines = append(b.machines, &machine{})
 	}
@@ -45,14 +45,14 @@ func (b *Backend) getMachine(id world.ProcessID) *machine {
 }
 
 // withProcess calls apply unless the process id is stopped.
-func (b *Backend) withProcess(id world.ProcessID, apply func(*process)) {
+func (b *Backend) withProcess(id driver.ProcessID, apply func(*process)) {
 	if p := b.getMachine(id).process; p != nil {
 		apply(p)
 	}
 }
 
-// Start implements world.Backend.
-func (b *Backend) Start(spec world.ProcessSpec) {
+// Start implements driver.Backend.
+func (b *Backend) Start(spec driver.ProcessSpec) {
 	m, site := b.getMachine(spec.ID), spec.Profile.Site
 	p := &process{
 		site: site, uploadLimit: spec.UploadLimit, lane: b.getLane(site),
@@ -63,11 +63,11 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 	p.host.SetClockOffset(spec.ClockOffset)
 	p.link.SetConditions(spec.Conditions)
 	m.process, b.bySite[site] = p, p
-	if spec.Kind != world.KindClient {
+	if spec.Kind != driver.KindClient {
 		m.prepareDisk(p.host)
 	}
 	start := b.startPeer
-	if spec.Kind == world.KindSupervisor {
+	if spec.Kind == driver.KindSupervisor {
 		start = b.startSupervisor
 	}
 	if err := start(m, spec); err != nil {
@@ -79,7 +79,7 @@ func (b *Backend) Start(spec world.ProcessSpec) {
 	b.applyAttackPlan(p)
 }
 
-func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
+func (b *Backend) startPeer(m *machine, spec driver.ProcessSpec) (err error) {
 	p := m.process
 	wrapTransport := func(transport rpc.Transport) rpc.Transport {
 		return &sharingTransport{Transport: transport, shared: b.shared, process: p}
@@ -102,15 +102,15 @@ func (b *Backend) startPeer(m *machine, spec world.ProcessSpec) (err error) {
 	return nil
 }
 
-func (b *Backend) startSupervisor(m *machine, spec world.ProcessSpec) error {
+func (b *Backend) startSupervisor(m *machine, spec driver.ProcessSpec) error {
 	opened, err := openStore(m.process.host, m.disk)
 	if err != nil {
 		return err
 	}
 	if spec.AllowGenesis {
-		supervise.AllowGenesis(opened)
+		coordinator.AllowGenesis(opened)
 	}
-	supervisor, err := supervise.New(supervise.Options{
+	supervisor, err := coordinator.New(coordinator.Options{
 		Env: m.process.host, Streams: m.process.streams, Network: b.setup.Network, Key: identity.NewKey(b.setup.SupervisorSeed), Store: opened,
 	})
 	if err == nil {
@@ -124,7 +124,7 @@ func (b *Backend) applyPreloading(p *process) {
 	p.link.SetBypass(b.isPreloading)
 	limit := p.uploadLimit
 	if b.isPreloading {
-		limit = max(limit, world.PreloadUploadLimit)
+		limit = max(limit, driver.PreloadUploadLimit)
 	}
 	if p.peer != nil {
 		p.peer.Node.Transport.SetUploadLimit(limit)
@@ -137,8 +137,8 @@ func (b *Backend) applyAttackPlan(p *process) {
 	}
 }
 
-// Kill implements world.Backend.
-func (b *Backend) Kill(id world.ProcessID) {
+// Kill implements driver.Backend.
+func (b *Backend) Kill(id driver.ProcessID) {
 	m := b.getMachine(id)
 	p := m.process
 	if p == nil {
@@ -153,8 +153,8 @@ func (b *Backend) Kill(id world.ProcessID) {
 	delete(b.bySite, p.site)
 }
 
-// Stop implements world.Backend. The process sends what its upload limit allows at once.
-func (b *Backend) Stop(id world.ProcessID) {
+// Stop implements driver.Backend. The process sends what its upload limit allows at once.
+func (b *Backend) Stop(id driver.ProcessID) {
 	b.withProcess(id, func(p *process) {
 		if p.peer != nil {
 			p.peer.Node.Leave()
@@ -163,8 +163,8 @@ func (b *Backend) Stop(id world.ProcessID) {
 	b.Kill(id)
 }
 
-// Pause implements world.Backend. Datagrams are lost meanwhile, as on a suspended machine.
-func (b *Backend) Pause(id world.ProcessID, clockStops bool) {
+// Pause implements driver.Backend. Datagrams are lost meanwhile, as on a suspended machine.
+func (b *Backend) Pause(id driver.ProcessID, clockStops bool) {
 	b.withProcess(id, func(p *process) {
 		delete(b.bySite, p.site)
 		if p.host.Pause(); clockStops {
@@ -173,20 +173,20 @@ func (b *Backend) Pause(id world.ProcessID, clockStops bool) {
 	})
 }
 
-// Resume implements world.Backend.
-func (b *Backend) Resume(id world.ProcessID) {
+// Resume implements driver.Backend.
+func (b *Backend) Resume(id driver.ProcessID) {
 	b.withProcess(id, func(p *process) {
 		b.bySite[p.site] = p
 		p.host.Resume()
 	})
 }
 
-// SetConditions implements world.Backend.
-func (b *Backend) SetConditions(id world.ProcessID, conditions link.Conditions) {
+// SetConditions implements driver.Backend.
+func (b *Backend) SetConditions(id driver.ProcessID, conditions link.Conditions) {
 	b.withProcess(id, func(p *process) { p.link.SetConditions(conditions) })
 }
 
-// SetClockOffset implements world.Backend.
-func (b *Backend) SetClockOffset(id world.ProcessID, offset time.Duration) {
+// SetClockOffset implements driver.Backend.
+func (b *Backend) SetClockOffset(id driver.ProcessID, offset time.Duration) {
 	b.withProcess(id, func(p *process) { p.host.SetClockOffset(offset) })
 }

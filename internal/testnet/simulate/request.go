@@ -3,18 +3,18 @@ package simulate
 import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/footprint"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // stateSampleCount is about the number of peers whose state is measured.
 const stateSampleCount = 250
 
-// Send implements world.Backend.
-func (b *Backend) Send(id world.ProcessID, request world.Request) {
+// Send implements driver.Backend.
+func (b *Backend) Send(id driver.ProcessID, request driver.Request) {
 	b.withProcess(id, func(p *process) {
 		observe := b.observeRequest(request)
-		deliver := func(reply world.Reply) {
+		deliver := func(reply driver.Reply) {
 			p.lane.post(b.driver, p.lane.Now(), func() {
 				observe(reply)
 				b.listener.OnReply(id, reply)
@@ -22,10 +22,10 @@ func (b *Backend) Send(id world.ProcessID, request world.Request) {
 		}
 		p.host.After(0, func() {
 			if p.agent == nil { // The supervisor answers only status requests.
-				deliver(world.Reply{ID: request.ID, Status: &world.Status{Link: p.link.Stats()}})
+				deliver(driver.Reply{ID: request.ID, Status: &driver.Status{Link: p.link.Stats()}})
 				return
 			}
-			p.agent.Handle(request, func(reply world.Reply) {
+			p.agent.Handle(request, func(reply driver.Reply) {
 				if reply.Status != nil {
 					isSampled := int(id)%max(1, b.setup.Scenario.PeerCount()/stateSampleCount) == 0
 					p.completeStatus(reply.Status, request.MeasureResources && isSampled)
@@ -36,7 +36,7 @@ func (b *Backend) Send(id world.ProcessID, request world.Request) {
 	})
 }
 
-func (p *process) completeStatus(status *world.Status, measureState bool) {
+func (p *process) completeStatus(status *driver.Status, measureState bool) {
 	status.Link = p.link.Stats()
 	if measureState {
 		status.State = footprint.Measure(p.peer.Node)
@@ -47,33 +47,33 @@ func (p *process) completeStatus(status *world.Status, measureState bool) {
 }
 
 // observeRequest returns the function that passes the replies to request to the monitor.
-func (b *Backend) observeRequest(request world.Request) func(world.Reply) {
+func (b *Backend) observeRequest(request driver.Request) func(driver.Reply) {
 	switch request.Action {
-	case world.ActionGet:
+	case driver.ActionGet:
 		checkResult := b.monitor.BeginRead(request.Key)
-		return func(reply world.Reply) {
+		return func(reply driver.Reply) {
 			switch reply.Outcome {
-			case world.OutcomeNotFound:
+			case driver.OutcomeNotFound:
 				checkResult(record.Version{})
-			case world.OutcomeOK:
+			case driver.OutcomeOK:
 				checkResult(convertVersion(reply.Versions[0]))
 			default:
 			}
 		}
-	case world.ActionPut, world.ActionPreload:
+	case driver.ActionPut, driver.ActionPreload:
 		return b.observeWrite(request.Drafts)
 	default:
-		return func(world.Reply) {}
+		return func(driver.Reply) {}
 	}
 }
 
-func (b *Backend) observeWrite(drafts []world.Draft) func(world.Reply) {
-	var attempted []world.Version
-	return func(reply world.Reply) {
+func (b *Backend) observeWrite(drafts []driver.Draft) func(driver.Reply) {
+	var attempted []driver.Version
+	return func(reply driver.Reply) {
 		if len(reply.Versions) > 0 {
 			attempted = reply.Versions
 		}
-		if reply.Outcome != world.OutcomeOK {
+		if reply.Outcome != driver.OutcomeOK {
 			return
 		}
 		for index, version := range attempted {
@@ -85,11 +85,11 @@ func (b *Backend) observeWrite(drafts []world.Draft) func(world.Reply) {
 
 func (b *Backend) getOwnerID(owner int) identity.ID {
 	if _, isKnown := b.ownerIDs[owner]; !isKnown {
-		b.ownerIDs[owner] = world.DeriveOwnerKey(b.setup.Scenario.Seed, owner).ID()
+		b.ownerIDs[owner] = driver.DeriveOwnerKey(b.setup.Scenario.Seed, owner).ID()
 	}
 	return b.ownerIDs[owner]
 }
 
-func convertVersion(version world.Version) record.Version {
+func convertVersion(version driver.Version) record.Version {
 	return record.Version{Sequence: version.Sequence, Hash: [16]byte(version.Hash[:16])}
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
-	"pollen.example/pollen/internal/testnet/world"
 )
 
 // runSmallScenario requires that the scenario passes with seed, and returns its history. The
@@ -22,7 +22,7 @@ func runSmallScenario(t *testing.T, seed uint64, options simulate.Options) strin
 	require.NoError(t, err)
 	require.NoError(t, loaded.Override(0, &seed))
 	backend, directory := simulate.New(options), t.TempDir()
-	report, err := world.Run(t.Context(), loaded, backend, world.Options{Directory: directory})
+	report, err := driver.Run(t.Context(), loaded, backend, driver.Options{Directory: directory})
 	require.NoError(t, err)
 
 	var summary strings.Builder

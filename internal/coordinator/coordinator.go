@@ -1,0 +1,138 @@
+// Package coordinator is the supervisor's state machine. It registers peers, creates the ring,
+// signs candidate lists, countersigns configurations and orders splits and merges. It holds no
+// records and takes no part in lookups or in a group's agreement. All methods and callbacks run
+// on the thread of its env.Env. docs/admission.md gives the rules.
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/tunnel"
+)
+
+const (
+	// DefaultUploadLimit is in bytes per second, several times what 300,000 peers need.
+	DefaultUploadLimit = 25_000_000
+	// maxTickInterval is the longest time between two reviews of the groups.
+	maxTickInterval = time.Second
+	// censusesPerLease sets how often the registry is swept and counted.
+	censusesPerLease = 20
+	// maxRoutes lets the router hold the whole ring.
+	maxRoutes = 1 << 20
+	// callTimeout is the deadline of a request to a member.
+	callTimeout = 5 * time.Second
+)
+
+// Options configure a Supervisor.
+type Options struct {
+	Env     env.Env
+	Network *ring.Network
+	// Streams accept the peers whose UDP is blocked. They may be nil.
+	Streams env.Streams
+	// Key is the key of Network.Supervisor.
+	Key *identity.Key
+	// Store may be current, restored from a backup, or empty.
+	Store *store.Store
+	// UploadLimit is in bytes per second. Zero selects DefaultUploadLimit.
+	UploadLimit int
+}
+
+// Supervisor is the admission authority of one network.
+type Supervisor struct {
+	// Transport is exposed for its statistics.
+	Transport *transport.Endpoint
+
+	env     env.Env
+	network *ring.Network
+	key     *identity.Key
+	store   *store.Store
+	router  *lookup.Router
+	tunnel  *tunnel.Tunnel
+
+	registry       *admission.Registry
+	gate           *admission.Gate
+	sampler        *sampler
+	registryCounts admission.RegistryCounts
+	refill         refill
+
+	groups     table
+	genesis    genesis
+	deliveries *taskQueue
+	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
+	lastListNumber uint64
+	buildCount     int
+	crawlCount     int
+	// invalidProofs holds when each address last sent a proof that failed verification.
+	invalidProofs *lru.Cache[netip.AddrPort, time.Duration]
+	counters      Counters
+}
+
+// New restores the ring from options.Store and starts a Supervisor.
+func New(options Options) (*Supervisor, error) {
+	e, network := options.Env, options.Network
+	if options.Key.ID() != network.Supervisor.ID {
+		return nil, fmt.Errorf("supervisor key is %s, but the network file names %s", options.Key.ID(), network.Supervisor.ID)
+	}
+	s := &Supervisor{
+		env: e, network: network, key: options.Key, store: options.Store,
+		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
+	}
+	s.tunnel = tunnel.New(tunnel.Options{Env: e, Network: network, Streams: options.Streams, Role: tunnel.RoleSupervisor})
+	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
+		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries,
+	})
+	s.tunnel.Attach(s.Transport)
+	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)
+	s.invalidProofs = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
+	mux := new(rpc.Mux)
+	s.Transport.SetHandler(mux.Dispatch)
+	s.router = lookup.NewRouter(e, s.Transport, mux, network, lookup.RouterOptions{MaxRoutes: maxRoutes, OnLearn: s.learn})
+	if err := s.restore(); err != nil {
+		return nil, err
+	}
+	nat.ServeDialBacks(e, s.Transport, mux)
+	rpc.Handle(mux, s.handlePuzzleRequest)
+	rpc.Handle(mux, s.handleRegistration)
+	rpc.Handle(mux, s.handleDeregistration)
+	rpc.Handle(mux, s.handleAnnouncement)
+	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
+	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
+	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)
+	e.After(0, s.crawlRing)
+	return s, nil
+}
+
+// Receive handles one datagram.
+func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
+	s.tunnel.Receive(from, datagram)
+}
+
+func (s *Supervisor) reviewGroups() {
+	s.reviewGenesis()
+	if !s.refill.isActive {
+		s.reviewResizes()
+		s.reviewLists()
+	}
+}
+
+func (s *Supervisor) reviewRegistry() {
+	s.registry.RemoveExpired(s.env.Now())
+	previous := s.registryCounts
+	s.registryCounts = s.registry.CountEntries(s.env.Now())
+	s.reviewRefill(previous)
+	s.postponeMerges(previous.Population)
+	s.store.Sync(func() {})
+}

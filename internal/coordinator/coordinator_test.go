@@ -1,0 +1,197 @@
+package coordinator_test
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/registration"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// startRing returns a cluster with one active group of 8 among peerCount peers.
+func startRing(t *testing.T, peerCount int) *cluster {
+	c := newCluster(t, peerCount, 0)
+	c.addPeers(peerCount)
+	c.waitForRing(10*time.Second, 1, 8)
+	return c
+}
+
+func (c *cluster) countListings(id identity.ID) (listCount int) {
+	for _, list := range c.lists {
+		if slices.ContainsFunc(list.Candidates, func(candidate ring.Contact) bool { return candidate.ID == id }) {
+			listCount++
+		}
+	}
+	return listCount
+}
+
+func TestGenesisWaitsForEnoughPeers(t *testing.T) {
+	c := newCluster(t, 30, 2)
+	c.addPeers(29)
+	c.RunFor(30 * time.Second)
+	require.Equal(t, coordinator.StateAwaitingGenesis, c.supervisor.Status().State)
+
+	c.addPeers(1)
+	c.waitForRing(5*time.Second, 4, 8)
+	c.RunFor(4 * time.Second)
+	require.Len(t, c.lists, 4)
+	for _, proof := range c.supervisor.Proofs() {
+		assert.Equal(t, ring.OriginGenesis, proof.Base.Origin, "the first list must not end a term")
+		assert.NoError(t, proof.Verify(c.network))
+		assert.NoError(t, c.lists[proof.Base.ListNumber].Verify(c.network))
+	}
+}
+
+func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.makeAddress = func(index int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(5000+index))
+	}
+	c.addPeers(1)
+	c.waitForRing(5*time.Second, 1, 1)
+	c.addPeers(9)
+	c.waitForRing(40*time.Second, 1, 8)
+	c.removePeers(5, 15*time.Second)
+	c.waitForRing(time.Minute, 1, 5)
+}
+
+func TestRingFollowsPopulation(t *testing.T) {
+	c := startRing(t, 12)
+	c.addPeers(48)
+	c.waitForRing(3*time.Minute, 8, 8)
+	c.removePeers(12, 3*time.Second)
+	c.RunFor(time.Minute)
+	require.Len(t, c.supervisor.Proofs(), 8, "a loss of 20% must not merge groups")
+	c.removePeers(32, 6*time.Second)
+	c.waitForRing(4*time.Minute, 2, 8)
+}
+
+func TestAnnouncementsNeverDrawAnotherList(t *testing.T) {
+	c := startRing(t, 13)
+	c.RunFor(3 * time.Second)
+	proof := c.supervisor.Proofs()[0]
+	member := c.findPeer(proof.Base.Members[0].ID)
+	for range 20 {
+		assignment := c.announce(member.Transport, &message.Announcement{Proof: proof})
+		require.Equal(t, proof.Base.ListNumber, assignment.List.Number)
+	}
+	unknownPeer, _ := c.addEndpoint()
+	assert.Nil(t, c.announce(unknownPeer, &message.Announcement{Proof: proof}).List)
+}
+
+func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {
+	for name, test := range map[string]struct {
+		origin      ring.Origin
+		signerCount int
+		isAccepted  bool
+	}{
+		"quorum":       {ring.OriginChange, 6, true},
+		"below quorum": {ring.OriginChange, 5, false},
+		"yield":        {ring.OriginMergeRelease, 8, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startRing(t, 10)
+			base := c.supervisor.Proofs()[0]
+			next := *base.Base
+			next.Epoch, next.Origin, next.Predecessors = 2, test.origin, []ring.Hash{base.Base.Hash()}
+			certificate := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: next.Hash()}}
+			for slot, member := range base.Base.Members[:test.signerCount] {
+				statement := ring.SignStatement(c.findPeer(member.ID).key, base.Base.Hash(), slot, certificate.Claim)
+				certificate.Signers, certificate.Signatures = certificate.Signers.With(slot), append(certificate.Signatures, statement.Signature)
+			}
+			sender, _ := c.addEndpoint()
+			reply := c.announce(sender, &message.Announcement{Proof: base.Extend(ring.Step{Config: &next, Certificate: certificate})})
+			assert.Equal(t, test.isAccepted, reply != nil && len(reply.Proof.Steps) == 0 && reply.Proof.Base.Epoch == 2)
+			assert.Equal(t, test.isAccepted, c.getFirstConfig().Epoch == 2)
+		})
+	}
+}
+
+// enrollBehindNAT registers a bare endpoint that relay forwards to.
+func (c *cluster) enrollBehindNAT(relay *peer) (identity.ID, *virtual.Host) {
+	endpoint, host := c.addEndpoint()
+	contact := ring.Contact{ID: endpoint.Self(), Relays: []ring.Contact{{ID: relay.key.ID(), Address: relay.host.Address()}}}
+	mux := new(rpc.Mux)
+	endpoint.SetHandler(mux.Dispatch)
+	client := registration.New(host, endpoint, mux, c.network, registration.Options{
+		Contact: func() (ring.Contact, bool) { return contact, true }, Proofs: func() []*ring.Proof { return nil },
+	})
+	var keepAlive func()
+	keepAlive = func() {
+		endpoint.Call(contact.Relays[0], &message.Ping{}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
+		host.After(time.Second, keepAlive)
+	}
+	keepAlive()
+	c.waitUntil(time.Second, client.IsRegistered)
+	return contact.ID, host
+}
+
+func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
+	c := startRing(t, 10)
+	stayingID, _ := c.enrollBehindNAT(c.peers[0])
+	crashedID, crashed := c.enrollBehindNAT(c.peers[0])
+	movedID, moved := c.enrollBehindNAT(c.peers[0])
+	crashed.Kill()
+	// The moved peer stays reachable through its relay, but cannot register its new address.
+	moved.SetAddress(virtual.MakeAddress(1000))
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if sender != moved || packet.To != c.network.Supervisor.Address {
+			c.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	c.RunFor(45 * time.Second)
+	assert.Positive(t, c.countListings(stayingID))
+	assert.Zero(t, c.countListings(crashedID))
+	assert.Zero(t, c.countListings(movedID))
+}
+
+func TestOperatorRecoversSingleGroup(t *testing.T) {
+	c := startRing(t, 13)
+	c.RunFor(3 * time.Second)
+	_, err := c.runAction(c.supervisor.Recover, keyspace.Prefix{})
+	require.ErrorIs(t, err, coordinator.ErrNotStalled)
+	_, err = c.runAction(c.supervisor.Recover, keyspace.Prefix{}.Extend(1, 1))
+	require.ErrorIs(t, err, coordinator.ErrUnknownRange)
+
+	for _, member := range c.getFirstConfig().Members[:3] {
+		c.killPeer(c.findPeer(member.ID))
+	}
+	c.RunFor(40 * time.Second)
+	_, err = c.runAction(c.supervisor.Reopen, keyspace.Prefix{})
+	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
+	successor, err := c.runAction(c.supervisor.Recover, keyspace.Prefix{})
+	require.NoError(t, err)
+	c.waitForRing(time.Minute, 1, 8)
+	assert.EqualValues(t, 1, successor.Generation)
+	assert.EqualValues(t, 1, c.getFirstConfig().Generation)
+}
+
+func TestOperatorReopensLostRange(t *testing.T) {
+	c := newCluster(t, 24, 1)
+	c.addPeers(24)
+	c.waitForRing(10*time.Second, 2, 8)
+	lost := c.getFirstConfig()
+	for _, member := range lost.Members[:5] {
+		c.killPeer(c.findPeer(member.ID))
+	}
+	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthSilent })
+	ref, err := c.runAction(c.supervisor.Reopen, lost.Prefix)
+	require.NoError(t, err)
+	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
+	assert.EqualValues(t, 1, c.getFirstConfig().Era)
+	assert.Greater(t, ref.Generation, lost.Generation+1000)
+}
+
+func (c *cluster) getLastListNumber() uint64 { return slices.Max(slices.Collect(maps.Keys(c.lists))) }

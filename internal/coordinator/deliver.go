@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// listRecipientCount is the number of members that must acknowledge a list. The others fetch
+	// it from them, or announce themselves once it is overdue.
+	listRecipientCount = 4
+	// maxListAttempts limits the members that one list is sent to.
+	maxListAttempts = 16
+)
+
+// findContact prefers the registered relays of a member behind NAT, which hold its mappings even
+// before it knows its group.
+func (s *Supervisor) findContact(config *ring.Config, slot int) ring.Contact {
+	if entry := s.registry.Find(config.Members[slot].ID); entry != nil {
+		return entry.Contact
+	}
+	return config.Contact(slot)
+}
+
+// callMember sends request to one slot of config, under the limit on pending deliveries.
+func (s *Supervisor) callMember(config *ring.Config, slot int, request message.Message, onReply func(message.Message, error)) {
+	s.deliveries.add(func(finish func()) {
+		s.Transport.Call(s.findContact(config, slot), request, rpc.CallOptions{Timeout: callTimeout}, func(reply message.Message, err error) {
+			finish()
+			onReply(reply, err)
+		})
+	})
+}
+
+// callAllMembers sends request to every member of config, and collects the replies.
+func (s *Supervisor) callAllMembers(config *ring.Config, request message.Message, onDone func(replies []message.Message)) {
+	var replies []message.Message
+	pendingCount := config.Size()
+	for slot := range config.Members {
+		s.callMember(config, slot, request, func(reply message.Message, err error) {
+			if err == nil {
+				replies = append(replies, reply)
+			}
+			if pendingCount--; pendingCount == 0 {
+				onDone(replies)
+			}
+		})
+	}
+}
+
+// deliverList pushes the list of g to a few random members, reachable ones first.
+func (s *Supervisor) deliverList(g *group) {
+	config, assignment := g.config(), &message.Assignment{Proof: g.proof, List: g.list}
+	var slots []int
+	for _, class := range []ring.Slots{config.Reachable(), config.AllSlots() &^ config.Reachable()} {
+		members := slices.Collect(class.All())
+		s.env.Random().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		slots = append(slots, members...)
+	}
+	slots = slots[:min(len(slots), maxListAttempts)]
+	var sendNext func()
+	sendNext = func() {
+		if len(slots) == 0 || g.list != assignment.List {
+			return
+		}
+		slot := slots[0]
+		slots = slots[1:]
+		s.callMember(config, slot, assignment, func(_ message.Message, err error) {
+			if err != nil {
+				sendNext()
+			}
+		})
+	}
+	for range listRecipientCount {
+		sendNext()
+	}
+}
+
+// deliverToAll sends a configuration without predecessors to each of its members, until the
+// member acknowledges it or the group has moved on.
+func (s *Supervisor) deliverToAll(g *group) {
+	for slot := range g.config().Members {
+		s.deliverToMember(g.proof, slot, time.Second)
+	}
+}
+
+func (s *Supervisor) deliverToMember(proof *ring.Proof, slot int, retryDelay time.Duration) {
+	if g := s.groups.find(proof.Base.Prefix); g == nil || g.proof != proof {
+		return
+	}
+	s.callMember(proof.Base, slot, &message.Assignment{Proof: proof}, func(_ message.Message, err error) {
+		if err != nil {
+			nextDelay := min(2*retryDelay, s.network.Timing.ListInterval)
+			s.env.After(env.AddJitter(s.env, retryDelay), func() { s.deliverToMember(proof, slot, nextDelay) })
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// genesisDelay is the wait after enough peers have registered. It lets peers that start together
+// all take part, and lets an existing ring show itself through its bootstrap peers.
+const genesisDelay = time.Second
+
+// genesis is the state of a network that has no ring yet.
+type genesis struct {
+	// isAllowed mirrors the mark that AllowGenesis sets.
+	isAllowed, isDrawing bool
+	// dueAt is zero until enough peers are registered.
+	dueAt time.Duration
+}
+
+func (s *Supervisor) reviewGenesis() {
+	now := s.env.Now()
+	if !s.genesis.isAllowed || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
+		return
+	}
+	if s.genesis.dueAt == 0 {
+		s.genesis.dueAt = now + genesisDelay
+	}
+	if now < s.genesis.dueAt || s.registry.CountEntries(now).LeaseCount < s.network.GenesisPeers {
+		return
+	}
+	s.registry.EndProbation()
+	s.genesis.isDrawing = true
+	samples := make([][]*admission.Entry, 1<<s.network.GenesisDepth)
+	pendingCount := len(samples)
+	for index := range samples {
+		s.sampler.drawSample(s.network.GroupSize, func(drawn sample) {
+			samples[index] = drawn.entries
+			if pendingCount--; pendingCount == 0 {
+				s.genesis.isDrawing, s.genesis.dueAt = false, 0
+				s.createRing(samples)
+			}
+		})
+	}
+}
+
+// createRing creates one group from each sample, unless one is too small or a ring has appeared.
+func (s *Supervisor) createRing(samples [][]*admission.Entry) {
+	for _, entries := range samples {
+		if !s.genesis.isAllowed || len(entries) < max(1, min(s.network.GroupSize, s.network.GenesisPeers)) {
+			return
+		}
+	}
+	var configs []*ring.Config
+	for index, entries := range samples {
+		config := s.draftConfig(keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth), entries)
+		config.Origin, config.Epoch = ring.OriginGenesis, 1
+		configs = append(configs, config)
+		s.writeState(groupStatePrefix+config.Prefix.String(), config)
+	}
+	// Changes are durable in order, so the ring exists on disk exactly when the mark is gone.
+	s.removeGenesisMark()
+	s.store.Sync(func() {
+		s.registryCounts = s.registry.CountEntries(s.env.Now())
+		s.env.Logger().Info("ring created", "group_count", len(configs), "peer_count", s.registryCounts.PeerCount)
+		for _, config := range configs {
+			s.publishConfig(config)
+		}
+	})
+}
+
+// draftConfig returns a configuration of entries without predecessors.
+func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.Entry) *ring.Config {
+	config := &ring.Config{Ref: ring.Ref{Prefix: prefix}, NetworkID: s.network.ID, ListNumber: s.allocateListNumber()}
+	for _, entry := range entries {
+		config.Members = append(config.Members, entry.Contact.ToMember())
+	}
+	return config
+}
+
+// publishConfig countersigns a durable configuration from draftConfig and tells its members.
+func (s *Supervisor) publishConfig(config *ring.Config) {
+	if s.groups.isNew(config.Ref) {
+		g, _ := s.adopt(config)
+		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
+		s.deliverToAll(g)
+	}
+}
+
+func (s *Supervisor) removeGenesisMark() {
+	s.genesis.isAllowed = false
+	s.store.SetState(genesisStateName, nil)
+}
+
+// forbidGenesis handles the discovery of a ring by a supervisor that was restored from a backup
+// older than genesis.
+func (s *Supervisor) forbidGenesis() {
+	if s.genesis.isAllowed {
+		s.removeGenesisMark()
+		s.store.Sync(func() {})
+		s.startRefill("the ring already exists")
+	}
+}

@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// invalidProofPenalty is how long proofs from a socket address are ignored after an invalid one.
+	invalidProofPenalty = 10 * time.Second
+	maxPenalizedSenders = 4096
+	maxPendingCrawls    = 16
+	// silentListCount is the number of list intervals without a new configuration or an
+	// announcement after which a group counts as silent.
+	silentListCount = 3
+)
+
+// learn countersigns the configuration of a verified proof, if it is the newest of its range.
+func (s *Supervisor) learn(proof *ring.Proof) {
+	config := proof.Config()
+	// A yield is a decision of the upper half, but never a configuration that serves.
+	if config.Origin == ring.OriginMergeRelease || !s.groups.isNew(config.Ref) {
+		return
+	}
+	s.forbidGenesis()
+	g, displaced := s.adopt(config)
+	if config.Origin == ring.OriginSplit && s.groups.isNew(config.OtherHalf().Ref) {
+		sibling, _ := s.adopt(config.OtherHalf())
+		sibling.inheritLoad(displaced)
+	}
+	g.inheritLoad(displaced)
+}
+
+// adopt countersigns config, and saves it as the newest of its range.
+func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
+	g, displaced = s.storeProof(ring.Countersign(s.key, config))
+	s.writeState(groupStatePrefix+config.Prefix.String(), config)
+	for _, old := range displaced {
+		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
+	}
+	s.counters.Countersignatures++
+	s.router.Add(g.proof)
+	return g, displaced
+}
+
+// learnFromPeer verifies and learns proof, unless it has nothing new.
+func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
+	config := proof.Config()
+	if !request.Address.IsValid() || config.Origin == ring.OriginMergeRelease || !s.groups.isNew(config.Ref) {
+		return
+	}
+	if failedAt, found := s.invalidProofs.Peek(request.Address); found && s.env.Now()-failedAt < invalidProofPenalty {
+		return
+	}
+	if err := s.trimKnownSteps(proof).Verify(s.network); err != nil {
+		s.invalidProofs.Add(request.Address, s.env.Now())
+		s.counters.InvalidProofs++
+		s.env.Logger().Debug("proof rejected", "address", request.Address, "error", err)
+		return
+	}
+	s.learn(proof)
+}
+
+// trimKnownSteps returns proof from its last configuration that is already countersigned. That
+// saves verifying old steps, and accepts a proof whose base has the signature of a replaced key.
+func (s *Supervisor) trimKnownSteps(proof *ring.Proof) *ring.Proof {
+	for stepCount := len(proof.Steps) - 1; stepCount >= 0; stepCount-- {
+		config := proof.Truncate(stepCount).Config()
+		if g := s.groups.find(config.Prefix); g != nil && g.config().Ref == config.Ref && g.config().Hash() == config.Hash() {
+			return &ring.Proof{Base: g.proof.Base, Signature: g.proof.Signature, Steps: proof.Steps[stepCount:]}
+		}
+	}
+	return proof
+}
+
+// handleAnnouncement replies with the current list and never draws a new one, so a member cannot
+// choose among samples.
+func (s *Supervisor) handleAnnouncement(request *rpc.Request, announcement *message.Announcement) {
+	s.learnFromPeer(request, announcement.Proof)
+	announced := announcement.Proof.Config()
+	overlapping, _ := s.groups.findOverlapping(announced.Prefix)
+	index := slices.IndexFunc(overlapping, func(g *group) bool { return g.config().Compare(announced.Ref) >= 0 })
+	if index < 0 {
+		return
+	}
+	g := overlapping[index]
+	assignment := &message.Assignment{Proof: g.proof}
+	if slot := g.config().FindSlot(request.From); slot >= 0 {
+		if g.config().Ref == announced.Ref {
+			g.announcedAt = s.env.Now()
+			g.recordUsage(slot, usage{announcement.RecordCount, announcement.ByteCount})
+		}
+		if g.list != nil && g.list.Number > announcement.ListNumber {
+			assignment.List = g.list
+		}
+	}
+	request.Reply(assignment)
+}
+
+func (s *Supervisor) isSilent(g *group) bool {
+	return s.env.Now()-max(g.learnedAt, g.announcedAt) > silentListCount*s.network.Timing.ListInterval
+}
+
+// crawlRing asks the network about ranges that are unknown or silent.
+func (s *Supervisor) crawlRing() {
+	gaps := s.groups.listGaps(keyspace.Prefix{})
+	for _, index := range s.env.Random().Perm(len(gaps)) {
+		s.crawlRange(gaps[index])
+	}
+	for _, g := range s.groups {
+		if s.isSilent(g) && s.env.Now()-g.crawledAt > s.network.Timing.ListInterval && s.crawlRange(g.prefix()) {
+			g.crawledAt = s.env.Now()
+		}
+	}
+}
+
+// crawlRange starts a search for prefix, and reports whether the limit allowed it.
+func (s *Supervisor) crawlRange(prefix keyspace.Prefix) bool {
+	if s.crawlCount >= maxPendingCrawls {
+		return false
+	}
+	s.crawlCount++
+	s.router.Resolve(prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
+		s.crawlCount--
+		if err == nil {
+			s.learn(proof)
+		}
+	})
+	return true
+}

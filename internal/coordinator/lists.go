@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	maxPendingBuilds = 128
+	// unusedListHeartbeats is how long a group gets to use a list. A new one names other
+	// candidates, so lists that come faster than learners copy would stop all changes.
+	unusedListHeartbeats = 9
+	// earlyRenewalCount is the number of replacements from one list after which it is renewed
+	// early, before ring.Config.IsListExhausted stops writes. Colluders are too few to reach it.
+	earlyRenewalCount = ring.MaxGroupSize * 3 / 8
+)
+
+// listing is the candidate list of a group and its schedule.
+type listing struct {
+	list *ring.CandidateList
+	// shortSample holds the entries of list if they are fewer than two full groups.
+	shortSample []*admission.Entry
+	// firstListNumber is set for a configuration that the supervisor created. Its first list
+	// has that number, and so ends no term.
+	firstListNumber uint64
+
+	isBuilding bool
+	// builtAt is when the last build ended, with or without a list.
+	builtAt, nextListAt time.Duration
+}
+
+// hasCurrentOrder reports whether the list of g, which is not nil, carries its order.
+func (g *group) hasCurrentOrder() bool {
+	return g.list.Resize == g.order || g.list.Resize == ring.ResizePrepare && g.order == ring.ResizeNone
+}
+
+// staggerLists spreads the next lists over half an interval, when all of them are overdue.
+func (s *Supervisor) staggerLists() {
+	window := min(s.network.Timing.ListInterval/2, time.Duration(len(s.groups))*maxTickInterval)
+	for _, g := range s.groups {
+		g.nextListAt = s.env.Now() + time.Duration(s.env.Random().Float64()*float64(window))
+	}
+}
+
+func (s *Supervisor) reviewLists() {
+	for _, g := range s.groups {
+		if s.buildCount < maxPendingBuilds && !g.isBuilding && s.isListDue(g) {
+			s.buildList(g)
+		}
+	}
+}
+
+// isListDue depends only on time, the registry and proven configurations, never on a request.
+func (s *Supervisor) isListDue(g *group) bool {
+	timing, config, now := s.network.Timing, g.config(), s.env.Now()
+	age := now - g.builtAt
+	switch {
+	case g.builtAt != 0 && age < min(timing.Heartbeat, timing.ListInterval)/4:
+		return false
+	case g.list != nil && g.hasCurrentOrder() && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
+		return false
+	case now >= g.nextListAt:
+		return true
+	case g.list == nil:
+		return config.ReplacementCount >= earlyRenewalCount
+	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
+		return true
+	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
+		return true
+	default:
+		return g.shortSample != nil && s.isShortListStale(g, age)
+	}
+}
+
+// isShortListStale reports whether the list of a small network lacks a new peer, or is too
+// large for the peers that remain.
+func (s *Supervisor) isShortListStale(g *group, age time.Duration) bool {
+	now := s.env.Now()
+	if g.prefix().Length == 0 && s.registry.CountEntries(now).PeerCount < int(g.list.Size) {
+		return true
+	}
+	isFull := int(g.list.Size) == s.network.GroupSize
+	return (!isFull || age > s.network.Timing.Heartbeat) && s.registry.HasEligiblePeerOutside(g.shortSample, now)
+}
+
+func (s *Supervisor) buildList(g *group) {
+	g.isBuilding = true
+	s.buildCount++
+	startedAt := s.env.Now()
+	s.sampler.drawSample(admission.CountListSamples(s.network.GroupSize), func(drawn sample) {
+		s.buildCount--
+		g.isBuilding, g.builtAt = false, s.env.Now()
+		if s.isCollapse(drawn.drawnCount, drawn.answerCount) {
+			s.startRefill("most challenges failed")
+		}
+		if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
+			return
+		}
+		s.scheduleNextList(g, startedAt)
+		s.signList(g, drawn.entries)
+		s.deliverList(g)
+	})
+}
+
+// scheduleNextList gives a group a random phase at its first list, which staggers the groups.
+func (s *Supervisor) scheduleNextList(g *group, startedAt time.Duration) {
+	interval := s.network.Timing.ListInterval
+	if g.list == nil {
+		g.nextListAt = startedAt + interval/4 + time.Duration(s.env.Random().Int64N(int64(interval)))
+	} else {
+		g.nextListAt = startedAt + env.AddJitter(s.env, interval)
+	}
+}
+
+func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
+	size := s.network.GroupSize
+	if g.prefix().Length == 0 {
+		size = min(size, len(entries))
+	}
+	number := g.firstListNumber
+	if number == 0 || number != g.config().ListNumber {
+		number = s.allocateListNumber()
+	}
+	g.list = &ring.CandidateList{
+		Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order,
+		Candidates: admission.ArrangeCandidates(entries, size),
+	}
+	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
+		g.list.Resize = ring.ResizePrepare
+	}
+	g.list.Sign(s.network.ID, s.key)
+	g.firstListNumber, g.shortSample = 0, nil
+	if len(entries) < 2*s.network.GroupSize {
+		g.shortSample = entries
+	}
+	s.counters.Lists++
+}
+
+// allocateListNumber returns the calendar time in milliseconds, or more if the clock is behind
+// a number that is already in use.
+func (s *Supervisor) allocateListNumber() uint64 {
+	s.lastListNumber = max(s.lastListNumber+1, uint64(max(0, s.env.WallTime().UnixMilli())))
+	s.writeState(listNumberStateName, wire.Func(s.codeListNumber))
+	return s.lastListNumber
+}

@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/admission"
+)
+
+const (
+	// maxGrowingLeases bounds the wait for a registry that keeps growing, in leases.
+	maxGrowingLeases = 2
+	// maxDepletedLists bounds the wait for a depleted registry, in list intervals: 12 hours.
+	maxDepletedLists = 48
+	// depletedSlotsPerPeer is the load beyond which the registry cannot be the ring's population.
+	// Colluders alone, at 5%, would hold about 20 slots each.
+	depletedSlotsPerPeer = 10
+)
+
+// refill is the state in which no list is signed, because the registry lacks many online peers.
+// Colluders register first, so a sample of a partial registry would favour them.
+type refill struct {
+	isActive bool
+	// firstRegistrationAt is zero until a peer has reached the supervisor.
+	firstRegistrationAt time.Duration
+	// depletedAt is the latest census that found too few peers for the ring.
+	depletedAt time.Duration
+}
+
+func (r *refill) noteRegistration(now time.Duration) {
+	if r.firstRegistrationAt == 0 {
+		r.firstRegistrationAt = now
+	}
+}
+
+func (s *Supervisor) startRefill(reason string) {
+	if !s.refill.isActive && !s.genesis.isAllowed {
+		s.env.Logger().Info("candidate lists paused until the registry refills", "reason", reason)
+		s.refill = refill{isActive: true}
+	}
+}
+
+// isCollapse reports whether more than half of a sizeable set of peers has disappeared at once.
+// It is more likely that the supervisor was cut off or suspended than that they all left.
+func (s *Supervisor) isCollapse(previousCount, count int) bool {
+	return previousCount > 2*s.network.GroupSize && 2*count < previousCount
+}
+
+func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
+	if s.isCollapse(previous.Population, s.registryCounts.Population) {
+		s.startRefill("most leases ended")
+	}
+	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population
+	if isDepleted && s.env.Now()-s.refill.firstRegistrationAt < maxDepletedLists*s.network.Timing.ListInterval {
+		s.refill.depletedAt = s.env.Now()
+	}
+	if !s.refill.isActive || !s.hasRefilled(previous) {
+		return
+	}
+	s.refill.isActive = false
+	s.registry.EndProbation()
+	s.staggerLists()
+	s.env.Logger().Info("registry refilled", "peer_count", s.registryCounts.PeerCount, "group_count", len(s.groups))
+}
+
+// hasRefilled reports whether every peer has had time to renew since the supervisor became
+// reachable, and the registry has stopped growing by more than 2% per census.
+func (s *Supervisor) hasRefilled(previous admission.RegistryCounts) bool {
+	lease, elapsed := s.network.Timing.Lease, s.env.Now()-max(s.refill.firstRegistrationAt, s.refill.depletedAt)
+	isGrowing := 50*s.registryCounts.Population > 51*previous.Population
+	return s.refill.firstRegistrationAt != 0 && elapsed > lease/2 && (!isGrowing || elapsed > maxGrowingLeases*lease)
+}

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+)
+
+func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *message.PuzzleRequest) {
+	if !request.Address.IsValid() {
+		return
+	}
+	reply := &message.PuzzleReply{Puzzle: *s.gate.IssuePuzzle(request.From, request.Address, s.env.Now())}
+	if puzzleRequest.NeedsSeedPeers {
+		reply.SeedPeers = s.registry.SampleSeedPeers(message.MaxSeedPeers, s.env.Random(), s.env.Now())
+	}
+	if index := slices.IndexFunc(puzzleRequest.Known, s.groups.isNew); index >= 0 {
+		reply.Missing = &puzzleRequest.Known[index]
+	}
+	request.Reply(reply)
+}
+
+func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {
+	if !request.Address.IsValid() || registration.Contact.ID != request.From {
+		return
+	}
+	err := s.gate.Admit(registration.Contact, request.Address, &registration.Puzzle, registration.Nonce, s.env.Now())
+	// A replay is normally the retransmission of a registration whose reply was lost.
+	isAccepted := err == nil || errors.Is(err, admission.ErrReplayed)
+	request.Reply(&message.RegistrationReply{Accepted: isAccepted, Source: request.Address})
+	if !isAccepted {
+		s.counters.RefusedRegistrations++
+	}
+	if err != nil {
+		return
+	}
+	s.counters.Registrations++
+	s.refill.noteRegistration(s.env.Now())
+	if registration.Proof != nil {
+		s.learnFromPeer(request, registration.Proof)
+	}
+}
+
+func (s *Supervisor) handleDeregistration(request *rpc.Request, _ *message.Deregistration) {
+	if entry := s.registry.Find(request.From); entry != nil && admission.IsSameAddress(request.Address.Addr(), entry.Source.Addr()) {
+		s.registry.Abandon(request.From)
+	}
+}

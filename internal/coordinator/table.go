@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// group is what the supervisor knows about one range.
+type group struct {
+	// proof is the countersigned newest configuration.
+	proof *ring.Proof
+	// learnedAt is when that configuration became known.
+	learnedAt time.Duration
+	// announcedAt is zero until a member has announced this range.
+	announcedAt, crawledAt time.Duration
+
+	listing
+	load
+}
+
+func (g *group) config() *ring.Config    { return g.proof.Base }
+func (g *group) prefix() keyspace.Prefix { return g.proof.Base.Prefix }
+
+// table holds groups with disjoint prefixes, in key order. It has gaps while the ring is relearned.
+type table []*group
+
+// findOverlapping returns the groups that share a key with prefix, and the index of the first.
+func (t table) findOverlapping(prefix keyspace.Prefix) (overlapping table, start int) {
+	start, _ = slices.BinarySearchFunc(t, prefix, func(g *group, prefix keyspace.Prefix) int {
+		if g.prefix().Overlaps(prefix) {
+			return 0
+		}
+		return cmp.Compare(g.prefix().Bits, prefix.Bits)
+	})
+	end := start
+	for end < len(t) && t[end].prefix().Overlaps(prefix) {
+		end++
+	}
+	return t[start:end], start
+}
+
+// find returns the group with exactly this prefix, or nil.
+func (t table) find(prefix keyspace.Prefix) *group {
+	if overlapping, _ := t.findOverlapping(prefix); len(overlapping) == 1 && overlapping[0].prefix() == prefix {
+		return overlapping[0]
+	}
+	return nil
+}
+
+// isNew reports whether ref is newer than every known configuration with which it shares a key.
+func (t table) isNew(ref ring.Ref) bool {
+	overlapping, _ := t.findOverlapping(ref.Prefix)
+	return !slices.ContainsFunc(overlapping, func(g *group) bool { return g.config().Compare(ref) >= 0 })
+}
+
+// listGaps returns the largest prefixes within prefix that no group overlaps.
+func (t table) listGaps(prefix keyspace.Prefix) []keyspace.Prefix {
+	overlapping, _ := t.findOverlapping(prefix)
+	if len(overlapping) == 0 {
+		return []keyspace.Prefix{prefix}
+	}
+	if overlapping[0].prefix().Covers(prefix) {
+		return nil
+	}
+	return append(overlapping.listGaps(prefix.Extend(0, 1)), overlapping.listGaps(prefix.Extend(1, 1))...)
+}
+
+func (t table) countSlots() (slotCount int) {
+	for _, g := range t {
+		slotCount += g.config().Size()
+	}
+	return slotCount
+}
+
+func (t table) countPeerSlots() map[identity.ID]int {
+	slotCounts := map[identity.ID]int{}
+	for _, g := range t {
+		for _, member := range g.config().Members {
+			slotCounts[member.ID]++
+		}
+	}
+	return slotCounts
+}
+
+// storeProof makes proof the newest configuration of its range in memory. It returns its group,
+// and the groups with other prefixes that it displaces.
+func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
+	config := proof.Base
+	if g = s.groups.find(config.Prefix); g != nil {
+		g.forgetReplacedMembers(config)
+	} else {
+		overlapping, start := s.groups.findOverlapping(config.Prefix)
+		g, displaced = &group{}, slices.Clone(overlapping)
+		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
+	}
+	g.proof, g.learnedAt = proof, s.env.Now()
+	s.lastListNumber = max(s.lastListNumber, config.ListNumber)
+	return g, displaced
+}

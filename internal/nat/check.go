@@ -1,0 +1,252 @@
+package nat
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	maxSeedPeers       = 24
+	maxObservers       = 5
+	maxDialers         = 6
+	maxRelayCandidates = 8
+	// conclusiveCount is the number of dialers that settle the reachability either way.
+	conclusiveCount = 2
+
+	callTimeout = 1500 * time.Millisecond
+	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
+	dialBackDelay = 400 * time.Millisecond
+
+	// One in untestedDivisor first checks without a dial-back publishes its address, and all do
+	// once the backoff has reached maxUntestedInterval, which takes three retries.
+	untestedDivisor     = 8
+	maxUntestedInterval = 2 * minCheckInterval
+)
+
+// check is one run of the procedure: observe the address, request dial-backs, select relays.
+type check struct {
+	*Monitor
+	// seed peers are all known seed peers, starting with the current partners.
+	seedPeers    []ring.Contact
+	dialers      []dialer
+	observations []observation
+	address      netip.AddrPort
+	// isDialing is true while dial-backs are awaited.
+	isDialing bool
+}
+
+// dialer is a seed peer to which no NAT mapping can exist.
+type dialer struct {
+	ring.Contact
+	dialed, confirmed bool
+	// inconclusive marks a dial-back that arrived, but possibly through a NAT mapping.
+	inconclusive bool
+}
+
+func (m *Monitor) startCheck() {
+	m.check = &check{Monitor: m}
+	c := m.check
+	found := slices.Clone(m.options.FindSeedPeers(maxSeedPeers))
+	m.env.Random().Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	for _, seedPeer := range append(listSeedPeers(m.partners), found...) {
+		isDuplicate := func(other ring.Contact) bool { return other.ID == seedPeer.ID || other.Address == seedPeer.Address }
+		if seedPeer.IsReachable() && seedPeer.ID != m.contact.ID && !slices.ContainsFunc(c.seedPeers, isDuplicate) {
+			c.seedPeers = append(c.seedPeers, seedPeer)
+		}
+	}
+	collectObservations(m, c.assignRoles(), &message.Ping{}, getObservedAddress, c.evaluateAddress)
+}
+
+// assignRoles picks the dialers and returns the observers. SeedPeers without a NAT mapping are
+// scarce in a small network, so at most half of all seed peers are spent as observers.
+func (c *check) assignRoles() (observers []ring.Contact) {
+	var unmapped, failed []ring.Contact
+	for _, seedPeer := range c.seedPeers {
+		switch link := c.transport.GetLink(seedPeer.ID); {
+		case !isMappingPossible(c.env, link.LastSent):
+			unmapped = append(unmapped, seedPeer)
+		case link.FailureCount > 0:
+			failed = append(failed, seedPeer)
+		default:
+			observers = append(observers, seedPeer)
+		}
+	}
+	observerCount := min(maxObservers, (len(observers)+len(unmapped)+1)/2)
+	for _, seedPeer := range unmapped {
+		if len(observers) < observerCount {
+			observers = append(observers, seedPeer)
+		} else if len(c.dialers) < maxDialers {
+			c.dialers = append(c.dialers, dialer{Contact: seedPeer})
+		}
+	}
+	observers = append(observers, failed...)
+	return observers[:min(len(observers), maxObservers)]
+}
+
+// collectObservations calls all seed peers, and reports in their order those whose reply has an address.
+func collectObservations[R message.Message](m *Monitor, seedPeers []ring.Contact, request message.Message, getAddress func(R) netip.AddrPort, onDone func([]observation)) {
+	observations, pendingCount := make([]observation, len(seedPeers)), len(seedPeers)
+	if pendingCount == 0 {
+		onDone(nil)
+	}
+	for index, seedPeer := range seedPeers {
+		rpc.Call(m.transport, seedPeer, request, rpc.CallOptions{Timeout: callTimeout}, func(reply R, err error) {
+			if err == nil {
+				observations[index] = observation{seedPeer, getAddress(reply)}
+			}
+			if pendingCount--; pendingCount == 0 {
+				onDone(slices.DeleteFunc(observations, func(o observation) bool { return !o.address.IsValid() }))
+			}
+		})
+	}
+}
+
+func filterByAddress(observations []observation, address netip.AddrPort) []observation {
+	return slices.DeleteFunc(slices.Clone(observations), func(o observation) bool { return o.address != address })
+}
+
+// evaluateAddress continues with the address that most observers report. Without a majority,
+// the NAT probably maps each destination to another port.
+func (c *check) evaluateAddress(observations []observation) {
+	if len(observations) == 0 {
+		c.retryCheck(maxOfflineInterval)
+		return
+	}
+	observations = c.selectFamily(observations)
+	c.observations = observations
+	if c.options.IsTunnelled != nil && c.options.IsTunnelled() {
+		c.selectRelays(true)
+		return
+	}
+	for _, o := range observations {
+		if agreeing := filterByAddress(observations, o.address); 2*len(agreeing) > len(observations) {
+			c.address = o.address
+			c.requestDialBacks(agreeing)
+			return
+		}
+	}
+	c.selectRelays(len(observations) > conclusiveCount)
+}
+
+// selectFamily limits the check to IPv4, which more peers can reach, or to IPv6 if no IPv4
+// observer has answered. It returns the observations of that family.
+func (c *check) selectFamily(observations []observation) []observation {
+	isIPv4 := slices.ContainsFunc(observations, func(o observation) bool { return o.seedPeer.Address.Addr().Is4() })
+	isOtherFamily := func(seedPeer ring.Contact) bool { return seedPeer.Address.Addr().Is4() != isIPv4 }
+	c.seedPeers = slices.DeleteFunc(c.seedPeers, isOtherFamily)
+	c.dialers = slices.DeleteFunc(c.dialers, func(d dialer) bool { return isOtherFamily(d.Contact) })
+	return slices.DeleteFunc(observations, func(o observation) bool { return isOtherFamily(o.seedPeer) })
+}
+
+func (c *check) requestDialBacks(observers []observation) {
+	pendingCount := len(c.dialers)
+	c.isDialing = true
+	if pendingCount == 0 || c.settled && c.address == c.contact.Address {
+		c.evaluateDialBacks()
+		return
+	}
+	for index := range c.dialers {
+		d := &c.dialers[index]
+		request := &message.DialRequest{Dialer: ring.Member{ID: d.ID, Address: d.Address}}
+		rpc.Call(c.transport, observers[index%len(observers)].seedPeer, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.DialReply, err error) {
+			d.dialed = err == nil && reply.Dialed
+			if pendingCount--; pendingCount == 0 {
+				c.env.After(dialBackDelay, c.evaluateDialBacks)
+			}
+		})
+	}
+}
+
+// handleDialBack counts a datagram that no NAT mapping can have let in.
+func (c *check) handleDialBack(request *rpc.Request) {
+	index := slices.IndexFunc(c.dialers, func(d dialer) bool { return d.ID == request.From })
+	if index < 0 {
+		return
+	}
+	d := &c.dialers[index]
+	if request.Address != d.Address || isMappingPossible(c.env, c.transport.GetLink(d.ID).LastSent) {
+		d.inconclusive = true
+		return
+	}
+	d.confirmed = true
+	if _, confirmedCount := c.countDialers(); confirmedCount >= conclusiveCount {
+		c.evaluateDialBacks()
+	}
+}
+
+func (c *check) countDialers() (dialedCount, confirmedCount int) {
+	for _, d := range c.dialers {
+		if d.confirmed || d.dialed && !d.inconclusive {
+			dialedCount++
+		}
+		if d.confirmed {
+			confirmedCount++
+		}
+	}
+	return dialedCount, confirmedCount
+}
+
+// evaluateDialBacks decides the reachability. Without evidence the previous decision stands,
+// and the first one is postponed or "reachable".
+func (c *check) evaluateDialBacks() {
+	if !c.isDialing {
+		return
+	}
+	c.isDialing = false
+	dialedCount, confirmedCount := c.countDialers()
+	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
+	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
+	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested() {
+		c.retryCheck(maxCheckInterval)
+		return
+	}
+	if dialedCount == 0 {
+		isReachable = !c.determined || c.contact.IsReachable()
+		settled = c.settled && (!isReachable || c.address == c.contact.Address)
+	}
+	if isReachable {
+		c.finishCheck(c.address, filterByAddress(c.observations, c.address), settled)
+	} else {
+		c.selectRelays(settled)
+	}
+}
+
+// shouldPublishUntested reports whether a peer that nobody could dial claims to be reachable. A new
+// network has no dialers or relays otherwise, but a wrong claim costs each of its groups an epoch.
+func (c *check) shouldPublishUntested() bool {
+	return c.checkInterval >= maxUntestedInterval || c.env.Random().IntN(untestedDivisor) == 0
+}
+
+// selectRelays prefers the observers that answered, which start with the current relays.
+func (c *check) selectRelays(settled bool) {
+	candidates := listSeedPeers(c.observations)
+	for _, seedPeer := range c.seedPeers {
+		isSeedPeer := func(other ring.Contact) bool { return other.ID == seedPeer.ID }
+		// A dialer stays unmapped for the next check while the result is open and others can relay.
+		isSpared := !settled && len(c.observations) > conclusiveCount
+		if len(candidates) < maxRelayCandidates && !isSpared && !slices.ContainsFunc(candidates, isSeedPeer) {
+			candidates = append(candidates, seedPeer)
+		}
+	}
+	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAcceptedAddress, func(relays []observation) {
+		c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
+	})
+}
+
+func getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
+	if !reply.Accepted {
+		return netip.AddrPort{}
+	}
+	return reply.Observed
+}
+
+// isMappingPossible reports whether a NAT may still hold the mapping of a datagram at eventTime.
+func isMappingPossible(e env.Env, eventTime time.Duration) bool {
+	return env.IsRecent(eventTime, e.Now(), maxMappingLifetime)
+}

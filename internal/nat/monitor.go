@@ -1,0 +1,162 @@
+// Package nat finds out, from other peers only, whether the local peer accepts unsolicited
+// datagrams, and keeps its published contact valid. docs/transport.md describes the procedure.
+package nat
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// A check that is inconclusive, or finds too few relays, is repeated with backoff.
+	minCheckInterval = time.Second
+	maxCheckInterval = 5 * time.Minute
+	// maxOfflineInterval limits the backoff while no seed peer answers.
+	maxOfflineInterval = 15 * time.Second
+	// settledCheckInterval separates the checks of a peer whose situation is known.
+	settledCheckInterval = 30 * time.Minute
+)
+
+// Options configure a Monitor.
+type Options struct {
+	// PublicAddress, if set, declares the peer reachable there and disables all checks.
+	PublicAddress netip.AddrPort
+	// FindSeedPeers returns up to count peers that are believed to be reachable.
+	FindSeedPeers func(count int) []ring.Contact
+	// IsTunnelled, if set, reports whether UDP is blocked, which makes the peer unreachable.
+	IsTunnelled func() bool
+	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other
+	// address is published as translated.
+	IsLocalAddress func(address netip.Addr) bool
+	// OnChange, if set, runs after each check that changes the contact.
+	OnChange func(ring.Contact)
+}
+
+// Monitor maintains the contact of the local peer, and helps other peers to maintain theirs.
+type Monitor struct {
+	env       env.Env
+	transport rpc.Transport
+	options   Options
+
+	contact    ring.Contact
+	determined bool
+	// settled reports whether the reachability of the contact rests on enough evidence.
+	settled bool
+	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
+	partners []observation
+
+	// check is nil between checks.
+	check         *check
+	checkInterval time.Duration
+	stopTimer     env.Cancel
+
+	keepaliveCount int
+	keepaliveTime  time.Time
+	// clients holds, for each peer that uses this one as a relay, the time of its latest request.
+	clients map[identity.ID]time.Duration
+}
+
+// observation is the local address as one seed peer sees it.
+type observation struct {
+	seedPeer ring.Contact
+	address  netip.AddrPort
+}
+
+// New starts a Monitor. It calls neither callback of options before it returns.
+func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
+	m := &Monitor{
+		env: e, transport: t, options: options, clients: map[identity.ID]time.Duration{},
+		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
+		determined: options.PublicAddress.IsValid(),
+	}
+	ServeDialBacks(e, t, mux)
+	rpc.Handle(mux, m.handleRelayRequest)
+	if !m.determined {
+		rpc.Handle(mux, func(request *rpc.Request, _ *message.DialBack) {
+			if m.check != nil {
+				m.check.handleDialBack(request)
+			}
+		})
+		m.scheduleCheck(0)
+		m.keepaliveTime = e.WallTime()
+		env.Repeat(e, keepaliveInterval, m.sendKeepalives)
+	}
+	return m
+}
+
+// Contact returns the contact to publish, and false until the first seed peer has answered.
+func (m *Monitor) Contact() (contact ring.Contact, determined bool) { return m.contact, m.determined }
+
+// Recheck repeats the check, because the router's behaviour has changed.
+func (m *Monitor) Recheck() {
+	switch {
+	case m.options.PublicAddress.IsValid():
+	case m.check != nil:
+		m.env.After(callTimeout, m.Recheck)
+	default:
+		m.requestCheck()
+	}
+}
+
+func (m *Monitor) scheduleCheck(delay time.Duration) {
+	m.stopTimer.Stop()
+	m.stopTimer = m.env.After(delay, m.startCheck)
+}
+
+// requestCheck starts a check at once, unless one is running.
+func (m *Monitor) requestCheck() {
+	if m.check == nil {
+		m.checkInterval = 0
+		m.scheduleCheck(0)
+	}
+}
+
+// retryCheck schedules the next check with exponential backoff up to maxInterval.
+func (m *Monitor) retryCheck(maxInterval time.Duration) {
+	m.check = nil
+	m.checkInterval = min(max(minCheckInterval, m.checkInterval*3/2), maxInterval)
+	m.scheduleCheck(env.AddJitter(m.env, m.checkInterval))
+}
+
+// finishCheck publishes address, or else the partners as relays.
+func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, settled bool) {
+	contact := ring.Contact{ID: m.contact.ID, Address: address}
+	if !contact.IsReachable() {
+		contact.Relays = listSeedPeers(partners)
+	} else if m.options.IsLocalAddress != nil {
+		contact.IsTranslated = !m.options.IsLocalAddress(address.Addr())
+	}
+	if settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays) {
+		m.check, m.checkInterval = nil, 0
+		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
+	} else {
+		m.retryCheck(maxCheckInterval)
+	}
+	hasChanged := !m.determined || !isSameContact(contact, m.contact)
+	m.contact, m.determined, m.partners, m.settled = contact, true, partners, settled
+	if !hasChanged {
+		return
+	}
+	m.env.Logger().Info("contact changed", "reachable", contact.IsReachable(), "relay_count", len(contact.Relays), "settled", settled)
+	if m.options.OnChange != nil {
+		m.options.OnChange(contact)
+	}
+}
+
+func isSameContact(a, b ring.Contact) bool {
+	return a.ToMember() == b.ToMember() && slices.EqualFunc(a.Relays, b.Relays, isSameContact)
+}
+
+func listSeedPeers(observations []observation) (seedPeers []ring.Contact) {
+	for _, o := range observations {
+		seedPeers = append(seedPeers, o.seedPeer)
+	}
+	return seedPeers
+}

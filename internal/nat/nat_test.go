@@ -1,0 +1,273 @@
+package nat
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+const decisionTimeout = 6 * time.Second
+
+// testNetwork connects peers through emulated home links with NAT timeouts of 30 s.
+type testNetwork struct {
+	*virtual.Network
+	topology  *link.Topology
+	lossShare float64
+	peers     []*testPeer
+	// seed peers is what FindSeedPeers samples from.
+	seedPeers []ring.Contact
+}
+
+type testPeer struct {
+	*Monitor
+	site        link.Site
+	link        *link.Link
+	host        *virtual.Host
+	endpoint    *transport.Endpoint
+	mux         *rpc.Mux
+	nat         link.NAT
+	changeCount int
+}
+
+func newTestNetwork(seed uint64, seedPeerCount int) *testNetwork {
+	n := &testNetwork{Network: virtual.New(seed), topology: link.NewTopology(seed, nil, func(probability float64) time.Duration {
+		return time.Duration((20 + 280*probability) * float64(time.Millisecond))
+	})}
+	n.SetLink(func(sender *virtual.Host, sent virtual.Packet) {
+		senderSite, _ := link.FindSite(sender.Address())
+		site, found := link.FindSite(sent.To)
+		packet, isSent := n.peers[senderSite.Host].link.Send(n.Now(), sent.To, len(sent.Payload))
+		if found && isSent && site.Host < len(n.peers) {
+			payload := slices.Clone(sent.Payload)
+			n.After(packet.ArrivesAt-n.Now(), func() {
+				if receiver := n.peers[site.Host]; receiver.link.Receive(packet) {
+					receiver.host.Receive(packet.From, payload)
+				}
+			})
+		}
+	})
+	for range seedPeerCount {
+		n.addHelper()
+	}
+	return n
+}
+
+// addEndpoint starts a peer without a Monitor.
+func (n *testNetwork) addEndpoint(natType link.NATType) *testPeer {
+	p := &testPeer{site: link.Site{Host: len(n.peers)}, nat: link.NAT{Type: natType, Timeout: 30 * time.Second}}
+	profile := link.Profile{Site: p.site, LossShare: n.lossShare, NAT: p.nat}
+	p.link = link.New(n.topology, profile, n.Random().Uint64())
+	n.peers = append(n.peers, p)
+	n.startEndpoint(p)
+	return p
+}
+
+func (n *testNetwork) startEndpoint(p *testPeer) {
+	p.host, p.mux = n.AddHost(fmt.Sprint(p.site.Host), p.site.Address(0)), new(rpc.Mux)
+	p.endpoint = transport.New(p.host, identity.NewKey(identity.Seed{byte(p.site.Host)}), [32]byte{}, transport.Options{})
+	p.endpoint.SetHandler(p.mux.Dispatch)
+	p.host.SetReceiver(p.endpoint.Receive)
+}
+
+func (n *testNetwork) startMonitor(p *testPeer) *testPeer {
+	p.Monitor = New(p.host, p.endpoint, p.mux, Options{
+		FindSeedPeers: func(count int) (seedPeers []ring.Contact) {
+			for _, index := range n.Random().Perm(len(n.seedPeers))[:min(count, len(n.seedPeers))] {
+				seedPeers = append(seedPeers, n.seedPeers[index])
+			}
+			return seedPeers
+		},
+		IsLocalAddress: p.nat.IsLocalAddress,
+		OnChange:       func(ring.Contact) { p.changeCount++ },
+	})
+	return p
+}
+
+func (n *testNetwork) addPeer(natType link.NATType) *testPeer {
+	return n.startMonitor(n.addEndpoint(natType))
+}
+
+func (n *testNetwork) addHelper() *testPeer {
+	p := n.addEndpoint(link.Public)
+	p.Monitor = New(p.host, p.endpoint, p.mux, Options{PublicAddress: p.link.Address()})
+	n.seedPeers = append(n.seedPeers, p.contact)
+	return p
+}
+
+// pingFromNewClient reports whether a new client behind NAT reaches p through its contact.
+func (n *testNetwork) pingFromNewClient(p *testPeer) (reached bool) {
+	n.addEndpoint(link.Symmetric).endpoint.Call(p.contact, &message.Ping{}, rpc.CallOptions{}, func(_ message.Message, err error) { reached = err == nil })
+	return n.RunUntil(5*time.Second, func() bool { return reached })
+}
+
+var reachabilityByNAT = map[link.NATType]bool{link.Public: true, link.FullCone: true, link.PortRestricted: false, link.Symmetric: false}
+
+func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
+	for natType, isReachable := range reachabilityByNAT {
+		t.Run(string(natType), func(t *testing.T) {
+			n := newTestNetwork(1, 30)
+			p := n.addPeer(natType)
+			require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
+			decidedAt := n.Now()
+			assert.Equal(t, isReachable, p.contact.IsReachable())
+			assert.Equal(t, natType == link.FullCone, p.contact.IsTranslated)
+			if !isReachable {
+				assert.Len(t, p.contact.Relays, ring.MaxRelays)
+			}
+			for range 10 {
+				n.RunFor(7 * time.Minute)
+				assert.True(t, n.pingFromNewClient(p))
+			}
+			assert.Equal(t, 1, p.changeCount)
+			rate := float64(p.endpoint.Stats().TotalSent().Datagrams) / n.Now().Seconds()
+			t.Logf("decided after %v, %.2f datagrams/s", decidedAt, rate)
+			assert.Less(t, rate, 0.3)
+		})
+	}
+}
+
+// addLiar adds a seed peer that claims dial-backs without sending them, and dials from its own
+// address, to which a NAT mapping exists.
+func (n *testNetwork) addLiar() {
+	p := n.addHelper()
+	rpc.Handle(p.mux, func(request *rpc.Request, _ *message.DialRequest) {
+		p.endpoint.Send(ring.Contact{ID: request.From, Address: request.Address}, &message.DialBack{})
+		request.Reply(&message.DialReply{Dialed: true})
+	})
+	rpc.Handle(p.mux, func(request *rpc.Request, _ *message.DialOrder) { request.Reply(&message.DialReply{Dialed: true}) })
+}
+
+func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
+	for natType, isReachable := range reachabilityByNAT {
+		wrongCount := 0
+		for seed := range uint64(50) {
+			n := newTestNetwork(seed, 0)
+			n.lossShare = 0.03
+			for range 20 {
+				n.addHelper()
+			}
+			for index := range 5 {
+				n.addLiar()
+				n.peers[index].host.Kill()
+			}
+			p := n.addPeer(natType)
+			n.RunFor(time.Minute)
+			require.True(t, p.determined)
+			assert.True(t, n.pingFromNewClient(p), "%s, seed %d", natType, seed)
+			if p.contact.IsReachable() != isReachable {
+				wrongCount++
+			}
+		}
+		t.Logf("%s: %d of 50 misclassified", natType, wrongCount)
+		if isReachable {
+			assert.LessOrEqual(t, wrongCount, 5, "a reachable peer may use relays needlessly")
+		} else {
+			assert.Zero(t, wrongCount)
+		}
+	}
+}
+
+func TestMinorityCannotChooseTheAddress(t *testing.T) {
+	n := newTestNetwork(1, 3)
+	p := n.addPeer(link.Public)
+	actual, forged := p.link.Address(), virtual.MakeAddress(7)
+	var observations []observation
+	for index, address := range []netip.AddrPort{forged, actual, actual} {
+		observations = append(observations, observation{n.seedPeers[index], address})
+	}
+	p.checkInterval = maxUntestedInterval
+	(&check{Monitor: p.Monitor}).evaluateAddress(observations)
+	assert.Equal(t, actual, p.contact.Address)
+}
+
+func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
+	n := newTestNetwork(1, 0)
+	supervisor := n.addEndpoint(link.Public)
+	ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
+	peers := []*testPeer{n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public)}
+	n.RunFor(time.Second)
+	assert.False(t, peers[0].determined)
+
+	n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
+	n.RunFor(decisionTimeout)
+	for _, p := range peers {
+		require.True(t, p.contact.IsReachable(), "the observed address is published tentatively")
+		n.seedPeers = append(n.seedPeers, p.contact)
+	}
+	n.RunFor(time.Minute)
+	for index, p := range peers {
+		assert.Equal(t, index%2 == 1, p.contact.IsReachable(), "peer %d", index)
+		assert.True(t, n.pingFromNewClient(p), "peer %d", index)
+	}
+}
+
+func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {
+	for natType, isReachable := range reachabilityByNAT {
+		n := newTestNetwork(1, 30)
+		p := n.addPeer(natType)
+		for changeCount, suspension := range []time.Duration{0, time.Hour} {
+			n.RunFor(time.Minute)
+			p.host.Suspend()
+			p.link.SetConditions(link.Conditions{AddressChanges: changeCount + 1})
+			n.RunFor(suspension)
+			p.host.Resume()
+			n.RunFor(30 * time.Second)
+			assert.Equal(t, isReachable, p.contact.IsReachable(), natType)
+			assert.True(t, n.pingFromNewClient(p), natType)
+		}
+	}
+}
+
+func TestFailedRelayIsReplaced(t *testing.T) {
+	n := newTestNetwork(1, 30)
+	p := n.addPeer(link.PortRestricted)
+	n.RunFor(time.Minute)
+	relays := p.contact.Relays
+	site, _ := link.FindSite(relays[0].Address)
+	n.peers[site.Host].host.Kill()
+	n.RunFor(100 * time.Second)
+	require.Len(t, p.contact.Relays, ring.MaxRelays)
+	assert.Equal(t, relays[1:], p.contact.Relays[:3])
+	assert.NotContains(t, p.contact.Relays, relays[0])
+}
+
+func TestMappingsOfThePreviousRunAreNotEvidence(t *testing.T) {
+	n := newTestNetwork(1, 24)
+	p := n.addPeer(link.PortRestricted)
+	n.RunFor(time.Minute)
+	for _, seedPeer := range n.seedPeers[:12] {
+		p.endpoint.Send(seedPeer, &message.Heartbeat{})
+	}
+	n.RunFor(time.Second)
+	n.startEndpoint(p)
+	n.startMonitor(p)
+	n.RunFor(20 * time.Second)
+	assert.False(t, p.contact.IsReachable())
+}
+
+func TestRelayRefusesClientsOverItsLimit(t *testing.T) {
+	n := newTestNetwork(1, 1)
+	acceptedCount := 0
+	for range maxRelayClients + 5 {
+		rpc.Call(n.addEndpoint(link.Symmetric).endpoint, n.seedPeers[0], &message.RelayRequest{}, rpc.CallOptions{}, func(reply *message.RelayReply, err error) {
+			if err == nil && reply.Accepted {
+				acceptedCount++
+			}
+		})
+	}
+	n.RunFor(5 * time.Second)
+	assert.Equal(t, maxRelayClients, acceptedCount)
+}

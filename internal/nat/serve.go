@@ -1,0 +1,63 @@
+package nat
+
+import (
+	"maps"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	orderTimeout = time.Second
+	// dialBackCopyCount makes a loss unlikely, and keeps the bytes below three times the order's.
+	dialBackCopyCount = 2
+
+	// maxRelayClients spreads the peers behind NAT beyond the bootstrap peers.
+	maxRelayClients = 128
+	// relayClientLifetime is above the time between two probes of one relay.
+	relayClientLifetime = 2 * ring.MaxRelays * keepaliveInterval
+)
+
+// ServeDialBacks answers the dial requests and orders of other peers. New calls it; a
+// supervisor calls it alone, so that the second peer of a network can already be tested.
+func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
+	rpc.Handle(mux, func(request *rpc.Request, m *message.DialRequest) { forwardDialRequest(t, request, m) })
+	rpc.Handle(mux, func(request *rpc.Request, m *message.DialOrder) {
+		// The target may have forgotten a mapping to this peer, for example in a restart.
+		isUnsolicited := !isMappingPossible(e, t.GetLink(m.Target.ID).LastReceived)
+		shouldDial := isUnsolicited && rpc.IsInScope(request.Address.Addr(), m.Target.Address.Addr())
+		if shouldDial {
+			for range dialBackCopyCount {
+				t.Send(ring.Contact{ID: m.Target.ID, Address: m.Target.Address}, &message.DialBack{})
+			}
+		}
+		request.Reply(&message.DialReply{Dialed: shouldDial})
+	})
+}
+
+func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRequest) {
+	if !request.Verified || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) {
+		request.Reply(&message.DialReply{})
+		return
+	}
+	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
+	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: request.Address}}
+	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true}, func(reply *message.DialReply, err error) {
+		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
+	})
+}
+
+func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayRequest) {
+	now := m.env.Now()
+	maps.DeleteFunc(m.clients, func(_ identity.ID, requestedAt time.Duration) bool { return now-requestedAt > relayClientLifetime })
+	_, isClient := m.clients[request.From]
+	accepted := m.contact.IsReachable() && (isClient || len(m.clients) < maxRelayClients)
+	if accepted {
+		m.clients[request.From] = now
+	}
+	request.Reply(&message.RelayReply{Accepted: accepted, Observed: request.Address})
+}

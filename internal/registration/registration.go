@@ -1,0 +1,178 @@
+// Package registration keeps a peer registered with the supervisor, so that it can be sampled for slots.
+// Reads and writes do not depend on it.
+package registration
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// renewalsPerLease leaves time for retries before a lease ends. The longest retry delay is
+	// the renewal interval too, so a restarted supervisor hears from every peer within half a lease.
+	renewalsPerLease = 3
+	firstRetryDelay  = time.Second
+	callTimeout      = 4 * time.Second
+	// refreshDelay batches changes of the contact.
+	refreshDelay = 100 * time.Millisecond
+	// hashesPerSlice bounds the proof of work in one callback to about a millisecond, and
+	// slicePause lets other callbacks run in between.
+	hashesPerSlice = 4096
+	slicePause     = time.Millisecond
+	// puzzleReplySize is the size of a PuzzleReply with seed peers, in bytes.
+	puzzleReplySize = 650
+)
+
+// Options are the inputs that a Client reads at each registration.
+type Options struct {
+	// Contact returns the local contact, and whether its reachability is determined.
+	Contact func() (ring.Contact, bool)
+	// Proofs returns the proofs from which a restored supervisor can relearn the ring.
+	Proofs func() []*ring.Proof
+}
+
+// Client registers one peer, renews its lease and answers challenges.
+type Client struct {
+	env       env.Env
+	transport rpc.Transport
+	network   *ring.Network
+	options   Options
+
+	// cancelStep cancels the one timer or call that is pending.
+	cancelStep env.Cancel
+	retryDelay time.Duration
+	hasLeft    bool
+	// isUnanswered tells that the latest puzzle request failed.
+	isUnanswered bool
+
+	expiresAt time.Duration
+	source    netip.AddrPort
+	seedPeers []ring.Contact
+}
+
+// New starts a Client.
+func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Client {
+	c := &Client{env: e, transport: t, network: network, options: options, retryDelay: firstRetryDelay}
+	rpc.Handle(mux, c.handleChallenge)
+	c.scheduleAttempt(0)
+	return c
+}
+
+// IsRegistered reports whether the peer holds a lease.
+func (c *Client) IsRegistered() bool { return c.env.Now() < c.expiresAt }
+
+// SeedPeers returns the reachable peers that the supervisor named last.
+func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
+
+// Refresh registers again soon, because the contact has changed.
+func (c *Client) Refresh() {
+	if !c.hasLeft {
+		c.scheduleAttempt(refreshDelay)
+	}
+}
+
+// Leave ends the registration permanently.
+func (c *Client) Leave() {
+	c.cancelStep.Stop()
+	c.hasLeft, c.expiresAt = true, 0
+	c.transport.Send(c.network.Supervisor, &message.Deregistration{})
+}
+
+func (c *Client) scheduleAttempt(delay time.Duration) {
+	c.cancelStep.Stop()
+	c.cancelStep = c.env.After(delay, c.requestPuzzle)
+}
+
+func (c *Client) scheduleRetry() {
+	delay := min(c.retryDelay, c.network.Timing.Lease/renewalsPerLease)
+	c.retryDelay = 2 * delay
+	c.scheduleAttempt(env.AddJitter(c.env, delay))
+}
+
+func (c *Client) requestPuzzle() {
+	proofs := c.options.Proofs()
+	proofs = proofs[:min(len(proofs), message.MaxKnownRefs)]
+	contact, _ := c.options.Contact()
+	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || len(proofs) == 0}
+	for _, proof := range proofs {
+		request.Known = append(request.Known, proof.Config().Ref)
+	}
+	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
+	options := rpc.CallOptions{Timeout: callTimeout, Once: c.isUnanswered}
+	if request.NeedsSeedPeers {
+		options.ReplySize = puzzleReplySize
+	}
+	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
+		if c.isUnanswered = err != nil; c.isUnanswered {
+			c.scheduleRetry()
+			return
+		}
+		c.acceptPuzzle(reply, proofs)
+	})
+}
+
+func (c *Client) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) {
+	if len(reply.SeedPeers) > 0 {
+		c.seedPeers = reply.SeedPeers
+	}
+	contact, isDetermined := c.options.Contact()
+	if !isDetermined {
+		c.scheduleRetry()
+		return
+	}
+	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle}
+	for _, proof := range proofs {
+		if reply.Missing != nil && proof.Config().Ref == *reply.Missing {
+			registration.Proof = proof
+		}
+	}
+	c.solvePuzzle(registration, 0, c.env.Now()+admission.PuzzleLifetime)
+}
+
+func (c *Client) solvePuzzle(registration *message.Registration, firstNonce uint64, deadline time.Duration) {
+	nonce, found := registration.Puzzle.Search(firstNonce, hashesPerSlice)
+	switch {
+	case found:
+		registration.Nonce = nonce
+		c.sendRegistration(registration)
+	case c.env.Now() > deadline:
+		c.scheduleRetry()
+	default:
+		c.cancelStep = c.env.After(slicePause, func() { c.solvePuzzle(registration, firstNonce+hashesPerSlice, deadline) })
+	}
+}
+
+func (c *Client) sendRegistration(registration *message.Registration) {
+	sentAt, lease := c.env.Now(), c.network.Timing.Lease
+	options := rpc.CallOptions{Timeout: callTimeout}
+	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, registration, options, func(reply *message.RegistrationReply, err error) {
+		if err != nil || !reply.Accepted {
+			c.scheduleRetry()
+			return
+		}
+		c.expiresAt, c.source, c.retryDelay = sentAt+lease, reply.Source, firstRetryDelay
+		c.scheduleAttempt(env.AddJitter(c.env, lease/renewalsPerLease))
+	})
+}
+
+// handleChallenge opens a NAT mapping towards the supervisor and replies with its address.
+func (c *Client) handleChallenge(request *rpc.Request, _ *message.Challenge) {
+	if request.From != c.network.Supervisor.ID || c.hasLeft {
+		return
+	}
+	rpc.Call(c.transport, c.network.Supervisor, &message.Ping{}, rpc.CallOptions{Timeout: callTimeout}, func(pong *message.Pong, err error) {
+		if err != nil {
+			return
+		}
+		request.Reply(&message.ChallengeReply{Address: pong.Observed})
+		if !admission.IsSameAddress(pong.Observed.Addr(), c.source.Addr()) {
+			c.Refresh()
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package registration_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/registration"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+var supervisorKey = identity.NewKey(identity.Seed{})
+
+func newNetwork() (*virtual.Network, *ring.Network) {
+	supervisor := ring.Contact{ID: supervisorKey.ID(), Address: virtual.MakeAddress(0)}
+	return virtual.New(1), &ring.Network{Supervisor: supervisor, GroupSize: 64, Timing: ring.DefaultTiming()}
+}
+
+func startSupervisor(t *testing.T, n *virtual.Network, network *ring.Network) (*coordinator.Supervisor, *virtual.Host) {
+	host := n.AddHost("supervisor", network.Supervisor.Address)
+	s, err := store.Open(store.NewMemoryDisk(host))
+	require.NoError(t, err)
+	supervisor, err := coordinator.New(coordinator.Options{Env: host, Network: network, Key: supervisorKey, Store: s})
+	require.NoError(t, err)
+	host.SetReceiver(supervisor.Receive)
+	return supervisor, host
+}
+
+func startClient(n *virtual.Network, network *ring.Network, index int, isDetermined func() bool) *registration.Client {
+	host, key, mux := n.AddHost("peer", virtual.MakeAddress(index)), identity.NewKey(identity.Seed{byte(index)}), new(rpc.Mux)
+	endpoint := transport.New(host, key, network.ID, transport.Options{})
+	endpoint.SetHandler(mux.Dispatch)
+	host.SetReceiver(endpoint.Receive)
+	return registration.New(host, endpoint, mux, network, registration.Options{
+		Contact: func() (ring.Contact, bool) {
+			return ring.Contact{ID: key.ID(), Address: host.Address()}, isDetermined()
+		},
+		Proofs: func() []*ring.Proof { return nil },
+	})
+}
+
+func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
+	n, network := newNetwork()
+	_, host := startSupervisor(t, n, network)
+	client := startClient(n, network, 1, func() bool { return true })
+	require.True(t, n.RunUntil(time.Second, client.IsRegistered))
+	require.False(t, n.RunUntil(time.Hour, func() bool { return !client.IsRegistered() }))
+
+	host.Kill()
+	n.RunFor(time.Hour)
+	require.False(t, client.IsRegistered())
+	supervisor, _ := startSupervisor(t, n, network)
+	require.True(t, n.RunUntil(network.Timing.Lease/2, client.IsRegistered))
+
+	client.Leave()
+	client.Refresh()
+	n.RunFor(time.Minute)
+	assert.Zero(t, supervisor.Status().PeerCount)
+}
+
+func TestNewcomerGetsSeedPeersBeforeItKnowsItsContact(t *testing.T) {
+	n, network := newNetwork()
+	startSupervisor(t, n, network)
+	startClient(n, network, 1, func() bool { return true })
+	n.RunFor(time.Second)
+	isDetermined := false
+	newcomer := startClient(n, network, 2, func() bool { return isDetermined })
+	n.RunFor(time.Minute)
+	require.Len(t, newcomer.SeedPeers(), 1)
+	assert.Equal(t, virtual.MakeAddress(1), newcomer.SeedPeers()[0].Address)
+	require.False(t, newcomer.IsRegistered())
+
+	isDetermined = true
+	newcomer.Refresh()
+	assert.True(t, n.RunUntil(time.Second, newcomer.IsRegistered))
+}

@@ -1,0 +1,118 @@
+// Package replica is the member's side of reads and writes: it votes, stores records, forwards
+// queries to other members and notifies subscribers. docs/lookup.md gives the rules.
+package replica
+
+import (
+	"errors"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// Authority decides where the local peer may vote. group.Manager implements it.
+type Authority interface {
+	// SelectMembership returns the configuration in which the local peer may vote on key now:
+	// preferred if it can, else the oldest in which it can. If found is false, a Writable membership
+	// is one in which the peer is not ready yet, and so stores writes without voting.
+	SelectMembership(key keyspace.Key, preferred ring.Ref) (membership Membership, found bool)
+	// FindConfig returns a configuration of which the local peer is or recently was a member,
+	// for forwarding; else nil.
+	FindConfig(ref ring.Ref) *ring.Config
+}
+
+// Membership is a configuration in which the local peer may vote.
+type Membership struct {
+	Config *ring.Config
+	// Writable reports whether the member may acknowledge writes.
+	Writable bool
+}
+
+// Replica answers the queries that one peer receives.
+type Replica struct {
+	env       env.Env
+	transport rpc.Transport
+	networkID [32]byte
+	store     *store.Store
+	authority Authority
+
+	quota         quota
+	forwarding    forwardingLoad
+	reads         readMeter
+	failures      failureTable
+	subscriptions subscriptionTable
+}
+
+// New registers a Replica with DefaultLimits in mux.
+func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.Store, authority Authority) *Replica {
+	v := &Replica{
+		env: e, transport: t, networkID: networkID, store: s, authority: authority,
+		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e},
+	}
+	rpc.Handle(mux, v.handleRead)
+	rpc.Handle(mux, v.handleWrite)
+	rpc.Handle(mux, v.handleSubscribe)
+	return v
+}
+
+// SetLimits replaces the write quotas.
+func (v *Replica) SetLimits(limits Limits) { v.quota.limits = limits }
+
+func (v *Replica) handleRead(request *rpc.Request, read *message.Read) {
+	if v.shedHotRead(request, read) {
+		return
+	}
+	vote, stored := v.voteOnRead(read)
+	v.sendVote(request, read, vote, stored)
+	v.forward(request, read, read.Key)
+}
+
+// voteOnRead returns the vote on read, and the stored record if read asks for it.
+func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) {
+	membership, found := v.authority.SelectMembership(read.Key, read.Ref)
+	// A corrupt store may lack records or be unable to produce them.
+	if !found || errors.Is(v.store.Err(), store.ErrCorrupt) {
+		return message.Vote{}, nil
+	}
+	entry, _ := v.store.Lookup(read.Key)
+	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version}
+	vote.Expired = entry.Pruned || v.hasPassed(entry.ExpiresAt)
+	vote.Deadline, vote.IsPastDeadline = read.Deadline, v.hasPassed(read.Deadline)
+	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
+		return vote, nil
+	}
+	return vote, v.loadRecord(read.Key)
+}
+
+// hasPassed reports whether the local clock has reached unixSeconds. Zero means never.
+func (v *Replica) hasPassed(unixSeconds uint64) bool {
+	return unixSeconds != 0 && unixSeconds <= uint64(max(v.env.WallTime().Unix(), 0))
+}
+
+// loadRecord returns the stored record of key, or nil if it is absent or unreadable.
+func (v *Replica) loadRecord(key keyspace.Key) *record.Record {
+	stored, err := v.store.Get(key)
+	if err != nil {
+		v.env.Logger().Warn("read record failed", "key", key, "error", err)
+		return nil
+	}
+	return stored
+}
+
+// sendVote replies to query with vote, and with attachment unless that is nil.
+func (v *Replica) sendVote(request *rpc.Request, query message.Query, vote message.Vote, attachment *record.Record) {
+	voteReply := message.VoteReply{Vote: vote}
+	if header := query.Header(); header.IsForwarded() {
+		voteKey, valid := v.transport.DeriveVoteKey(header.Client)
+		if !valid {
+			return
+		}
+		mac := vote.ComputeMAC(voteKey, v.transport.Self(), header.Nonce, query.Digest())
+		voteReply.MAC = &mac
+	}
+	request.Reply(message.PackVoteReply(voteReply, attachment))
+}

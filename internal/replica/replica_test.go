@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+// fixture is one voter in a group of 64 whose other members never answer.
+type fixture struct {
+	*virtual.Network
+	t          *testing.T
+	voter      *Replica
+	mux        rpc.Mux
+	disk       *store.MemoryDisk
+	membership Membership
+	// source is the address of the next request.
+	source netip.AddrPort
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Network: virtual.New(1), t: t, membership: Membership{Config: &ring.Config{}, Writable: true}}
+	for index := range 64 {
+		member := ring.Member{ID: identity.NewKey(identity.Seed{byte(index)}).ID(), Address: virtual.MakeAddress(index)}
+		f.membership.Config.Members = append(f.membership.Config.Members, member)
+	}
+	host := f.AddHost("voter", virtual.MakeAddress(0))
+	f.disk = store.NewMemoryDisk(host)
+	s, err := store.Open(f.disk)
+	require.NoError(t, err)
+	f.voter = New(host, transport.New(host, identity.NewKey(identity.Seed{}), [32]byte{}, transport.Options{}), &f.mux, [32]byte{}, s, f)
+	return f
+}
+
+func (f *fixture) SelectMembership(keyspace.Key, ring.Ref) (Membership, bool) {
+	return f.membership, f.membership.Config != nil
+}
+
+func (f *fixture) FindConfig(ring.Ref) *ring.Config { return f.membership.Config }
+
+// send delivers m and returns its replies, which grow as virtual time passes.
+func (f *fixture) send(m message.Message) *[]message.Message {
+	replies := new([]message.Message)
+	f.mux.Dispatch(&rpc.Request{
+		From: identity.ID{1}, Address: f.source, Message: m, Reply: func(reply message.Message) { *replies = append(*replies, reply) },
+	})
+	return replies
+}
+
+func (f *fixture) getVote(m message.Message) message.Vote {
+	replies := f.send(m)
+	require.True(f.t, len(*replies) > 0 || f.RunUntil(time.Second, func() bool { return len(*replies) > 0 }))
+	voteReply, _ := message.UnpackVoteReply((*replies)[0])
+	return voteReply.Vote
+}
+
+func (f *fixture) sign(draft record.Record) *record.Record {
+	signed, err := record.Sign(draft, [32]byte{}, identity.NewKey(identity.Seed{99}))
+	require.NoError(f.t, err)
+	return signed
+}
+
+func (f *fixture) buildWrite(sequence uint64) *message.Write {
+	return &message.Write{Records: []*record.Record{f.sign(record.Record{Name: "presence", Sequence: sequence})}}
+}
+
+func TestAcknowledgementFollowsSync(t *testing.T) {
+	f := newFixture(t)
+	f.disk.SyncDelay = time.Second
+	write := f.buildWrite(1)
+	first, repeated := f.send(write), f.send(write)
+	f.RunFor(900 * time.Millisecond)
+	require.Empty(t, *first)
+	require.Empty(t, *repeated)
+	f.RunFor(2 * time.Second)
+	require.Equal(t, []message.Message{&message.VoteReply{Vote: message.Vote{Status: message.VoteSaved}}}, *first)
+	require.Equal(t, *first, *repeated)
+}
+
+func TestRefusedWriteStoresNothing(t *testing.T) {
+	signer := newFixture(t)
+	valid, forged := signer.sign(record.Record{Name: "valid", Sequence: 1}), *signer.sign(record.Record{Name: "forged", Sequence: 1})
+	forged.Sequence++
+	for name, test := range map[string]struct {
+		prepare  func(*fixture)
+		record   *record.Record
+		expected message.VoteStatus
+	}{
+		"no membership": {func(f *fixture) { f.membership = Membership{} }, valid, message.VoteAbstain},
+		"frozen":        {func(f *fixture) { f.membership.Writable = false }, valid, message.VotePaused},
+		"other range":   {func(f *fixture) { f.membership.Config.Prefix = valid.Key().Prefix(20) }, signer.sign(record.Record{Name: "other", Sequence: 1}), message.VotePaused},
+		"earlier era":   {func(f *fixture) { f.membership.Config.Era = 1 }, valid, message.VoteInvalid},
+		"later era":     {nil, signer.sign(record.Record{Name: "other", Sequence: 1 << record.EraShift}), message.VoteInvalid},
+		"forged":        {nil, &forged, message.VoteInvalid},
+		"pruned":        {nil, signer.sign(record.Record{Name: "other", Sequence: 1, ExpiresAt: 1}).Prune(), message.VoteInvalid},
+		"older":         {nil, signer.sign(record.Record{Name: "presence", Sequence: 4}), message.VoteSuperseded},
+		"same sequence": {nil, signer.sign(record.Record{Name: "presence", Sequence: 5, Value: []byte("x")}), message.VoteSuperseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite(5)).Status)
+			if test.prepare != nil {
+				test.prepare(f)
+			}
+			digest := f.voter.store.Digest(keyspace.Prefix{})
+			require.Equal(t, test.expected, f.getVote(&message.Write{Records: []*record.Record{valid, test.record}}).Status)
+			require.Equal(t, digest, f.voter.store.Digest(keyspace.Prefix{}))
+		})
+	}
+}
+
+func TestReadSendsValueOnlyIfRequestedAndNewer(t *testing.T) {
+	f := newFixture(t)
+	write := f.buildWrite(1)
+	f.getVote(write)
+	stored := write.Records[0]
+	voteReply := message.VoteReply{Vote: message.Vote{Status: message.VoteVersion, Version: stored.Version()}}
+	require.Equal(t, []message.Message{&voteReply}, *f.send(&message.Read{Key: stored.Key()}))
+	require.Equal(t, []message.Message{&voteReply}, *f.send(&message.Read{Key: stored.Key(), NeedsValue: true, Known: stored.Version()}))
+	require.Equal(t, []message.Message{message.PackVoteReply(voteReply, stored)}, *f.send(&message.Read{Key: stored.Key(), NeedsValue: true}))
+}
+
+func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
+	f := newFixture(t)
+	limits := DefaultLimits()
+	limits.FreeRate, limits.FreeBurst = 100, 10*recordCost
+	f.voter.SetLimits(limits)
+	var demands []uint8
+	for sequence := range uint64(15) {
+		write := f.buildWrite(sequence + 1)
+		vote := f.getVote(write)
+		if demands = append(demands, vote.WorkBits); vote.Status == message.VoteSaved {
+			continue
+		}
+		challenge := message.DeriveWorkChallenge(vote.Ref, write.Digest())
+		for message.CountWorkBits(challenge, write.Work) < vote.WorkBits {
+			write.Work++
+		}
+		f.membership.Config.Epoch++
+		require.Equal(t, message.VoteNeedsWork, f.getVote(write).Status, "work is bound to the configuration")
+		f.membership.Config.Epoch--
+		require.Equal(t, message.VoteSaved, f.getVote(write).Status)
+	}
+	require.Equal(t, []uint8{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11, 12, 14, 15}, demands)
+	f.RunFor(time.Minute)
+	require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite(99)).Status)
+}
+
+func TestForwardingIsLimitedPerSource(t *testing.T) {
+	f := newFixture(t)
+	isRefused := func(forward ring.Slots) bool {
+		replies := *f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})
+		_, isBatch := replies[len(replies)-1].(*message.VoteBatch)
+		return isBatch
+	}
+	others := f.membership.Config.AllSlots().Without(0)
+	acceptedCount := 0
+	for acceptedCount < 100 && !isRefused(others) {
+		acceptedCount++
+	}
+	require.Equal(t, maxSourceBytes/(63*minQueryBytes), acceptedCount)
+	f.source = virtual.MakeAddress(100)
+	require.False(t, isRefused(others))
+	f.RunFor(2 * readForwardTimeout)
+	require.Equal(t, forwardingLoad{bySource: map[netip.Addr]int{}}, f.voter.forwarding)
+
+	f.membership.Config.Members = f.membership.Config.Members[:4]
+	require.True(t, isRefused(others), "slots beyond the configuration")
+}
+
+func TestSubscriptionsAreLimitedAndExpire(t *testing.T) {
+	f := newFixture(t)
+	replies := f.send(&message.Subscribe{Key: f.buildWrite(1).Records[0].Key()})
+	for index := range maxClientSubscriptions - 1 {
+		require.Equal(t, message.VoteVersion, f.getVote(&message.Subscribe{Key: record.DeriveKey(identity.ID{}, fmt.Sprint(index))}).Status)
+	}
+	require.Equal(t, message.VoteAbstain, f.getVote(&message.Subscribe{}).Status)
+	f.getVote(f.buildWrite(1))
+	require.Len(t, *replies, 2)
+
+	f.RunFor(message.SubscriptionLease)
+	f.getVote(f.buildWrite(2))
+	require.Len(t, *replies, 2)
+	require.Empty(t, f.voter.subscriptions.byKey)
+	require.Empty(t, f.voter.subscriptions.countByClient)
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// mappingRate limits the NAT mappings that a member opens to aggregators: 188 in 5 minutes.
+var mappingRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 128}
+
+// signer answers root aggregators. One signed vote serves all readers of a batch.
+type signer struct {
+	*Replica
+	key      *identity.Key
+	mappings ratelimit.Bucket
+}
+
+// ServeHotKeys registers in mux the handler that signs votes with key, and makes the voter send the
+// readers of hot keys to the aggregators that buildHint names; see docs/hot-keys.md.
+func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
+	v.reads.buildHint = buildHint
+	rpc.Handle(mux, (&signer{Replica: v, key: key}).handleRequest)
+}
+
+func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
+	s.reads.countRead(m.Read.Key, s.env.Now())
+	s.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.env.Now())
+	vote, stored := s.voteOnRead(&m.Read)
+	if vote.Status == message.VoteAbstain {
+		return
+	}
+	signature := s.key.Sign(vote.EncodeForSigning(s.networkID, m.Read.Key, m.Root))
+	request.Reply(&message.SignedVoteReply{Vote: vote, Signature: signature, Record: stored})
+	if isRelayed := !request.Address.IsValid(); isRelayed && m.Address.IsValid() {
+		s.openMapping(ring.Contact{ID: request.From, Address: m.Address}, s.authority.FindConfig(vote.Ref))
+	}
+}
+
+// openMapping sends one heartbeat to aggregator, which then reaches the member directly. The
+// address is only a claim, so it may be private only if those of the monitors of config are.
+func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
+	if config == nil || config.Monitors() == 0 {
+		return
+	}
+	for slot := range config.Monitors().All() {
+		if !rpc.IsInScope(config.Members[slot].Address.Addr(), aggregator.Address.Addr()) {
+			return
+		}
+	}
+	if s.mappings.Take(s.env.Now(), mappingRate) {
+		s.transport.Send(aggregator, &message.Heartbeat{})
+	}
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+)
+
+func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
+	vote, conflict := v.voteOnWrite(write)
+	if vote.Status == message.VoteSaved {
+		v.store.Sync(func() { v.sendVote(request, write, vote, nil) })
+	} else {
+		v.sendVote(request, write, vote, conflict)
+	}
+	v.forward(request, write, write.Records[0].Key())
+}
+
+// voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
+// record that conflicts. The caller sends VoteSaved only after the store is synchronized.
+func (v *Replica) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
+	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
+	if found {
+		return v.storeWrite(membership, write)
+	}
+	// A member that fell further behind with each write would have to compare it with every source.
+	if membership.Writable {
+		v.storeWrite(membership, write)
+	}
+	return message.Vote{}, nil
+}
+
+func (v *Replica) storeWrite(membership Membership, write *message.Write) (message.Vote, *record.Record) {
+	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records)}
+	if vote.Status != message.VoteSaved {
+		return vote, nil
+	}
+	change, conflicting := v.planChange(write.Records)
+	if conflicting != nil {
+		vote.Status = message.VoteSuperseded
+		return vote, v.loadRecord(conflicting.Key())
+	}
+	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
+		vote.Status = v.applyChange(membership, change)
+	}
+	return vote, nil
+}
+
+// checkRecords returns VoteSaved if the checks that need no stored state and no signature pass.
+func (v *Replica) checkRecords(membership Membership, records []*record.Record) message.VoteStatus {
+	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
+	isInvalid := func(r *record.Record) bool {
+		return r.Pruned || r.Kind != record.KindBlob && r.Era() != membership.Config.Era
+	}
+	switch {
+	case !membership.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
+		return message.VotePaused
+	case slices.ContainsFunc(records, isInvalid):
+		return message.VoteInvalid
+	}
+	return message.VoteSaved
+}
+
+// change is the part of a write that the store lacks.
+type change struct {
+	records []*record.Record
+	addsKey bool
+}
+
+// planChange returns the records that are new, or else the first record whose sequence number
+// is not above that of a different stored record.
+func (v *Replica) planChange(records []*record.Record) (planned change, conflicting *record.Record) {
+	for _, r := range records {
+		entry, exists := v.store.Lookup(r.Key())
+		switch {
+		case r.Sequence > entry.Version.Sequence:
+			planned.records = append(planned.records, r)
+			planned.addsKey = planned.addsKey || !exists
+		case r.Version() != entry.Version:
+			return change{}, r
+		}
+	}
+	return planned, nil
+}
+
+// checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits.
+func (v *Replica) checkQuota(membership Membership, write *message.Write, planned change) (message.VoteStatus, uint8) {
+	if len(planned.records) == 0 {
+		return message.VoteSaved, 0
+	}
+	fill := v.quota.limits.ComputeFill(v.store.Usage(membership.Config.Prefix))
+	if planned.addsKey && fill >= 1 || fill >= maxUpdateFill {
+		return message.VoteFull, 0
+	}
+	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
+	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
+		return message.VoteNeedsWork, bits
+	}
+	return message.VoteSaved, 0
+}
+
+// applyChange verifies and stores the planned records, and notifies their subscribers.
+func (v *Replica) applyChange(membership Membership, planned change) message.VoteStatus {
+	if record.VerifyAll(planned.records, v.networkID) != nil {
+		return message.VoteInvalid
+	}
+	for _, r := range planned.records {
+		if _, err := v.store.Put(r); err != nil {
+			v.env.Logger().Warn("store record failed", "key", r.Key(), "error", err)
+			return message.VotePaused
+		}
+		v.notifySubscribers(r.Key())
+	}
+	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned)
+	return message.VoteSaved
+}

@@ -1,0 +1,156 @@
+package driver
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/shard"
+)
+
+const (
+	// A network has minBootstrapPeers, unless it is very small, or one for each peersPerBootstrapPeer.
+	minBootstrapPeers     = 12
+	peersPerBootstrapPeer = 750
+	// minPeersPerWorker makes it all but certain that some peer of each machine gets a slot.
+	minPeersPerWorker = 16
+	// genesisShare is the share of the peers that must register before the first groups are sampled.
+	genesisShare = 0.98
+	// The initial peers start at intervals of startInterval, but all within maxStartDuration.
+	startInterval    = 5 * time.Millisecond
+	maxStartDuration = 150 * time.Second
+	// ringTimeout limits the wait for active groups, in addition to the probation.
+	ringTimeout = 15 * time.Minute
+	// stragglerTimeout limits the wait for the last members once every group has a quorum.
+	stragglerTimeout  = 30 * time.Second
+	setupPollInterval = 4 * time.Second
+	// assignmentTimeout is the time without a new slot after which a machine expects no more.
+	assignmentTimeout = 7 * time.Second
+)
+
+// countInitialPeers returns the numbers of peers with which a machine starts.
+func (d *driver) countInitialPeers(machine shard.Shard) (honestCount, colluderCount int) {
+	peerCount := machine.CountItems(d.scenario.PeerCount())
+	colluderCount = machine.Round(d.scenario.Attack.Share * float64(peerCount))
+	return peerCount - colluderCount, colluderCount
+}
+
+func (d *driver) countBootstrapPeers() int {
+	peerCount := d.scenario.PeerCount()
+	return max(min(minBootstrapPeers, peerCount/4), peerCount/peersPerBootstrapPeer)
+}
+
+// createPopulation adds the supervisor, which only machine 0 starts, and the initial peers. The
+// first peers of the workers are the bootstrap peers, and are public.
+func (d *driver) createPopulation() {
+	d.addProcess(ProcessSpec{
+		Kind: KindSupervisor, AllowGenesis: true, Profile: link.Profile{Site: d.allocateSite(""), Role: link.Supervisor},
+	})
+	var honestCount int
+	honestCount, d.initialColluderCount = d.countInitialPeers(d.shard)
+	for index := range honestCount {
+		p := d.addHomeProcess(KindPeer, "")
+		if index < d.shard.CountItems(d.countBootstrapPeers()) {
+			p.isBootstrap, p.spec.Profile.NAT = true, link.NAT{}
+		}
+	}
+	for range d.initialColluderCount {
+		d.colluders = append(d.colluders, d.addColluder())
+	}
+}
+
+func (d *driver) buildNetwork() *ring.Network {
+	options := d.scenario.Pollen
+	network := &ring.Network{
+		ID: deriveSeed("network", d.scenario.Seed, 0),
+		Supervisor: ring.Contact{
+			ID: identity.NewKey(d.setup.SupervisorSeed).ID(), Address: link.Site{}.Address(0),
+		},
+		GroupSize: options.GroupSize,
+		Timing: ring.Timing{
+			ListInterval: options.ListInterval, Lease: options.Lease, Probation: options.Probation,
+			ResizeDelay: options.ResizeDelay, Heartbeat: options.Heartbeat,
+		},
+	}
+	for index := range d.countBootstrapPeers() {
+		worker := d.shard.SelectWorker(index % d.shard.WorkerCount())
+		site := link.Site{Host: worker.Globalize(1 + index/worker.WorkerCount())}
+		network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: site.Address(0)})
+	}
+	connectedShare := 1 - d.scenario.Network.NAT[string(link.UDPBlocked)]
+	network.GenesisPeers = int(math.Ceil(genesisShare * connectedShare * float64(d.scenario.PeerCount())))
+	network.GenesisDepth = uint8(max(0, math.Round(math.Log2(float64(d.scenario.PeerCount())/float64(options.GroupSize)))))
+	if options.GenesisDepth != nil {
+		network.GenesisDepth = uint8(*options.GenesisDepth)
+	}
+	return network
+}
+
+// startNetwork starts the initial processes and calls onReady when the ring is active.
+func (d *driver) startNetwork(onReady func()) {
+	d.logProgress("starting %d peers, %d of them colluders, for %d groups of %d",
+		len(d.processes)-1, d.initialColluderCount, 1<<d.setup.Network.GenesisDepth, d.setup.Network.GroupSize)
+	interval := min(startInterval, maxStartDuration/time.Duration(d.scenario.PeerCount()))
+	for _, p := range d.processes {
+		if p.spec.Kind != KindSupervisor || d.shard.Index == 0 {
+			d.backend.After(time.Duration(p.number)*interval, func() { d.startProcess(p) })
+		}
+	}
+	d.backend.After(time.Duration(d.shard.Globalize(len(d.processes)))*interval, func() { d.waitForRing(onReady) })
+}
+
+// assessGenesis reports whether every key has a group that serves it, and whether all members are
+// active. One of several machines knows only the slots of its own peers.
+func (d *driver) assessGenesis() (isServing, isComplete bool, summary string) {
+	registered := d.filterProcesses(func(p *process) bool { return p.status.Registered })
+	if !d.shard.IsPartial() {
+		health := d.observeRing()
+		return d.isRingCovered() && health.WithQuorum == health.Groups, health.Full == health.Groups, fmt.Sprintf(
+			"%d peers registered, %d groups, %d with a quorum, %d full", len(registered), health.Groups, health.WithQuorum, health.Full)
+	}
+	slotCount, activeCount := 0, 0
+	for _, p := range registered {
+		for _, membership := range p.status.Memberships {
+			slotCount++
+			if membership.Active {
+				activeCount++
+			}
+		}
+	}
+	if slotCount > d.genesisSlotCount {
+		d.genesisSlotCount, d.lastAssignedAt = slotCount, d.backend.Now()
+	}
+	isAssigned := d.backend.Now()-d.lastAssignedAt >= assignmentTimeout
+	return isAssigned && 3*activeCount > 2*slotCount || d.shard.WorkerIndex() < 0, activeCount == slotCount, fmt.Sprintf(
+		"%d peers registered, %d slots, %d active", len(registered), slotCount, activeCount)
+}
+
+// waitForRing polls the peers until every key has an active group.
+func (d *driver) waitForRing(onReady func()) {
+	deadline := d.backend.Now() + d.scenario.Pollen.Probation + ringTimeout
+	lastIncompleteAt := d.backend.Now()
+	var poll func()
+	poll = func() {
+		d.pollPeers(setupPollInterval, false, func() {
+			now := d.backend.Now()
+			isServing, isComplete, summary := d.assessGenesis()
+			if !isServing {
+				lastIncompleteAt = now
+			}
+			switch {
+			case lastIncompleteAt < now && (isComplete || now-lastIncompleteAt > stragglerTimeout):
+				d.logProgress("ring ready: %s", summary)
+				onReady()
+			case now > deadline:
+				d.finish(fmt.Errorf("the ring is not active after %v: %s", now.Round(time.Second), summary))
+			default:
+				d.logPeriodically("waiting for the ring: %s", summary)
+				d.backend.After(setupPollInterval/2, poll)
+			}
+		})
+	}
+	poll()
+}

@@ -1,0 +1,122 @@
+package driver
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// probeKind is the kind of the keys that belong to no record kind: absent keys and join probes.
+const probeKind = -1
+
+// probeValueSize is the size of a join probe.
+const probeValueSize = 100
+
+// key is one named record.
+type key struct {
+	position    keyspace.Key
+	name        string
+	owner       *owner
+	kind        int
+	preloadSize int
+	// isSaved is set for preloaded keys and by an acknowledged write, and isWritten by a write after the preload.
+	isSaved, isWritten                bool
+	isTarget, isFlashCrowd, isPopular bool
+}
+
+func (k *key) String() string { return k.owner.id.String() + "/" + k.name }
+
+// registerAtHome makes k a key that its owner updates.
+func (k *key) registerAtHome() {
+	if home := k.owner.home; home != nil {
+		if home.ownedKeys == nil {
+			home.ownedKeys = map[int][]*key{}
+		}
+		home.ownedKeys[k.kind] = append(home.ownedKeys[k.kind], k)
+	}
+}
+
+// keyTable holds the keys that exist or that a write may have created.
+type keyTable struct {
+	// keys are those that this machine preloads or may write. loadedKeys are the former.
+	keys, loadedKeys []*key
+	targets          []*key
+	catalogs         []catalog
+	owners           map[int]*owner
+	nameCount        int
+}
+
+// makeKey returns a key that was never used.
+func (d *driver) makeKey(home *process, kind int) *key {
+	kindName := "probe"
+	if kind != probeKind {
+		kindName = d.scenario.Records.Kinds[kind].Name
+	}
+	d.nameCount++
+	owner, name := d.getHomeOwner(home), fmt.Sprintf("%s/%d", kindName, d.nameCount)
+	return &key{position: record.DeriveKey(owner.id, name), name: name, owner: owner, kind: kind}
+}
+
+// addKey returns a new key that the audit covers.
+func (d *driver) addKey(owner *process, kind int) *key {
+	k := d.makeKey(owner, kind)
+	d.keys = append(d.keys, k)
+	return k
+}
+
+// publishKey makes k the least popular key of its kind, and a key that its owner updates.
+func (d *driver) publishKey(k *key) {
+	if k.kind != probeKind {
+		catalog := &d.catalogs[k.kind]
+		catalog.keys[catalog.addRank(d.scenario.Load.ZipfExponent)] = k
+		k.registerAtHome()
+	}
+}
+
+// chooseKind returns probeKind if no kind has a positive share.
+func (d *driver) chooseKind(getShare func(*scenario.RecordKind) float64) int {
+	chosen, uniform := probeKind, d.random.Float64()
+	for index := range d.scenario.Records.Kinds {
+		if share := getShare(&d.scenario.Records.Kinds[index]); share > 0 && uniform >= 0 {
+			chosen, uniform = index, uniform-share
+		}
+	}
+	return chosen
+}
+
+func (d *driver) drawValueSize(k *key) int {
+	if k.kind == probeKind {
+		return probeValueSize
+	}
+	return int(math.Round(d.scenario.Records.Kinds[k.kind].SizeBytes.Draw(d.random)))
+}
+
+// chooseLookupKey returns a key by popularity, or an absent key.
+func (d *driver) chooseLookupKey() *key {
+	kind := d.chooseKind(func(kind *scenario.RecordKind) float64 { return kind.LookupShare })
+	if kind == probeKind || d.catalogs[kind].size() == 0 || d.drawChance(d.scenario.Load.AbsentKeyShare) {
+		return d.makeKey(d.processes[SupervisorID], probeKind)
+	}
+	return d.getKey(kind, d.catalogs[kind].chooseRank(d.random.Float64()))
+}
+
+// chooseWriteKey returns one of the owner's keys, or a new one.
+func (d *driver) chooseWriteKey(owner *process) *key {
+	kind := d.chooseKind(func(kind *scenario.RecordKind) float64 { return kind.WriteShare })
+	if len(owner.ownedKeys[kind]) == 0 || (d.isCreatedByLoad(kind) && d.drawChance(d.scenario.Load.CreateShare)) {
+		return d.addKey(owner, kind)
+	}
+	return owner.ownedKeys[kind][d.random.IntN(len(owner.ownedKeys[kind]))]
+}
+
+// isCreatedByLoad reports whether load.create_share applies to a kind: to the manifests, or to
+// all kinds in a scenario without manifests.
+func (d *driver) isCreatedByLoad(kind int) bool {
+	isManifest := func(kind scenario.RecordKind) bool { return strings.Contains(kind.Name, "manifest") }
+	return isManifest(d.scenario.Records.Kinds[kind]) || !slices.ContainsFunc(d.scenario.Records.Kinds, isManifest)
+}

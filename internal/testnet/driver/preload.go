@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/resultmerge"
+)
+
+const (
+	// unlimitedUpload is the upload limit of loaders and colluders, in bytes per second.
+	unlimitedUpload = 1 << 30
+	// There is one loader for each group, up to one for each peersPerLoader peers.
+	peersPerLoader      = 64
+	preloadBatchSize    = 256
+	batchesPerLoader    = 2
+	preloadBatchTimeout = 3 * time.Minute
+	maxPreloadAttempts  = 4
+)
+
+// runWorkers calls run for each index below taskCount, in order, with at most workerCount calls
+// outstanding. A task ends when it calls next.
+func runWorkers(taskCount, workerCount int, run func(index int, next func()), onDone func()) {
+	startedCount, activeCount := 0, workerCount
+	var next func()
+	next = func() {
+		if startedCount < taskCount {
+			startedCount++
+			run(startedCount-1, next)
+		} else if activeCount--; activeCount == 0 {
+			onDone()
+		}
+	}
+	for range workerCount {
+		next()
+	}
+}
+
+// preloadRecords saves the initial records through the write path. Each loader is a client that
+// owns a contiguous range of keys, so its batches go to few groups.
+func (d *driver) preloadRecords(onDone func(at time.Duration)) {
+	keys := slices.SortedFunc(slices.Values(d.loadedKeys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
+	loaderCount := max(1, min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)/d.shard.WorkerCount())
+	setup, start := &d.measured.Setup, d.backend.Now()
+	setup.IsEmulationBypassed = d.backend.SetPreloading(true)
+	d.logProgress("preloading %d records through %d clients", len(keys), loaderCount)
+	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
+		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], next)
+	}, func() {
+		d.finishPhase(resultmerge.PhasePreload, func(at time.Duration) {
+			d.backend.SetPreloading(false)
+			setup.PreloadSeconds = (at - start).Seconds()
+			d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)
+			onDone(at)
+		})
+	})
+}
+
+// runLoader saves each version of all keys before the next version.
+func (d *driver) runLoader(keys []*key, onDone func()) {
+	loader := d.addProcess(ProcessSpec{Kind: KindClient, UploadLimit: unlimitedUpload, Profile: link.Profile{Site: d.allocateSite("")}})
+	d.startProcess(loader)
+	batches := slices.Collect(slices.Chunk(keys, preloadBatchSize))
+	runWorkers(d.scenario.Records.InitialVersions, 1, func(version int, nextVersion func()) {
+		runWorkers(len(batches), batchesPerLoader, func(index int, nextBatch func()) {
+			d.saveBatch(loader, batches[index], uint64(version)+1, maxPreloadAttempts, nextBatch)
+		}, nextVersion)
+	}, func() {
+		d.stopProcess(loader, true)
+		onDone()
+	})
+}
+
+func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onSaved func()) {
+	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout}
+	for _, k := range keys {
+		request.Drafts = append(request.Drafts, Draft{Owner: k.owner.index, Name: k.name, ValueSize: k.preloadSize, Sequence: sequence})
+	}
+	d.sendRequest(&operation{client: loader, keys: keys, start: d.backend.Now(), onDone: func(reply *Reply) {
+		switch {
+		case reply.isOK():
+			d.measured.Setup.PreloadedVersions += len(keys)
+			d.logPeriodically("preloaded %d versions", d.measured.Setup.PreloadedVersions)
+			onSaved()
+		case attemptsLeft > 1 && !d.isFinished:
+			d.logProgress("retrying a preload batch: %s", reply.describeFailure())
+			d.saveBatch(loader, keys, sequence, attemptsLeft-1, onSaved)
+		default:
+			d.finish(fmt.Errorf("preload: a batch failed %d times: %s", maxPreloadAttempts, reply.describeFailure()))
+		}
+	}}, request)
+}

@@ -1,0 +1,120 @@
+package driver
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/link"
+)
+
+// Action selects what a Request does.
+type Action uint8
+
+// The actions.
+const (
+	// ActionGet looks up Key.
+	ActionGet Action = iota
+	// ActionPut saves Drafts[0] under a sequence number that the client chooses.
+	ActionPut
+	// ActionPreload signs all Drafts with their own sequence numbers and saves them as one batch.
+	ActionPreload
+	// ActionStatus returns Reply.Status.
+	ActionStatus
+	// ActionRoutes returns Reply.Routes.
+	ActionRoutes
+	// ActionRegister renews the registration of a peer. It has no reply.
+	ActionRegister
+)
+
+// Request is one operation for a process.
+type Request struct {
+	ID      uint64
+	Action  Action
+	Timeout time.Duration
+	Key     keyspace.Key
+	Drafts  []Draft
+	// MeasureResources asks the backend for Status.MemoryBytes, Status.CPUTime and Status.State.
+	MeasureResources bool
+}
+
+// Draft describes a record that a process generates and signs.
+type Draft struct {
+	// Owner is the index that DeriveOwnerKey takes.
+	Owner     int
+	Name      string
+	ValueSize int
+	Sequence  uint64
+}
+
+// Outcome is the result of a Request.
+type Outcome uint8
+
+// The outcomes. Every outcome except OutcomeAttempt ends its request.
+const (
+	OutcomeOK Outcome = iota
+	// OutcomeAttempt announces the Versions that a write is about to send.
+	OutcomeAttempt
+	OutcomeNotFound
+	// OutcomeUnavailable is a failed lookup, or a write that may still take effect.
+	OutcomeUnavailable
+)
+
+// Reply answers the Request with the same ID.
+type Reply struct {
+	ID      uint64
+	Outcome Outcome
+	// Versions holds the record that a lookup returned, or one version for each draft of an attempt.
+	Versions []Version
+	Error    string
+	Status   *Status
+	Routes   []byte
+}
+
+// Version identifies a signed record.
+type Version struct {
+	Sequence uint64
+	Hash     [sha256.Size]byte
+}
+
+// Status is a snapshot of a process. Counters are cumulative since the process started.
+type Status struct {
+	Registered  bool
+	Memberships []Membership
+	// StoredBytes is the size of the stored records.
+	StoredBytes uint64
+	// Messages counts what the process sent, by message type.
+	Messages map[string]Traffic
+
+	// The backend fills in the remaining fields.
+	Link link.Stats
+	// AttackActions counts the actions of a colluder, by strategy name.
+	AttackActions map[string]uint64
+	// MemoryBytes is the proportional set size. It and CPUTime are zero if they were not measured.
+	MemoryBytes uint64
+	CPUTime     time.Duration
+	// State is the result of footprint.Measure, for a sample of simulated peers.
+	State map[string]float64
+}
+
+// Traffic counts datagrams and their bytes at the IP layer.
+type Traffic struct{ Bytes, Datagrams uint64 }
+
+// Membership is one slot that a peer holds.
+type Membership struct {
+	Ref                    ring.Ref
+	GroupSize              int
+	Ready, Active, Retired bool
+}
+
+// DeriveOwnerKey returns the key of the owner with an index in the run with seed.
+func DeriveOwnerKey(seed uint64, owner int) *identity.Key {
+	return identity.NewKey(deriveSeed("owner", seed, uint64(owner))) //nolint:gosec // Indexes are not negative.
+}
+
+func deriveSeed(domain string, seed, index uint64) [sha256.Size]byte {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(domain), seed), index))
+}

@@ -1,0 +1,259 @@
+package faultinjection
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// maxFaultLength is above the time after which a group reports a stall.
+	maxFaultLength = 7 * heartbeat
+	maxClockOffset = 72 * time.Hour
+)
+
+// fault is one kind of fault. inject reports whether it was possible.
+type fault struct {
+	name   string
+	inject func(*run) bool
+}
+
+var allFaults = []fault{
+	{"crash", (*run).crashPeer},
+	{"leave", (*run).stopPeer},
+	{"pause", (*run).pausePeer},
+	{"power_cut", (*run).cutPower},
+	{"erased_disk", (*run).eraseDisks},
+	{"old_disk", (*run).restoreOldDisk},
+	{"partition", (*run).partitionNetwork},
+	{"filter", (*run).filterSteps},
+	{"hidden_decision", (*run).hideDecision},
+	{"clock_step", (*run).stepClock},
+	{"supervisor_outage", (*run).suspendSupervisor},
+	{"resize", (*run).resizeRing},
+}
+
+// injectFault injects a random fault, now or at the next occurrence of a random protocol step.
+func (r *run) injectFault() {
+	if len(r.faults) == 0 {
+		return
+	}
+	chosen := pickRandom(r.random, r.faults...)
+	inject := func() {
+		if !r.isCalm && chosen.inject(r) {
+			r.log("fault injected", "kind", chosen.name)
+			r.result.FaultCounts[chosen.name]++
+		}
+	}
+	if r.random.IntN(3) == 0 {
+		inject()
+		return
+	}
+	steps := pickRandom(r.random, stepSaved, stepSaved, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise|stepReady)
+	r.triggers = append(r.triggers, trigger{steps, inject})
+}
+
+// repairLater calls repair after a random time, or when the faults end if that is sooner.
+func (r *run) repairLater(repair func()) {
+	repair = sync.OnceFunc(repair)
+	r.pendingRepairs = append(r.pendingRepairs, repair)
+	r.network.After(r.drawDuration(pickRandom(r.random, heartbeat/8, heartbeat, maxFaultLength)), repair)
+}
+
+func (r *run) repairAll() {
+	r.log("faults end")
+	r.isCalm = true
+	for _, repair := range r.pendingRepairs {
+		repair()
+	}
+}
+
+// withHonest calls inject for a random running honest machine, and reports whether there is one.
+func (r *run) withHonest(inject func(*machine)) bool {
+	m := r.pickHonest()
+	if m != nil {
+		inject(m)
+	}
+	return m != nil
+}
+
+func (r *run) crashAndRestart(m *machine) {
+	r.crash(m)
+	r.repairLater(func() { r.start(m) })
+}
+
+func (r *run) crashPeer() bool { return r.withHonest(r.crashAndRestart) }
+
+func (r *run) stopPeer() bool {
+	return r.withHonest(func(m *machine) {
+		m.peer.Node.Leave()
+		r.crashAndRestart(m)
+	})
+}
+
+func (r *run) pausePeer() bool {
+	return r.withHonest(func(m *machine) {
+		host := m.peer.Host
+		pickRandom(r.random, host.Pause, host.Suspend)()
+		host.Logger().Info("paused")
+		r.repairLater(host.Resume)
+	})
+}
+
+// cutPower crashes all honest peers at once, and restarts them together.
+func (r *run) cutPower() bool {
+	victims := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.isColluder || m.peer == nil })
+	for _, m := range victims {
+		r.crash(m)
+	}
+	r.repairLater(func() {
+		for _, m := range victims {
+			r.start(m)
+		}
+	})
+	return true
+}
+
+// eraseDisks replaces a few peers by new identities, as far as every group keeps an honest majority.
+func (r *run) eraseDisks() (isInjected bool) {
+	r.monitor.Sweep()
+	for range 1 + r.random.IntN(r.groupSize/2) {
+		m := r.pickHonest()
+		if m == nil || slices.ContainsFunc(r.monitor.ListCurrent(), func(config *ring.Config) bool {
+			return config.FindSlot(m.peer.ID()) >= 0 && r.countSurvivors(config) <= config.Majority()
+		}) {
+			continue
+		}
+		r.eraseDisk(m)
+		isInjected = true
+	}
+	return isInjected
+}
+
+func (r *run) eraseDisk(m *machine) {
+	r.log("disk erased", "peer", m.index)
+	r.erasedIDs[m.id] = true
+	r.crashAndRestart(m)
+	m.disk.Restore(store.Snapshot{})
+}
+
+// restoreOldDisk restarts a peer from an earlier image of its disk. The disk counts against f,
+// but only after a sweep: a peer that votes before it has caught up is never excused. A run with
+// f colluders does this only near the end of its faults, because it then leaves the assumptions.
+func (r *run) restoreOldDisk() bool {
+	m := r.pickHonest()
+	isWithinLimit := r.colluderSlots+r.oldDiskCount < r.getFaultLimit()
+	if m == nil || m.oldImage == nil || !isWithinLimit && r.network.Now() < faultDuration-2*heartbeat {
+		return false
+	}
+	r.crash(m)
+	m.disk.Restore(*m.oldImage)
+	r.start(m)
+	r.oldDiskCount++
+	r.monitor.Sweep()
+	r.monitor.MarkOldDisk(m.id)
+	return true
+}
+
+// saveDiskImage replaces the old image of a random peer.
+func (r *run) saveDiskImage() {
+	r.withHonest(func(m *machine) {
+		// A disk without the member key would be an erased disk, not an old one.
+		if image := m.disk.Snapshot(); m.disk.Size() > 0 {
+			m.oldImage = &image
+		}
+	})
+}
+
+// partitionNetwork cuts random endpoints off, in one direction or both. Colluders may bridge.
+func (r *run) partitionNetwork() bool {
+	inside := endpointSet(r.random.Uint64() & pickRandom(r.random, r.random.Uint64(), uint64(allEndpoints)))
+	outside := ^inside
+	if r.random.IntN(2) == 0 {
+		colluders := r.listColluderEndpoints()
+		inside, outside = inside&^colluders, outside&^colluders
+	}
+	outbound, inbound := &partition{inside, outside}, &partition{outside, inside}
+	cuts := pickRandom(r.random, []*partition{outbound}, []*partition{inbound}, []*partition{outbound, inbound}, []*partition{outbound, inbound})
+	r.partitions = append(r.partitions, cuts...)
+	r.repairLater(func() {
+		r.partitions = slices.DeleteFunc(r.partitions, func(p *partition) bool { return slices.Contains(cuts, p) })
+	})
+	return true
+}
+
+func (r *run) listColluderEndpoints() (colluders endpointSet) {
+	for _, m := range r.machines {
+		if m.isColluder {
+			colluders = colluders.With(m.index)
+		}
+	}
+	return colluders
+}
+
+func (r *run) addFilter(added *filter) bool {
+	r.filters = append(r.filters, added)
+	r.repairLater(func() { r.filters = slices.DeleteFunc(r.filters, func(f *filter) bool { return f == added }) })
+	return true
+}
+
+// filterSteps drops or delays one or two protocol steps, at some or all endpoints.
+func (r *run) filterSteps() bool {
+	steps := pickRandom(r.random, messageSteps...)
+	steps |= pickRandom(r.random, messageSteps...)
+	return r.addFilter(&filter{
+		matches:   func(m message.Message) bool { return classifyMessage(m)&steps != 0 },
+		receivers: pickRandom(r.random, allEndpoints, endpointSet(r.random.Uint64())),
+		delay:     pickRandom(r.random, 0, 0, r.drawDuration(2*heartbeat)),
+	})
+}
+
+// hideDecision lets only one peer see the first precommits of each agreement, and nobody learn a
+// decision from it. The others go on to later rounds with a new candidate list, and so with
+// another value to propose: their locks alone protect the decision.
+func (r *run) hideDecision() bool {
+	hiddenRounds := map[message.Tag]uint64{}
+	isHidden := func(m message.Message) bool {
+		update, isUpdate := m.(*message.Update)
+		if !isUpdate {
+			return classifyMessage(m) == stepConfiguration
+		}
+		return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
+			if statement.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
+				hiddenRounds[update.Tag] = statement.Round
+				clear(r.supervisor.lists)
+			}
+			return statement.Kind == ring.ClaimPrecommit && statement.Round <= hiddenRounds[update.Tag]
+		})
+	}
+	return r.withHonest(func(m *machine) { r.addFilter(&filter{matches: isHidden, receivers: allEndpoints.Without(m.index)}) })
+}
+
+func (r *run) stepClock() bool {
+	return r.withHonest(func(m *machine) { m.peer.Host.SetClockOffset(r.drawDuration(2*maxClockOffset) - maxClockOffset) })
+}
+
+func (r *run) suspendSupervisor() bool {
+	r.supervisor.host.Suspend()
+	r.repairLater(r.supervisor.host.Resume)
+	return true
+}
+
+func (r *run) resizeRing() bool {
+	r.supervisor.targetDepth = uint8(r.random.IntN(maxDepth + 1))
+	return true
+}
+
+// ListFaults returns the names of all kinds of fault.
+func ListFaults() (names []string) { return listFaultNames(allFaults) }
+
+func listFaultNames(faults []fault) (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}

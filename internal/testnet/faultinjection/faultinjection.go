@@ -1,0 +1,118 @@
+// Package faultinjection tests the protocol with random faults. Each seed builds a ring of small groups
+// on virtual time, with colluders at the fault limit and a hostile scheduler, injects faults under
+// load while the invariant monitor runs, and then requires convergence and an audit.
+package faultinjection
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/simulate"
+)
+
+// Options select the seeds of a campaign.
+type Options struct {
+	FirstSeed, SeedCount uint64
+	WorkerCount          int
+	// OnResult, if set, receives each result, one at a time, in the order of completion.
+	OnResult func(Result)
+}
+
+// Summary adds up the results of a campaign.
+type Summary struct {
+	SeedCount int
+	// Failures are the runs that broke an invariant within the assumptions, and Excused those that
+	// did so after leaving them. Both are sorted.
+	Failures, Excused []uint64
+	// OutsideCount is the number of runs that left the assumptions.
+	OutsideCount              int
+	ReadCount, WriteCount     int
+	ConfigCounts              map[ring.Origin]int
+	TacticCounts, FaultCounts map[string]uint64
+	MaxConvergenceTime        time.Duration
+}
+
+// Run runs the seeds in parallel. It starts no further seed after ctx has ended.
+func Run(ctx context.Context, options Options) *Summary {
+	identity.SetVerifyCacheSize(simulate.VerifyCacheSize)
+	summary := &Summary{ConfigCounts: map[ring.Origin]int{}, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	var startedCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range max(1, options.WorkerCount) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= options.SeedCount && ctx.Err() == nil; count = startedCount.Add(1) {
+				result := RunSeed(options.FirstSeed+count-1, nil)
+				mutex.Lock()
+				if summary.add(result); options.OnResult != nil {
+					options.OnResult(result)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.Sort(summary.Failures)
+	slices.Sort(summary.Excused)
+	return summary
+}
+
+func (s *Summary) add(result Result) {
+	s.SeedCount++
+	switch {
+	case result.IsFailure():
+		s.Failures = append(s.Failures, result.Seed)
+	case result.Violation != "":
+		s.Excused = append(s.Excused, result.Seed)
+	default:
+		s.MaxConvergenceTime = max(s.MaxConvergenceTime, result.ConvergenceTime)
+	}
+	if result.BrokenAssumption != "" {
+		s.OutsideCount++
+	}
+	s.ReadCount += result.ReadCount
+	s.WriteCount += result.WriteCount
+	report.AddCounts(s.ConfigCounts, result.ConfigCounts)
+	report.AddCounts(s.TacticCounts, result.TacticCounts)
+	report.AddCounts(s.FaultCounts, result.FaultCounts)
+}
+
+// Write prints the summary.
+func (s *Summary) Write(output io.Writer) {
+	fmt.Fprintf(output, "seeds: %d, failed: %d %v\n", s.SeedCount, len(s.Failures), s.Failures)
+	fmt.Fprintf(output, "outside the assumptions: %d, of which broke an invariant: %d %v\n", s.OutsideCount, len(s.Excused), s.Excused)
+	fmt.Fprintf(output, "reads: %d, saved writes: %d, longest convergence: %s\n", s.ReadCount, s.WriteCount, s.MaxConvergenceTime)
+	fmt.Fprintf(output, "member changes: %d, split halves: %d, merges: %d, recoveries: %d\n", s.ConfigCounts[ring.OriginChange],
+		s.ConfigCounts[ring.OriginSplit], s.ConfigCounts[ring.OriginMerge], s.ConfigCounts[ring.OriginRecovery])
+	writeCounts(output, "faults", s.FaultCounts)
+	writeCounts(output, "colluder actions", s.TacticCounts)
+}
+
+func writeCounts(output io.Writer, title string, counts map[string]uint64) {
+	fmt.Fprintf(output, "%s:", title)
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(output, " %s=%d", name, counts[name])
+	}
+	fmt.Fprintln(output)
+}
+
+// Describe returns the findings of the run and the command that reproduces them.
+func (r Result) Describe() string {
+	text := fmt.Sprintf("seed %d: %s\n", r.Seed, r.Parameters)
+	if r.BrokenAssumption != "" {
+		text += fmt.Sprintf("  left the assumptions %s\n", r.BrokenAssumption)
+	}
+	if r.Violation != "" {
+		text += fmt.Sprintf("  violation %s\n  reproduce: go run ./cmd/pollen-testnet campaign --seed %d\n", r.Violation, r.Seed)
+	}
+	return text
+}

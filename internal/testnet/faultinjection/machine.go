@@ -1,0 +1,156 @@
+package faultinjection
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/invariant"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// Each endpoint has an index below 64, which selects its address and its bit in an endpointSet.
+// Peers come first.
+const (
+	firstClientIndex = 48
+	supervisorIndex  = 62
+	controlIndex     = 63
+
+	// spareCount is the number of honest peers beyond those that one group needs.
+	spareCount     = 3
+	bootstrapCount = 3
+	// uploadLimit, in bytes per second, allows for a heartbeat that is five times the default rate.
+	uploadLimit = 1 << 20
+)
+
+// machine is the disk and the address of one peer.
+type machine struct {
+	index      int
+	isColluder bool
+	disk       *store.MemoryDisk
+	// oldImage is a copy of the disk from earlier in the run, or nil.
+	oldImage *store.Snapshot
+	// id is the identity of the latest run.
+	id identity.ID
+	// peer is nil while the machine is down.
+	peer *simulate.Peer
+}
+
+func (m *machine) getAddress() netip.AddrPort { return virtual.MakeAddress(m.index) }
+
+func (m *machine) getContact() ring.Contact {
+	return ring.Contact{ID: m.peer.ID(), Address: m.getAddress()}
+}
+
+func (r *run) startNetwork() {
+	host := r.network.AddHost("supervisor", virtual.MakeAddress(supervisorIndex))
+	key := identity.GenerateKey(host.Random())
+	r.ring = &ring.Network{
+		ID: key.ID(), Supervisor: ring.Contact{ID: key.ID(), Address: host.Address()},
+		GroupSize: r.groupSize, Timing: ring.DefaultTiming(),
+	}
+	r.ring.Timing.Heartbeat, r.ring.Timing.ListInterval = heartbeat, r.listInterval
+	for index := range bootstrapCount {
+		r.ring.Bootstrap = append(r.ring.Bootstrap, ring.Contact{Address: virtual.MakeAddress(index)})
+	}
+	// One spare colluder lets a colluder's slot rotate to another colluder.
+	honestCount, colluderCount := r.groupSize-r.colluderSlots+spareCount, r.colluderSlots+min(1, r.colluderSlots)
+	for index := range honestCount + colluderCount {
+		m := &machine{index: index, isColluder: index >= honestCount, disk: store.NewMemoryDisk(r.control)}
+		m.disk.SyncDelay = pickRandom(r.random, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
+		r.machines = append(r.machines, m)
+		r.start(m)
+	}
+	r.supervisor = startSupervisor(r, host, key)
+}
+
+// start starts m unless it is up.
+func (r *run) start(m *machine) {
+	if m.peer != nil {
+		return
+	}
+	name := fmt.Sprintf("peer-%d", m.index)
+	if m.isColluder {
+		name = fmt.Sprintf("colluder-%d", m.index)
+	}
+	options := r.buildPeerOptions(name, m.index)
+	options.Disk, options.IsColluder, options.Node.PublicAddress = m.disk, m.isColluder, m.getAddress()
+	m.peer = mustStartPeer(options)
+	if m.id != m.peer.ID() {
+		// A crash before the first sync loses the member key too.
+		r.erasedIDs[m.id], m.id, m.oldImage = true, m.peer.ID(), nil
+	}
+	m.peer.Host.Logger().Info("started", "id", m.id)
+	if m.isColluder {
+		m.peer.Colluder.SetPlan(adversary.Plan{
+			Strategies: r.tactics, Seed: r.result.Seed, TargetKeys: listTargetKeys(),
+			DelayMilliseconds: scenario.Distribution{{Probability: 0, Value: 100}, {Probability: 1, Value: 5000}},
+		})
+	}
+}
+
+func (r *run) buildPeerOptions(name string, index int) simulate.PeerOptions {
+	host := r.network.AddHost(name, virtual.MakeAddress(index))
+	wrapTransport := func(transport rpc.Transport) rpc.Transport {
+		return &scheduledTransport{Transport: transport, run: r, host: host, index: index}
+	}
+	return simulate.PeerOptions{
+		Node: node.Options{Network: r.ring, UploadLimit: uploadLimit, WrapTransport: wrapTransport},
+		Host: host, Monitor: r.monitor,
+	}
+}
+
+// mustStartPeer panics if a peer cannot start, which the run reports as a violation.
+func mustStartPeer(options simulate.PeerOptions) *simulate.Peer {
+	peer, err := simulate.StartPeer(options)
+	if err != nil {
+		panic(fmt.Sprintf("start %s: %v", options.Host.Name(), err))
+	}
+	return peer
+}
+
+// crash stops m, and loses its unsynced writes, unless it is down.
+func (r *run) crash(m *machine) {
+	if m.peer != nil {
+		m.peer.Host.Logger().Info("crashed")
+		r.collectTacticCounts(m)
+		m.peer.Crash()
+		m.peer = nil
+	}
+}
+
+func (r *run) collectTacticCounts(m *machine) {
+	if m.peer != nil && m.isColluder {
+		for name, count := range m.peer.Colluder.TacticCounts() {
+			r.result.TacticCounts[name] += count
+		}
+	}
+}
+
+// listRunning returns the machines that are neither down nor paused.
+func (r *run) listRunning() []*machine {
+	return slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.peer == nil || !m.peer.Host.IsRunning() })
+}
+
+// pickHonest returns a random running honest machine, or nil.
+func (r *run) pickHonest() *machine {
+	honest := slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return m.isColluder })
+	if len(honest) == 0 {
+		return nil
+	}
+	return pickRandom(r.random, honest...)
+}
+
+// countSurvivors returns the number of honest members of config that still have their disk.
+func (r *run) countSurvivors(config *ring.Config) int {
+	return invariant.CountMembers(config, func(id identity.ID) bool { return !r.erasedIDs[id] && !r.monitor.IsColluder(id) })
+}

@@ -1,0 +1,66 @@
+package faultinjection
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/invariant"
+)
+
+// maxDepth limits a ring to four groups.
+const maxDepth = 2
+
+// parameters are the fixed choices of one run. Each run uses only some tactics and kinds of
+// fault, because a few that recur reach deeper states than all of them diluted.
+type parameters struct {
+	groupSize    int
+	genesisDepth uint8
+	// colluderSlots is the number of slots, from slot 0, that only colluders are candidates for.
+	colluderSlots int
+	tactics       []string
+	faults        []fault
+	listInterval  time.Duration
+	faultInterval time.Duration
+
+	maxDelay                  time.Duration
+	lossShare, duplicateShare float64
+	// minimalWrites makes every write miss f members, so that it is saved by a bare quorum.
+	minimalWrites bool
+}
+
+func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// pickSubset keeps each of elements with probability share.
+func pickSubset[T any](random *rand.Rand, elements []T, share float64) []T {
+	return slices.DeleteFunc(slices.Clone(elements), func(T) bool { return random.Float64() >= share })
+}
+
+func drawParameters(random *rand.Rand) parameters {
+	p := parameters{
+		groupSize:      pickRandom(random, 4, 4, 4, 7, 7, 10),
+		genesisDepth:   pickRandom[uint8](random, 0, 0, 1, 1, maxDepth),
+		tactics:        pickSubset(random, adversary.ListTactics(), pickRandom(random, 0.1, 0.3, 0.3, 1)),
+		faults:         pickSubset(random, allFaults, pickRandom(random, 0.25, 0.5, 1)),
+		listInterval:   pickRandom(random, 2*heartbeat, 3*heartbeat, 6*heartbeat),
+		faultInterval:  pickRandom(random, heartbeat/2, heartbeat, 2*heartbeat),
+		maxDelay:       pickRandom(random, 20*time.Millisecond, 100*time.Millisecond, 250*time.Millisecond),
+		lossShare:      pickRandom(random, 0, 0.01, 0.1),
+		duplicateShare: pickRandom(random, 0, 0.05),
+		minimalWrites:  random.IntN(2) == 0,
+	}
+	// The runs with fewer than f colluders allow old disks and recoveries.
+	if p.colluderSlots = p.getFaultLimit(); random.IntN(4) == 0 {
+		p.colluderSlots = min(p.colluderSlots-1, invariant.ComputeRecoveryFaultLimit(p.groupSize))
+	}
+	return p
+}
+
+func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
+
+func (p parameters) String() string {
+	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, faults %v, tactics %v",
+		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, listFaultNames(p.faults), p.tactics)
+}

@@ -1,0 +1,172 @@
+package faultinjection
+
+import (
+	"hash"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/invariant"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+const (
+	heartbeat     = 4 * time.Second
+	sweepInterval = 250 * time.Millisecond
+	// faultDuration is the length of the first phase of a run. The network must then converge
+	// within convergenceTimeout, and pass the audit within auditTimeout.
+	faultDuration      = 60 * time.Second
+	convergenceTimeout = 10 * time.Minute
+	auditTimeout       = 5 * time.Minute
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	invariant.Findings
+	Seed uint64
+	// Parameters describes what the seed selected.
+	Parameters string
+	// ReadCount and WriteCount count the operations that succeeded.
+	ReadCount, WriteCount int
+	// TacticCounts and FaultCounts count the actions of colluders and the injected faults, by name.
+	TacticCounts, FaultCounts map[string]uint64
+	// ConvergenceTime is the virtual time from the end of the faults until every range converged.
+	ConvergenceTime time.Duration
+	// TraceChecksum covers every datagram of the run.
+	TraceChecksum uint32
+}
+
+// run is the state of one seed.
+type run struct {
+	parameters
+	result  Result
+	random  *rand.Rand
+	network *virtual.Network
+	// control is the host of the run's own timers and log records.
+	control *virtual.Host
+	ring    *ring.Network
+	monitor *invariant.Monitor
+	trace   hash.Hash32
+
+	supervisor *supervisor
+	machines   []*machine
+	// erasedIDs are the identities that never return.
+	erasedIDs    map[identity.ID]bool
+	oldDiskCount int
+
+	scheduler
+	workload
+	// pendingRepairs end the faults that are in effect.
+	pendingRepairs []func()
+}
+
+// RunSeed runs one seed. It writes the debug log of all peers to logOutput unless that is nil.
+func RunSeed(seed uint64, logOutput io.Writer) Result { return newRun(seed, logOutput).execute() }
+
+func newRun(seed uint64, logOutput io.Writer) *run {
+	network := virtual.New(seed)
+	network.SetLogOutput(logOutput, slog.LevelDebug)
+	r := &run{
+		parameters: drawParameters(network.Random()), random: network.Random(), network: network,
+		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
+		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(), erasedIDs: map[identity.ID]bool{},
+	}
+	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	return r
+}
+
+func (r *run) execute() Result {
+	r.result.Parameters = r.String()
+	r.runPhases()
+	r.result.Findings, r.result.TraceChecksum = r.monitor.Findings(), r.trace.Sum32()
+	for _, m := range r.machines {
+		r.collectTacticCounts(m)
+	}
+	return r.result
+}
+
+func (r *run) runPhases() {
+	defer func() {
+		if value := recover(); value != nil {
+			r.monitor.ReportViolation("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	r.network.SetLink(r.transmit)
+	r.startNetwork()
+	stopWorkload := r.startWorkload()
+	stopFaults := env.Repeat(r.control, r.faultInterval, r.injectFault)
+	r.waitUntil(faultDuration, func() bool { return false })
+	stopFaults()
+	stopWorkload()
+	r.repairAll()
+	if failed := r.waitForConvergence(); len(failed) > 0 {
+		r.reportUnavailability("no convergence", failed)
+	} else if failed := r.runAudit(); len(failed) > 0 {
+		r.reportUnavailability("audit incomplete", failed)
+	}
+}
+
+// waitUntil runs the network and the monitor until isDone holds, timeout passes or a violation occurs.
+func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {
+	for deadline := r.network.Now() + timeout; r.network.Now() < deadline && r.monitor.Findings().Violation == ""; {
+		r.network.RunFor(sweepInterval)
+		if r.monitor.Sweep(); isDone() {
+			return
+		}
+	}
+}
+
+// waitForConvergence waits until each part of the ring has once had a configuration in which all
+// honest members were active. Colluders keep attacking and slots keep rotating meanwhile. It
+// returns the parts that did not converge.
+func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
+	startedAt := r.network.Now()
+	for index := range uint64(1 << maxDepth) {
+		pending = append(pending, keyspace.Prefix{}.Extend(index, maxDepth))
+	}
+	r.waitUntil(convergenceTimeout, func() bool {
+		for _, config := range r.monitor.ListConverged() {
+			pending = slices.DeleteFunc(pending, config.Prefix.Covers)
+		}
+		return len(pending) == 0
+	})
+	r.result.ConvergenceTime = r.network.Now() - startedAt
+	return pending
+}
+
+// reportUnavailability reports a liveness failure. It is expected only if each failed range lies in a
+// configuration that has lost its majority.
+func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
+	var refs, lost []ring.Ref
+	unexplained := slices.Clone(failed)
+	for _, config := range r.monitor.ListCurrent() {
+		if r.countSurvivors(config) < config.Majority() {
+			lost, unexplained = append(lost, config.Ref), slices.DeleteFunc(unexplained, config.Prefix.Overlaps)
+		}
+		refs = append(refs, config.Ref)
+	}
+	if len(unexplained) == 0 {
+		r.monitor.ReportBrokenAssumption("%v have less than a majority of honest members left", lost)
+	}
+	r.logMemberships()
+	r.monitor.ReportViolation("%s in %v: the current configurations are %v", reason, failed, refs)
+}
+
+func (r *run) log(event string, attributes ...any) { r.control.Logger().Info(event, attributes...) }
+
+func (r *run) logMemberships() {
+	for _, m := range r.listRunning() {
+		for _, status := range m.peer.Node.Groups.Statuses() {
+			m.peer.Host.Logger().Info("membership", "configuration", status.Config.Ref, "slot", status.Slot,
+				"state", status.State, "active", status.Active, "stalled", status.Stalled, "suspects", slices.Collect(status.Suspects.All()))
+		}
+	}
+}

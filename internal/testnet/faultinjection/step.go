@@ -1,0 +1,52 @@
+package faultinjection
+
+import (
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// step is a set of protocol steps. The lowest bits stand for the kinds of ring.Claim.
+type step uint32
+
+const (
+	stepPrevote   step = 1 << ring.ClaimPrevote
+	stepPrecommit step = 1 << ring.ClaimPrecommit
+	stepReady     step = 1 << ring.ClaimReady
+	stepRetire    step = 1 << ring.ClaimRetire
+	stepPromise   step = 1 << ring.ClaimPromise
+)
+
+const (
+	// stepConfiguration tells a peer about a configuration.
+	stepConfiguration step = 1 << (int(ring.ClaimKindCount) + iota)
+	stepTransfer
+	stepWrite
+	// stepSaved is not a message: it is a client's learning that its write is saved.
+	stepSaved
+)
+
+// messageSteps are the steps that a filter can select.
+var messageSteps = []step{
+	1 << ring.ClaimReport, 1 << ring.ClaimRound, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise,
+	stepConfiguration, stepTransfer, stepWrite,
+}
+
+// classifyMessage returns the steps that m is part of. m may be nil.
+func classifyMessage(m message.Message) (steps step) {
+	switch m := m.(type) {
+	case *message.Update:
+		for _, statement := range m.Statements {
+			steps |= 1 << statement.Kind
+		}
+		if len(m.Activation) > 0 {
+			steps |= stepRetire
+		}
+	case *message.Description, *message.RouteReply:
+		steps = stepConfiguration
+	case *message.SummaryRequest:
+		steps = stepTransfer
+	case *message.Write:
+		steps = stepWrite
+	}
+	return steps
+}
