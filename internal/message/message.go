@@ -63,13 +63,13 @@ func Encode(m Message) []byte {
 	return wire.Append(append(make([]byte, 0, 128), byte(GetType(m).Kind)), m)
 }
 
-// Decode parses one message.
+// Decode parses one message. It ignores the fields that a newer build has appended.
 func Decode(data []byte) (Message, error) {
 	if len(data) == 0 || typesByKind[data[0]] == nil {
 		return nil, fmt.Errorf("%w: unknown message kind", wire.ErrMalformed)
 	}
 	m := typesByKind[data[0]].create()
-	if err := wire.Decode(data[1:], m); err != nil {
+	if err := wire.DecodePrefix(data[1:], m); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", typesByKind[data[0]].Name, err)
 	}
 	return m, nil

@@ -136,6 +136,8 @@ type Config struct {
 	Order *Order
 	// Members has 1 to MaxGroupSize distinct peers, indexed by slot.
 	Members []Member
+	// Extensions are the fields that were added after format version 1. Without any, the encoding is that of version 1.
+	Extensions wire.Extensions
 }
 
 // Size returns the number of slots.
@@ -258,7 +260,11 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	wire.Uint(codec, &c.ReserveCursor)
 	wire.Uint(codec, &c.ReplacementCount)
 	wire.Uint(codec, &c.RotationCursor)
-	codec.Flags(&c.MergePrepared)
+	hasExtensions := len(c.Extensions) > 0
+	codec.Flags(&c.MergePrepared, &hasExtensions)
+	if hasExtensions {
+		c.Extensions.Code(codec)
+	}
 	wire.SliceFunc(codec, &c.SplitEpochs, MaxDepth, wire.Uint[uint64])
 	wire.Optional(codec, &c.Order)
 	c.codeMembers(codec, base)
