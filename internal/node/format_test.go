@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+const format1Directory = "../../testdata/disk-format-1"
+
+// openFormat1Store starts a virtual host at address, with the store files of the fixture directory name.
+func openFormat1Store(t *testing.T, network *virtual.Network, name string, address netip.AddrPort) (*virtual.Host, *store.Store) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(format1Directory, name, "store"))))
+	files, err := store.OpenFileDisk(directory, nil)
+	require.NoError(t, err)
+	defer files.Close()
+	contents, err := files.Load()
+	require.NoError(t, err)
+	log := make([]byte, contents.End)
+	require.NoError(t, files.Read(log, 0))
+
+	loader := virtual.New(0)
+	disk := store.NewMemoryDisk(loader.AddHost(name, address))
+	disk.Commit(store.Commit{Data: log, Header: contents.Header}, func(err error) { require.NoError(t, err) })
+	loader.RunFor(time.Second)
+	host := network.AddHost(name, address)
+	disk.SetEnv(host)
+	opened, err := store.Open(disk)
+	require.NoError(t, err)
+	require.False(t, opened.IsNew() || opened.IsDamaged(), name)
+	return host, opened
+}
+
+func loadFormat1Key(t *testing.T, name string) *identity.Key {
+	key, err := keyfile.Load(filepath.Join(format1Directory, name))
+	require.NoError(t, err)
+	return key
+}
+
+func TestFormat1NetworkServesItsRecords(t *testing.T) {
+	file, err := netfile.Read(filepath.Join(format1Directory, "network.toml"))
+	require.NoError(t, err)
+	resolved, err := file.Resolve()
+	require.NoError(t, err)
+	network, parameters := virtual.New(1), resolved.Network()
+
+	host, supervisorStore := openFormat1Store(t, network, "supervisor", parameters.Supervisor.Address)
+	supervisor, err := coordinator.New(coordinator.Options{
+		Env: host, Network: parameters, Key: loadFormat1Key(t, "supervisor/supervisor.key"), Store: supervisorStore,
+	})
+	require.NoError(t, err)
+	host.SetReceiver(supervisor.Receive)
+	groups := supervisor.Status().Groups
+	require.Len(t, groups, 1)
+	require.Equal(t, 4, groups[0].Size)
+
+	var peer *node.Node
+	for index, contact := range parameters.Bootstrap {
+		host, peerStore := openFormat1Store(t, network, fmt.Sprint("peer-", index), contact.Address)
+		require.Len(t, peerStore.StateNames("group/list/"), 1)
+		peer, err = node.New(node.Options{
+			Env: host, Network: parameters, Key: node.LoadKey(peerStore, host.Random()), Store: peerStore, PublicAddress: contact.Address,
+		})
+		require.NoError(t, err)
+		host.SetReceiver(peer.Receive)
+		status := peer.Status()
+		require.EqualValues(t, 6, status.RecordCount, "five records of the owner, and the readiness probe")
+		require.Len(t, status.Memberships, 1)
+		membership := status.Memberships[0]
+		require.Equal(t, groups[0].Ref, membership.Config.Ref)
+		require.Equal(t, status.ID, membership.Config.Members[membership.Slot].ID)
+		require.Equal(t, contact.Address, membership.Config.Members[membership.Slot].Address)
+	}
+
+	network.RunFor(20 * time.Second)
+	owner := loadFormat1Key(t, "owner.key")
+	getKey := func(key keyspace.Key) (result lookup.GetResult) {
+		peer.Client.Get(key, lookup.GetOptions{Timeout: 5 * time.Second}, func(r lookup.GetResult) { result = r })
+		network.RunFor(5 * time.Second)
+		require.NoError(t, result.Err)
+		require.NotNil(t, result.Record)
+		return result
+	}
+	getName := func(name string) lookup.GetResult { return getKey(record.DeriveKey(owner.ID(), name)) }
+	require.Equal(t, "second", string(getName("profile").Record.Value))
+	require.Equal(t, record.KindTombstone, getName("deleted").Record.Kind)
+	require.Equal(t, "expiring", string(getName("expiring").Record.Value))
+	require.False(t, getName("expiring").Expired)
+	require.True(t, getName("expired").Expired)
+	require.Equal(t, "manifest", string(getKey(record.DeriveBlobKey(owner.ID(), sha256.Sum256([]byte("manifest")))).Record.Value))
+
+	isSaved := false
+	peer.Client.Put(owner, record.Record{Name: "profile", Value: []byte("third")}, lookup.WriteOptions{Timeout: 20 * time.Second},
+		func(_ *record.Record, err error) { isSaved = err == nil })
+	require.True(t, network.RunUntil(time.Minute, func() bool { return isSaved }))
+	require.Equal(t, "third", string(getName("profile").Record.Value))
+}
