@@ -46,7 +46,7 @@ func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRe
 	}
 	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
 	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: request.Address}}
-	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true}, func(reply *message.DialReply, err error) {
+	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
 		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
 	})
 }

@@ -31,12 +31,12 @@ const (
 // limits holds the rate limiters that are not part of a link. Sources share a fixed number of
 // buckets by a salted hash, so spoofed addresses cost no memory.
 type limits struct {
-	env                env.Env
-	salt               uint64
-	sources, shedReads [sourceBucketCount]ratelimit.Bucket
-	unknownSenders     ratelimit.Bucket
-	unknownSenderRate  ratelimit.Rate
-	punches            ratelimit.Bucket
+	env                            env.Env
+	salt                           uint64
+	sources, shedReads, admissions [sourceBucketCount]ratelimit.Bucket
+	unknownSenders                 ratelimit.Bucket
+	unknownSenderRate              ratelimit.Rate
+	punches                        ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {

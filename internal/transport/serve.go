@@ -59,7 +59,7 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		return
 	}
 	peer, via, exchange := in.peer, in.via, in.exchange
-	request := &rpc.Request{From: peer.id, Message: m, Reply: discardReply}
+	request := &rpc.Request{From: peer.id, Message: m, Reply: discardReply, Admission: &admission{t, via.address}}
 	if via.relay == nil {
 		request.Address, request.Verified = via.address, peer.isVerifiedAt(via.address, t.env.Now())
 	}
