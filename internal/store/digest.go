@@ -3,8 +3,10 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"sort"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/wire"
 )
 
 // Tags that separate the two kinds of Merkle node.
@@ -13,14 +15,19 @@ const (
 	branchTag
 )
 
-// Digest is a Merkle hash of the keys and versions in a prefix. That of an empty prefix is zero.
+// hashInputSize is the largest input of one hash in the Merkle tree.
+const hashInputSize = 1 + 2*sha256.Size
+
+// Digest is a Merkle hash of the keys and versions in a prefix: zero for no record, the hash of
+// the key and version for one record, and otherwise the hash of the Digests of both halves.
 type Digest [sha256.Size]byte
 
+// Code implements wire.Value.
+func (d *Digest) Code(c *wire.Codec) { c.Fixed(d[:]) }
+
 // Digest returns the Merkle hash of prefix. It depends only on the keys and versions in prefix,
-// so pruning does not change it. After a write, only the path to the changed leaf is hashed.
-func (s *Store) Digest(prefix keyspace.Prefix) Digest {
-	return s.index.selectRange(prefix).computeDigest()
-}
+// so pruning does not change it. After a write, only the path to the changed bucket is hashed.
+func (s *Store) Digest(prefix keyspace.Prefix) Digest { return Index{s.index}.Digest(prefix) }
 
 // AppendIdentity appends the fixed-size encoding of the key and the version of e.
 func (e *Entry) AppendIdentity(buffer []byte) []byte {
@@ -28,31 +35,41 @@ func (e *Entry) AppendIdentity(buffer []byte) []byte {
 	return append(buffer, e.Version.Hash[:]...)
 }
 
-func (n *node) computeDigest() Digest {
+func hashLeaf(entry *Entry) Digest {
+	return sha256.Sum256(entry.AppendIdentity(append(make([]byte, 0, hashInputSize), leafTag)))
+}
+
+func hashBranch(halves [2]Digest) Digest {
+	buffer := append(make([]byte, 0, hashInputSize), branchTag)
+	return sha256.Sum256(append(append(buffer, halves[0][:]...), halves[1][:]...))
+}
+
+// partitionEntries divides sorted entries, which share their first depth bits, by the next bit.
+func partitionEntries(entries []Entry, depth int) [2][]Entry {
+	middle := sort.Search(len(entries), func(index int) bool { return extractBit(&entries[index].Key, depth) == 1 })
+	return [2][]Entry{entries[:middle], entries[middle:]}
+}
+
+// hashEntries returns the Digest of sorted entries, which share their first depth bits.
+func hashEntries(entries []Entry, depth int) Digest {
+	switch len(entries) {
+	case 0:
+		return Digest{}
+	case 1:
+		return hashLeaf(&entries[0])
+	}
+	halves := partitionEntries(entries, depth)
+	return hashBranch([2]Digest{hashEntries(halves[0], depth+1), hashEntries(halves[1], depth+1)})
+}
+
+// computeDigest returns the Digest of n, which is at depth.
+func (n *node) computeDigest(depth int) Digest {
 	switch {
-	case n.recordCount == 0 || n.digest != Digest{}:
-	case n.children == nil || n.recordCount <= MaxLeafSize:
-		n.digest = n.hashEntries()
+	case n.digest != Digest{}:
+	case n.children == nil:
+		n.digest = hashEntries(n.entries, depth)
 	default:
-		n.digest = n.hashChildren()
+		n.digest = hashBranch([2]Digest{n.children[0].computeDigest(depth + 1), n.children[1].computeDigest(depth + 1)})
 	}
 	return n.digest
-}
-
-func (n *node) hashEntries() Digest {
-	buffer := append(make([]byte, 0, 4096), leafTag)
-	n.walk(func(entry *Entry) bool {
-		buffer = entry.AppendIdentity(buffer)
-		return true
-	})
-	return sha256.Sum256(buffer)
-}
-
-func (n *node) hashChildren() Digest {
-	buffer := append(make([]byte, 0, 1+Fanout*sha256.Size), branchTag)
-	for index := range n.children {
-		digest := n.children[index].computeDigest()
-		buffer = append(buffer, digest[:]...)
-	}
-	return sha256.Sum256(buffer)
 }

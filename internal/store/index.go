@@ -9,22 +9,24 @@ import (
 )
 
 const (
-	// MaxLeafSize is the largest number of records in a leaf of the Merkle tree.
+	// MaxLeafSize is the largest number of records in a prefix that IsLeaf accepts.
 	MaxLeafSize = 64
-	// Fanout is the largest number of children of a prefix.
+	// Fanout is the largest number of prefixes that SplitPrefix returns.
 	Fanout     = 1 << nibbleBits
 	nibbleBits = 4
-	// leafGrowth is the number of entries by which a full leaf grows. Doubling would waste a
+	// bucketSize is the largest number of entries in a node of the index.
+	bucketSize = 32
+	// bucketGrowth is the number of entries by which a full bucket grows. Doubling would waste a
 	// third of the index.
-	leafGrowth = 4
+	bucketGrowth = 4
 )
 
-// IsLeaf reports whether a prefix with recordCount records is a leaf of the Merkle tree.
+// IsLeaf reports whether a prefix with recordCount records is processed whole instead of split.
 func IsLeaf(prefix keyspace.Prefix, recordCount uint64) bool {
 	return recordCount <= MaxLeafSize || prefix.Length == keyspace.MaxPrefixLength
 }
 
-// SplitPrefix returns the children of prefix in the Merkle tree, in key order: its extensions to
+// SplitPrefix returns the extensions of prefix, in key order, to
 // the next multiple of four bits. A prefix of the maximum length has none.
 func SplitPrefix(prefix keyspace.Prefix) []keyspace.Prefix {
 	if prefix.Length == keyspace.MaxPrefixLength {
@@ -38,21 +40,21 @@ func SplitPrefix(prefix keyspace.Prefix) []keyspace.Prefix {
 	return children
 }
 
-// node is a node of the index, a radix-16 trie that is also the Merkle tree. It has entries if
-// IsLeaf holds for it and children otherwise, so its shape depends only on the set of keys.
+// node is a node of the index, a copy-on-write binary trie. A node with at most bucketSize records
+// is a bucket of entries, and any other has children.
 type node struct {
 	// entries are sorted by key.
 	entries                []Entry
-	children               []node
+	children               *[2]node
 	recordCount, byteCount uint64
 	// digest is zero until it is computed.
 	digest Digest
+	// isShared means that a snapshot may refer to entries or children.
+	isShared bool
 }
 
-// extractNibble returns the four bits of key that follow its first bitCount bits.
-func extractNibble(key *keyspace.Key, bitCount uint8) int {
-	return int(key[bitCount/8] >> (nibbleBits - bitCount%8) % Fanout)
-}
+// extractBit returns the bit of key that follows its first depth bits.
+func extractBit(key *keyspace.Key, depth int) int { return int(key[depth/8] >> (7 - depth%8) & 1) }
 
 // search returns the index of the first entry at or after key, and whether it has that key.
 func (n *node) search(key *keyspace.Key) (int, bool) {
@@ -60,8 +62,8 @@ func (n *node) search(key *keyspace.Key) (int, bool) {
 }
 
 func (n *node) find(key keyspace.Key) *Entry {
-	for length := uint8(0); n.children != nil; length += nibbleBits {
-		n = &n.children[extractNibble(&key, length)]
+	for depth := 0; n.children != nil; depth++ {
+		n = &n.children[extractBit(&key, depth)]
 	}
 	if index, found := n.search(&key); found {
 		return &n.entries[index]
@@ -69,30 +71,67 @@ func (n *node) find(key keyspace.Key) *Entry {
 	return nil
 }
 
-// insert adds or replaces entry below n, whose prefix has the given length.
-func (n *node) insert(entry *Entry, length uint8) {
+// unshare gives n its own copy of its entries or children, so that it may change them.
+func (n *node) unshare() {
+	switch {
+	case !n.isShared:
+	case n.children == nil:
+		n.entries = slices.Clone(n.entries)
+	default:
+		n.children = new(*n.children)
+		n.children[0].isShared, n.children[1].isShared = true, true
+	}
+	n.isShared = false
+}
+
+// insert adds or replaces entry below n, which is at depth.
+func (n *node) insert(entry *Entry, depth int) {
+	n.unshare()
 	if n.children != nil {
-		n.children[extractNibble(&entry.Key, length)].insert(entry, length+nibbleBits)
+		n.children[extractBit(&entry.Key, depth)].insert(entry, depth+1)
 	} else if index, found := n.search(&entry.Key); found {
 		n.entries[index] = *entry
 	} else {
 		if len(n.entries) == cap(n.entries) {
-			n.entries = append(make([]Entry, 0, len(n.entries)+leafGrowth), n.entries...)
+			n.entries = append(make([]Entry, 0, len(n.entries)+bucketGrowth), n.entries...)
 		}
-		n.entries = slices.Insert(n.entries, index, *entry)
-		if !IsLeaf(entry.Key.Prefix(length), uint64(len(n.entries))) {
-			n.split(length)
+		if n.entries = slices.Insert(n.entries, index, *entry); len(n.entries) > bucketSize {
+			n.split(depth)
 		}
 	}
 	n.refreshTotals()
 }
 
-func (n *node) split(length uint8) {
+func (n *node) split(depth int) {
 	entries := n.entries
-	n.entries, n.children = nil, make([]node, Fanout)
+	n.entries, n.children = nil, new([2]node)
 	for index := range entries {
-		n.insert(&entries[index], length)
+		n.insert(&entries[index], depth)
 	}
+}
+
+// remove deletes the entry of key below n, which is at depth.
+func (n *node) remove(key *keyspace.Key, depth int) {
+	if n.recordCount <= bucketSize+1 {
+		n.flatten(func(entry *Entry) bool { return entry.Key != *key })
+		return
+	}
+	n.unshare()
+	n.children[extractBit(key, depth)].remove(key, depth+1)
+	n.refreshTotals()
+}
+
+// flatten turns n into a bucket of the entries that isKept accepts.
+func (n *node) flatten(isKept func(*Entry) bool) {
+	var entries []Entry
+	n.walk(func(entry *Entry) bool {
+		if isKept(entry) {
+			entries = append(entries, *entry)
+		}
+		return true
+	})
+	*n = node{entries: entries}
+	n.refreshTotals()
 }
 
 // refreshTotals recomputes the counts of n and invalidates its digest.
@@ -101,30 +140,24 @@ func (n *node) refreshTotals() {
 	for index := range n.entries {
 		n.byteCount += uint64(n.entries[index].Size)
 	}
-	for index := range n.children {
-		n.recordCount += n.children[index].recordCount
-		n.byteCount += n.children[index].byteCount
+	if n.children != nil {
+		n.recordCount = n.children[0].recordCount + n.children[1].recordCount
+		n.byteCount = n.children[0].byteCount + n.children[1].byteCount
 	}
 }
 
-// selectRange returns a node with exactly the records of prefix below the root n. It shares
-// entries and children with the index, and may have children although it is a leaf.
+// selectRange returns a read-only node with exactly the records of prefix below the root n.
 func (n *node) selectRange(prefix keyspace.Prefix) *node {
-	firstKey, length := prefix.FirstKey(), uint8(0)
-	for ; n.children != nil && length+nibbleBits <= prefix.Length; length += nibbleBits {
-		n = &n.children[extractNibble(&firstKey, length)]
+	firstKey, depth := prefix.FirstKey(), 0
+	for ; n.children != nil && depth < int(prefix.Length); depth++ {
+		n = &n.children[extractBit(&firstKey, depth)]
 	}
-	if length == prefix.Length {
+	if depth == int(prefix.Length) {
 		return n
 	}
-	selected := new(node)
-	if n.children != nil {
-		selected.children = n.children[extractNibble(&firstKey, length):][:Fanout>>(prefix.Length-length)]
-	} else {
-		first, _ := n.search(&firstKey)
-		rest := n.entries[first:]
-		selected.entries = rest[:sort.Search(len(rest), func(index int) bool { return !prefix.Contains(rest[index].Key) })]
-	}
+	first, _ := n.search(&firstKey)
+	rest := n.entries[first:]
+	selected := &node{entries: rest[:sort.Search(len(rest), func(index int) bool { return !prefix.Contains(rest[index].Key) })]}
 	selected.refreshTotals()
 	return selected
 }
@@ -136,12 +169,7 @@ func (n *node) walk(visit func(*Entry) bool) bool {
 			return false
 		}
 	}
-	for index := range n.children {
-		if !n.children[index].walk(visit) {
-			return false
-		}
-	}
-	return true
+	return n.children == nil || n.children[0].walk(visit) && n.children[1].walk(visit)
 }
 
 // deleteOutside removes the entries that are in none of keep from n, the node of prefix.
@@ -149,20 +177,16 @@ func (n *node) deleteOutside(keep []keyspace.Prefix, prefix keyspace.Prefix) {
 	if slices.ContainsFunc(keep, func(kept keyspace.Prefix) bool { return kept.Covers(prefix) }) {
 		return
 	}
-	for index := range n.children {
-		n.children[index].deleteOutside(keep, prefix.Extend(uint64(index), nibbleBits))
-	}
-	n.refreshTotals()
-	if !IsLeaf(prefix, n.recordCount) && n.children != nil {
-		return
-	}
-	var entries []Entry
-	n.walk(func(entry *Entry) bool {
-		if slices.ContainsFunc(keep, func(kept keyspace.Prefix) bool { return kept.Contains(entry.Key) }) {
-			entries = append(entries, *entry)
+	if n.children != nil && slices.ContainsFunc(keep, prefix.Covers) {
+		n.unshare()
+		for index := range n.children {
+			n.children[index].deleteOutside(keep, prefix.Extend(uint64(index), 1))
 		}
-		return true
+		if n.refreshTotals(); n.recordCount > bucketSize {
+			return
+		}
+	}
+	n.flatten(func(entry *Entry) bool {
+		return slices.ContainsFunc(keep, func(kept keyspace.Prefix) bool { return kept.Contains(entry.Key) })
 	})
-	n.entries, n.children = entries, nil
-	n.refreshTotals()
 }

@@ -23,23 +23,28 @@ func filterEntries(entries []Entry, prefixes ...keyspace.Prefix) (selected []Ent
 }
 
 // computeReferenceDigest follows the definition of a Digest, without a tree or a cache.
-func computeReferenceDigest(sorted []Entry, prefix keyspace.Prefix) Digest {
-	if len(sorted) == 0 {
+func computeReferenceDigest(entries []Entry, depth int) Digest {
+	switch len(entries) {
+	case 0:
 		return Digest{}
+	case 1:
+		return sha256.Sum256(entries[0].AppendIdentity([]byte{leafTag}))
 	}
-	if IsLeaf(prefix, uint64(len(sorted))) {
-		buffer := []byte{leafTag}
-		for _, entry := range sorted {
-			buffer = entry.AppendIdentity(buffer)
-		}
-		return sha256.Sum256(buffer)
+	var halves [2][]Entry
+	for _, entry := range entries {
+		bit := entry.Key[depth/8] << (depth % 8) >> 7
+		halves[bit] = append(halves[bit], entry)
 	}
-	buffer := []byte{branchTag}
-	for _, child := range SplitPrefix(prefix) {
-		digest := computeReferenceDigest(filterEntries(sorted, child), child)
-		buffer = append(buffer, digest[:]...)
-	}
-	return sha256.Sum256(buffer)
+	lower, upper := computeReferenceDigest(halves[0], depth+1), computeReferenceDigest(halves[1], depth+1)
+	return sha256.Sum256(slices.Concat([]byte{branchTag}, lower[:], upper[:]))
+}
+
+// drawEntry concentrates keys, so that the trie reaches every depth.
+func drawEntry(random *rand.Rand) Entry {
+	entry := Entry{Size: random.Uint32N(5000)}
+	binary.BigEndian.PutUint64(entry.Key[:], random.Uint64()>>(random.UintN(4)*random.UintN(30)))
+	entry.Key[31], entry.Version.Sequence = byte(random.Uint32()), random.Uint64()
+	return entry
 }
 
 func TestIndexMatchesReference(t *testing.T) {
@@ -48,10 +53,7 @@ func TestIndexMatchesReference(t *testing.T) {
 	var entries []Entry
 	for round := range 18 {
 		for range 300 {
-			// The shift concentrates keys, so that the trie reaches every depth.
-			entry := Entry{Size: random.Uint32N(5000)}
-			binary.BigEndian.PutUint64(entry.Key[:], random.Uint64()>>(random.UintN(4)*random.UintN(30)))
-			entry.Key[31], entry.Version.Sequence = byte(random.Uint32()), random.Uint64()
+			entry := drawEntry(random)
 			s.index.insert(&entry, 0)
 			entries = append(slices.DeleteFunc(entries, func(other Entry) bool { return other.Key == entry.Key }), entry)
 		}
@@ -66,15 +68,15 @@ func TestIndexMatchesReference(t *testing.T) {
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 		for range 20 {
 			for _, prefix := range []keyspace.Prefix{drawPrefix(12), drawPrefix(63).Extend(1, 1), drawPrefix(64)} {
-				checkPrefix(t, s, prefix, filterEntries(entries, prefix))
+				checkPrefix(t, Index{s.index}, prefix, filterEntries(entries, prefix))
 			}
 		}
 	}
 }
 
-func checkPrefix(t *testing.T, s *Store, prefix keyspace.Prefix, expected []Entry) {
+func checkPrefix(t *testing.T, s Index, prefix keyspace.Prefix, expected []Entry) {
 	require.True(t, slices.Equal(expected, slices.Collect(s.Entries(prefix))), "entries of %s", prefix)
-	require.Equal(t, computeReferenceDigest(expected, prefix), s.Digest(prefix), "digest of %s", prefix)
+	require.Equal(t, computeReferenceDigest(expected, int(prefix.Length)), s.Digest(prefix), "digest of %s", prefix)
 	var expectedByteCount uint64
 	for _, entry := range expected {
 		expectedByteCount += uint64(entry.Size)

@@ -93,12 +93,7 @@ func (s *Store) indexRecord(entry Entry, at location) {
 }
 
 // Lookup returns the entry of key without reading the disk.
-func (s *Store) Lookup(key keyspace.Key) (Entry, bool) {
-	if entry := s.index.find(key); entry != nil {
-		return *entry, true
-	}
-	return Entry{}, false
-}
+func (s *Store) Lookup(key keyspace.Key) (Entry, bool) { return Index{s.index}.Lookup(key) }
 
 // Get returns the record of key, or nil if there is none.
 func (s *Store) Get(key keyspace.Key) (*record.Record, error) {
@@ -115,15 +110,12 @@ func (s *Store) Get(key keyspace.Key) (*record.Record, error) {
 
 // Entries iterates over prefix in key order. The Store must not change meanwhile.
 func (s *Store) Entries(prefix keyspace.Prefix) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
-		s.index.selectRange(prefix).walk(func(entry *Entry) bool { return yield(*entry) })
-	}
+	return Index{s.index}.Entries(prefix)
 }
 
 // Usage returns the number of records in prefix and the total size of their encodings.
 func (s *Store) Usage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
-	selected := s.index.selectRange(prefix)
-	return selected.recordCount, selected.byteCount
+	return Index{s.index}.Usage(prefix)
 }
 
 // DeleteOutside deletes the records that are in none of the prefixes keep.
