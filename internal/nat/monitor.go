@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -59,8 +58,7 @@ type Monitor struct {
 
 	keepaliveCount int
 	keepaliveTime  time.Time
-	// clients holds, for each peer that uses this one as a relay, the time of its latest request.
-	clients map[identity.ID]time.Duration
+	clients        relayClients
 }
 
 // observation is the local address as one seed peer sees it.
@@ -72,7 +70,7 @@ type observation struct {
 // New starts a Monitor. It calls neither callback of options before it returns.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 	m := &Monitor{
-		env: e, transport: t, options: options, clients: map[identity.ID]time.Duration{},
+		env: e, transport: t, options: options,
 		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
 		determined: options.PublicAddress.IsValid(),
 	}

@@ -1,11 +1,9 @@
 package nat
 
 import (
-	"maps"
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -15,11 +13,6 @@ const (
 	orderTimeout = time.Second
 	// dialBackCopyCount makes a loss unlikely, and keeps the bytes below three times the order's.
 	dialBackCopyCount = 2
-
-	// maxRelayClients spreads the peers behind NAT beyond the bootstrap peers.
-	maxRelayClients = 128
-	// relayClientLifetime is above the time between two probes of one relay.
-	relayClientLifetime = 2 * ring.MaxRelays * keepaliveInterval
 )
 
 // ServeDialBacks answers the dial requests and orders of other peers. New calls it; a
@@ -49,15 +42,4 @@ func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRe
 	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
 		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
 	})
-}
-
-func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayRequest) {
-	now := m.env.Now()
-	maps.DeleteFunc(m.clients, func(_ identity.ID, requestedAt time.Duration) bool { return now-requestedAt > relayClientLifetime })
-	_, isClient := m.clients[request.From]
-	accepted := m.contact.IsReachable() && (isClient || len(m.clients) < maxRelayClients)
-	if accepted {
-		m.clients[request.From] = now
-	}
-	request.Reply(&message.RelayReply{Accepted: accepted, Observed: request.Address})
 }

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
@@ -42,7 +43,7 @@ func isAlias(address netip.AddrPort) bool {
 
 // add returns the alias of c. The circuits of one gateway host share a prefix.
 func (a *aliasTable) add(c circuit) netip.AddrPort {
-	host := getSource(c.gateway).Addr().As16()
+	host := ratelimit.GetSource(c.gateway).Addr().As16()
 	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(host[:], a.salt))
 	octets := [16]byte(digest[:16])
 	octets[0] = aliasFirstByte
@@ -53,9 +54,3 @@ func (a *aliasTable) add(c circuit) netip.AddrPort {
 }
 
 func (a *aliasTable) resolve(alias netip.AddrPort) (circuit, bool) { return a.circuits.Get(alias) }
-
-// getSource returns the IPv4 address or the IPv6 /56 of address.
-func getSource(address netip.AddrPort) netip.Prefix {
-	source, _ := address.Addr().Prefix(min(address.Addr().BitLen(), 8*aliasPrefixBytes)) // The length is valid.
-	return source
-}

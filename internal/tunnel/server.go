@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -53,14 +54,14 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 		maxStreams = maxSupervisorStreams
 	}
 	isDuplicate := s.byRemote[remote] != nil || s.byCircuit[id] != nil
-	if isDuplicate || s.sourceCounts[getSource(remote)] >= maxSourceStreams || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
+	if isDuplicate || s.sourceCounts[ratelimit.GetSource(remote)] >= maxSourceStreams || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
 		return nil
 	}
 	incoming := &incomingStream{server: s, stream: stream, remote: remote, circuit: id}
 	// The longer timeout lets the client close first, so that none of its frames is lost.
 	incoming.idle.start(s.Env, 2*idleTimeout, incoming.HandleClose)
 	s.byRemote[remote], s.byCircuit[id] = incoming, incoming
-	s.sourceCounts[getSource(remote)]++
+	s.sourceCounts[ratelimit.GetSource(remote)]++
 	return incoming
 }
 
@@ -108,7 +109,7 @@ func (i *incomingStream) HandleClose() {
 	i.idle.cancel()
 	delete(i.byRemote, i.remote)
 	delete(i.byCircuit, i.circuit)
-	source := getSource(i.remote)
+	source := ratelimit.GetSource(i.remote)
 	if i.sourceCounts[source]--; i.sourceCounts[source] == 0 {
 		delete(i.sourceCounts, source)
 	}

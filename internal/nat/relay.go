@@ -1,0 +1,66 @@
+package nat
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// maxRelayClients spreads the peers behind NAT beyond the bootstrap peers.
+	maxRelayClients = 128
+	// relayClientLifetime is above the time between two probes of one relay.
+	relayClientLifetime = 2 * ring.MaxRelays * keepaliveInterval
+)
+
+// relayClient is a peer that uses the local one as a relay.
+type relayClient struct {
+	id identity.ID
+	// source is zero until the client has proved its address, so spoofed addresses count as one source.
+	source      netip.Prefix
+	requestedAt time.Duration
+}
+
+// relayClients is in the order of arrival.
+type relayClients []relayClient
+
+// admitClient adds or renews client. Any source can use the free slots, because many peers share an
+// address behind carrier-grade NAT. A full relay takes a slot from the source that has the most.
+func (c *relayClients) admitClient(client relayClient) bool {
+	*c = slices.DeleteFunc(*c, func(other relayClient) bool { return client.requestedAt-other.requestedAt > relayClientLifetime })
+	slotCounts, largestCount, evictedIndex := map[netip.Prefix]int{}, 0, 0
+	for index, other := range *c {
+		if other.id == client.id {
+			if !client.source.IsValid() {
+				client.source = other.source
+			}
+			(*c)[index] = client
+			return true
+		}
+		if slotCounts[other.source]++; slotCounts[other.source] > largestCount {
+			largestCount, evictedIndex = slotCounts[other.source], index
+		}
+	}
+	if len(*c) == maxRelayClients {
+		if slotCounts[client.source]+1 >= largestCount {
+			return false
+		}
+		*c = slices.Delete(*c, evictedIndex, evictedIndex+1)
+	}
+	*c = append(*c, client)
+	return true
+}
+
+func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayRequest) {
+	client := relayClient{id: request.From, requestedAt: m.env.Now()}
+	if request.Verified {
+		client.source = ratelimit.GetSource(request.Address)
+	}
+	request.Reply(&message.RelayReply{Accepted: m.contact.IsReachable() && m.clients.admitClient(client), Observed: request.Address})
+}
