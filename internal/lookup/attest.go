@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -181,19 +182,14 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 				return attested{}, fmt.Errorf("attestation has a vote of slot %d, and %s has %d", slot, set.Ref, proven.config.Size())
 			}
 			signatures.Add(proven.config.Members[slot].ID, signed, set.Signatures[index])
-			result.tally.add(proven.config.Members[slot].ID, set.Vote)
+			result.tally.Add(proven.config.Members[slot].ID, set.Vote)
 		}
 	}
 	if !signatures.Verify() {
 		return attested{}, fmt.Errorf("a vote in %s has an invalid signature", proven.config.Ref)
 	}
-	if !isAttested(result.tally, result.record) {
+	if !result.tally.DecideRead(quorum.Read{Key: x.key, Held: quorum.NewCandidate(result.record)}).IsFinal() {
 		return attested{}, fmt.Errorf("votes in %s are no quorum for sequence %d", proven.config.Ref, getVersion(result.record).Sequence)
 	}
 	return result, nil
-}
-
-// isAttested reports whether the votes of t allow a read to return r, which is nil for an absent key.
-func isAttested(t *tally, r *record.Record) bool {
-	return t.isQuorum(listAtMost(t, getVersion(r))) && (r == nil || r.Era() <= t.config.Era) && isReturnable(r, decideExpiry(t, r))
 }

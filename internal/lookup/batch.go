@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/transport"
@@ -135,15 +136,15 @@ func (b *batch) addRecord(_ identity.ID, _ message.Query, stored *record.Record)
 
 func (b *batch) evaluate() time.Duration {
 	for _, t := range b.tallies {
-		if t.isQuorum(b.listUseful(t)) {
+		if t.DecideWrite() == quorum.WriteSaved {
 			b.finish(t)
 			return 0
 		}
 	}
-	switch t := b.target; {
-	case t.includesHonestMember(t.filterStatus(message.VoteFull)):
+	switch t := b.target; t.DecideWrite() {
+	case quorum.WriteFull:
 		b.fail(fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.config.Prefix))
-	case t.includesHonestMember(t.filterStatus(message.VoteInvalid)):
+	case quorum.WriteInvalid:
 		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.config.Ref, t.config.Era))
 	default:
 		b.reviewWork()
@@ -151,7 +152,7 @@ func (b *batch) evaluate() time.Duration {
 	return 0
 }
 
-func (b *batch) listUseful(t *tally) ring.Slots { return t.filterStatus(message.VoteSaved) }
+func (b *batch) listUseful(t *tally) ring.Slots { return t.FilterStatus(message.VoteSaved) }
 
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 

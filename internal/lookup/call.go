@@ -187,7 +187,7 @@ func (c *call) addVote(requested *route, slot int, vote message.Vote) {
 	}
 	if vote.Status != message.VoteAbstain {
 		if t := c.findTally(vote.Ref); t != nil {
-			t.add(voter, vote)
+			t.Add(voter, vote)
 			return
 		}
 	}

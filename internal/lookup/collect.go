@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -37,9 +38,8 @@ type collection struct {
 	root   ring.Hash
 	// address is the local peer's, or zero.
 	address netip.AddrPort
-	// complete is the newest verified record with a value, and pruned the newest without one.
-	complete, pruned *record.Record
-	onDone           func(attested)
+	held    quorum.Candidates
+	onDone  func(attested)
 	// deadline is the expiry time that the members are asked about, or zero. It changes at most once.
 	deadline           uint64
 	hasChangedDeadline bool
@@ -56,7 +56,8 @@ type collection struct {
 // collectAttestation passes an attestation of key that covers root to onDone, unless the members
 // of target fail to give one in two attempts. held is a verified, unpruned record or nil.
 func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
-	x := &collection{Client: c, target: target, key: key, root: root, complete: held, onDone: onDone}
+	x := &collection{Client: c, target: target, key: key, root: root, onDone: onDone}
+	x.held.Add(held)
 	if held != nil {
 		// These votes also show that a newer version with a later expiry is live.
 		x.deadline = held.ExpiresAt
@@ -76,7 +77,7 @@ func (x *collection) askAgain() {
 			x.askMember(slot, x.isNewer(slot))
 		}
 	}
-	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.includesHonestMember(t.voted) }) && x.retryBudget.isAvailable(x.env.Now()) {
+	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.IncludesHonestMember(t.Voted()) }) && x.retryBudget.isAvailable(x.env.Now()) {
 		x.retryBudget.charge(x.env.Now(), maxRefreshRequests)
 		x.cleanups = append(x.cleanups, x.router.startSearch(x.key, searchOptions{confirmationCount: refreshConfirmations}, func(*route, error) {}))
 	}
@@ -102,11 +103,11 @@ func (x *collection) stop() {
 }
 
 func (x *collection) isNewer(slot int) bool {
-	return x.voteReplies[slot] != nil && x.voteReplies[slot].Version.Compare(getVersion(x.complete)) > 0
+	return x.voteReplies[slot] != nil && x.voteReplies[slot].Version.Compare(x.held.Complete.Version) > 0
 }
 
 func (x *collection) askMember(slot int, withRecord bool) {
-	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: getVersion(x.complete), Deadline: x.deadline}
+	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
 	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
 		if err == nil {
@@ -156,12 +157,8 @@ func (x *collection) finishIfAttested() {
 }
 
 func (x *collection) addRecord(attachment *record.Record) {
-	held := &x.complete
-	if attachment != nil && attachment.Pruned {
-		held = &x.pruned
-	}
-	if getVersion(attachment).Compare(getVersion(*held)) > 0 && attachment.Era() <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
-		*held = attachment
+	if getVersion(attachment).Compare(x.held.Complete.Version) > 0 && attachment.Era() <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
+		x.held.Add(attachment)
 	}
 }
 
@@ -178,30 +175,27 @@ func (x *collection) addVote(slot int) {
 		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{tally: newTally(proven)})
 	}
 	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 &&
-		(!t.voted.Has(ownSlot) || voteReply.Deadline == x.deadline && t.votes[ownSlot].Deadline != x.deadline) {
-		t.voted = t.voted.Without(ownSlot)
-		t.add(voter, voteReply.Vote)
+		(!t.Voted().Has(ownSlot) || voteReply.Deadline == x.deadline && t.GetVote(ownSlot).Deadline != x.deadline) {
+		t.Retain(t.Voted().Without(ownSlot))
+		t.Add(voter, voteReply.Vote)
 		t.signatures[ownSlot] = voteReply.Signature
 	}
 }
 
 func (x *collection) findResult() (attested, bool) {
-	if isBlob(x.complete) {
-		return attested{Attestation: &message.Attestation{}, record: x.complete}, true
+	if isBlob(x.held.Complete.Record) {
+		return attested{Attestation: &message.Attestation{}, record: x.held.Complete.Record}, true
 	}
 	for _, t := range x.tallies {
-		for _, held := range []*record.Record{x.complete, x.pruned} {
-			if !t.isQuorum(t.voted) {
-				break
-			}
+		for _, held := range x.held.List() {
 			// The expiry must follow from the votes that the attestation carries.
-			carried := *t.tally
-			carried.voted = listAtMost(t.tally, getVersion(held))
-			if isAttested(&carried, held) {
-				return attested{t.buildAttestation(getVersion(held)), held, &carried}, true
-			}
-			if t.isQuorum(carried.voted) && decideExpiry(&carried, held) == expiryUnknown {
-				x.changeDeadline(held.ExpiresAt)
+			carried := *t.Tally
+			carried.Retain(t.ListAtMost(held.Version))
+			switch outcome := carried.DecideRead(quorum.Read{Key: x.key, Held: held}); {
+			case outcome.IsFinal():
+				return attested{t.buildAttestation(held.Version), held.Record, &tally{route: t.route, Tally: &carried}}, true
+			case outcome == quorum.ReadNeedsExpiry:
+				x.changeDeadline(held.Record.ExpiresAt)
 			}
 		}
 	}
@@ -222,10 +216,10 @@ func (x *collection) changeDeadline(expiresAt uint64) {
 // buildAttestation returns the signed votes for version or an older one.
 func (t *signedTally) buildAttestation(version record.Version) *message.Attestation {
 	var sets []message.SignedVoteSet
-	for slot := range listAtMost(t.tally, version).All() {
-		index := slices.IndexFunc(sets, func(set message.SignedVoteSet) bool { return set.Vote == t.votes[slot] })
+	for slot := range t.ListAtMost(version).All() {
+		index := slices.IndexFunc(sets, func(set message.SignedVoteSet) bool { return set.Vote == t.GetVote(slot) })
 		if index < 0 {
-			index, sets = len(sets), append(sets, message.SignedVoteSet{Vote: t.votes[slot]})
+			index, sets = len(sets), append(sets, message.SignedVoteSet{Vote: t.GetVote(slot)})
 		}
 		set := &sets[index]
 		set.Voters, set.Signatures = set.Voters.With(slot), append(set.Signatures, t.signatures[slot])

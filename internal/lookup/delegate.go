@@ -95,7 +95,7 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 	case d.current != nil && c.extendDueTime(d.current.dueAt) > c.env.Now():
 		c.scheduleWake(c.extendDueTime(d.current.dueAt))
 	case d.current != nil && d.current.isFinal && isLocating:
-	case c.round > 0 || c.target.isQuorum(c.operation.listUseful(c.target)) || !c.canDelegateAgain() || !c.findDelegate():
+	case c.round > 0 || c.target.IsQuorum(c.operation.listUseful(c.target)) || !c.canDelegateAgain() || !c.findDelegate():
 		d.probeCount = 0
 	}
 	return d.isActive()
@@ -105,7 +105,7 @@ func (c *call) advanceDelegation(isLocating bool) bool {
 // only for the case that the others delivered little, because otherwise the members are missing.
 func (c *call) canDelegateAgain() bool {
 	count, limit := c.delegation.delegates.Count(), maxDelegates
-	if c.target.includesHonestMember(c.target.voted) {
+	if c.target.IncludesHonestMember(c.target.Voted()) {
 		limit--
 	}
 	return count == 0 || count < limit && c.window > 0 && (!c.isRetryCharged() || c.hasRetryBudget())
@@ -188,7 +188,7 @@ func (c *call) delegate(slot, equalCount int) bool {
 		return false
 	}
 	if d.delegates != 0 {
-		c.trace.emit(TraceTimeout, d.current.requested.config.Members[d.current.slot].ID, "%d votes so far", t.voted.Count())
+		c.trace.emit(TraceTimeout, d.current.requested.config.Members[d.current.slot].ID, "%d votes so far", t.Voted().Count())
 		if c.isRetryCharged() {
 			c.chargeRetries(a.voteCount)
 		}

@@ -92,7 +92,7 @@ func (c *call) creditProgress(usefulCount int) {
 
 // resetWindow limits a new round to its probes.
 func (c *call) resetWindow() {
-	c.window, c.usefulCount = probeCount, c.target.voted.Count()
+	c.window, c.usefulCount = probeCount, c.target.Voted().Count()
 	if c.target.config.Quorum()-c.usefulCount <= probeCount {
 		c.window = windowStep
 	}
@@ -177,7 +177,7 @@ func (c *call) dispatch(chosen []int) {
 		}
 	}
 	if isRetry {
-		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.voted.Count(), c.round)
+		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.Voted().Count(), c.round)
 	}
 	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members, %d of them through forwarders", len(chosen), indirect.Count())
 	for _, a := range assignments {

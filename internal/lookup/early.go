@@ -47,10 +47,10 @@ type earlyReply struct {
 
 // sendEarlyQuery asks a peer that claims to be a member for a quorum of votes and for the value.
 func (r *read) sendEarlyQuery(receiver ring.Contact, onFirstReply func(isRedirected bool)) {
-	r.updateNewestRecord(r.cache.getRecord(r.key))
+	r.held.Add(r.cache.getRecord(r.key))
 	query := &message.Read{
 		QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize, Nonce: r.nonce, ShedLevel: r.shedLevel},
-		Key:         r.key, NeedsValue: true, Known: r.complete.version,
+		Key:         r.key, NeedsValue: true, Known: r.held.Complete.Version,
 	}
 	q := &earlyQuery{env: r.env, receiver: receiver.ID}
 	r.trace.emit(TraceQuery, receiver.ID, "collect a quorum of votes")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -122,9 +123,9 @@ func TestAttestationMustDecideExpiry(t *testing.T) {
 	for deadline, isValid := range map[uint64]bool{0: false, unsaved.ExpiresAt - 1: true, unsaved.ExpiresAt: true, unsaved.ExpiresAt + 1: false} {
 		votes := newTally(newRoute(proof))
 		for _, member := range proof.Config().Members {
-			votes.add(member.ID, message.Vote{Status: message.VoteVersion, Deadline: deadline})
+			votes.Add(member.ID, message.Vote{Status: message.VoteVersion, Ref: proof.Config().Ref, Deadline: deadline})
 		}
-		require.Equal(t, isValid, isAttested(votes, unsaved), "deadline %d", deadline)
+		require.Equal(t, isValid, votes.DecideRead(quorum.Read{Held: quorum.NewCandidate(unsaved)}).IsFinal(), "deadline %d", deadline)
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *read) reviewHints(tier message.Tier) {
 	if r.hinted.Count() == 1 {
 		delay = singleHintDelay
 	}
-	dueAt := r.createdAt + delay + time.Duration(r.target.voted.Count())*hintDelayPerVote
+	dueAt := r.createdAt + delay + time.Duration(r.target.Voted().Count())*hintDelayPerVote
 	r.cancelReview.Stop()
 	if dueAt > r.env.Now() {
 		r.cancelReview = r.env.After(dueAt-r.env.Now(), func() { r.reviewHints(tier) })
@@ -116,7 +116,7 @@ func (r *read) reviewHints(tier message.Tier) {
 // that have answered shed it.
 func (c *call) isWaitingForAggregators() bool {
 	r, isRead := c.operation.(*read)
-	return isRead && r.hinted.Count() > max(c.target.voted.Count()+len(c.locator.unresolved), 1) && !r.isFallback()
+	return isRead && r.hinted.Count() > max(c.target.Voted().Count()+len(c.locator.unresolved), 1) && !r.isFallback()
 }
 
 // isFallback reports whether aggregators have failed to answer r in time.
@@ -162,9 +162,9 @@ func (r *read) askAggregators(tier message.Tier) *hotKey {
 		if r.hinted.Count() > 1 || len(result.Path) >= minSharedPathLength {
 			hot.usesRoutes, hot.hotUntil = true, r.env.Now()+hotLifetime
 		}
-		r.updateNewestRecord(result.record)
-		if isBlob(r.complete.record) {
-			r.finish(GetResult{Record: r.complete.record})
+		r.held.Add(result.record)
+		if isBlob(r.held.Complete.Record) {
+			r.finish(GetResult{Record: r.held.Complete.Record})
 		} else {
 			// If the record is below the client's minimum version, the members decide the read.
 			r.decide(result.tally)

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
@@ -44,12 +45,6 @@ type GetResult struct {
 	Err error
 }
 
-// candidate is a verified record that a read may return. The zero candidate is an absent key.
-type candidate struct {
-	record  *record.Record
-	version record.Version
-}
-
 // read is the operation of Get.
 type read struct {
 	call
@@ -61,8 +56,7 @@ type read struct {
 	resume func()
 	aggregation
 
-	// complete is the newest record with a value, and pruned the newest without one.
-	complete, pruned candidate
+	held quorum.Candidates
 	// check is the latest expiryCheck, or nil.
 	check *expiryCheck
 
@@ -98,7 +92,7 @@ func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
 }
 
 func (r *read) acceptRoute(target *route) {
-	r.updateNewestRecord(r.cache.getRecord(r.key))
+	r.held.Add(r.cache.getRecord(r.key))
 	if r.sentBytes == 0 {
 		r.choosePath(target)
 		r.startSlowly()
@@ -109,7 +103,7 @@ func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) messa
 	query := &message.Read{QueryHeader: header, Key: r.key, IsFallback: r.isFallback()}
 	if r.valueQuota > 0 || header.VoteCount > 0 {
 		r.valueQuota = 0
-		query.NeedsValue, query.Known = true, r.complete.version
+		query.NeedsValue, query.Known = true, r.held.Complete.Version
 		r.valueRequests[query] = valueRequest{dueAt, r.expectedVersion}
 	}
 	return query
@@ -117,7 +111,7 @@ func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) messa
 
 func (r *read) addRecord(from identity.ID, query message.Query, attachment *record.Record) {
 	delete(r.valueRequests, query)
-	if attachment == nil || attachment.Version().Compare(r.complete.version) <= 0 {
+	if attachment == nil || attachment.Version().Compare(r.held.Complete.Version) <= 0 {
 		return
 	}
 	if err := r.verifyRecord(r.key, attachment); err != nil {
@@ -126,7 +120,7 @@ func (r *read) addRecord(from identity.ID, query message.Query, attachment *reco
 	}
 	r.trace.emit(TraceRecord, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
 	if attachment.Era() <= r.target.config.Era {
-		r.updateNewestRecord(attachment)
+		r.held.Add(attachment)
 	}
 }
 
@@ -138,27 +132,13 @@ func (c *Client) verifyRecord(key keyspace.Key, r *record.Record) error {
 	return r.Verify(c.network.ID)
 }
 
-// updateNewestRecord keeps verified, which may be nil, if it is the newest record of its form.
-func (r *read) updateNewestRecord(verified *record.Record) {
-	if verified == nil {
-		return
-	}
-	held := &r.complete
-	if verified.Pruned {
-		held = &r.pruned
-	}
-	if version := verified.Version(); version.Compare(held.version) > 0 {
-		*held = candidate{verified, version}
-	}
-}
-
 func (r *read) evaluate() time.Duration {
-	if isBlob(r.complete.record) {
-		r.finish(GetResult{Record: r.complete.record})
+	if isBlob(r.held.Complete.Record) {
+		r.finish(GetResult{Record: r.held.Complete.Record})
 		return 0
 	}
 	for _, t := range r.tallies {
-		if t.isQuorum(t.voted) && r.decide(t) {
+		if t.IsQuorum(t.Voted()) && r.decide(t) {
 			return 0
 		}
 	}
@@ -169,40 +149,27 @@ func (r *read) evaluate() time.Duration {
 	return r.fetchValue()
 }
 
-// listAtMost returns the members of t that voted for version or an older one.
-func listAtMost(t *tally, version record.Version) ring.Slots {
-	return t.filter(func(vote *message.Vote) bool {
-		return vote.Status == message.VoteVersion && vote.Version.Compare(version) <= 0
-	})
-}
-
-// isReturnable reports whether a read may return r, which is nil for an absent key, in state.
-func isReturnable(r *record.Record, state expiryState) bool {
-	return state == expiryPassed || state == expiryLive && (r == nil || !r.Pruned)
-}
-
 // decide applies the read rule to t, and reports whether that ended the call.
 func (r *read) decide(t *tally) bool {
 	// A concurrent operation of this client may have raised the minimum version.
-	r.updateNewestRecord(r.cache.getRecord(r.key))
+	r.held.Add(r.cache.getRecord(r.key))
 	minVersion := r.cache.getMinVersion(r.key)
-	for index, held := range []candidate{r.complete, r.pruned} {
-		agreeing := listAtMost(t, held.version)
-		if !t.isQuorum(agreeing) || held.version.Compare(minVersion) < 0 || index > 0 && held.record == nil {
-			continue
+	for _, held := range r.held.List() {
+		outcome := t.DecideRead(quorum.Read{Key: r.key, Held: held, MinVersion: minVersion, KnownExpiry: r.findKnownExpiry(held)})
+		if outcome == quorum.ReadNeedsExpiry && !r.isCheckingExpiry() {
+			r.startExpiryCheck(t, held.Record)
 		}
-		state := r.findExpiry(t, held.record)
-		if !isReturnable(held.record, state) {
+		if !outcome.IsFinal() {
 			continue
 		}
 		r.trace.emit(TraceQuorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
-			agreeing.Count(), t.config.Size(), t.config.Ref, held.version.Sequence)
+			t.ListAtMost(held.Version).Count(), t.config.Size(), t.config.Ref, held.Version.Sequence)
 		r.succeed(t)
-		r.reviewVoters(t, held.version)
-		if held.version.Sequence>>record.EraShift != uint64(t.config.Era) {
+		r.reviewVoters(t, held.Version)
+		if outcome == quorum.ReadReopened {
 			r.finish(GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)})
 		} else {
-			r.finish(GetResult{Record: held.record, Expired: state == expiryPassed})
+			r.finish(GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired})
 		}
 		return true
 	}
@@ -211,17 +178,17 @@ func (r *read) decide(t *tally) bool {
 
 // reviewVoters lowers the rank of members that voted for another version.
 func (r *read) reviewVoters(t *tally, decided record.Version) {
-	for slot := range t.filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
+	for slot := range t.Filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
 		countOutcome(&t.stats[slot].failureCount, false)
 		t.stats[slot].hasForwarded = false
-		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.votes[slot].Version.Sequence)
+		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.GetVote(slot).Version.Sequence)
 	}
 }
 
 // listUseful assumes that the record of the most common version will arrive. If it does not,
 // the next round asks all other members.
 func (r *read) listUseful(t *tally) ring.Slots {
-	return listAtMost(t, r.complete.version) | listAtMost(t, findCommonVersion(t))
+	return t.ListAtMost(r.held.Complete.Version) | t.ListAtMost(t.FindCommonVersion())
 }
 
 func (r *read) fail(err error) { r.notifyWaiters(GetResult{Err: err}) }

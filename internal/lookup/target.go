@@ -18,14 +18,15 @@ func (c *call) startRound() {
 		c.findTally(newest.config.Ref)
 	}
 	for _, t := range c.tallies {
-		t.voted, t.isAbandoned = c.operation.listUseful(t), false
+		t.Retain(c.operation.listUseful(t))
+		t.isAbandoned = false
 	}
 	for slot := range c.members {
-		c.members[slot].roundAttemptCount, c.members[slot].hasAnswered = 0, c.target.voted.Has(slot)
+		c.members[slot].roundAttemptCount, c.members[slot].hasAnswered = 0, c.target.Voted().Has(slot)
 	}
 	c.resetWindow()
 	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *tally) int {
-		if difference := a.voted.Count() - b.voted.Count(); c.round%2 == 0 && difference != 0 {
+		if difference := a.Voted().Count() - b.Voted().Count(); c.round%2 == 0 && difference != 0 {
 			return difference
 		}
 		return a.config.Compare(b.config.Ref)
@@ -37,18 +38,18 @@ func (c *call) startRound() {
 func (c *call) reviewTarget() {
 	var declined ring.Slots
 	for slot, member := range c.members {
-		if member.hasAnswered && !c.target.voted.Has(slot) {
+		if member.hasAnswered && !c.target.Voted().Has(slot) {
 			declined = declined.With(slot)
 		}
 	}
-	c.target.isAbandoned = c.target.includesHonestMember(declined)
+	c.target.isAbandoned = c.target.IncludesHonestMember(declined)
 	// Faulty former members go on voting in an expired route, so their votes must not hold the call there.
-	isUnsupported := !c.target.includesHonestMember(c.target.voted)
+	isUnsupported := !c.target.IncludesHonestMember(c.target.Voted())
 	isExpired := c.round == 0 && c.target.isExpired(c.env.Now())
 	for _, t := range c.tallies {
 		isNewer := t.config.Compare(c.target.config.Ref) > 0
 		isObsolete := isUnsupported && (isExpired || c.target.isRetiredBy(t.route))
-		isBetter := isNewer && (isObsolete || t.voted.Count() >= c.target.voted.Count()) || c.target.isAbandoned && (isNewer || t.voted != 0)
+		isBetter := isNewer && (isObsolete || t.Voted().Count() >= c.target.Voted().Count()) || c.target.isAbandoned && (isNewer || t.Voted() != 0)
 		if isBetter && !t.isAbandoned && !c.isDone {
 			c.setTarget(t)
 		}
@@ -65,7 +66,7 @@ func (c *call) setTarget(next *tally) {
 		if slot < len(c.members) && c.target.config.Members[slot].ID == next.config.Members[slot].ID {
 			members[slot].dueAt, members[slot].forwardCount = c.members[slot].dueAt, c.members[slot].forwardCount
 		}
-		members[slot].hasAnswered = next.voted.Has(slot)
+		members[slot].hasAnswered = next.Voted().Has(slot)
 	}
 	c.target, c.members = next, members
 	c.delegation.forgetProbes()

@@ -9,23 +9,6 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// findCommonVersion returns the version that most members of t voted for.
-func findCommonVersion(t *tally) (common record.Version) {
-	var counted ring.Slots
-	bestCount := 0
-	for slot := range t.voted.All() {
-		if counted.Has(slot) {
-			continue
-		}
-		version := t.votes[slot].Version
-		voters := t.filter(func(vote *message.Vote) bool { return vote.Version == version })
-		if counted |= voters; voters.Count() > bestCount {
-			common, bestCount = version, voters.Count()
-		}
-	}
-	return common
-}
-
 // valueRequest is a query that asks for the value.
 type valueRequest struct {
 	dueAt time.Duration
@@ -37,13 +20,13 @@ type valueRequest struct {
 // that a quorum is likely without them, or a forwarder may yet send it. It returns when the requests become overdue.
 func (r *read) fetchValue() (dueAt time.Duration) {
 	t := r.target
-	newer := t.filterStatus(message.VoteVersion) &^ listAtMost(t, r.complete.version)
-	if newer == 0 || (r.delegation.isActive() || 4*newer.Count() <= t.voted.Count()) && !t.isQuorum(t.voted) {
+	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(r.held.Complete.Version)
+	if newer == 0 || (r.delegation.isActive() || 4*newer.Count() <= t.Voted().Count()) && !t.IsQuorum(t.Voted()) {
 		return 0
 	}
 	// A request for a rare version may have gone to a faulty member, and must not delay the others.
-	common := findCommonVersion(t)
-	isCommonHeld := common.Compare(r.complete.version) <= 0
+	common := t.FindCommonVersion()
+	isCommonHeld := common.Compare(r.held.Complete.Version) <= 0
 	for _, request := range r.valueRequests {
 		if isCommonHeld || request.version == common || request.version == (record.Version{}) {
 			dueAt = max(dueAt, r.extendDueTime(request.dueAt))
@@ -69,7 +52,7 @@ func (r *read) rankValueSources(voters ring.Slots, common record.Version) []int 
 		}
 	}
 	return r.router.rankMembers(t.route, voters, func(slot int) time.Duration {
-		if vote := t.votes[slot]; vote.Version != common || vote.Expired && vote.Version == r.pruned.version {
+		if vote := t.GetVote(slot); vote.Version != common || vote.Expired && vote.Version == r.held.Pruned.Version {
 			return time.Second
 		}
 		return 0
@@ -82,8 +65,8 @@ func (r *read) requestValue(slot int) time.Duration {
 	if r.valueSources == nil {
 		r.valueSources = map[identity.ID]int{}
 	}
-	r.valueSources[id], r.valueQuota, r.expectedVersion = r.round+1, 1, r.target.votes[slot].Version
+	r.valueSources[id], r.valueQuota, r.expectedVersion = r.round+1, 1, r.target.GetVote(slot).Version
 	r.sentBytes += recordReplySize
-	r.trace.emit(TraceQuery, id, "request sequence %d", r.target.votes[slot].Version.Sequence)
+	r.trace.emit(TraceQuery, id, "request sequence %d", r.target.GetVote(slot).Version.Sequence)
 	return r.send(assignment{slot: slot}).dueAt
 }

@@ -56,14 +56,14 @@ func (b *batch) reviewWork() {
 // demanded it, or zero if more work is of no use.
 func (b *batch) findDemandedBits() uint8 {
 	t := b.target
-	demanding := t.filterStatus(message.VoteNeedsWork)
-	isBacked := t.includesHonestMember(demanding)
+	demanding := t.FilterStatus(message.VoteNeedsWork)
+	isBacked := t.IncludesHonestMember(demanding)
 	if demanding == 0 || !isBacked && b.round == 0 {
 		return 0
 	}
 	var demands []uint8
 	for slot := range demanding.All() {
-		demands = append(demands, min(t.votes[slot].WorkBits, message.MaxWorkBits))
+		demands = append(demands, min(t.GetVote(slot).WorkBits, message.MaxWorkBits))
 	}
 	slices.Sort(demands)
 	limit := uint8(min(minUnbackedBits+b.round, maxUnbackedBits))

@@ -1,0 +1,155 @@
+package quorum
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+const expiresAt = 1000
+
+// testRef is the lower half of the ring, which contains the zero key.
+var testRef = ring.Ref{Prefix: keyspace.Prefix{Length: 1}, Epoch: 7}
+
+// step makes count peers cast vote, starting at the index first. Indexes from 64 are no members.
+type step struct {
+	first, count int
+	vote         message.Vote
+}
+
+func runScript(era uint16, script []step) *Tally {
+	config := &ring.Config{Ref: testRef, Era: era}
+	for slot := range ring.MaxGroupSize {
+		config.Members = append(config.Members, ring.Member{ID: identity.ID{byte(slot)}})
+	}
+	tally := NewTally(config)
+	for _, s := range script {
+		for offset := range s.count {
+			tally.Add(identity.ID{byte(s.first + offset)}, s.vote)
+		}
+	}
+	return tally
+}
+
+func makeCandidate(sequence, expiresAt uint64, isPruned bool) Candidate {
+	return NewCandidate(&record.Record{Name: "presence", Sequence: sequence, ExpiresAt: expiresAt, Pruned: isPruned})
+}
+
+func makeVote(status message.VoteStatus) message.Vote {
+	return message.Vote{Status: status, Ref: testRef}
+}
+
+func voteFor(held Candidate) message.Vote {
+	return message.Vote{Status: message.VoteVersion, Ref: testRef, Version: held.Version}
+}
+
+func voteExpired(held Candidate) message.Vote {
+	return message.Vote{Status: message.VoteVersion, Ref: testRef, Version: held.Version, Expired: true}
+}
+
+func voteOnDeadline(deadline uint64, isPast bool) message.Vote {
+	return message.Vote{Status: message.VoteVersion, Ref: testRef, Deadline: deadline, IsPastDeadline: isPast}
+}
+
+func TestReadRule(t *testing.T) {
+	absent, old, latest := Candidate{}, makeCandidate(1, 0, false), makeCandidate(2, 0, false)
+	expiring, pruned := makeCandidate(3, expiresAt, false), makeCandidate(3, expiresAt, true)
+	nextEra := makeCandidate(1<<record.EraShift, 0, false)
+	otherEpoch := voteFor(old)
+	otherEpoch.Ref.Epoch++
+	for _, test := range []struct {
+		name     string
+		era      uint16
+		read     Read
+		script   []step
+		expected ReadOutcome
+	}{
+		{"43 equal votes decide", 0, Read{Held: old}, []step{{0, 43, voteFor(old)}}, ReadLive},
+		{"42 votes do not decide", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}}, ReadUndecided},
+		{"43 votes prove absence", 0, Read{}, []step{{0, 43, voteFor(absent)}}, ReadLive},
+		{"42 votes do not prove absence", 0, Read{}, []step{{0, 42, voteFor(absent)}, {42, 22, voteFor(old)}}, ReadUndecided},
+		{"older votes count", 0, Read{Held: latest}, []step{{0, 21, voteFor(absent)}, {21, 22, voteFor(old)}}, ReadLive},
+		{"a newer vote does not count", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {42, 1, voteFor(latest)}}, ReadUndecided},
+		{"21 newer votes do not block", 0, Read{Held: old}, []step{{0, 43, voteFor(old)}, {43, 21, voteFor(latest)}}, ReadLive},
+		{"a member counts once", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {0, 42, voteFor(old)}}, ReadUndecided},
+		{"a non-member does not count", 0, Read{Held: old}, []step{{22, 50, voteFor(old)}}, ReadUndecided},
+		{"another configuration does not count", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {42, 22, otherEpoch}}, ReadUndecided},
+		{"another status does not count", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {42, 22, makeVote(message.VoteSaved)}}, ReadUndecided},
+		{"the lower version of a member stays", 0, Read{Held: old}, []step{{0, 43, voteFor(old)}, {0, 43, voteFor(latest)}}, ReadLive},
+		{"a lower version replaces a higher one", 0, Read{Held: old}, []step{{0, 43, voteFor(latest)}, {0, 43, voteFor(old)}}, ReadLive},
+		{"the range must contain the key", 0, Read{Key: keyspace.Key{0x80}}, []step{{0, 64, voteFor(absent)}}, ReadUndecided},
+		{"no version below MinVersion", 0, Read{Held: old, MinVersion: latest.Version}, []step{{0, 64, voteFor(old)}}, ReadUndecided},
+		{"MinVersion itself is returned", 0, Read{Held: latest, MinVersion: latest.Version}, []step{{0, 43, voteFor(old)}}, ReadLive},
+		{"an earlier era is not returned", 1, Read{Held: old}, []step{{0, 43, voteFor(old)}}, ReadReopened},
+		{"absence is not returned after a reopening", 1, Read{}, []step{{0, 43, voteFor(absent)}}, ReadReopened},
+		{"the current era is returned", 1, Read{Held: nextEra}, []step{{0, 43, voteFor(old)}}, ReadLive},
+		{"a later era is not returned", 0, Read{Held: nextEra}, []step{{0, 43, voteFor(old)}}, ReadUndecided},
+		{"21 holders do not decide the expiry", 0, Read{Held: expiring}, []step{{0, 21, voteFor(expiring)}, {21, 43, voteFor(old)}}, ReadNeedsExpiry},
+		{"KnownExpiry completes the votes", 0, Read{Held: expiring, KnownExpiry: ExpiryLive}, []step{{0, 43, voteFor(old)}}, ReadLive},
+		{"an expired record stays expired", 0, Read{Held: expiring, KnownExpiry: ExpiryPassed}, []step{{0, 64, voteFor(expiring)}}, ReadExpired},
+		{"a live record needs its value", 0, Read{Held: pruned}, []step{{0, 43, voteFor(pruned)}, {43, 21, voteExpired(pruned)}}, ReadUndecided},
+		{"an expired record needs no value", 0, Read{Held: pruned, KnownExpiry: ExpiryLive}, []step{{0, 43, voteExpired(pruned)}}, ReadExpired},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			require.Equal(t, test.expected, runScript(test.era, test.script).DecideRead(test.read))
+		})
+	}
+}
+
+func TestWriteRule(t *testing.T) {
+	saved, paused := makeVote(message.VoteSaved), makeVote(message.VotePaused)
+	full, invalid := makeVote(message.VoteFull), makeVote(message.VoteInvalid)
+	for _, test := range []struct {
+		name     string
+		script   []step
+		expected WriteOutcome
+	}{
+		{"43 acknowledgements save", []step{{0, 43, saved}, {43, 21, invalid}}, WriteSaved},
+		{"42 acknowledgements do not save", []step{{0, 42, saved}, {42, 22, paused}}, WriteUndecided},
+		{"another configuration does not count", []step{{0, 42, saved}, {42, 22, message.Vote{Status: message.VoteSaved}}}, WriteUndecided},
+		{"an acknowledgement is final", []step{{0, 43, saved}, {0, 43, paused}}, WriteSaved},
+		{"an acknowledgement replaces a refusal", []step{{0, 43, paused}, {0, 43, saved}}, WriteSaved},
+		{"21 refusals of each kind do not fail", []step{{0, 21, full}, {21, 21, invalid}}, WriteUndecided},
+		{"22 full members fail", []step{{0, 22, full}}, WriteFull},
+		{"22 rejections fail", []step{{0, 22, invalid}}, WriteInvalid},
+	} {
+		t.Run(test.name, func(t *testing.T) { require.Equal(t, test.expected, runScript(0, test.script).DecideWrite()) })
+	}
+}
+
+func TestExpiryRule(t *testing.T) {
+	held, other := makeCandidate(2, expiresAt, false), makeCandidate(1, expiresAt, false)
+	for _, test := range []struct {
+		name     string
+		script   []step
+		expected Expiry
+	}{
+		{"22 holders prove a live record", []step{{0, 22, voteFor(held)}}, ExpiryLive},
+		{"22 holders prove an expiry", []step{{0, 22, voteExpired(held)}}, ExpiryPassed},
+		{"21 holders prove nothing", []step{{0, 21, voteFor(held)}, {21, 21, voteExpired(held)}}, ExpiryUnknown},
+		{"the larger side wins", []step{{0, 22, voteFor(held)}, {22, 23, voteExpired(held)}}, ExpiryPassed},
+		{"a tie is live", []step{{0, 32, voteFor(held)}, {32, 32, voteExpired(held)}}, ExpiryLive},
+		{"another version proves nothing", []step{{0, 32, voteFor(other)}, {32, 32, voteExpired(other)}}, ExpiryUnknown},
+		{"an equal deadline that has passed", []step{{0, 22, voteOnDeadline(expiresAt, true)}}, ExpiryPassed},
+		{"an equal deadline that has not passed", []step{{0, 22, voteOnDeadline(expiresAt, false)}}, ExpiryLive},
+		{"an earlier deadline that has passed", []step{{0, 64, voteOnDeadline(expiresAt-1, true)}}, ExpiryUnknown},
+		{"a later deadline that has not passed", []step{{0, 64, voteOnDeadline(expiresAt+1, false)}}, ExpiryUnknown},
+	} {
+		t.Run(test.name, func(t *testing.T) { require.Equal(t, test.expected, runScript(0, test.script).DecideExpiry(held)) })
+	}
+}
+
+func TestPrunedRecordDoesNotDisplaceValue(t *testing.T) {
+	complete, pruned := makeCandidate(2, 0, false), makeCandidate(3, expiresAt, true)
+	var held Candidates
+	for _, added := range []Candidate{complete, pruned, makeCandidate(1, 0, false), {}} {
+		held.Add(added.Record)
+	}
+	require.Equal(t, []Candidate{complete, pruned}, held.List())
+}
