@@ -44,6 +44,8 @@ type watch struct {
 	hasDelivered bool
 	// bound shows that a pushed record is live.
 	bound clockBound
+	// serial is that of the latest Subscribe. It follows the clock, because a peer keeps its ID across restarts.
+	serial uint64
 
 	failureCount int
 	// pollAt is the time of the next quorum read, or zero. cancelRead is set while one runs.
@@ -174,7 +176,8 @@ func (w *watch) subscribe(s *subscription) {
 	s.slot = w.chooseNotifier(group)
 	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
 	member, isFirstReply := group.config.Contact(s.slot), true
-	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.version}, options, func(reply message.Message, _ error) {
+	w.serial = max(w.serial+1, uint64(max(w.env.WallTime().UnixMilli(), 0)))
+	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.version, Serial: w.serial}, options, func(reply message.Message, _ error) {
 		voteReply, pushed := message.UnpackVoteReply(reply)
 		if voteReply == nil {
 			return

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -200,20 +199,4 @@ func CountWorkBits(challenge ring.Hash, work uint64) uint8 {
 	binary.BigEndian.PutUint64(input[copy(input[:], challenge[:]):], work)
 	hash := sha256.Sum256(input[:])
 	return uint8(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[:])))
-}
-
-// SubscriptionLease is the lifetime of a subscription. It is as short as common NAT timeouts.
-const SubscriptionLease = 30 * time.Second
-
-// Subscribe asks a member for the versions of Key above Known during one SubscriptionLease. The
-// member answers as it would a Read, and then sends a RecordVoteReply for each write.
-type Subscribe struct {
-	Key   keyspace.Key
-	Known record.Version
-}
-
-// Code implements wire.Value.
-func (m *Subscribe) Code(c *wire.Codec) {
-	m.Key.Code(c)
-	m.Known.Code(c)
 }

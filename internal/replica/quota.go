@@ -1,17 +1,19 @@
 package replica
 
 import (
-	"maps"
 	"math"
 	"time"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
 )
 
 const (
-	// freeFill is the share of the hard cap up to which new keys need no work.
+	// freeFill is the share of the hard cap up to which added bytes need no work.
 	freeFill = 0.5
 	// maxUpdateFill is the share of the hard cap at which existing keys stop growing too.
 	maxUpdateFill = 2
@@ -19,6 +21,10 @@ const (
 	minWorkBits = 10
 	// recordCost is the number of bytes that a record counts for, besides its value.
 	recordCost = 1024
+	// ownerShare is the part of the free rate and burst of a range that one owner may use.
+	ownerShare = 0.5
+	// maxRateAccounts limits the ranges and owners whose recent volume a member remembers.
+	maxRateAccounts = 256
 )
 
 // Limits are the write quotas of one range.
@@ -41,37 +47,73 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// quota holds a token bucket for each range that was written recently.
+// rateAccount names the volume of one owner in a range, or with a zero owner that of the range.
+type rateAccount struct {
+	prefix keyspace.Prefix
+	owner  identity.ID
+}
+
+// quota holds a token bucket for each account that was charged recently.
 type quota struct {
 	limits  Limits
-	buckets map[keyspace.Prefix]ratelimit.Bucket
+	buckets *lru.Cache[rateAccount, ratelimit.Bucket]
 }
 
-func (c change) computeCost() float64 {
-	return float64(message.CountValueBytes(c.records) + recordCost*len(c.records))
+// isRefusedAt reports whether a range at fill has no space for c.
+func (c change) isRefusedAt(fill float64) bool {
+	return c.addsKey && fill >= 1 || c.growth > 0 && fill >= maxUpdateFill
 }
 
-// computeWorkBits returns the proof of work that planned needs. It rises from minWorkBits to
-// message.MaxWorkBits as the backlog grows from one burst to two, or new keys approach the cap.
+// computeWorkBits returns the proof of work that planned needs: for the bytes that it adds to a range
+// above freeFill, or for all its bytes if the range or one of its owners has used up the free burst.
 func (q *quota) computeWorkBits(now time.Duration, prefix keyspace.Prefix, fill float64, planned change) uint8 {
-	bucket := q.buckets[prefix]
-	pressure := bucket.GetBacklog(now).Seconds()*q.limits.FreeRate/q.limits.FreeBurst - 1
-	if planned.addsKey {
-		pressure = max(pressure, (fill-freeFill)/(1-freeFill))
+	burstCount, cost := q.countUsedBursts(now, rateAccount{prefix: prefix}), 0
+	for _, r := range planned.records {
+		burstCount = max(burstCount, q.countUsedBursts(now, rateAccount{prefix, r.Owner}))
+		cost += computeCost(r)
 	}
-	if pressure <= 0 {
+	return max(convertToWorkBits(burstCount-1, cost), convertToWorkBits((min(fill, 1)-freeFill)/(1-freeFill), planned.growth))
+}
+
+// convertToWorkBits returns the demand for byteCount bytes. For recordCost bytes, it rises from
+// minWorkBits to message.MaxWorkBits as pressure goes from 0 to 1.
+func convertToWorkBits(pressure float64, byteCount int) uint8 {
+	if pressure <= 0 || byteCount == 0 {
 		return 0
 	}
-	bits := minWorkBits + pressure*(message.MaxWorkBits-minWorkBits) + math.Log2(planned.computeCost()/recordCost)
+	bits := minWorkBits + pressure*(message.MaxWorkBits-minWorkBits) + math.Log2(float64(byteCount)/recordCost)
 	return uint8(min(bits, message.MaxWorkBits))
 }
 
-func (q *quota) charge(now time.Duration, prefix keyspace.Prefix, applied change) {
-	if q.buckets == nil {
-		q.buckets = map[keyspace.Prefix]ratelimit.Bucket{}
+func computeCost(r *record.Record) int { return len(r.Value) + recordCost }
+
+// charge accounts for stored records. What an owner writes beyond its share does not count against
+// the range, so it raises no other owner's work.
+func (q *quota) charge(now time.Duration, prefix keyspace.Prefix, records []*record.Record) {
+	for _, r := range records {
+		owner, cost := rateAccount{prefix, r.Owner}, float64(computeCost(r))
+		if q.countUsedBursts(now, owner) <= 1 {
+			q.addBacklog(now, rateAccount{prefix: prefix}, cost)
+		}
+		q.addBacklog(now, owner, cost/ownerShare)
 	}
-	maps.DeleteFunc(q.buckets, func(_ keyspace.Prefix, bucket ratelimit.Bucket) bool { return bucket.GetBacklog(now) == 0 })
-	bucket := q.buckets[prefix]
-	bucket.Charge(now, time.Duration(applied.computeCost()/q.limits.FreeRate*float64(time.Second)))
-	q.buckets[prefix] = bucket
+}
+
+func (q *quota) getBucket(account rateAccount) ratelimit.Bucket {
+	if q.buckets == nil {
+		q.buckets = lru.New[rateAccount, ratelimit.Bucket](maxRateAccounts)
+	}
+	bucket, _ := q.buckets.Get(account)
+	return bucket
+}
+
+func (q *quota) countUsedBursts(now time.Duration, account rateAccount) float64 {
+	bucket := q.getBucket(account)
+	return bucket.GetBacklog(now).Seconds() * q.limits.FreeRate / q.limits.FreeBurst
+}
+
+func (q *quota) addBacklog(now time.Duration, account rateAccount, byteCount float64) {
+	bucket := q.getBucket(account)
+	bucket.Charge(now, time.Duration(byteCount/q.limits.FreeRate*float64(time.Second)))
+	q.buckets.Add(account, bucket)
 }

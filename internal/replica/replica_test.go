@@ -92,8 +92,7 @@ func TestAcknowledgementFollowsSync(t *testing.T) {
 
 func TestRefusedWriteStoresNothing(t *testing.T) {
 	signer := newFixture(t)
-	valid, forged := signer.sign(record.Record{Name: "valid", Sequence: 1}), *signer.sign(record.Record{Name: "forged", Sequence: 1})
-	forged.Sequence++
+	valid := signer.sign(record.Record{Name: "valid", Sequence: 1})
 	for name, test := range map[string]struct {
 		prepare  func(*fixture)
 		record   *record.Record
@@ -104,8 +103,6 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 		"other range":   {func(f *fixture) { f.membership.Config.Prefix = valid.Key().Prefix(20) }, signer.sign(record.Record{Name: "other", Sequence: 1}), message.VotePaused},
 		"earlier era":   {func(f *fixture) { f.membership.Config.Era = 1 }, valid, message.VoteInvalid},
 		"later era":     {nil, signer.sign(record.Record{Name: "other", Sequence: 1 << record.EraShift}), message.VoteInvalid},
-		"forged":        {nil, &forged, message.VoteInvalid},
-		"pruned":        {nil, signer.sign(record.Record{Name: "other", Sequence: 1, ExpiresAt: 1}).Prune(), message.VoteInvalid},
 		"older":         {nil, signer.sign(record.Record{Name: "presence", Sequence: 4}), message.VoteSuperseded},
 		"same sequence": {nil, signer.sign(record.Record{Name: "presence", Sequence: 5, Value: []byte("x")}), message.VoteSuperseded},
 	} {
@@ -136,7 +133,7 @@ func TestReadSendsValueOnlyIfRequestedAndNewer(t *testing.T) {
 func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 	f := newFixture(t)
 	limits := DefaultLimits()
-	limits.FreeRate, limits.FreeBurst = 100, 10*recordCost
+	limits.FreeRate, limits.FreeBurst = 100/ownerShare, 10*recordCost/ownerShare
 	f.voter.SetLimits(limits)
 	var demands []uint8
 	for sequence := range uint64(15) {

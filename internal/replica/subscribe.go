@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -18,42 +19,64 @@ const (
 	maxClientSubscriptions = 512
 )
 
-// subscriptionTable holds the requests of current subscribers.
+// subscription is the lease of one client on one key.
+type subscription struct {
+	request      *rpc.Request
+	serial       uint64
+	cancelExpiry env.Cancel
+}
+
+// subscriptionTable holds the current subscriptions, at most one for each client and key.
 type subscriptionTable struct {
 	env           env.Env
 	count         int
 	countByClient map[identity.ID]int
-	byKey         map[keyspace.Key][]*rpc.Request
+	byKey         map[keyspace.Key][]*subscription
 }
 
-// add keeps request for one lease, and reports false if a limit is reached.
-func (t *subscriptionTable) add(key keyspace.Key, request *rpc.Request) bool {
+// add starts a lease for request, in place of an earlier one of its sender. A replay changes nothing.
+// It reports false if request gets no notifications.
+func (t *subscriptionTable) add(request *rpc.Request, subscribe *message.Subscribe) bool {
+	key := subscribe.Key
+	if index := slices.IndexFunc(t.byKey[key], func(s *subscription) bool { return s.request.From == request.From }); index >= 0 {
+		current := t.byKey[key][index]
+		if subscribe.Serial <= current.serial {
+			return subscribe.Serial == current.serial
+		}
+		t.remove(key, current)
+	}
 	if t.count >= maxSubscriptions || len(t.byKey[key]) >= maxKeySubscriptions || t.countByClient[request.From] >= maxClientSubscriptions {
 		return false
 	}
 	if t.byKey == nil {
-		t.byKey, t.countByClient = map[keyspace.Key][]*rpc.Request{}, map[identity.ID]int{}
+		t.byKey, t.countByClient = map[keyspace.Key][]*subscription{}, map[identity.ID]int{}
 	}
+	added := &subscription{request: request, serial: subscribe.Serial}
+	added.cancelExpiry = t.env.After(message.SubscriptionLease, func() { t.remove(key, added) })
 	t.count++
 	t.countByClient[request.From]++
-	t.byKey[key] = append(t.byKey[key], request)
-	t.env.After(message.SubscriptionLease, func() { t.remove(key, request) })
+	t.byKey[key] = append(t.byKey[key], added)
 	return true
 }
 
-func (t *subscriptionTable) remove(key keyspace.Key, request *rpc.Request) {
+func (t *subscriptionTable) remove(key keyspace.Key, removed *subscription) {
+	removed.cancelExpiry.Stop()
 	t.count--
-	if t.countByClient[request.From]--; t.countByClient[request.From] == 0 {
-		delete(t.countByClient, request.From)
+	client := removed.request.From
+	if t.countByClient[client]--; t.countByClient[client] == 0 {
+		delete(t.countByClient, client)
 	}
-	if t.byKey[key] = slices.DeleteFunc(t.byKey[key], func(other *rpc.Request) bool { return other == request }); len(t.byKey[key]) == 0 {
+	if t.byKey[key] = slices.DeleteFunc(t.byKey[key], func(other *subscription) bool { return other == removed }); len(t.byKey[key]) == 0 {
 		delete(t.byKey, key)
 	}
 }
 
 func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subscribe) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
+		return
+	}
 	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: true, Known: subscribe.Known})
-	if vote.Status != message.VoteAbstain && !v.subscriptions.add(subscribe.Key, request) {
+	if vote.Status != message.VoteAbstain && !v.subscriptions.add(request, subscribe) {
 		vote, stored = message.Vote{}, nil
 	}
 	request.Reply(message.PackVoteReply(message.VoteReply{Vote: vote}, stored))
@@ -66,7 +89,7 @@ func (v *Replica) notifySubscribers(key keyspace.Key) {
 		return
 	}
 	vote, stored := v.voteOnRead(&message.Read{Key: key, NeedsValue: true})
-	for _, request := range subscribers {
-		request.Reply(message.PackVoteReply(message.VoteReply{Vote: vote}, stored))
+	for _, subscriber := range subscribers {
+		subscriber.request.Reply(message.PackVoteReply(message.VoteReply{Vote: vote}, stored))
 	}
 }

@@ -4,11 +4,26 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/wire"
 )
 
+// acknowledgementSize is the approximate size of a datagram with one vote.
+const acknowledgementSize = 100
+
+// handleWrite votes on write and forwards it. A write that no member can accept gets no reply:
+// honest clients and forwarders verify what they send.
 func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
+	if !request.Admit(describeWrite(write)) {
+		request.Reply(&message.Busy{})
+		return
+	}
+	if !v.isWellFormed(write) {
+		return
+	}
 	vote, conflict := v.voteOnWrite(write)
 	if vote.Status == message.VoteSaved {
 		v.store.Sync(func() { v.sendVote(request, write, vote, nil) })
@@ -16,6 +31,21 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		v.sendVote(request, write, vote, conflict)
 	}
 	v.forward(request, write, write.Records[0].Key())
+}
+
+// describeWrite returns the cost of the vote on write and of its forwarded copies.
+func describeWrite(write *message.Write) overload.Work {
+	work := overload.Work{Class: overload.ClassWrite, Bytes: acknowledgementSize, Level: write.ShedLevel}
+	if write.Forward != 0 {
+		work.Bytes += write.Forward.Count() * len(wire.Encode(write))
+	}
+	return work
+}
+
+// isWellFormed reports whether all records of write are complete, signed, and in the range that it names.
+func (v *Replica) isWellFormed(write *message.Write) bool {
+	isMalformed := func(r *record.Record) bool { return r.Pruned || !write.Ref.Prefix.Contains(r.Key()) }
+	return !slices.ContainsFunc(write.Records, isMalformed) && record.VerifyAll(write.Records, v.networkID) == nil
 }
 
 // voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
@@ -48,11 +78,11 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 	return vote, nil
 }
 
-// checkRecords returns VoteSaved if the checks that need no stored state and no signature pass.
+// checkRecords returns VoteSaved if the checks that need no stored record pass.
 func (v *Replica) checkRecords(membership Membership, records []*record.Record) message.VoteStatus {
 	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
 	isInvalid := func(r *record.Record) bool {
-		return r.Pruned || r.Kind != record.KindBlob && r.Era() != membership.Config.Era
+		return r.Kind != record.KindBlob && r.Era() != membership.Config.Era
 	}
 	switch {
 	case !membership.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
@@ -67,6 +97,8 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 type change struct {
 	records []*record.Record
 	addsKey bool
+	// growth is the number of bytes that records add. A new key counts for at least recordCost.
+	growth int
 }
 
 // planChange returns the records that are new, or else the first record whose sequence number
@@ -78,11 +110,23 @@ func (v *Replica) planChange(records []*record.Record) (planned change, conflict
 		case r.Sequence > entry.Version.Sequence:
 			planned.records = append(planned.records, r)
 			planned.addsKey = planned.addsKey || !exists
+			planned.growth += computeGrowth(r, entry)
 		case r.Version() != entry.Version:
 			return change{}, r
 		}
 	}
 	return planned, nil
+}
+
+// computeGrowth returns the bytes that r adds in place of stored, which is zero for a new key. It
+// ignores the length of the integers, which is bounded and which the owner cannot reduce.
+func computeGrowth(r *record.Record, stored store.Entry) int {
+	if stored.Size == 0 {
+		return computeCost(r)
+	}
+	normalized := *r
+	normalized.Sequence, normalized.ExpiresAt = stored.Version.Sequence, stored.ExpiresAt
+	return max(len(wire.Encode(&normalized))-int(stored.Size), 0)
 }
 
 // checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits.
@@ -91,7 +135,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 		return message.VoteSaved, 0
 	}
 	fill := v.quota.limits.ComputeFill(v.store.Usage(membership.Config.Prefix))
-	if planned.addsKey && fill >= 1 || fill >= maxUpdateFill {
+	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}
 	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
@@ -101,11 +145,8 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 	return message.VoteSaved, 0
 }
 
-// applyChange verifies and stores the planned records, and notifies their subscribers.
+// applyChange stores the planned records, and notifies their subscribers.
 func (v *Replica) applyChange(membership Membership, planned change) message.VoteStatus {
-	if record.VerifyAll(planned.records, v.networkID) != nil {
-		return message.VoteInvalid
-	}
 	for _, r := range planned.records {
 		if _, err := v.store.Put(r); err != nil {
 			v.env.Logger().Warn("store record failed", "key", r.Key(), "error", err)
@@ -113,6 +154,6 @@ func (v *Replica) applyChange(membership Membership, planned change) message.Vot
 		}
 		v.notifySubscribers(r.Key())
 	}
-	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned)
+	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned.records)
 	return message.VoteSaved
 }

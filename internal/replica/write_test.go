@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/transport"
+)
+
+// voteOnOtherOwner returns the vote on a write of draft, without work, by another owner than that of sign.
+func (f *fixture) voteOnOtherOwner(draft record.Record) message.VoteStatus {
+	signed, err := record.Sign(draft, [32]byte{}, identity.NewKey(identity.Seed{100}))
+	require.NoError(f.t, err)
+	return f.getVote(&message.Write{Records: []*record.Record{signed}}).Status
+}
+
+func TestMalformedWriteIsNeitherStoredNorForwarded(t *testing.T) {
+	f := newFixture(t)
+	valid := f.sign(record.Record{Name: "presence", Sequence: 1, ExpiresAt: 1})
+	forged := *valid
+	forged.Sequence++
+	countForwardedCopies := func(r *record.Record) uint64 {
+		header := message.QueryHeader{Ref: ring.Ref{Prefix: valid.Key().Prefix(20)}, Forward: 0b1110}
+		f.send(&message.Write{QueryHeader: header, Records: []*record.Record{valid, r}})
+		f.RunFor(100 * time.Millisecond)
+		return f.voter.transport.(*transport.Endpoint).Stats().Sent["write"].Datagrams
+	}
+	for index, malformed := range []*record.Record{&forged, valid.Prune(), f.sign(record.Record{Name: "other range", Sequence: 1})} {
+		require.Zero(t, countForwardedCopies(malformed), "record %d", index)
+		recordCount, _ := f.voter.store.Usage(keyspace.Prefix{})
+		require.Zero(t, recordCount, "record %d", index)
+	}
+	require.EqualValues(t, 3, countForwardedCopies(valid))
+}
+
+func TestGrowthOfExistingKeysNeedsWork(t *testing.T) {
+	f := newFixture(t)
+	limits := DefaultLimits()
+	limits.MaxByteCount = 100 << 10
+	f.voter.SetLimits(limits)
+	var lastStatus message.VoteStatus
+	for sequence, valueSize := range []int{0, record.MaxValueSize} {
+		for index := range 100 {
+			lastStatus = f.voteOnOtherOwner(record.Record{Name: fmt.Sprint(index), Sequence: uint64(sequence + 1), Value: make([]byte, valueSize)})
+		}
+	}
+	require.Equal(t, message.VoteNeedsWork, lastStatus)
+	require.InDelta(t, freeFill, limits.ComputeFill(f.voter.store.Usage(keyspace.Prefix{})), 0.05)
+}
+
+func TestFullRangeAcceptsWritesThatAddNoBytes(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1, Value: []byte("online")}))
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "empty", Sequence: 1}))
+	limits := DefaultLimits()
+	limits.MaxByteCount = 1
+	f.voter.SetLimits(limits)
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 2, Value: []byte("offline")}))
+	for _, draft := range []record.Record{
+		{Name: "presence", Sequence: 1 << 48, ExpiresAt: record.MaxExpiresAt, Value: []byte("hidden")},
+		{Name: "presence", Sequence: 1 << 49, Value: []byte("away")},
+		{Name: "presence", Sequence: 1 << 50, Kind: record.KindTombstone},
+		{Name: "empty", Sequence: 1 << 50, Kind: record.KindTombstone},
+	} {
+		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(draft), "%s at sequence %d", draft.Name, draft.Sequence)
+	}
+}
+
+func TestVolumeOfOneOwnerDemandsNoWorkOfOthers(t *testing.T) {
+	f := newFixture(t)
+	limits := DefaultLimits()
+	limits.FreeRate, limits.FreeBurst = recordCost, 100*recordCost
+	f.voter.SetLimits(limits)
+	sequence := uint64(1)
+	for range 300 {
+		for f.getVote(f.buildWrite(sequence)).Status == message.VoteSaved {
+			sequence++
+		}
+		f.RunFor(time.Second)
+	}
+	for f.getVote(f.buildWrite(sequence)).Status == message.VoteSaved {
+		sequence++
+	}
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1}))
+}
+
+func TestReplayedSubscribeTakesNoQuotaAndKeepsTheNewestRequest(t *testing.T) {
+	f := newFixture(t)
+	write := f.buildWrite(1)
+	subscribe := func(serial uint64) *[]message.Message {
+		return f.send(&message.Subscribe{Key: write.Records[0].Key(), Serial: serial})
+	}
+	replaced, current := subscribe(1), subscribe(2)
+	for index := range uint64(2 * maxKeySubscriptions) {
+		subscribe(2 - index%2)
+	}
+	require.Equal(t, 1, f.voter.subscriptions.count)
+	f.getVote(write)
+	require.Len(t, *replaced, 1)
+	require.Len(t, *current, 2)
+}
