@@ -178,5 +178,6 @@ func (s *Supervisor) draftReopening(lost *ring.Config, drawn sample) (*ring.Conf
 	config.Origin, config.Era = ring.OriginReopening, lost.Era+1
 	config.Generation, config.Epoch = lost.Generation+reopeningGenerationStep, lost.Epoch+1
 	config.SplitEpochs, config.Order = lost.SplitEpochs, lost.Order
+	config.InheritCommitWait(lost)
 	return config, nil
 }

@@ -1,6 +1,8 @@
 package netfile
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,10 +19,22 @@ type Timing struct {
 	Probation    string `toml:"probation"`
 	ResizeDelay  string `toml:"resize_delay"`
 	Heartbeat    string `toml:"heartbeat"`
+	// The intervals of certified reads are absent if they are zero.
+	CertificateLifetime string `toml:"certificate_lifetime,omitempty"`
+	CertificatePeriod   string `toml:"certificate_period,omitempty"`
 }
 
 func describeTiming(t ring.Timing) Timing {
-	return Timing{t.ListInterval.String(), t.Lease.String(), t.Probation.String(), t.ResizeDelay.String(), t.Heartbeat.String()}
+	formatOptional := func(duration time.Duration) string {
+		if duration == 0 {
+			return ""
+		}
+		return duration.String()
+	}
+	return Timing{
+		t.ListInterval.String(), t.Lease.String(), t.Probation.String(), t.ResizeDelay.String(), t.Heartbeat.String(),
+		formatOptional(t.CertificateLifetime), formatOptional(t.CertificatePeriod),
+	}
 }
 
 func (t Timing) convert(v *validator) ring.Timing {
@@ -33,13 +47,18 @@ func (t Timing) convert(v *validator) ring.Timing {
 			return duration, nil
 		})
 	}
-	return ring.Timing{
+	timing := ring.Timing{
 		ListInterval: parse("list_interval", t.ListInterval, minHeartbeat),
 		Lease:        parse("lease", t.Lease, minHeartbeat),
 		Probation:    parse("probation", t.Probation, 0),
 		ResizeDelay:  parse("resize_delay", t.ResizeDelay, 0),
 		Heartbeat:    parse("heartbeat", t.Heartbeat, minHeartbeat),
+
+		CertificateLifetime: parse("certificate_lifetime", cmp.Or(t.CertificateLifetime, "0"), 0),
+		CertificatePeriod:   parse("certificate_period", cmp.Or(t.CertificatePeriod, "0"), 0),
 	}
+	v.err = errors.Join(v.err, timing.ValidateCertification())
+	return timing
 }
 
 // LocalTiming returns intervals for a network on one machine, which forms and heals in seconds.

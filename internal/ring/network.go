@@ -51,6 +51,13 @@ type Timing struct {
 	// Heartbeat is the longest silence of a member towards a monitor. It is below the shortest
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
+	// CertificateLifetime is the Config.CertificateLifetime of the groups that the supervisor creates.
+	// Above zero, one peer answers a lookup, and each write takes that much longer to be saved. It is
+	// zero until both kinds of read have been compared under attack on real processes; set it to about
+	// 3.8 s in a large network with far more lookups than writes. See journal/certified-reads.md.
+	CertificateLifetime time.Duration
+	// CertificatePeriod separates two state certificates of a group. Zero selects 40% of the lifetime.
+	CertificatePeriod time.Duration
 }
 
 // DefaultTiming returns the production intervals.
