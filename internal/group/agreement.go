@@ -41,11 +41,11 @@ func (m *membership) getLockRound() uint64 {
 
 // findRound returns the highest round that at least memberCount members have entered.
 func (m *membership) findRound(memberCount int) uint64 {
-	if m.pool.present[ring.ClaimRound].Count() < memberCount {
+	if m.pool.ListPresent(ring.ClaimRound).Count() < memberCount {
 		return 0
 	}
 	var rounds []uint64
-	for statement := range m.pool.all(ring.ClaimRound) {
+	for statement := range m.pool.All(ring.ClaimRound) {
 		rounds = append(rounds, statement.Round)
 	}
 	slices.Sort(rounds)
@@ -67,7 +67,7 @@ func (m *membership) advanceAgreement() {
 	}
 	m.enterRound(max(1, m.round, m.findRound(m.config.FaultLimit()+1), m.getLockRound()))
 	// A member that restarted from an old disk takes its later votes back from the others.
-	if own := m.pool.get(ring.ClaimPrevote, m.slot); own != nil && own.Round > m.prevote.Round {
+	if own := m.pool.Get(ring.ClaimPrevote, m.slot); own != nil && own.Round > m.prevote.Round {
 		m.prevote = own.Claim
 	}
 	if m.findRound(m.config.Quorum()) >= m.round {
@@ -99,7 +99,7 @@ func (m *membership) startRoundTimer() {
 		return
 	}
 	timeout := min(roundTimeout+roundTimeout/2*time.Duration(min(m.round-1, 64)), maxRoundTimeout)
-	if (m.listVacantSlots() | m.detector.listSuspects(m.config)).Has(m.config.FindProposer(m.round)) {
+	if (m.listVacantSlots() | m.detector.ListSuspects(m.config)).Has(m.config.FindProposer(m.round)) {
 		timeout = 0
 	}
 	m.cancelRound = m.env.After(m.load.scaleTimeout(timeout), func() {
@@ -127,7 +127,7 @@ func (m *membership) propose() {
 
 // findProposerVote returns the prevote of the current round's proposer, or nil.
 func (m *membership) findProposerVote() *ring.Statement {
-	if vote := m.pool.get(ring.ClaimPrevote, m.config.FindProposer(m.round)); vote != nil && vote.Round == m.round {
+	if vote := m.pool.Get(ring.ClaimPrevote, m.config.FindProposer(m.round)); vote != nil && vote.Round == m.round {
 		return vote
 	}
 	return nil
@@ -172,7 +172,7 @@ func (m *membership) findValue(subject ring.Hash) *ring.Config {
 }
 
 func (m *membership) updateLock() {
-	prevotes := m.pool.certifyAny(ring.ClaimPrevote, m.config.Quorum())
+	prevotes := m.pool.CertifyAny(ring.ClaimPrevote, m.config.Quorum())
 	if prevotes != nil && prevotes.Round > m.getLockRound() {
 		if next := m.findValue(prevotes.Subject); next != nil {
 			m.lock = &message.Lock{Config: next, Prevotes: prevotes}
@@ -189,7 +189,7 @@ func (m *membership) acceptLock(lock *message.Lock) {
 
 // decide learns the successor if a quorum has precommitted it, and reports whether it did.
 func (m *membership) decide() bool {
-	precommits := m.pool.certifyAny(ring.ClaimPrecommit, m.config.Quorum())
+	precommits := m.pool.CertifyAny(ring.ClaimPrecommit, m.config.Quorum())
 	if precommits == nil {
 		return false
 	}

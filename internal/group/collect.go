@@ -64,7 +64,7 @@ func listCollectors(config *ring.Config, kind ring.ClaimKind, suspects ring.Slot
 
 // listOtherCollectors returns the collectors of kind without the member itself.
 func (m *membership) listOtherCollectors(kind ring.ClaimKind) (collectors ring.Slots) {
-	for _, slot := range listCollectors(m.config, kind, m.detector.listSuspects(m.config)) {
+	for _, slot := range listCollectors(m.config, kind, m.detector.ListSuspects(m.config)) {
 		collectors = collectors.With(slot)
 	}
 	return collectors.Without(m.slot)
@@ -91,7 +91,7 @@ func (m *membership) awaitSupport(update *message.Update, delay, interval time.D
 	own := update.Statements[0]
 	m.env.After(m.load.scaleTimeout(delay), func() {
 		switch {
-		case m.dropped || m.pool.get(own.Kind, m.slot) != own || !m.lacksSupport(own):
+		case m.dropped || m.pool.Get(own.Kind, m.slot) != own || !m.lacksSupport(own):
 		case pollCount == maxPollCount:
 			m.sendToMembers(m.listRecipients(own.Kind), update)
 		default:
@@ -137,7 +137,7 @@ func (m *membership) lacksSupport(own *ring.Statement) bool {
 	case own.Kind == ring.ClaimReady && m.isActive():
 		return false
 	default:
-		return m.pool.listSigners(own.Claim).Count() < m.config.Quorum()
+		return m.pool.ListSigners(own.Claim).Count() < m.config.Quorum()
 	}
 }
 
@@ -149,18 +149,18 @@ func (m *membership) collect(statement *ring.Statement) {
 	if !m.config.Monitors().Has(m.slot) || !isCollected(m.config, statement) {
 		return
 	}
-	wasEmpty := m.pool.unforwarded[kind] == 0
-	m.pool.unforwarded[kind] = m.pool.unforwarded[kind].With(int(statement.Slot))
-	signers := m.pool.listSigners(statement.Claim)
-	hasForwardedQuorum := (signers &^ m.pool.unforwarded[kind]).Count() >= m.config.Quorum()
+	wasEmpty := m.pool.Unforwarded[kind] == 0
+	m.pool.Unforwarded[kind] = m.pool.Unforwarded[kind].With(int(statement.Slot))
+	signers := m.pool.ListSigners(statement.Claim)
+	hasForwardedQuorum := (signers &^ m.pool.Unforwarded[kind]).Count() >= m.config.Quorum()
 	switch {
 	case kind == ring.ClaimReport:
 		if wasEmpty {
-			m.env.After(2*m.timing.debounce, func() { m.forward(kind, m.pool.unforwarded[kind]) })
+			m.env.After(2*m.timing.debounce, func() { m.forward(kind, m.pool.Unforwarded[kind]) })
 		}
 	case hasForwardedQuorum:
 	case signers.Count() >= m.config.Quorum(), kind == ring.ClaimRound && signers.Count() == m.config.FaultLimit()+1:
-		m.forward(kind, signers&m.pool.unforwarded[kind])
+		m.forward(kind, signers&m.pool.Unforwarded[kind])
 	}
 }
 
@@ -170,14 +170,14 @@ func (m *membership) forward(kind ring.ClaimKind, signers ring.Slots) {
 	if m.dropped || len(recipients) == 0 {
 		return
 	}
-	m.pool.unforwarded[kind] &^= signers
-	collectors := listCollectors(m.config, kind, m.detector.listSuspects(m.config))
+	m.pool.Unforwarded[kind] &^= signers
+	collectors := listCollectors(m.config, kind, m.detector.ListSuspects(m.config))
 	if !slices.Contains(collectors, m.slot) {
 		return
 	}
 	var statements []*ring.Statement
 	for slot := range signers.All() {
-		statements = append(statements, m.pool.get(kind, slot))
+		statements = append(statements, m.pool.Get(kind, slot))
 	}
 	updates := message.PackStatements(m.tag, statements)
 	for config, slot := range m.listOtherMembers(recipients) {

@@ -138,7 +138,7 @@ func (d *detector) filterSlots(config *ring.Config, condition func(*health) bool
 	return slots
 }
 
-func (d *detector) listSuspects(config *ring.Config) ring.Slots {
+func (d *detector) ListSuspects(config *ring.Config) ring.Slots {
 	return d.filterSlots(config, func(peer *health) bool { return peer.suspect })
 }
 

@@ -32,7 +32,7 @@ func (m *membership) publish(claim ring.Claim) {
 
 // push sends the member's own statement to the peers that wait for it.
 func (m *membership) push(statement *ring.Statement) {
-	m.pool.add(statement)
+	m.pool.Add(statement)
 	update := &message.Update{Tag: m.tag, Statements: []*ring.Statement{statement}}
 	isProposal := statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot
 	if isProposal {
@@ -99,7 +99,7 @@ func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 }
 
 func (m *membership) hasFirstProposal() bool {
-	return m.pool.present[ring.ClaimPrevote].Has(m.config.FindProposer(1))
+	return m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1))
 }
 
 func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
@@ -135,13 +135,13 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 func (g *Manager) applyStatements(v *view, statements []*ring.Statement) {
 	statements = slices.DeleteFunc(slices.Clone(statements), func(statement *ring.Statement) bool {
 		// ClaimReady is not bound to the signer's configuration, so one for another subject is a replay.
-		return !v.pool.isNewer(statement) || statement.Kind == ring.ClaimReady && statement.Claim != v.buildReadyClaim()
+		return !v.pool.IsNewer(statement) || statement.Kind == ring.ClaimReady && statement.Claim != v.buildReadyClaim()
 	})
 	if !ring.AreValid(statements, v.config, v.hash) {
 		return
 	}
 	for _, statement := range statements {
-		v.pool.add(statement)
+		v.pool.Add(statement)
 		if m := v.member; m != nil {
 			m.collect(statement)
 			if statement.Kind == ring.ClaimReport {
@@ -162,7 +162,7 @@ func (g *Manager) notify(config *ring.Config, slots ring.Slots, v *view) {
 
 // notifyOne is notify for one random element of slots.
 func (g *Manager) notifyOne(config *ring.Config, slots ring.Slots, v *view) {
-	if slots &^= g.detector.listSuspects(config); slots != 0 {
+	if slots &^= g.detector.ListSuspects(config); slots != 0 {
 		g.notify(config, ring.Slots(0).With(g.pickSlot(slots)), v)
 	}
 }

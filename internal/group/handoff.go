@@ -33,7 +33,6 @@ func (m *membership) freeze(successor *view) {
 	}
 	m.successors = append(m.successors, successor)
 	m.frozenAt = m.env.Now()
-	m.cancelRound.Stop()
 	m.log("frozen", "successor", successor.config.Ref)
 	m.acceptList(m.deferredList)
 	m.startServing()
@@ -157,7 +156,7 @@ func (m *membership) pullHandoffFacts() {
 
 // notifyUnreadyMember tells one member of v that has not announced ready about its slot.
 func (m *membership) notifyUnreadyMember(v *view) {
-	m.notifyOne(v.config, v.config.AllSlots()&^v.pool.present[ring.ClaimReady], v)
+	m.notifyOne(v.config, v.config.AllSlots()&^v.pool.ListPresent(ring.ClaimReady), v)
 }
 
 // repair runs anti-entropy with a random member.

@@ -49,7 +49,7 @@ func (g *Manager) acceptList(list *ring.CandidateList) {
 // did. A group that has no candidates, or does not decide, asks the supervisor for the list itself.
 func (g *Manager) deferList(list *ring.CandidateList) bool {
 	for _, m := range g.memberships {
-		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && m.detector.listSuspects(m.config).Count() > 1
+		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && m.detector.ListSuspects(m.config).Count() > 1
 		if list != nil && list.Prefix == m.config.Prefix && isReplacing {
 			m.deferredList = list
 			return true
@@ -75,7 +75,7 @@ func (g *Manager) collectLists() {
 func (m *membership) fetchList() {
 	list := m.findList()
 	var holders ring.Slots
-	for statement := range m.pool.all(ring.ClaimReport) {
+	for statement := range m.pool.All(ring.ClaimReport) {
 		if statement.Report.ListNumber > max(getListNumber(list), m.config.ListNumber) {
 			holders = holders.With(int(statement.Slot))
 		}
@@ -83,7 +83,7 @@ func (m *membership) fetchList() {
 	if holders == 0 && list == nil {
 		holders = m.config.AllSlots()
 	}
-	holders = holders.Without(m.slot) &^ m.detector.listSuspects(m.config) &^ m.listFailures
+	holders = holders.Without(m.slot) &^ m.detector.ListSuspects(m.config) &^ m.listFailures
 	if holders == 0 && m.tryStartInterval(&m.listFailuresResetAt, m.timing.heartbeat) {
 		m.listFailures = 0
 	}

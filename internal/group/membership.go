@@ -158,7 +158,7 @@ func (g *Manager) tryStartInterval(last *time.Duration, interval time.Duration) 
 // member has not caught up or a transition takes long.
 func (m *membership) checkForNewerConfiguration() {
 	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
-	isIsolated := m.detector.listSuspects(m.config).Count() > m.config.FaultLimit()
+	isIsolated := m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
 	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
 		m.router.Resolve(m.config.Prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
 			if err == nil {

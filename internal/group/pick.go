@@ -10,7 +10,7 @@ import (
 // It prefers monitors, which need no relay.
 func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
 	others := g.listOtherSlots(config)
-	responsive := others &^ g.detector.listSuspects(config)
+	responsive := others &^ g.detector.ListSuspects(config)
 	preferred := responsive
 	if g.env.Random().IntN(4) != 0 {
 		preferred &= config.Monitors()

@@ -137,7 +137,7 @@ func (m *membership) isProofFull() bool {
 func (m *membership) buildMemberProposal() *message.Proposal {
 	list := m.findList()
 	proposal := &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list)}
-	for statement := range m.pool.all(ring.ClaimReport) {
+	for statement := range m.pool.All(ring.ClaimReport) {
 		report, member := statement.Report, m.config.Members[statement.Slot]
 		if report.Address != member.Address || report.IsTranslated != member.IsTranslated {
 			proposal.Moves = append(proposal.Moves, message.Move{Slot: statement.Slot, Address: report.Address, IsTranslated: report.IsTranslated})

@@ -74,7 +74,6 @@ func (m *membership) promise(successor *view) {
 		return
 	}
 	m.promised, m.orderedAt, m.stalled, m.request = successor, m.env.Now(), false, nil
-	m.cancelRound.Stop()
 	m.stopTransfers()
 	m.log("promised", "successor", successor.config.Ref)
 	m.startServing()
@@ -110,7 +109,7 @@ func (m *membership) advanceRecovery() {
 func buildRecoveryProof(successor *view) *ring.RecoveryProof {
 	recoveryProof := &ring.RecoveryProof{Order: *successor.order}
 	for _, predecessor := range successor.predecessors {
-		certificate := predecessor.pool.certify(buildPromiseClaim(successor), successor.order.Threshold(predecessor.config))
+		certificate := predecessor.pool.Certify(buildPromiseClaim(successor), successor.order.Threshold(predecessor.config))
 		if certificate == nil {
 			return nil
 		}
@@ -124,7 +123,7 @@ func (m *membership) pullRecoveryFacts() {
 	for _, successor := range m.listUnprovenRecoveries() {
 		for _, predecessor := range successor.predecessors {
 			m.pull(predecessor, ring.ClaimPromise)
-			missing := predecessor.config.AllSlots() &^ predecessor.pool.listSigners(buildPromiseClaim(successor))
+			missing := predecessor.config.AllSlots() &^ predecessor.pool.ListSigners(buildPromiseClaim(successor))
 			m.notifyOne(predecessor.config, missing, successor)
 		}
 	}

@@ -55,7 +55,7 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.getLockRound(), m.proposed == nil
 	}
 	for _, kind := range kinds {
-		request.Inventories = append(request.Inventories, v.pool.buildInventory(kind, request.Salt))
+		request.Inventories = append(request.Inventories, v.pool.BuildInventory(kind, request.Salt))
 	}
 	rpc.Call(g.transport, member, request, rpc.CallOptions{Timeout: callTimeout}, func(update *message.Update, err error) {
 		if err != nil {
@@ -77,7 +77,7 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 		return
 	}
 	for _, inventory := range pull.Inventories {
-		update.Statements = append(update.Statements, v.pool.listMissing(inventory, pull.Salt)...)
+		update.Statements = append(update.Statements, v.pool.ListMissing(inventory, pull.Salt)...)
 	}
 	if len(update.Statements) > message.MaxUpdateStatements {
 		// A random subset, so that statements the requester rejects cannot hide the others.

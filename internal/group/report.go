@@ -18,7 +18,7 @@ const (
 // tallySuspects returns the members that at least threshold reports accuse.
 func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
 	var counts [ring.MaxGroupSize]int
-	for statement := range m.pool.all(ring.ClaimReport) {
+	for statement := range m.pool.All(ring.ClaimReport) {
 		for slot := range (statement.Report.Suspects & m.config.AllSlots()).All() {
 			if counts[slot]++; counts[slot] >= threshold {
 				accused = accused.With(slot)
@@ -34,7 +34,7 @@ func (m *membership) listVacantSlots() ring.Slots { return m.tallySuspects(m.con
 // listFailedCandidates returns the candidates of list that a majority reports as failed.
 func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
 	reporters := map[uint16]ring.Slots{}
-	for statement := range m.pool.all(ring.ClaimReport) {
+	for statement := range m.pool.All(ring.ClaimReport) {
 		if statement.Report.ListNumber == getListNumber(list) {
 			for _, index := range statement.Report.FailedCandidates {
 				reporters[index] = reporters[index].With(int(statement.Slot))
@@ -54,14 +54,14 @@ func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []ui
 func (m *membership) publishReport() {
 	self := m.config.Members[m.slot]
 	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Address: self.Address, IsTranslated: self.IsTranslated}}
-	if held := m.pool.get(ring.ClaimReport, m.slot); held != nil {
+	if held := m.pool.Get(ring.ClaimReport, m.slot); held != nil {
 		previous = held
 	}
 	if contact, determined := m.getContact(); determined {
 		self = contact.ToMember()
 	}
 	report := &ring.Report{
-		Suspects:         m.detector.listSuspects(m.config),
+		Suspects:         m.detector.ListSuspects(m.config),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
 		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Address:          self.Address,

@@ -87,7 +87,7 @@ func (m *membership) confirmMergeRelease() {
 // alone, after which the merged configuration would never find its sources.
 func (m *membership) isMergeReleaseConfirmed() bool {
 	upper := m.yielded.predecessors[0]
-	return upper.pool.listSigners(buildMergeReleaseClaim(m.yielded)).Count() >= upper.config.Quorum()
+	return upper.pool.ListSigners(buildMergeReleaseClaim(m.yielded)).Count() >= upper.config.Quorum()
 }
 
 // acceptMergeRelease keeps v if it is the decision that this group waits for.

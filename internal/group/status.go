@@ -39,7 +39,7 @@ func (g *Manager) Statuses() (statuses []Status) {
 			statuses = append(statuses, Status{
 				Config: m.config, Slot: m.slot, State: m.describeState(),
 				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
-				Retired: m.retired || m.isReplaced(), Stalled: m.stalled, Suspects: g.detector.listSuspects(m.config),
+				Retired: m.retired || m.isReplaced(), Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}

@@ -82,7 +82,7 @@ func (m *membership) startTakeover() {
 
 // isLate reports whether the takeover is overdue, and enough other members have finished theirs.
 func (m *membership) isLate() bool {
-	hasSources := m.isActive() || m.pool.present[ring.ClaimReady].Count() > m.config.FaultLimit()
+	hasSources := m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()
 	return hasSources && m.env.Now()-m.createdAt > m.load.scaleTimeout(m.timing.grace)
 }
 

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -20,7 +21,7 @@ type view struct {
 	routedProof *ring.Proof
 	// predecessors is empty until all of them are known.
 	predecessors []*view
-	pool         pool
+	pool         gossip.Pool
 	activation   []*ring.Certificate
 	// member is nil unless the local peer holds a slot.
 	member *membership
@@ -108,7 +109,7 @@ func (v *view) buildReadyClaim() ring.Claim {
 
 // certifyReady returns a quorum of ClaimReady statements, or nil.
 func (v *view) certifyReady() *ring.Certificate {
-	return v.pool.certify(v.buildReadyClaim(), v.config.Quorum())
+	return v.pool.Certify(v.buildReadyClaim(), v.config.Quorum())
 }
 
 // isActive reports whether the configuration may accept writes and decide a successor: a
@@ -125,7 +126,7 @@ func (v *view) updateActivation() {
 		certificates = append(certificates, v.certifyReady())
 	} else {
 		for _, predecessor := range v.predecessors {
-			retired := predecessor.pool.certify(ring.Claim{Kind: ring.ClaimRetire}, predecessor.config.Quorum())
+			retired := predecessor.pool.Certify(ring.Claim{Kind: ring.ClaimRetire}, predecessor.config.Quorum())
 			certificates = append(certificates, retired)
 		}
 	}
@@ -158,13 +159,13 @@ func (v *view) acceptActivation(certificates []*ring.Certificate) {
 func (v *view) shortenProof() bool {
 	for stepCount := range len(v.proof.Steps) - 1 {
 		earlier := v.proof.Truncate(stepCount)
-		var signers pool
-		for statement := range v.pool.all(ring.ClaimReady) {
+		var signers gossip.Pool
+		for statement := range v.pool.All(ring.ClaimReady) {
 			if slot := earlier.Config().FindSlot(v.config.Members[statement.Slot].ID); slot >= 0 {
-				signers.add(&ring.Statement{Claim: statement.Claim, Slot: uint8(slot), Signature: statement.Signature})
+				signers.Add(&ring.Statement{Claim: statement.Claim, Slot: uint8(slot), Signature: statement.Signature})
 			}
 		}
-		certificate := signers.certify(v.buildReadyClaim(), earlier.Config().Quorum())
+		certificate := signers.Certify(v.buildReadyClaim(), earlier.Config().Quorum())
 		if certificate != nil && v.config.Supersedes(earlier.Config().Ref) {
 			v.proof = earlier.Extend(ring.Step{Config: v.config, Certificate: certificate})
 			return true

@@ -36,12 +36,12 @@ func (m *membership) watchMembers() {
 	}
 	// Without new samples the estimate of an overload would expire, and a full probe would find false suspects.
 	if m.load.isOverloaded() && m.tryStartInterval(&m.sampledMembersAt, m.timing.heartbeat) {
-		m.probeMembers(m.config.AllSlots().Without(m.slot)&^m.detector.listSuspects(m.config), sampleSize)
+		m.probeMembers(m.config.AllSlots().Without(m.slot)&^m.detector.ListSuspects(m.config), sampleSize)
 	}
 }
 
 func (m *membership) listAccused() ring.Slots {
-	monitors, suspects := m.config.Monitors(), m.detector.listSuspects(m.config)
+	monitors, suspects := m.config.Monitors(), m.detector.ListSuspects(m.config)
 	switch {
 	case suspects.Count() <= monitors.Count()/3:
 		// A third of the monitors is more than the colluders hold, so they cannot trigger probes.
@@ -88,7 +88,7 @@ func (g *Manager) searchForStorms() {
 
 func (m *membership) searchForStorm() {
 	overdue := m.detector.listOverdue(m.config)
-	unsuspected := m.config.AllSlots().Without(m.slot) &^ m.detector.listSuspects(m.config)
+	unsuspected := m.config.AllSlots().Without(m.slot) &^ m.detector.ListSuspects(m.config)
 	switch {
 	// Agreement waits for a full probe, so at least half of the time must be free of full probes.
 	case overdue.Count() >= correlatedFailureSize && m.tryStartInterval(&m.fullProbeAt, max(m.timing.heartbeat, 2*m.timing.fullProbe)):
@@ -106,7 +106,7 @@ func (m *membership) searchForStorm() {
 // that the group may lose its quorum. Their candidates are invited before the probes time out.
 // Without prompt answers from a majority, the cause is more likely a slow network.
 func (m *membership) listCorrelatedFailures() ring.Slots {
-	missing := m.detector.listOverdue(m.config) | m.detector.listSuspects(m.config)
+	missing := m.detector.listOverdue(m.config) | m.detector.ListSuspects(m.config)
 	isCorrelatedFailure := 2*missing.Count() > m.config.FaultLimit() && m.config.Size()-missing.Count() >= m.config.Majority()
 	if !isCorrelatedFailure || !m.isFullProbeRunning() || m.env.Now()-m.fullProbeAt <= m.timing.overdue || m.load.isOverloaded() {
 		return 0
