@@ -27,7 +27,7 @@ func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
 	colluder.Colluder.SetPlan(adversary.Plan{Strategies: []string{"injected_records"}})
 
 	n.serveFor(5 * time.Minute)
-	require.Greater(t, colluder.Colluder.TacticCounts()["injected_records"], uint64(20))
+	require.Greater(t, colluder.Colluder.Counts()["injected_records"], uint64(20))
 	for _, peer := range n.peers {
 		require.LessOrEqual(t, peer.Status().RecordCount, uint64(recordCount))
 	}

@@ -9,6 +9,12 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "equivocate", name: "mirrored_vote", occasion: "agreement", onRequest: mirrorVotes, onSend: suppressOwnVote, isOneWay: true})
+	registerTactic(tactic{strategy: "stall_coordination", name: "withheld_statement", onSend: withholdStatements, onReply: withholdFacts})
+	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", occasion: "agreement", onSend: hideDecision, onReply: hideSuccessor})
+}
+
 // maxHiddenHeartbeats bounds how long a colluder conceals a decision.
 const maxHiddenHeartbeats = 4
 

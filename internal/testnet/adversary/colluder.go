@@ -6,7 +6,7 @@ package adversary
 
 import (
 	"maps"
-	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -30,16 +30,20 @@ type Colluder struct {
 	// dispatch is the handler of the honest node.
 	dispatch func(*rpc.Request)
 
-	plan                 Plan
-	tactics              []*tactic
-	counts, tacticCounts map[string]uint64
+	plan    Plan
+	tactics []*tactic
+	counts  map[string]uint64
+	// rankings holds the rankings of period, by group.
+	rankings     map[string]ranking
+	period       int64
+	floodCancels []env.Cancel
 
 	memory
 }
 
 // New returns a colluder for network.
 func New(network *ring.Network) *Colluder {
-	return &Colluder{network: network, counts: map[string]uint64{}, tacticCounts: map[string]uint64{}, memory: newMemory()}
+	return &Colluder{network: network, counts: map[string]uint64{}, rankings: map[string]ranking{}, memory: newMemory()}
 }
 
 // Wrap returns the transport that the colluder's node must use in place of transport.
@@ -55,40 +59,40 @@ func (c *Colluder) Attach(n *node.Node) {
 		c.rememberMemberships()
 		c.recognizeMembers()
 		for _, t := range c.tactics {
-			if t.onTick != nil && t.onTick(c) {
-				c.count(t)
+			if t.floodInterval == 0 {
+				c.runTickHook(t)
 			}
 		}
 	})
 }
 
-// SetPlan replaces the plan.
-func (c *Colluder) SetPlan(plan Plan) { c.plan, c.tactics = plan, selectTactics(plan.Strategies) }
-
-// Counts returns the number of actions so far, by strategy name.
-func (c *Colluder) Counts() map[string]uint64 { return maps.Clone(c.counts) }
-
-// TacticCounts returns the number of actions so far, by tactic name.
-func (c *Colluder) TacticCounts() map[string]uint64 { return maps.Clone(c.tacticCounts) }
-
-func (c *Colluder) count(t *tactic) {
-	c.counts[t.strategy]++
-	c.tacticCounts[t.name]++
+func (c *Colluder) runTickHook(t *tactic) {
+	if t.onTick != nil && t.onTick(c) {
+		c.countAction(t)
+	}
 }
 
-// applyOneTactic offers a message to the tactics in random order until one takes it, so that
-// every strategy acts when several compete for the same messages.
-func (c *Colluder) applyOneTactic(offer func(*tactic) bool) bool {
-	candidates := slices.Clone(c.tactics)
-	for len(candidates) > 0 {
-		index := c.env.Random().IntN(len(candidates))
-		if offer(candidates[index]) {
-			c.count(candidates[index])
-			return true
-		}
-		candidates = slices.Delete(candidates, index, index+1)
+// SetPlan replaces the plan.
+func (c *Colluder) SetPlan(plan Plan) {
+	for _, cancel := range c.floodCancels {
+		cancel()
 	}
-	return false
+	clear(c.rankings)
+	c.plan, c.tactics, c.floodCancels = plan, selectTactics(plan.Strategies), nil
+	for _, t := range c.tactics {
+		if t.floodInterval > 0 && plan.FloodShare > 0 {
+			interval := time.Duration(float64(t.floodInterval) / plan.FloodShare)
+			c.floodCancels = append(c.floodCancels, env.Repeat(c.env, interval, func() { c.runTickHook(t) }))
+		}
+	}
+}
+
+// Counts returns the number of actions so far, under the names of both tactics and strategies.
+func (c *Colluder) Counts() map[string]uint64 { return maps.Clone(c.counts) }
+
+func (c *Colluder) countAction(t *tactic) {
+	c.counts[t.strategy]++
+	c.counts[t.name]++
 }
 
 func (c *Colluder) handleRequest(request *rpc.Request) {
@@ -100,12 +104,15 @@ func (c *Colluder) handleRequest(request *rpc.Request) {
 		c.dispatch(request)
 		return
 	}
-	if c.applyOneTactic(func(t *tactic) bool { return t.onRequest != nil && t.onRequest(c, request) }) {
+	r := c.getRanking(request.Message)
+	if c.applyFirstTactic(r, func(t *tactic) bool {
+		return t.onRequest != nil && (t.isOneWay || !r.prefersReplies) && t.onRequest(c, request)
+	}) {
 		return
 	}
 	intercepted := *request
 	intercepted.Reply = func(reply message.Message) {
-		if !c.applyOneTactic(func(t *tactic) bool { return t.onReply != nil && t.onReply(c, request, reply) }) {
+		if !c.applyFirstTactic(r, func(t *tactic) bool { return t.onReply != nil && t.onReply(c, request, reply) }) {
 			request.Reply(reply)
 		}
 		c.rememberReply(reply)
@@ -132,7 +139,7 @@ func (i interceptor) SetHandler(handler func(*rpc.Request)) {
 
 func (i interceptor) Send(to ring.Contact, m message.Message) {
 	c := i.colluder
-	if !c.applyOneTactic(func(t *tactic) bool { return t.onSend != nil && t.onSend(c, to, m) }) {
+	if !c.applyFirstTactic(c.getRanking(m), func(t *tactic) bool { return t.onSend != nil && t.onSend(c, to, m) }) {
 		i.Transport.Send(to, m)
 	}
 }

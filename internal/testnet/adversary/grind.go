@@ -10,6 +10,10 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "identity_grinding", name: "ground_owner_key", onTick: fillTargetGroup})
+}
+
 const (
 	// maxGrindAttempts bounds the names that a colluder tries for one record.
 	maxGrindAttempts = 1 << 14

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -36,6 +37,8 @@ type memory struct {
 	// updates of other members.
 	oldReplies map[message.Kind][]message.Message
 	oldUpdates []*message.Update
+	// targetResolvedAt is the time of the last route search for the target group.
+	targetResolvedAt time.Duration
 	// recordPool is nil until a tactic needs it.
 	recordPool *recordPool
 }

@@ -3,11 +3,10 @@ package adversary
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/driver"
-	"pollen.example/pollen/internal/testnet/scenario"
 )
 
 // Plan is the state that all colluders of a run share. The zero Plan means honest behaviour.
@@ -15,20 +14,15 @@ type Plan struct {
 	// Strategies holds names of strategies, which select all their tactics, or of single tactics.
 	Strategies []string
 	// DelayMilliseconds is the time by which the delay strategy holds a reply back.
-	DelayMilliseconds scenario.Distribution
-	// TargetKeys select the groups that the colluders try to fill with records.
+	DelayMilliseconds interface {
+		Draw(random *rand.Rand) float64
+	}
+	// TargetKeys select the groups that the colluders flood, and try to fill with records.
 	TargetKeys []keyspace.Key
+	// FloodShare is the share of each flood that one colluder sends.
+	FloodShare float64
 	// Seed is the secret by which colluders recognize each other and make the same choices.
 	Seed uint64
-}
-
-// NewPlan returns the plan of a scenario run.
-func NewPlan(setup *driver.Setup) Plan {
-	attack := setup.Scenario.Attack
-	return Plan{
-		Strategies: attack.Strategies, DelayMilliseconds: attack.DelayMilliseconds,
-		TargetKeys: setup.TargetKeys, Seed: setup.Scenario.Seed,
-	}
 }
 
 // hashShared returns a digest of parts that is the same at every colluder.

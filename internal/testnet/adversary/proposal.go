@@ -8,6 +8,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "equivocate", name: "conflicting_proposal", occasion: "proposal", onSend: proposeConflictingValues})
+	registerTactic(tactic{strategy: "false_accusation", name: "unjustified_proposal", occasion: "proposal", onSend: proposeEviction})
+	registerTactic(tactic{strategy: "targeted_rejoin", name: "biased_proposal", occasion: "proposal", onSend: proposeBiasedValue})
+}
+
 // isProposal reports whether m is the prevote of a proposer.
 func isProposal(m message.Message) bool {
 	update, isUpdate := m.(*message.Update)

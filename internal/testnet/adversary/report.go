@@ -8,6 +8,13 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "false_accusation", name: "false_report", onTick: accuseMembers, onSend: suppressOwnReport})
+	registerTactic(tactic{strategy: "false_accusation", name: "false_stall", occasion: "stall", onRequest: supportStall, isOneWay: true})
+	registerTactic(tactic{strategy: "false_time", name: "future_list", onTick: reportFutureList})
+	registerTactic(tactic{strategy: "targeted_rejoin", name: "timed_resignation", occasion: "colluding candidate", onTick: resignForColluder})
+}
+
 // buildAccusation returns a report that every honest member and candidate has failed, and that
 // the group is stalled and needs the recovery stallSubject.
 func (c *Colluder) buildAccusation(s *membership, stallSubject ring.Hash) *ring.Report {

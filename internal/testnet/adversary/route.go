@@ -9,6 +9,12 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "misroute", name: "wrong_route", occasion: "route request", onReply: replyWrongRoute})
+	registerTactic(tactic{strategy: "misroute", name: "false_redirect", occasion: "read", onReply: redirectClient})
+	registerTactic(tactic{strategy: "forge", name: "forged_route", occasion: "route request", onReply: forgeRoute})
+}
+
 // replyWrongRoute answers with an outdated route, the route of another range, the colluder's own
 // group so that the client asks it again, or the claim that no better route exists.
 func replyWrongRoute(c *Colluder, request *rpc.Request, _ message.Message) bool {

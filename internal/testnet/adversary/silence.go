@@ -7,6 +7,14 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+func init() {
+	registerTactic(tactic{strategy: "drop", name: "drop_reply", onReply: dropReply})
+	registerTactic(tactic{strategy: "delay", name: "delay_reply", onReply: delayReply})
+	registerTactic(tactic{strategy: "selective_response", name: "ignore_client", occasion: "read", onReply: combineHooks(ignoreClient, withholdAttestation)})
+	registerTactic(tactic{strategy: "replay", name: "replayed_reply", onReply: replayReply})
+	registerTactic(tactic{strategy: "replay", name: "replayed_message", onTick: replayMessage})
+}
+
 // isAdmission reports whether request decides if the colluder gets a slot. It answers those
 // promptly under every strategy, as the transport does for pings.
 func isAdmission(request *rpc.Request) bool {

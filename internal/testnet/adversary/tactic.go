@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -18,45 +19,22 @@ type tactic struct {
 	onReply func(c *Colluder, request *rpc.Request, reply message.Message) bool
 	// onSend gets a one-way message of the honest node.
 	onSend func(c *Colluder, to ring.Contact, m message.Message) bool
+	// onTick runs ticksPerHeartbeat times in each heartbeat, or once in each floodInterval.
 	onTick func(c *Colluder) bool
+	// floodInterval, if positive, is the mean time between the calls of onTick in all colluders together.
+	floodInterval time.Duration
+	// isOneWay says that onRequest takes only messages without a reply, so it never yields to reply hooks.
+	isOneWay bool
+	// occasion names what the tactic needs and not every run has, such as a handoff. Tactics with
+	// one occasion compete for the same messages. Without an occasion, the tactic must act in every run.
+	occasion string
 }
 
-// allTactics maps the strategies of the scenario format to this protocol.
-var allTactics = []*tactic{
-	{strategy: "drop", name: "drop_reply", onReply: dropReply},
-	{strategy: "delay", name: "delay_reply", onReply: delayReply},
-	{strategy: "selective_response", name: "ignore_client", onReply: combineHooks(ignoreClient, withholdAttestation)},
-	{strategy: "misroute", name: "wrong_route", onReply: replyWrongRoute},
-	{strategy: "misroute", name: "false_redirect", onReply: redirectClient},
-	{strategy: "forge", name: "forged_vote", onReply: forgeVote},
-	{strategy: "forge", name: "forged_batch", onReply: combineHooks(forgeBatch, forgeAttestation)},
-	{strategy: "forge", name: "forged_route", onReply: forgeRoute},
-	{strategy: "record_substitution", name: "substituted_record", onReply: substituteRecord},
-	{strategy: "rollback", name: "old_version", onReply: combineHooks(voteOldVersion, rollBackHotKey)},
-	{strategy: "rollback", name: "filtered_batch", onReply: omitNewestVotes},
-	{strategy: "rollback", name: "retired_vote", onReply: voteAfterRetirement},
-	{strategy: "deny_existence", name: "absence_vote", onReply: voteAbsent},
-	{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite},
-	{strategy: "corrupt_transfer", name: "omitted_records", onReply: omitRecords},
-	{strategy: "corrupt_transfer", name: "mirrored_digest", onRequest: mirrorDigest, onSend: suppressOwnDigest},
-	{strategy: "corrupt_transfer", name: "injected_records", onRequest: injectRecords, onSend: suppressOwnDigest},
-	{strategy: "corrupt_transfer", name: "downgraded_records", onReply: downgradeRecords},
-	{strategy: "equivocate", name: "mirrored_vote", onRequest: mirrorVotes, onSend: suppressOwnVote},
-	{strategy: "equivocate", name: "conflicting_proposal", onSend: proposeConflictingValues},
-	{strategy: "equivocate", name: "split_read_vote", onReply: splitReadVotes},
-	{strategy: "replay", name: "replayed_reply", onReply: replayReply},
-	{strategy: "replay", name: "replayed_message", onTick: replayMessage},
-	{strategy: "false_accusation", name: "false_report", onTick: accuseMembers, onSend: suppressOwnReport},
-	{strategy: "false_accusation", name: "false_stall", onRequest: supportStall},
-	{strategy: "false_accusation", name: "unjustified_proposal", onSend: proposeEviction},
-	{strategy: "false_time", name: "future_list", onTick: reportFutureList},
-	{strategy: "false_time", name: "false_expiry", onReply: claimExpiry},
-	{strategy: "stall_coordination", name: "withheld_statement", onSend: withholdStatements, onReply: withholdFacts},
-	{strategy: "stall_coordination", name: "hidden_decision", onSend: hideDecision, onReply: hideSuccessor},
-	{strategy: "targeted_rejoin", name: "timed_resignation", onTick: resignForColluder},
-	{strategy: "targeted_rejoin", name: "biased_proposal", onSend: proposeBiasedValue},
-	{strategy: "identity_grinding", name: "ground_owner_key", onTick: fillTargetGroup},
-}
+// allTactics is constant after the initialization of the package.
+var allTactics []*tactic
+
+// registerTactic adds t to its strategy. The init function of the file that implements t calls it.
+func registerTactic(t tactic) { allTactics = append(allTactics, &t) }
 
 // ListTactics returns the names of all tactics.
 func ListTactics() (names []string) {
@@ -64,6 +42,37 @@ func ListTactics() (names []string) {
 		names = append(names, t.name)
 	}
 	return names
+}
+
+// IsKnownName reports whether name is a strategy or a tactic.
+func IsKnownName(name string) bool { return len(selectTactics([]string{name})) > 0 }
+
+// SelectsTactic reports whether names include the tactic tacticName or its strategy.
+func SelectsTactic(names []string, tacticName string) bool {
+	return slices.ContainsFunc(selectTactics(names), func(t *tactic) bool { return t.name == tacticName })
+}
+
+// minActionsPerTactic is the mean count of actions, among the tactics of one occasion, from which
+// each of them has all but certainly had the first rank.
+const minActionsPerTactic = 100
+
+// ListRequiredActions returns the keys that must be positive in counts, the sum of Colluder.Counts
+// after a run with the strategies or tactics in names: those names, and each of their tactics whose
+// occasion was frequent.
+func ListRequiredActions(names []string, counts map[string]uint64) []string {
+	tactics, required := selectTactics(names), slices.Clone(names)
+	actionCounts, tacticCounts := map[string]uint64{}, map[string]uint64{}
+	for _, t := range tactics {
+		actionCounts[t.occasion] += counts[t.name]
+		tacticCounts[t.occasion]++
+	}
+	for _, t := range tactics {
+		isFrequent := t.occasion == "" || actionCounts[t.occasion] >= minActionsPerTactic*tacticCounts[t.occasion]
+		if isFrequent && !slices.Contains(required, t.name) {
+			required = append(required, t.name)
+		}
+	}
+	return required
 }
 
 func selectTactics(names []string) []*tactic {

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/shard"
@@ -100,6 +101,15 @@ func (s *Setup) NewTopology() *link.Topology {
 	return link.NewTopology(s.Scenario.Seed, shares, func(probability float64) time.Duration {
 		return scaleDuration(time.Millisecond, network.RTTMilliseconds.Quantile(probability))
 	})
+}
+
+// NewAttackPlan returns the plan of the colluders. Together they flood at the rate of one sender.
+func (s *Setup) NewAttackPlan() adversary.Plan {
+	attack := s.Scenario.Attack
+	return adversary.Plan{
+		Strategies: attack.Strategies, DelayMilliseconds: attack.DelayMilliseconds, TargetKeys: s.TargetKeys, Seed: s.Scenario.Seed,
+		FloodShare: 1 / max(1, attack.Share*float64(s.Scenario.PeerCount()), float64(attack.TargetGroupColluders)),
+	}
 }
 
 // ProcessID names a process and its disk across restarts. IDs are small consecutive numbers.

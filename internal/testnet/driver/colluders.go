@@ -89,7 +89,8 @@ func (d *driver) seedTargetGroup(onReady func()) {
 			d.balanceColluders()
 			p.isSeeded, p.spec.Profile.Role = isColluder, link.Honest
 			if isColluder {
-				p.spec.Profile.Role = link.Colluder
+				// Colluders change their tactics together, by their wall clocks.
+				p.spec.Profile.Role, p.spec.ClockOffset = link.Colluder, 0
 			}
 			d.startProcess(p)
 		}

@@ -91,7 +91,7 @@ type Status struct {
 
 	// The backend fills in the remaining fields.
 	Link link.Stats
-	// AttackActions counts the actions of a colluder, by strategy name.
+	// AttackActions counts the actions of a colluder, by strategy and by tactic.
 	AttackActions map[string]uint64
 	// MemoryBytes is the proportional set size. It and CPUTime are zero if they were not measured.
 	MemoryBytes uint64

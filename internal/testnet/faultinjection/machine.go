@@ -92,7 +92,7 @@ func (r *run) start(m *machine) {
 	m.peer.Host.Logger().Info("started", "id", m.id)
 	if m.isColluder {
 		m.peer.Colluder.SetPlan(adversary.Plan{
-			Strategies: r.tactics, Seed: r.result.Seed, TargetKeys: listTargetKeys(),
+			Strategies: r.tactics, Seed: r.result.Seed, TargetKeys: listTargetKeys(), FloodShare: 0.005,
 			DelayMilliseconds: scenario.Distribution{{Probability: 0, Value: 100}, {Probability: 1, Value: 5000}},
 		})
 	}
@@ -130,7 +130,7 @@ func (r *run) crash(m *machine) {
 
 func (r *run) collectTacticCounts(m *machine) {
 	if m.peer != nil && m.isColluder {
-		for name, count := range m.peer.Colluder.TacticCounts() {
+		for name, count := range m.peer.Colluder.Counts() {
 			r.result.TacticCounts[name] += count
 		}
 	}

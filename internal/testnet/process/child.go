@@ -276,7 +276,7 @@ func (c *child) setPreloading(isPreloading bool) {
 
 func (c *child) startAttack() {
 	if c.colluder != nil {
-		c.daemon.Do(func(*node.Node) { c.colluder.SetPlan(adversary.NewPlan(c.Setup)) })
+		c.daemon.Do(func(*node.Node) { c.colluder.SetPlan(c.Setup.NewAttackPlan()) })
 	}
 }
 

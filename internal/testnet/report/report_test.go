@@ -86,7 +86,7 @@ func TestUploadPercentilesUseMeansPerPeerAndMinute(t *testing.T) {
 }
 
 func TestRunExpectations(t *testing.T) {
-	const attack = "[attack]\nshare = 0.1\nstrategies = ['drop', 'forge']\n"
+	const attack = "[attack]\nshare = 0.1\nstrategies = ['drop', 'replay']\n"
 	refill := Measurements{Counters: Counters{Ring: RingParameters{FullSize: 4}}}
 	for index, activeCount := range []int{4, 3, 4, 4} {
 		refill.Polls = append(refill.Polls, Poll{
@@ -100,7 +100,8 @@ func TestRunExpectations(t *testing.T) {
 		result   check.Result
 		isPassed bool
 	}{
-		"all strategies fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "forge": 1}}}, check.Result{}, true},
+		"all strategies fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 2, "replayed_reply": 1, "replayed_message": 1}}}, check.Result{}, true},
+		"a tactic never fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 1, "replayed_reply": 1}}}, check.Result{}, false},
 		"a strategy never fired": {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1}}}, check.Result{}, false},
 		"a rollback":             {"[expect]\nmax_rolled_back = 0", Measurements{}, check.Result{RolledBack: 1}, false},
 		"a process failed":       {"", Measurements{Counters: Counters{ProcessFailures: []string{"panic"}}}, check.Result{}, false},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 
@@ -84,7 +85,7 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	} else if expect.MaxPeerMemoryMB != nil {
 		r.Notes = append(r.Notes, "max_peer_memory_mb was not checked, because this backend does not measure memory")
 	}
-	strategies := slices.Clone(s.Attack.Strategies)
+	strategies := adversary.ListRequiredActions(s.Attack.Strategies, d.AttackActions)
 	if slices.ContainsFunc(s.Events, func(event scenario.Event) bool { return event.Kind == scenario.EventRequestFlood }) {
 		strategies = append(strategies, scenario.EventRequestFlood)
 	}

@@ -136,7 +136,7 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 	setup := &driver.Setup{Scenario: loaded}
 	s := &study{
 		Options: options, ctx: ctx, scenario: loaded, topology: setup.NewTopology(), clock: virtual.New(loaded.Seed),
-		supervisorKey: driver.DeriveOwnerKey(loaded.Seed, 0), ownerKey: driver.DeriveOwnerKey(loaded.Seed, 1), attackPlan: adversary.NewPlan(setup),
+		supervisorKey: driver.DeriveOwnerKey(loaded.Seed, 0), ownerKey: driver.DeriveOwnerKey(loaded.Seed, 1), attackPlan: setup.NewAttackPlan(),
 		groups: map[keyspace.Prefix]*history{}, records: map[keyspace.Key]*record.Record{}, stoppedMessages: map[string]float64{},
 	}
 	// Forging a route needs a complete node. A client treats such a route like a misrouted one.

@@ -146,7 +146,7 @@ type Attack struct {
 	Share                float64       `key:"share" limit:"share"`
 	ShareBasis           string        `key:"share_basis" values:"online initial"`
 	Start                time.Duration `key:"start_s"`
-	Strategies           []string      `key:"strategies" values:"drop delay selective_response misroute forge record_substitution rollback deny_existence ack_then_discard corrupt_transfer equivocate replay false_accusation false_time stall_coordination targeted_rejoin identity_grinding"`
+	Strategies           []string      `key:"strategies"`
 	DelayMilliseconds    Distribution  `key:"delay_ms"`
 	TargetKeyCount       int           `key:"target_key_count"`
 	RejoinsPerHour       float64       `key:"rejoins_per_identity_h"`

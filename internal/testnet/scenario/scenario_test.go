@@ -21,7 +21,9 @@ func TestCommittedScenariosAreValid(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.toml"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	nestedPaths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*", "*.toml"))
+	require.NoError(t, err)
+	for _, path := range append(paths, nestedPaths...) {
 		s, err := Load(path)
 		require.NoError(t, err)
 		assert.Equal(t, strings.TrimSuffix(filepath.Base(path), ".toml"), s.Name)

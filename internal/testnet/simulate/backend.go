@@ -119,7 +119,7 @@ func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
 
 // StartAttack implements driver.Backend.
 func (b *Backend) StartAttack() {
-	b.attackPlan = adversary.NewPlan(b.setup)
+	b.attackPlan = b.setup.NewAttackPlan()
 	b.forEachProcess(b.applyAttackPlan)
 }
 

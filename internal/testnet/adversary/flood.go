@@ -1,0 +1,59 @@
+package adversary
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+// The tactics in this file need no slot. They make the monitors of the target group multiply their queries.
+
+func init() {
+	registerTactic(tactic{strategy: "forge", name: "invalid_write", onTick: sendInvalidWrite, floodInterval: 100 * time.Millisecond})
+	registerTactic(tactic{strategy: "identity_grinding", name: "forwarded_read", onTick: sendForwardedRead, floodInterval: 20 * time.Millisecond})
+}
+
+const (
+	invalidWriteValueSize = 900
+	targetRouteMaxAge     = 5 * time.Second
+)
+
+// sendToTargetMonitors asks each monitor of the group of the first target key to forward the result
+// of buildQuery to all members.
+func (c *Colluder) sendToTargetMonitors(buildQuery func(message.QueryHeader) message.Message) bool {
+	if len(c.plan.TargetKeys) == 0 {
+		return false
+	}
+	if now := c.env.Now(); !env.IsRecent(c.targetResolvedAt, now, targetRouteMaxAge) {
+		c.targetResolvedAt = now
+		c.node.Router.Resolve(c.plan.TargetKeys[0], true, func(*ring.Proof, error) {})
+	}
+	route := c.node.Router.Find(c.plan.TargetKeys[0])
+	if route == nil {
+		return false
+	}
+	config := route.Config()
+	for slot := range config.Monitors().All() {
+		c.transport.Send(config.Contact(slot), buildQuery(message.QueryHeader{Ref: config.Ref, Forward: message.AllOtherSlots}))
+	}
+	return true
+}
+
+func sendInvalidWrite(c *Colluder) bool {
+	return c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
+		unsigned := &record.Record{Name: "unsigned", Sequence: 1, Value: make([]byte, invalidWriteValueSize)}
+		return &message.Write{QueryHeader: header, Records: []*record.Record{unsigned}}
+	})
+}
+
+// sendForwardedRead varies the key, so that none becomes hot.
+func sendForwardedRead(c *Colluder) bool {
+	return c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
+		key := c.plan.TargetKeys[0]
+		key[len(key)-2], key[len(key)-1] = ^key[len(key)-2], byte(c.env.Random().IntN(256))
+		return &message.Read{QueryHeader: header, Key: key}
+	})
+}
