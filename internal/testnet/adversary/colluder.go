@@ -37,6 +37,7 @@ type Colluder struct {
 	rankings     map[string]ranking
 	period       int64
 	floodCancels []env.Cancel
+	floodNonce   [8]byte
 
 	memory
 }
@@ -79,6 +80,8 @@ func (c *Colluder) SetPlan(plan Plan) {
 	}
 	clear(c.rankings)
 	c.plan, c.tactics, c.floodCancels = plan, selectTactics(plan.Strategies), nil
+	floodHash := c.hashShared([]byte("flood"))
+	copy(c.floodNonce[:], floodHash[:])
 	for _, t := range c.tactics {
 		if t.floodInterval > 0 && plan.FloodShare > 0 {
 			interval := time.Duration(float64(t.floodInterval) / plan.FloodShare)
@@ -100,7 +103,7 @@ func (c *Colluder) handleRequest(request *rpc.Request) {
 		return
 	}
 	c.remember(request.Message)
-	if request.From == c.key.ID() {
+	if request.From == c.key.ID() || c.isFloodQuery(request.Message) {
 		c.dispatch(request)
 		return
 	}

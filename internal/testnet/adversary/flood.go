@@ -37,9 +37,15 @@ func (c *Colluder) sendToTargetMonitors(buildQuery func(message.QueryHeader) mes
 	}
 	config := route.Config()
 	for slot := range config.Monitors().All() {
-		c.transport.Send(config.Contact(slot), buildQuery(message.QueryHeader{Ref: config.Ref, Forward: message.AllOtherSlots}))
+		c.transport.Send(config.Contact(slot), buildQuery(message.QueryHeader{Ref: config.Ref, Forward: message.AllOtherSlots, Nonce: c.floodNonce}))
 	}
 	return true
+}
+
+// isFloodQuery reports whether m is part of a flood, which colluders serve honestly to add to its cost.
+func (c *Colluder) isFloodQuery(m message.Message) bool {
+	query, isQuery := m.(message.Query)
+	return isQuery && query.Header().Nonce == c.floodNonce
 }
 
 func sendInvalidWrite(c *Colluder) bool {

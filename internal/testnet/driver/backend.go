@@ -103,12 +103,15 @@ func (s *Setup) NewTopology() *link.Topology {
 	})
 }
 
+// minFloodSenders weakens the floods of fewer colluders, so that small networks stay cheap to run.
+const minFloodSenders = 25
+
 // NewAttackPlan returns the plan of the colluders. Together they flood at the rate of one sender.
 func (s *Setup) NewAttackPlan() adversary.Plan {
 	attack := s.Scenario.Attack
 	return adversary.Plan{
 		Strategies: attack.Strategies, DelayMilliseconds: attack.DelayMilliseconds, TargetKeys: s.TargetKeys, Seed: s.Scenario.Seed,
-		FloodShare: 1 / max(1, attack.Share*float64(s.Scenario.PeerCount()), float64(attack.TargetGroupColluders)),
+		FloodShare: 1 / max(minFloodSenders, attack.Share*float64(s.Scenario.PeerCount()), float64(attack.TargetGroupColluders)),
 	}
 }
 
