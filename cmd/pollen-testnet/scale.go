@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scale"
 )
 
@@ -23,6 +24,9 @@ type scaleCommand struct {
 func (c *scaleCommand) Run(ctx context.Context) error {
 	loaded, err := (&scenarioArguments{Scenario: c.Scenario, Seed: c.Seed}).loadScenario()
 	if err != nil {
+		return err
+	}
+	if err := driver.ValidateAttack(&loaded.Attack); err != nil {
 		return err
 	}
 	options := scale.Options{

@@ -145,3 +145,12 @@ func TestCatalogPrefersLowRanks(t *testing.T) {
 		assert.Equal(t, expected, c.chooseRank(uniform))
 	}
 }
+
+func TestRunRejectsAnInvalidAttack(t *testing.T) {
+	for strategy, expectedError := range map[string]string{"bribe": `attack.strategies[0]: unsupported value "bribe"`, "delay": "attack.delay_ms"} {
+		s, err := scenario.Parse([]byte(steadyScenario + "[attack]\nshare = 0.1\nstrategies = ['" + strategy + "']"))
+		require.NoError(t, err)
+		_, err = Run(t.Context(), s, newFakeBackend(t), Options{Directory: t.TempDir()})
+		assert.ErrorContains(t, err, expectedError)
+	}
+}

@@ -41,6 +41,9 @@ type Options struct {
 // Run runs a scenario and checks its history. An error means that the run did not complete; a
 // failed expectation is in the report. Of several machines, only machine 0 returns a report.
 func Run(ctx context.Context, s *scenario.Scenario, backend Backend, options Options) (*report.Report, error) {
+	if err := ValidateAttack(&s.Attack); err != nil {
+		return nil, err
+	}
 	if options.Shard.IsPartial() {
 		return runShard(ctx, s, backend, options)
 	}

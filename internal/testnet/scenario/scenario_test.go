@@ -65,8 +65,6 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		"= 1":                                             "line 4",
 		"[load]\nlookups_per_peer_s = 1":                  "lookup_share sum to 0",
 		"[[records.kind]]\nsize_bytes = 5000":             "records.kind[0].size_bytes: value is 5000",
-		"[attack]\nshare = 0.1\nstrategies = ['bribe']":   `attack.strategies[0]: unsupported value "bribe"`,
-		"[attack]\nshare = 0.1\nstrategies = ['delay']":   "attack.delay_ms",
 		event + "kind = 'meteor'":                         `unsupported kind "meteor"`,
 		event + "kind = 'storm'":                          "requires a positive share",
 		event + "kind = 'storm'\nshare = 1\nstall_s = 1":  `unsupported key "stall_s" for kind "storm"`,

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/adversary"
 )
 
 // Limits of a run.
@@ -87,12 +86,6 @@ func (v *validator) validateAttack() {
 	hasColluders := attack.Share > 0 || attack.TargetGroupColluders > 0
 	v.require(attack.Share <= 0.5, "attack.share: value is %v, limit is 0.5", attack.Share)
 	v.require(hasColluders || len(attack.Strategies) == 0, "attack.strategies: the key requires a positive attack.share")
-	for index, name := range attack.Strategies {
-		v.require(adversary.IsKnownName(name), "attack.strategies[%d]: unsupported value %q, expected a strategy or one of the tactics %v",
-			index, name, adversary.ListTactics())
-	}
-	v.require(attack.DelayMilliseconds != nil || !adversary.SelectsTactic(attack.Strategies, "delay_reply"),
-		"attack.delay_ms: the strategy delay requires this key")
 	v.require(attack.RejoinsPerHour > 0 || !slices.Contains(attack.Strategies, StrategyTargetedRejoin),
 		"attack.rejoins_per_identity_h: the strategy targeted_rejoin requires this key")
 	v.require(attack.TargetKeyCount <= MaxKeyCount, "attack.target_key_count: value is %d, limit is %d", attack.TargetKeyCount, MaxKeyCount)
