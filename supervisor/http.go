@@ -1,11 +1,13 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/httpapi"
@@ -20,7 +22,7 @@ func (s *Supervisor) buildRoutes() []httpapi.Route {
 		newPageRoute("/status.js", "status.js", "text/javascript"),
 		newPageRoute("/status.css", "status.css", "text/css"),
 		{Method: http.MethodGet, Path: "/v1/status", Handler: s.getStatus},
-		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Handler: newActionHandler(s.RecoverRange)},
+		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Handler: s.postRecovery},
 		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/reopen", Handler: newActionHandler(s.ReopenRange)},
 		httpapi.NewHealthRoute("live", s.checkLiveness),
 		httpapi.NewHealthRoute("ready", s.checkReadiness),
@@ -48,6 +50,17 @@ func (s *Supervisor) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, status)
 }
 
+func (s *Supervisor) postRecovery(w http.ResponseWriter, r *http.Request) error {
+	text := cmp.Or(r.URL.Query().Get("promises"), "0")
+	promiseCount, err := strconv.Atoi(text)
+	if err != nil {
+		return httpapi.NewProblem(http.StatusBadRequest, "invalid_request", "promises is %q, expected an integer", text)
+	}
+	return newActionHandler(func(ctx context.Context, prefix string) (Configuration, error) {
+		return s.RecoverRangeFrom(ctx, prefix, promiseCount)
+	})(w, r)
+}
+
 func newActionHandler(run func(context.Context, string) (Configuration, error)) httpapi.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		configuration, err := run(r.Context(), r.PathValue("prefix"))
@@ -56,6 +69,8 @@ func newActionHandler(run func(context.Context, string) (Configuration, error)) 
 			return httpapi.WriteJSON(w, configuration)
 		case errors.Is(err, ErrUnknownRange):
 			return httpapi.NewProblem(http.StatusNotFound, "unknown_range", "%v", err)
+		case errors.Is(err, ErrPromiseCount):
+			return httpapi.NewProblem(http.StatusBadRequest, "invalid_request", "%v", err)
 		default:
 			return httpapi.NewProblem(http.StatusConflict, "refused", "%v", err)
 		}

@@ -27,10 +27,12 @@ var (
 	ErrLocked = daemon.ErrLocked
 	// ErrUnknownRange means that no group or gap has exactly the given prefix.
 	ErrUnknownRange = coordinator.ErrUnknownRange
-	// ErrNotStalled means that no majority of the group requests a recovery.
+	// ErrNotStalled means that too few members of the group request a recovery.
 	ErrNotStalled = coordinator.ErrNotStalled
-	// ErrRangeAlive means that a majority of the group answers, so it must not be reopened.
+	// ErrRangeAlive means that the range can be recovered, so it must not be reopened.
 	ErrRangeAlive = coordinator.ErrRangeAlive
+	// ErrPromiseCount means that a number of promises is outside the limits for the group.
+	ErrPromiseCount = coordinator.ErrPromiseCount
 	// ErrTooFewPeers means that too few peers are registered to form a group.
 	ErrTooFewPeers = coordinator.ErrTooFewPeers
 )
@@ -112,12 +114,20 @@ func describeRef(ref ring.Ref) Configuration {
 }
 
 // RecoverRange orders the recovery that a majority of the stalled group at prefix requests, and
-// returns the ordered successor. It is needed only where no neighbouring group can do so.
+// returns the ordered successor. The supervisor does so by itself unless it suspects a partition.
 func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Recover)
+	return s.RecoverRangeFrom(ctx, prefix, 0)
 }
 
-// ReopenRange restarts a range that has lost its majority, with fresh members. It gives up the
+// RecoverRangeFrom is RecoverRange from promiseCount members in place of a majority. In a group of 64,
+// promiseCount is at least 22, and no saved write is lost if at most promiseCount - 22 members lie.
+func (s *Supervisor) RecoverRangeFrom(ctx context.Context, prefix string, promiseCount int) (Configuration, error) {
+	return s.runAction(ctx, prefix, func(state *coordinator.Supervisor, parsed keyspace.Prefix, onDone func(ring.Ref, error)) {
+		state.Recover(parsed, promiseCount, onDone)
+	})
+}
+
+// ReopenRange restarts a range that cannot be recovered, with fresh members. It gives up the
 // records of the range: each is served again only after its owner has written it again.
 func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
 	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Reopen)

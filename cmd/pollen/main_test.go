@@ -159,7 +159,8 @@ func TestDaemonsFormANetworkWithDefaults(t *testing.T) {
 	require.Contains(t, s.run(0, "ring", "status").stdout, "4 of 4")
 	require.Regexp(t, `^http://127\.0\.0\.1:\d+/#token=\w+\n$`, s.run(0, "ring", "page").stdout)
 	require.Contains(t, s.run(exitError, "peer").stderr, "in use by another daemon")
-	require.Contains(t, s.run(exitError, "ring", "recover", "*").stderr, "no majority")
+	require.Contains(t, s.run(exitError, "ring", "recover", "*").stderr, "too few members")
+	require.Contains(t, s.run(exitError, "ring", "recover", "*", "--promises=64").stderr, "invalid number of promises: 64")
 	require.Contains(t, s.run(exitError, "ring", "reopen", "*", "--discard-records").stderr, "majority of the group answers")
 	require.Contains(t, s.run(0, "network", "replace-key", "prepare").stdout, "activate")
 	if runtime.GOOS != "windows" {

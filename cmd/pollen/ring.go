@@ -20,8 +20,8 @@ var ringTimeout = timeoutFlag{2 * time.Minute}
 type ringCommand struct {
 	Status  ringStatusCommand  `cmd:"" help:"List the groups and their health."`
 	Page    ringPageCommand    `cmd:"" help:"Print the URL of the status page, with its token."`
-	Recover ringRecoverCommand `cmd:"" help:"Order the recovery that a majority of a stalled group requests."`
-	Reopen  ringReopenCommand  `cmd:"" help:"Restart a range that has lost its majority, without its records."`
+	Recover ringRecoverCommand `cmd:"" help:"Order the recovery that a stalled group requests."`
+	Reopen  ringReopenCommand  `cmd:"" help:"Restart a range that cannot be recovered, without its records."`
 }
 
 type ringFlags struct {
@@ -53,15 +53,23 @@ func (c *ringPageCommand) Run() error {
 	return err
 }
 
-type ringRecoverCommand struct {
+type rangeFlags struct {
 	ringFlags
 
 	Prefix keyspace.Prefix `arg:"" help:"The range as \"pollen ring status\" lists it, such as 01* or *."`
 }
 
-func (c *ringRecoverCommand) Run(ctx context.Context) error { return c.runAction(ctx, "recover") }
+type ringRecoverCommand struct {
+	rangeFlags
 
-func (c *ringRecoverCommand) runAction(ctx context.Context, action string) error {
+	Promises uint `env:"-" placeholder:"N" help:"Recover from N members in place of a majority. In a group of 64, N is at least 22, and more than N - 22 colluders can hide a write."`
+}
+
+func (c *ringRecoverCommand) Run(ctx context.Context) error {
+	return c.runAction(ctx, fmt.Sprint("recover?promises=", c.Promises))
+}
+
+func (c *rangeFlags) runAction(ctx context.Context, action string) error {
 	var ordered supervisor.Configuration
 	path := "/v1/ranges/" + c.Prefix.String() + "/" + action
 	if err := requestDaemon(ctx, c.directoryFlags, ringTimeout, supervisorRole, http.MethodPost, path, &ordered); err != nil {
@@ -75,7 +83,7 @@ func (c *ringRecoverCommand) runAction(ctx context.Context, action string) error
 }
 
 type ringReopenCommand struct {
-	ringRecoverCommand
+	rangeFlags
 
 	DiscardRecords bool `env:"-" help:"Confirm that each record of the range is lost until its owner writes it again."`
 }

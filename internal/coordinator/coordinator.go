@@ -71,6 +71,7 @@ type Supervisor struct {
 	groups     table
 	genesis    genesis
 	deliveries *taskQueue
+	ringProbe  *probe
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -108,6 +109,7 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)
 	rpc.Handle(mux, s.handleAnnouncement)
+	rpc.Handle(mux, s.handleOrderRequest)
 	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
 	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)

@@ -157,21 +157,32 @@ func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 	assert.Zero(t, c.countListings(movedID))
 }
 
-func TestOperatorRecoversSingleGroup(t *testing.T) {
+// In a group of 8, the supervisor needs 4 promises and the operator 3.
+func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	c := startRing(t, 13)
+	recoverFrom := func(prefix keyspace.Prefix, promiseCount int) (ring.Ref, error) {
+		return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) {
+			c.supervisor.Recover(prefix, promiseCount, onDone)
+		}, prefix)
+	}
 	c.RunFor(3 * time.Second)
-	_, err := c.runAction(c.supervisor.Recover, keyspace.Prefix{})
+	_, err := recoverFrom(keyspace.Prefix{}, 0)
 	require.ErrorIs(t, err, coordinator.ErrNotStalled)
-	_, err = c.runAction(c.supervisor.Recover, keyspace.Prefix{}.Extend(1, 1))
+	_, err = recoverFrom(keyspace.Prefix{}.Extend(1, 1), 0)
 	require.ErrorIs(t, err, coordinator.ErrUnknownRange)
 
-	for _, member := range c.getFirstConfig().Members[:3] {
+	for _, member := range c.getFirstConfig().Members[:5] {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	c.RunFor(40 * time.Second)
+	c.RunFor(3 * time.Minute)
+	require.Zero(t, c.getFirstConfig().Generation)
 	_, err = c.runAction(c.supervisor.Reopen, keyspace.Prefix{})
 	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
-	successor, err := c.runAction(c.supervisor.Recover, keyspace.Prefix{})
+	for promiseCount, expected := range []error{coordinator.ErrNotStalled, coordinator.ErrPromiseCount, coordinator.ErrPromiseCount} {
+		_, err = recoverFrom(keyspace.Prefix{}, promiseCount)
+		require.ErrorIs(t, err, expected)
+	}
+	successor, err := recoverFrom(keyspace.Prefix{}, 3)
 	require.NoError(t, err)
 	c.waitForRing(time.Minute, 1, 8)
 	assert.EqualValues(t, 1, successor.Generation)
@@ -183,7 +194,7 @@ func TestOperatorReopensLostRange(t *testing.T) {
 	c.addPeers(24)
 	c.waitForRing(10*time.Second, 2, 8)
 	lost := c.getFirstConfig()
-	for _, member := range lost.Members[:5] {
+	for _, member := range lost.Members[:6] {
 		c.killPeer(c.findPeer(member.ID))
 	}
 	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthSilent })

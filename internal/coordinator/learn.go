@@ -51,19 +51,23 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 // learnFromPeer verifies and learns proof, unless it has nothing new.
 func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
 	config := proof.Config()
-	if !request.Address.IsValid() || config.Origin == ring.OriginMergeRelease || !s.groups.isNew(config.Ref) {
-		return
+	if config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref) && s.verifyFromPeer(request, s.trimKnownSteps(proof).Verify) {
+		s.learn(proof)
 	}
-	if failedAt, found := s.invalidProofs.Peek(request.Address); found && s.env.Now()-failedAt < invalidProofPenalty {
-		return
+}
+
+// verifyFromPeer reports whether verify succeeds. It does not run it for a sender that has recently failed.
+func (s *Supervisor) verifyFromPeer(request *rpc.Request, verify func(*ring.Network) error) bool {
+	if failedAt, found := s.invalidProofs.Peek(request.Address); !request.Address.IsValid() || found && s.env.Now()-failedAt < invalidProofPenalty {
+		return false
 	}
-	if err := s.trimKnownSteps(proof).Verify(s.network); err != nil {
+	err := verify(s.network)
+	if err != nil {
 		s.invalidProofs.Add(request.Address, s.env.Now())
 		s.counters.InvalidProofs++
 		s.env.Logger().Debug("proof rejected", "address", request.Address, "error", err)
-		return
 	}
-	s.learn(proof)
+	return err == nil
 }
 
 // trimKnownSteps returns proof from its last configuration that is already countersigned. That

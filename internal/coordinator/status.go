@@ -97,14 +97,9 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, estimate := s.env.Now(), g.config(), g.estimateUsage()
 	status := GroupStatus{
-		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), Age: now - g.learnedAt,
+		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), RegisteredCount: s.countRegistered(config), Age: now - g.learnedAt,
 		Resize:      resizeNames[g.order],
 		RecordCount: estimate.recordCount, ByteCount: estimate.byteCount,
-	}
-	for _, member := range config.Members {
-		if entry := s.registry.Find(member.ID); entry != nil && entry.IsLive(now) {
-			status.RegisteredCount++
-		}
 	}
 	if s.isSilent(g) {
 		status.Health = HealthSilent

@@ -21,6 +21,7 @@ type group struct {
 
 	listing
 	load
+	arbitration
 }
 
 func (g *group) config() *ring.Config    { return g.proof.Base }

@@ -1,19 +1,21 @@
 package group
 
 import (
-	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// partitionSampleSize is the number of random peers that an arbiter's member probes.
-	partitionSampleSize = 96
+	// A member of the arbiter probes up to sampledMemberCount members in each of sampledGroupCount groups.
+	sampledGroupCount  = 4
+	sampledMemberCount = 24
 	// requestFanout is the number of members to which a new order request is passed on.
 	requestFanout = 4
 )
@@ -43,22 +45,13 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 	request.Reply(reply)
 }
 
-// compareRequests orders competing requests, so that all members settle on the same one.
-func compareRequests(a, b *ring.RecoveryRequest) int {
-	return cmp.Or(
-		a.Config.Compare(b.Config.Ref),
-		cmp.Compare(a.Reports.Signers.Count(), b.Reports.Signers.Count()),
-		bytes.Compare(a.Reports.Subject[:], b.Reports.Subject[:]),
-	)
-}
-
 // hasPendingRequest reports whether a request is held. It expires, because the stall may end.
 func (m *membership) hasPendingRequest() bool {
 	return m.pendingRequest != nil && m.env.Now()-m.receivedAt < m.timing.stall
 }
 
 func (m *membership) acceptRecoveryRequest(request *ring.RecoveryRequest) {
-	if !m.isOpen() || m.hasPendingRequest() && compareRequests(request, m.pendingRequest) <= 0 {
+	if !m.isOpen() || !request.HasMajority() || m.hasPendingRequest() && request.Compare(m.pendingRequest) <= 0 {
 		return
 	}
 	// A replayed request for a configuration that has since been replaced needs no order.
@@ -70,31 +63,63 @@ func (m *membership) acceptRecoveryRequest(request *ring.RecoveryRequest) {
 	for range requestFanout {
 		m.transport.Send(m.config.Contact(m.pickSlot(m.config.AllSlots())), &message.OrderRequest{RecoveryRequest: *request})
 	}
-	if m.tryStartInterval(&m.sampledAt, m.timing.repair) {
-		m.sampleConnectivity(request)
-	}
+	m.sampleConnectivity()
 	m.scheduleTick(m.timing.debounce)
 }
 
-// sampleConnectivity probes random peers outside the stalled group. If more than a third are
-// missing, the rest of that group may be alive behind a partition.
-func (m *membership) sampleConnectivity(request *ring.RecoveryRequest) {
-	sample := slices.DeleteFunc(m.router.SampleContacts(partitionSampleSize), func(contact ring.Contact) bool {
-		return request.Stalled.Config().FindSlot(contact.ID) >= 0
-	})
-	answerCount := 0
-	m.isConnected = len(sample) == 0
-	for _, contact := range sample {
-		m.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: roundTimeout}, func(_ message.Message, err error) {
-			if err != nil {
-				return
+// connectivitySample is one test for a partition.
+type connectivitySample struct {
+	probed                         []identity.ID
+	pendingGroupCount, answerCount int
+}
+
+// sampleConnectivity probes members of random groups while a request is pending. If more than a third
+// are missing, the rest of the stalled group may be alive behind a partition. Stale routes look the
+// same, so a repeated sample takes the same groups and refreshes their routes first.
+func (m *membership) sampleConnectivity() {
+	isRepeated := m.sampledAt != 0
+	if !m.isOpen() || !m.hasPendingRequest() || !m.tryStartInterval(&m.sampledAt, max(m.timing.tick, 2*roundTimeout)) {
+		return
+	}
+	m.isConnected = false
+	stalled, sample := m.pendingRequest.Stalled.Config(), &connectivitySample{pendingGroupCount: sampledGroupCount}
+	for index := range byte(sampledGroupCount) {
+		key := keyspace.Key(sha256.Sum256(append([]byte{index, byte(m.slot)}, m.hash[:]...)))
+		m.router.Resolve(key, isRepeated, func(*ring.Proof, error) {
+			config := m.config
+			if route := m.router.Find(key); route != nil && !route.Config().Prefix.Overlaps(stalled.Prefix) {
+				config = route.Config()
 			}
-			if answerCount++; 3*answerCount >= 2*len(sample) {
-				m.isConnected = true
-				m.scheduleTick(m.timing.debounce)
+			m.probeGroup(sample, config, stalled)
+		})
+	}
+}
+
+// probeGroup adds random reachable members of config to sample, except those that are also in stalled.
+func (m *membership) probeGroup(sample *connectivitySample, config, stalled *ring.Config) {
+	evaluate := func() {
+		if sample.pendingGroupCount == 0 && 3*sample.answerCount >= 2*len(sample.probed) {
+			m.isConnected = true
+			m.scheduleTick(m.timing.debounce)
+		}
+	}
+	slots := config.Frontends()
+	for range min(sampledMemberCount, slots.Count()) {
+		slot := m.pickSlot(slots)
+		contact := config.Contact(slot)
+		if slots = slots.Without(slot); stalled.FindSlot(contact.ID) >= 0 || slices.Contains(sample.probed, contact.ID) {
+			continue
+		}
+		sample.probed = append(sample.probed, contact.ID)
+		m.transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: roundTimeout}, func(_ message.Message, err error) {
+			if err == nil {
+				sample.answerCount++
+				evaluate()
 			}
 		})
 	}
+	sample.pendingGroupCount--
+	evaluate()
 }
 
 func (m *membership) allowsOrder(strict bool) bool {

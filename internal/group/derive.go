@@ -15,6 +15,7 @@ func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
 	next.Origin = origin
 	next.Predecessors = []ring.Hash{current.Hash()}
 	next.Members = slices.Clone(current.Members)
+	next.SetVoidOrders(nil)
 	return &next
 }
 

@@ -74,7 +74,7 @@ func (g *Manager) applyProven(v *view) {
 			m.freeze(v)
 		case v.config.Supersedes(m.config.Ref):
 			// Some configuration after this membership was active, so nobody needs it.
-			m.drop()
+			m.drop(v.config.Prefix)
 		default:
 			m.acceptMergeRelease(v)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -45,14 +46,19 @@ func (g *Manager) addMembership(v *view) *membership {
 	return m
 }
 
-// drop forgets the membership permanently.
-func (m *membership) drop() {
+// drop forgets the membership permanently, because a later configuration holds replaced.
+func (m *membership) drop(replaced keyspace.Prefix) {
 	m.dropped, m.member = true, nil
 	m.cancelTick.Stop()
 	m.cancelRound.Stop()
 	m.stopTransfers()
 	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
-	m.markDropped(m.config.Ref)
+	// A void order may outrank the configurations that serve the rest of its range.
+	dropped := m.config.Ref
+	if m.proof == nil && dropped.Prefix.Covers(replaced) {
+		dropped.Prefix = replaced
+	}
+	m.markDropped(dropped)
 	m.store.SetState(m.buildStateName(), nil)
 	m.markReleased(m.config.Prefix)
 	m.log("membership dropped")
@@ -109,7 +115,7 @@ func (m *membership) scheduleTick(delay time.Duration) {
 func (m *membership) tick() {
 	m.nextTickAt = 0
 	if m.isReplaced() && m.isLingerOver() {
-		m.drop()
+		m.drop(m.config.Prefix)
 		return
 	}
 	if m.proof != nil && !m.isReplaced() {

@@ -72,6 +72,8 @@ func (m *membership) reviewPlan() {
 		batchSize = max(1, m.config.Size()/ring.ListsPerTerm)
 	}
 	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize || m.hasManyMoves(proposal)
+	// A new epoch makes an order void that came too late.
+	isUrgent = isUrgent || m.ordered != nil
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
 		m.pendingSince, m.dueSince = 0, 0
 		return

@@ -17,12 +17,7 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 	for _, predecessor := range successor.predecessors {
 		m := g.join(predecessor)
-		// A half ignores a late order for its parent. A plan that replaced it would include the
-		// other half, which may move on while this one has promised.
-		if m != nil && m.isOutdatedOrder(successor) && successor.config.Prefix != m.config.Prefix {
-			continue
-		}
-		// An equally new order is the operator's rival to the arbiter's. The next plan must cover both.
+		// An equally new order is the supervisor's rival to the arbiter's. The next plan must cover both.
 		if m == nil || successor == m.promised || successor == m.ordered || m.ordered != nil && m.ordered.config.Compare(successor.config.Ref) > 0 {
 			continue
 		}
@@ -40,19 +35,18 @@ func (m *membership) applyUpperOrder(successor *view) {
 	if successor.sharesPredecessor(m.yielded.predecessors[0]) {
 		m.outdatedOrder = successor
 	} else if m.stalled {
-		// The operator repeats an order that the upper half has missed to the stalled lower half.
+		// The supervisor repeats an order that the upper half has missed to the stalled lower half.
 		m.notifyOne(m.yielded.config, m.yielded.config.AllSlots(), successor)
 	}
 }
 
-// sharesPredecessor reports whether v and other take over from a common configuration. Once one of
-// them is active, the other can never be proven.
+// sharesPredecessor reports whether v and other take over from a common configuration.
 func (v *view) sharesPredecessor(other *view) bool {
 	return slices.ContainsFunc(v.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(other.config.Predecessors, hash) })
 }
 
-// isOutdatedOrder reports whether successor was to replace a handoff that has completed, so that it
-// can never be proven.
+// isOutdatedOrder reports whether successor was to replace a handoff that has completed. The member
+// does not promise to it, but others may have, so it counts until the next epoch makes it void.
 func (m *membership) isOutdatedOrder(successor *view) bool {
 	return m.isActive() && successor.sharesPredecessor(m.view)
 }
@@ -63,7 +57,7 @@ func (m *membership) mayPromise(successor *view) bool {
 	if m.isOutdatedOrder(successor) {
 		return false
 	}
-	isLeftOut := func(v *view) bool { return v != nil && !successor.succeeds(v) }
+	isLeftOut := func(v *view) bool { return v != nil && !successor.succeeds(v) && !m.isVoid(v) }
 	return !slices.ContainsFunc(m.listViableSuccessors(), isLeftOut) && !isLeftOut(m.promised)
 }
 
@@ -121,6 +115,7 @@ func buildRecoveryProof(successor *view) *ring.RecoveryProof {
 // pullRecoveryFacts spreads the orders and collects the promises to them.
 func (m *membership) pullRecoveryFacts() {
 	for _, successor := range m.listUnprovenRecoveries() {
+		m.checkOtherHalves(successor)
 		for _, predecessor := range successor.predecessors {
 			m.pull(predecessor, ring.ClaimPromise)
 			missing := predecessor.config.AllSlots() &^ predecessor.pool.ListSigners(buildPromiseClaim(successor))

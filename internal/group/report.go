@@ -28,10 +28,10 @@ func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
 	return accused
 }
 
-// listVacantSlots returns the members that a majority suspects.
-func (m *membership) listVacantSlots() ring.Slots { return m.tallySuspects(m.config.Majority()) }
+// listVacantSlots returns the members that enough reports accuse.
+func (m *membership) listVacantSlots() ring.Slots { return m.tallySuspects(m.getReportThreshold()) }
 
-// listFailedCandidates returns the candidates of list that a majority reports as failed.
+// listFailedCandidates returns the candidates of list that enough reports name as failed.
 func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
 	reporters := map[uint16]ring.Slots{}
 	for statement := range m.pool.All(ring.ClaimReport) {
@@ -42,7 +42,7 @@ func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []ui
 		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(reporters)) {
-		if reporters[index].Count() >= m.config.Majority() {
+		if reporters[index].Count() >= m.getReportThreshold() {
 			failed = append(failed, index)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // A merge takes three decisions. The lower half copies the upper one and commits to absorb it.
 // The upper half sees that commitment and yields. Once a quorum has confirmed that, the lower
 // half decides the merged configuration, a handoff with two predecessors.
+//
+// The merge takes the higher generation of the two. The other half first reserves that generation,
+// so that a recovery of either half alone outranks the merge. See spec/merge_generation.pml.
 type resizing struct {
 	// sibling is the newest known configuration of the other half.
 	sibling *ring.Config
@@ -101,23 +104,44 @@ func (m *membership) acceptMergeRelease(v *view) {
 	}
 }
 
+// getSiblingGeneration returns the highest known generation of the other half.
+func (m *membership) getSiblingGeneration() (generation uint32) {
+	if m.sibling != nil {
+		generation = m.sibling.Generation
+	}
+	if m.yielded != nil {
+		generation = max(generation, m.yielded.config.Generation)
+	}
+	return generation
+}
+
+// canMerge reports whether the release is confirmed, and this half has not been recovered beyond the
+// generation that the upper half reserved.
+func (m *membership) canMerge() bool {
+	return m.isMergeReleaseConfirmed() && m.config.Generation <= m.yielded.config.ReservedGeneration()
+}
+
 func (m *membership) allowsResize(transition message.Transition) bool {
 	prefix := m.config.Prefix
 	isMergeable := !m.config.MergePrepared && m.sibling != nil && m.isOrdered(ring.ResizeMerge)
+	lacksReservation := m.getSiblingGeneration() > m.config.ReservedGeneration()
 	switch transition {
 	case message.TransitionSplit:
 		return !m.config.MergePrepared && prefix.Length < ring.MaxDepth && m.isOrdered(ring.ResizeSplit)
 	case message.TransitionAbsorb:
-		return isMergeable && !prefix.IsUpperHalf() && m.holdsCopy(prefix.Sibling())
+		if m.config.MergePrepared || prefix.IsUpperHalf() {
+			return lacksReservation && (m.config.MergePrepared || isMergeable)
+		}
+		return isMergeable && m.holdsCopy(prefix.Sibling())
 	case message.TransitionMergeRelease:
 		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
 		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&
 			m.sibling.Compare(m.config.Order.Newest) <= 0
 		// After an order for its own range, even one that came too late, a group could not confirm a
 		// yield, and the arbiter would refuse to recover both halves. It yields in a later epoch.
-		return isMergeable && m.sibling.MergePrepared && !isOrderOpen && m.ordered == nil
+		return isMergeable && m.sibling.MergePrepared && !lacksReservation && !isOrderOpen && m.ordered == nil
 	case message.TransitionMerge:
-		return m.yielded != nil
+		return m.yielded != nil && !lacksReservation
 	default:
 		return false
 	}
@@ -130,8 +154,8 @@ func widenToParent(draft *ring.Config) {
 }
 
 func (m *membership) deriveResize(transition message.Transition) *ring.Config {
-	// Without a confirmation the agreement stalls, and the arbiter chooses between the recoveries.
-	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.isMergeReleaseConfirmed() {
+	// If the halves cannot merge, the agreement stalls, and the arbiter chooses between the recoveries.
+	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.canMerge() {
 		return nil
 	}
 	next := draftSuccessor(m.config, ring.OriginChange)
@@ -140,7 +164,8 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
 		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.Epoch)
 	case message.TransitionAbsorb:
-		next.MergePrepared = true
+		next.MergePrepared = !next.Prefix.IsUpperHalf()
+		next.SetReservedGeneration(max(next.ReservedGeneration(), m.getSiblingGeneration()))
 	case message.TransitionMergeRelease:
 		next.Origin = ring.OriginMergeRelease
 	default:
@@ -150,6 +175,7 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		next.Generation, next.Epoch = max(next.Generation, upper.Generation), max(next.Epoch, upper.Epoch+1)
 		next.Predecessors = append(next.Predecessors, upper.Predecessors[0])
 		next.ListNumber = max(next.ListNumber, upper.ListNumber)
+		next.SetReservedGeneration(0)
 	}
 	return next
 }

@@ -134,5 +134,5 @@ func (g *Manager) markDropped(ref ring.Ref) {
 }
 
 func (g *Manager) isDropped(ref ring.Ref) bool {
-	return slices.ContainsFunc(g.droppedConfigs, func(dropped ring.Ref) bool { return dropped == ref || dropped.Supersedes(ref) })
+	return slices.ContainsFunc(g.droppedConfigs, func(dropped ring.Ref) bool { return dropped.Prefix.Overlaps(ref.Prefix) && dropped.Compare(ref) >= 0 })
 }

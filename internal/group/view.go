@@ -49,7 +49,8 @@ func (g *Manager) internDescription(description *message.Description) *view {
 			v.order = &proof.Steps[stepCount-1].Recovery.Order
 		}
 	}
-	if v.order == nil {
+	// The supervisor lowers the threshold of an order that lacks promises.
+	if v.order == nil || description.Order != nil && description.Order.Threshold(v.config) < v.order.Threshold(v.config) {
 		v.order = description.Order
 	}
 	if !v.isComplete() && description.IsComplete() {

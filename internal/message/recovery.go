@@ -34,7 +34,7 @@ type CaughtUp struct{ Tag Tag }
 // Code implements wire.Value.
 func (m *CaughtUp) Code(c *wire.Codec) { m.Tag.Code(c) }
 
-// OrderRequest delivers a recovery request to a member of the arbiter.
+// OrderRequest delivers a recovery request to a member of the arbiter, or to the supervisor.
 type OrderRequest struct {
 	ring.RecoveryRequest
 }
@@ -48,8 +48,7 @@ type OrderReply struct {
 // Code implements wire.Value.
 func (m *OrderReply) Code(c *wire.Codec) { wire.Optional(c, &m.Order) }
 
-// RecoveryStatusRequest asks a member, for the operator, whether its group is stalled. The
-// operator orders the recovery by sending the members a Description with an Order.
+// RecoveryStatusRequest asks a member, for the operator, whether its group is stalled.
 type RecoveryStatusRequest struct {
 	Prefix keyspace.Prefix
 }
@@ -57,7 +56,7 @@ type RecoveryStatusRequest struct {
 // Code implements wire.Value.
 func (m *RecoveryStatusRequest) Code(c *wire.Codec) { m.Prefix.Code(c) }
 
-// RecoveryStatus answers RecoveryStatusRequest. Request is nil unless a majority reports a stall.
+// RecoveryStatus answers RecoveryStatusRequest. Request is nil unless enough members have signed one plan.
 type RecoveryStatus struct {
 	Request *ring.RecoveryRequest
 }

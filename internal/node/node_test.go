@@ -101,22 +101,19 @@ func TestArbiterRecoversAGroupWithOnlyAMajority(t *testing.T) {
 	n.serveFor(time.Second)
 }
 
-func TestOperatorRecoversASingleGroup(t *testing.T) {
+func TestSupervisorRecoversASingleGroup(t *testing.T) {
 	n := startNetwork(t, 24, 16, 0)
 	n.RunFor(time.Minute)
 	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7])
-	n.RunFor(2 * time.Minute)
-	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
-	n.supervisor.Recover(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
 	n.waitUntilHealthy(time.Minute)
 	n.serveFor(time.Second)
 }
 
-func TestRangeWithoutAMajorityIsUnavailableUntilItsDisksReturn(t *testing.T) {
+func TestLostRangeIsUnavailableUntilItsDisksReturn(t *testing.T) {
 	n := startNetwork(t, 12, 10, 0)
-	victims := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:5]
+	victims := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7]
 	crashPeers(victims)
-	n.RunFor(5 * time.Minute)
+	n.RunFor(20 * time.Minute)
 	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
 	n.restartPeers(victims)
 	n.waitUntilHealthy(2 * time.Minute)
@@ -125,7 +122,7 @@ func TestRangeWithoutAMajorityIsUnavailableUntilItsDisksReturn(t *testing.T) {
 
 func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
-	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:5])
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7])
 	n.RunFor(15 * time.Minute)
 	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
 	n.waitUntilHealthy(time.Minute)

@@ -41,7 +41,7 @@ func TestOutdatedOrderForTheParentDoesNotWidenTheRecoveryOfAHalf(t *testing.T) {
 	successor.Predecessors = []ring.Hash{parent.Hash(), halves[0].Hash(), halves[1].Hash()}
 	n.sendToRange(parent.Prefix.FirstKey(), &message.Description{
 		Succession: ring.Succession{Config: &successor, Predecessors: []*ring.Config{parent, halves[0], halves[1]}},
-		Order:      ring.SignOperatorOrder(supervisorKey, &successor),
+		Order:      ring.SignOrder(supervisorKey, &successor, 0),
 	})
 	n.RunFor(time.Second)
 

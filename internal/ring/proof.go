@@ -12,8 +12,7 @@ const (
 	// MaxProofSteps limits the steps of a Proof.
 	MaxProofSteps = 64
 
-	countersignDomain   = "pollen countersignature v1\x00"
-	operatorOrderDomain = "pollen operator order v1\x00"
+	countersignDomain = "pollen countersignature v1\x00"
 )
 
 // Proof shows that a configuration was decided: a configuration that the supervisor
@@ -47,25 +46,9 @@ type Promises struct {
 	Certificate *Certificate
 }
 
-// OrderProof shows that the arbiter, or else the operator, ordered a recovery.
-type OrderProof struct {
-	// Arbiter proves a configuration whose Order names the successor. It is nil for an
-	// operator's order.
-	Arbiter *Proof
-	// Ready holds a quorum of ClaimReady statements of that configuration. It guarantees that
-	// a recovery of the arbiter itself inherits the order.
-	Ready             *Certificate
-	OperatorSignature identity.Signature
-}
-
 // Countersign returns the shortest proof of config.
 func Countersign(supervisorKey *identity.Key, config *Config) *Proof {
 	return &Proof{Base: config, Signature: signHash(supervisorKey, countersignDomain, config.Hash())}
-}
-
-// SignOperatorOrder orders the recovery successor in place of an arbiter.
-func SignOperatorOrder(supervisorKey *identity.Key, successor *Config) *OrderProof {
-	return &OrderProof{OperatorSignature: signHash(supervisorKey, operatorOrderDomain, successor.Hash())}
 }
 
 // Config returns the configuration that p proves.
@@ -130,35 +113,6 @@ func (r *RecoveryProof) verify(network *Network, previous, successor *Config) er
 	return r.Order.Verify(network, successor)
 }
 
-// Threshold returns the number of members of predecessor that must promise to the recovery.
-func (o *OrderProof) Threshold(predecessor *Config) int {
-	if o.Arbiter != nil && o.Arbiter.Config().Order != nil && o.Arbiter.Config().Order.Strict {
-		return predecessor.StrictMajority()
-	}
-	return predecessor.Majority()
-}
-
-// Verify checks that o orders the recovery successor.
-func (o *OrderProof) Verify(network *Network, successor *Config) error {
-	if successor.Origin != OriginRecovery {
-		return fmt.Errorf("%w: %s is not a recovery", ErrUnproven, successor.Ref)
-	}
-	if o.Arbiter == nil {
-		if !network.verifySupervisor(operatorOrderDomain, successor.Hash(), o.OperatorSignature) {
-			return fmt.Errorf("%w: invalid operator signature for %s", ErrUnproven, successor.Ref)
-		}
-		return nil
-	}
-	arbiter := o.Arbiter.Config()
-	if arbiter.Order == nil || arbiter.Order.SuccessorHash != successor.Hash() || !arbiter.Prefix.Contains(successor.Prefix.NextKey()) {
-		return fmt.Errorf("%w: %s did not order %s", ErrUnproven, arbiter.Ref, successor.Ref)
-	}
-	if err := o.Arbiter.Verify(network); err != nil {
-		return err
-	}
-	return o.Ready.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())
-}
-
 // Code implements wire.Value.
 func (p *Proof) Code(c *wire.Codec) { p.CodeDelta(c, nil) }
 
@@ -184,14 +138,4 @@ func (r *RecoveryProof) Code(c *wire.Codec) {
 		wire.Ref(c, &promises.Config)
 		wire.Ref(c, &promises.Certificate)
 	})
-}
-
-// Code implements wire.Value.
-func (o *OrderProof) Code(c *wire.Codec) {
-	wire.Optional(c, &o.Arbiter)
-	if o.Arbiter == nil {
-		o.OperatorSignature.Code(c)
-	} else {
-		wire.Ref(c, &o.Ready)
-	}
 }

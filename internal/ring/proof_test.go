@@ -113,13 +113,21 @@ func TestRecoveryNeedsTheOrderAndThePromises(t *testing.T) {
 	upperHalf := lowerHalf.Sibling()
 	require.NoError(t, verify(buildOrder(upperHalf, false, 43), 33))
 	require.NoError(t, verify(buildOrder(upperHalf, true, 43), 40))
-	require.NoError(t, verify(ring.SignOperatorOrder(supervisorKey, successor), 33))
+	require.NoError(t, verify(ring.SignOrder(supervisorKey, successor, 0), 33))
+	for offset, threshold := range map[int]int{-100: 22, -5: 28, 0: 33, 7: 40, 100: 43} {
+		require.NoError(t, verify(ring.SignOrder(supervisorKey, successor, offset), threshold))
+		require.Error(t, verify(ring.SignOrder(supervisorKey, successor, offset), threshold-1))
+	}
+	for _, altered := range []*ring.OrderProof{ring.SignOrder(supervisorKey, successor, 0), buildOrder(upperHalf, false, 43)} {
+		altered.ThresholdOffset = -5
+		require.Error(t, verify(altered, 32), "the offset is not signed")
+	}
 
 	require.Error(t, verify(buildOrder(upperHalf, false, 43), 32))
 	require.Error(t, verify(buildOrder(upperHalf, true, 43), 39))
 	require.Error(t, verify(buildOrder(upperHalf, false, 42), 64), "the arbiter is not ready")
 	require.Error(t, verify(buildOrder(upperHalf.Extend(1, 1), false, 43), 64), "not the next range")
-	require.Error(t, verify(ring.SignOperatorOrder(deriveMemberKey(1), successor), 64))
+	require.Error(t, verify(ring.SignOrder(deriveMemberKey(1), successor, 0), 64))
 }
 
 func TestSecondOrderMustReplaceTheFirstSuccessor(t *testing.T) {

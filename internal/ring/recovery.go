@@ -1,11 +1,56 @@
 package ring
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"pollen.example/pollen/internal/wire"
 )
+
+// Tags in Config.Extensions.
+const (
+	reservedGenerationTag = 10
+	voidOrdersTag         = 11
+)
+
+// ReservedGeneration returns the highest generation of a merge that c may take part in. A recovery
+// of c takes a higher one, and so outranks everything that c can have decided.
+func (c *Config) ReservedGeneration() (generation uint32) {
+	c.Extensions.Get(reservedGenerationTag, wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &generation) }))
+	return max(generation, c.Generation)
+}
+
+// SetReservedGeneration sets the ReservedGeneration of a draft.
+func (c *Config) SetReservedGeneration(generation uint32) {
+	var value wire.Value
+	if generation > c.Generation {
+		value = wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &generation) })
+	}
+	c.Extensions = c.Extensions.With(reservedGenerationTag, value)
+}
+
+// VoidOrders returns the hashes of the ordered successors that the recovery c does not replace,
+// because the signers of its request have verified that those can never be proven.
+func (c *Config) VoidOrders() (hashes []Hash) {
+	c.Extensions.Get(voidOrdersTag, wire.Func(func(codec *wire.Codec) { wire.Slice(codec, &hashes, MaxPredecessors) }))
+	return hashes
+}
+
+// SetVoidOrders sets the VoidOrders of a draft to at most MaxPredecessors hashes.
+func (c *Config) SetVoidOrders(hashes []Hash) {
+	var value wire.Value
+	if len(hashes) > 0 {
+		value = wire.Func(func(codec *wire.Codec) { wire.Slice(codec, &hashes, MaxPredecessors) })
+	}
+	c.Extensions = c.Extensions.With(voidOrdersTag, value)
+}
+
+// Excludes reports whether the recovery c replaces the configuration hash, or lists it as void.
+func (c *Config) Excludes(hash Hash) bool {
+	return slices.Contains(c.Predecessors, hash) || slices.Contains(c.VoidOrders(), hash)
+}
 
 // Succession is a configuration together with the configurations that it takes over from.
 type Succession struct {
@@ -46,16 +91,16 @@ func codeConfigDelta(c *wire.Codec, config **Config, base []Member) {
 	(*config).CodeDelta(c, base)
 }
 
-// RecoveryRequest asks an arbiter or the operator to order the recovery in Succession.
+// RecoveryRequest asks an arbiter or the supervisor to order the recovery in Succession.
 type RecoveryRequest struct {
 	Succession
 	// Stalled proves the active configuration that cannot form a quorum.
 	Stalled *Proof
-	// Reports holds a majority of its ClaimStall statements for Config.
+	// Reports holds its ClaimStall statements for Config.
 	Reports *Certificate
 }
 
-// Verify checks that a majority of a proven configuration asked for this recovery.
+// Verify checks that at least Config.MinPromises members of a proven configuration asked for this recovery.
 func (r *RecoveryRequest) Verify(network *Network) error {
 	stalled := r.Stalled.Config()
 	if r.Config.Origin != OriginRecovery || !r.IsComplete() || !slices.Contains(r.Config.Predecessors, stalled.Hash()) {
@@ -64,12 +109,28 @@ func (r *RecoveryRequest) Verify(network *Network) error {
 	if err := r.Stalled.Verify(network); err != nil {
 		return err
 	}
-	return r.Reports.Verify(stalled, ClaimStall, r.Config.Hash(), stalled.Majority())
+	return r.Reports.Verify(stalled, ClaimStall, r.Config.Hash(), stalled.MinPromises())
+}
+
+// HasMajority reports whether a majority has signed r, which an arbiter requires.
+func (r *RecoveryRequest) HasMajority() bool {
+	return r.Reports.Signers.Count() >= r.Stalled.Config().Majority()
+}
+
+// Compare ranks competing requests, so that all who hold them choose the same one.
+func (r *RecoveryRequest) Compare(other *RecoveryRequest) int {
+	majority := r.Stalled.Config().Majority()
+	return cmp.Or(
+		cmp.Compare(min(r.Reports.Signers.Count(), majority), min(other.Reports.Signers.Count(), majority)),
+		r.Config.Compare(other.Config.Ref),
+		cmp.Compare(r.Reports.Signers.Count(), other.Reports.Signers.Count()),
+		bytes.Compare(r.Reports.Subject[:], other.Reports.Subject[:]),
+	)
 }
 
 // CanFollow reports whether r may be ordered after previous, which may be nil. Either the range
-// has since activated a configuration beyond the ones that previous replaces, or r also
-// replaces the successor in previous. So at most one ordered successor of a range survives.
+// has since activated a configuration beyond the ones that previous replaces, or r
+// excludes the successor in previous. So at most one ordered successor of a range survives.
 func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 	if previous == nil || !previous.Successor.Prefix.Overlaps(r.Config.Prefix) {
 		return true
@@ -81,8 +142,11 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 	if index := slices.IndexFunc(r.Predecessors, isConcerned); index >= 0 && !isConcerned(active) {
 		active = r.Predecessors[index]
 	}
-	return r.Config.Compare(previous.Successor) > 0 &&
-		(active.Compare(previous.Newest) > 0 || slices.Contains(r.Config.Predecessors, previous.SuccessorHash))
+	// An order has a higher epoch than all that it replaces. One that was never proven may outrank r.
+	if active.Epoch >= previous.Successor.Epoch {
+		return true
+	}
+	return r.Config.Compare(previous.Successor) > 0 && (active.Compare(previous.Newest) > 0 || r.Config.Excludes(previous.SuccessorHash))
 }
 
 // Code implements wire.Value.

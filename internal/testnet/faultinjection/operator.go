@@ -30,7 +30,7 @@ func (s *supervisor) reviewStalls() {
 		config := proof.Config()
 		s.callMembers(config, config.AllSlots(), &message.RecoveryStatusRequest{Prefix: config.Prefix}, func(reply message.Message) {
 			status, isStatus := reply.(*message.RecoveryStatus)
-			if isStatus && status.Request != nil && status.Request.Verify(s.run.ring) == nil &&
+			if isStatus && status.Request != nil && status.Request.HasMajority() && status.Request.Verify(s.run.ring) == nil &&
 				status.Request.Config.Prefix.Overlaps(config.Prefix) && config.Compare(status.Request.Newest()) <= 0 {
 				s.requests[config.Prefix] = status.Request
 			}
@@ -48,6 +48,6 @@ func (s *supervisor) orderRecovery(request *ring.RecoveryRequest) {
 	}
 	succession, stalled := s.orders[index], request.Stalled.Config()
 	s.host.Logger().Info("operator ordered a recovery", "successor", succession.Config.Ref)
-	order := &message.Description{Succession: *succession, Order: ring.SignOperatorOrder(s.key, succession.Config)}
+	order := &message.Description{Succession: *succession, Order: ring.SignOrder(s.key, succession.Config, 0)}
 	s.callMembers(stalled, stalled.AllSlots(), order, nil)
 }

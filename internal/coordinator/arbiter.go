@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// arbitration is the supervisor's state as the arbiter of last resort for one group.
+// docs/recovery.md gives the rules.
+type arbitration struct {
+	// pendingRequest is the best verified request while the probes for it run, or nil.
+	pendingRequest *ring.RecoveryRequest
+	// Requests have arrived without a long gap from firstRequestAt to lastRequestAt.
+	firstRequestAt, lastRequestAt time.Duration
+
+	// The latest order, the number of promises that it needs, and its time.
+	orderedHash       ring.Hash
+	orderedThreshold  int
+	recoveryOrderedAt time.Duration
+}
+
+// getOrderTimeout returns the time that an arbiter gets to order a recovery, and that an order gets
+// to collect its promises.
+func (s *Supervisor) getOrderTimeout() time.Duration {
+	return max(s.network.Timing.Heartbeat*3/4, 2*callTimeout)
+}
+
+// handleOrderRequest only acknowledges the request. An order goes to all members.
+func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message.OrderRequest) {
+	call.Reply(&message.OrderReply{})
+	request, now := &orderRequest.RecoveryRequest, s.env.Now()
+	stalled := request.Stalled.Config()
+	s.learnFromPeer(call, request.Stalled)
+	g := s.findStalledGroup(request)
+	switch {
+	case g == nil, s.refill.isActive, stalled.FindSlot(call.From) < 0, request.Reports.Signers.Count() < s.computeMinThreshold(request):
+		return
+	case env.IsRecent(g.recoveryOrderedAt, now, s.getOrderTimeout()), g.pendingRequest != nil && request.Compare(g.pendingRequest) <= 0:
+		return
+	case !s.verifyFromPeer(call, request.Verify):
+		return
+	}
+	if !env.IsRecent(g.lastRequestAt, now, 2*s.getOrderTimeout()) {
+		g.firstRequestAt = now
+	}
+	isProbing := g.pendingRequest != nil
+	if g.pendingRequest, g.lastRequestAt = request, now; isProbing {
+		return
+	}
+	members, arbiter, slots := s.probeMembers(stalled), s.probeMembers(s.findArbiter(request)), s.probeRing()
+	s.env.After(probeTimeout, func() { s.arbitrate(g, members, arbiter, slots) })
+}
+
+// findArbiter returns the configuration that would order request, or nil if there is none.
+func (s *Supervisor) findArbiter(request *ring.RecoveryRequest) *ring.Config {
+	prefix := request.Config.Prefix
+	if next, _ := s.groups.findOverlapping(prefix.NextKey().Prefix(ring.MaxDepth)); prefix.Length > 0 && len(next) > 0 {
+		return next[0].config()
+	}
+	return nil
+}
+
+// arbitrate orders the pending request of g, unless its arbiter may yet do so, or the supervisor may be on
+// the smaller side of a partition. The probes are those of g, of its arbiter and of the whole ring.
+func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) {
+	request := g.pendingRequest
+	g.pendingRequest = nil
+	stalled, arbiter := request.Stalled.Config(), s.findArbiter(request)
+	canArbiterAct := request.HasMajority() && arbiter != nil && !arbiter.IsListExhausted() && arbiterMembers.answerCount >= arbiter.Quorum()
+	if canArbiterAct && s.env.Now()-g.firstRequestAt < s.getOrderTimeout() || s.findStalledGroup(request) != g {
+		return
+	}
+	minThreshold := s.computeMinThreshold(request)
+	if minThreshold == stalled.Majority() && 2*slots.answerCount <= slots.sentCount {
+		s.env.Logger().Debug("recovery postponed", "config", stalled.Ref, "probe_count", slots.sentCount, "answer_count", slots.answerCount)
+		return
+	}
+	threshold := min(request.Reports.Signers.Count(), stalled.Majority())
+	if g.orderedHash == request.Reports.Subject {
+		// Some signers have not promised.
+		threshold = min(threshold, g.orderedThreshold-1)
+	}
+	// The members that answer must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
+	threshold = max(threshold, minThreshold, members.answerCount-stalled.FaultLimit())
+	s.orderRecovery(g, request, threshold, func(_ ring.Ref, err error) {
+		if err != nil {
+			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
+		}
+	})
+}
+
+// computeMinThreshold returns the fewest promises that an automatic order for request may need. That is
+// a majority, unless the registry shows that the group's quorum is gone, and that no partition hides
+// it: the arbiter could not act elsewhere, and two thirds of the other groups' members hold leases.
+func (s *Supervisor) computeMinThreshold(request *ring.RecoveryRequest) int {
+	stalled, arbiter := request.Stalled.Config(), s.findArbiter(request)
+	if s.countRegistered(stalled) >= stalled.Quorum() {
+		return stalled.Majority()
+	}
+	if request.Config.Prefix.Length > 0 && (arbiter == nil || s.countRegistered(arbiter) < arbiter.Majority() || !s.isRingRegistered(request.Config.Prefix)) {
+		return stalled.Majority()
+	}
+	return stalled.MinAutomaticPromises()
+}

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	probeTimeout = 2 * time.Second
+	// sampledGroupCount is the number of groups that stand for the ring in a test for a partition.
+	sampledGroupCount = 16
+)
+
+// probe counts pings and their answers. It is complete probeTimeout after startedAt.
+type probe struct {
+	sentCount, answerCount int
+	startedAt              time.Duration
+}
+
+// probeMembers pings the members of each of configs that is not nil.
+func (s *Supervisor) probeMembers(configs ...*ring.Config) *probe {
+	p := &probe{startedAt: s.env.Now()}
+	for _, config := range configs {
+		for slot := 0; config != nil && slot < config.Size(); slot++ {
+			p.sentCount++
+			s.Transport.Call(s.findContact(config, slot), &message.Ping{}, rpc.CallOptions{Timeout: probeTimeout}, func(_ message.Message, err error) {
+				if err == nil {
+					p.answerCount++
+				}
+			})
+		}
+	}
+	return p
+}
+
+// sampleRing returns up to sampledGroupCount evenly spaced configurations. The choice is fixed, so that
+// repeating a test does not make it pass by chance.
+func (s *Supervisor) sampleRing() (configs []*ring.Config) {
+	count := min(sampledGroupCount, len(s.groups))
+	for index := range count {
+		configs = append(configs, s.groups[index*len(s.groups)/count].config())
+	}
+	return configs
+}
+
+// probeRing returns a recent or running probe of sampleRing, which all stalled groups share.
+func (s *Supervisor) probeRing() *probe {
+	if s.ringProbe == nil || s.env.Now()-s.ringProbe.startedAt > 2*probeTimeout {
+		s.ringProbe = s.probeMembers(s.sampleRing()...)
+	}
+	return s.ringProbe
+}
+
+// countRegistered returns the number of members of config that hold a lease.
+func (s *Supervisor) countRegistered(config *ring.Config) (memberCount int) {
+	for _, member := range config.Members {
+		if entry := s.registry.Find(member.ID); entry != nil && entry.IsLive(s.env.Now()) {
+			memberCount++
+		}
+	}
+	return memberCount
+}
+
+// isRingRegistered reports whether two thirds of the sampled members outside excluded hold a lease. Groups
+// refill after a storm, but not on the smaller side of a partition, however long it lasts.
+func (s *Supervisor) isRingRegistered(excluded keyspace.Prefix) bool {
+	var slotCount, registeredCount int
+	for _, config := range s.sampleRing() {
+		if !config.Prefix.Overlaps(excluded) {
+			slotCount, registeredCount = slotCount+config.Size(), registeredCount+s.countRegistered(config)
+		}
+	}
+	return 3*registeredCount >= 2*slotCount
+}

@@ -1,0 +1,160 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+// maxRecoveryPlans is the number of signed plans that a member can still match with an order. Up to
+// maxRequestedPlans of them are kept because they were requested.
+const (
+	maxRecoveryPlans  = 8
+	maxRequestedPlans = 6
+)
+
+// recoveryPlan is a successor that the member has signed.
+type recoveryPlan struct {
+	ring.Succession
+	// isRequested is set once enough members have signed it that it may be ordered.
+	isRequested bool
+}
+
+// Code implements wire.Value.
+func (p *recoveryPlan) Code(c *wire.Codec) {
+	p.Succession.Code(c)
+	c.Flags(&p.isRequested)
+}
+
+// listRecoveryPredecessors returns this configuration and every known one that might serve
+// after it: decided successors, the other half of a merge, and earlier recoveries that are not void.
+func (m *membership) listRecoveryPredecessors() []*view {
+	chain := []*view{m.view}
+	for _, v := range append(m.listViableSuccessors(), m.promised, m.ordered) {
+		if v == nil {
+			continue
+		}
+		chain = append(chain, v)
+		for _, predecessor := range v.predecessors {
+			if !m.isVoid(v) || predecessor.config.Prefix.Overlaps(m.config.Prefix) {
+				chain = append(chain, predecessor)
+			}
+		}
+	}
+	if m.yielded != nil && m.isMergeReleaseCurrent(m.yielded) {
+		// The upper half is this group's arbiter and can no longer decide, so it is taken over too.
+		chain = append(chain, m.yielded.predecessors...)
+		if m.outdatedOrder != nil {
+			chain = append(chain, m.outdatedOrder)
+		}
+	}
+	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) || m.isVoid(v) })
+	slices.SortFunc(chain, func(a, b *view) int {
+		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
+	})
+	return slices.Compact(chain)
+}
+
+// listViableSuccessors returns the decided successors that may yet serve the range. A yield never
+// does. Nor does a merge that a recovery of the upper half has superseded: the member has left that
+// merge for good and has not retired for it, which is all that a promise there would say.
+func (m *membership) listViableSuccessors() []*view {
+	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
+		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.retired && v.member == nil && m.isDropped(v.config.Ref)
+		return v.config.Origin == ring.OriginMergeRelease || isSuperseded
+	})
+}
+
+func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
+	return !slices.ContainsFunc(m.listRecoveryPredecessors(), func(v *view) bool {
+		return !slices.Contains(plan.Config.Predecessors, v.hash)
+	})
+}
+
+// findRepeatablePlan returns the order that the member has promised to, if it lacks promises and no
+// other plan could do with fewer. The supervisor can lower its threshold. A plan that replaced it would
+// need the same promises and more, unless the arbiter then drops a strict threshold.
+func (m *membership) findRepeatablePlan() *ring.Succession {
+	if m.promised == nil || m.promised.proof != nil || m.isVoid(m.promised) {
+		return nil
+	}
+	isLeftOut := func(v *view) bool { return v != m.promised && !m.promised.succeeds(v) }
+	isFirstStrictOrder := len(m.promised.predecessors) == 1 && m.promised.order.Threshold(m.config) > m.config.Majority()
+	if isFirstStrictOrder || slices.ContainsFunc(m.listRecoveryPredecessors(), isLeftOut) {
+		return nil
+	}
+	return &m.promised.describe().Succession
+}
+
+// buildRecoveryPlan derives the successor from the reports, so that the survivors converge on
+// one. It returns nil if the successor would have no quorum either.
+func (m *membership) buildRecoveryPlan() *ring.Succession {
+	if plan := m.findRepeatablePlan(); plan != nil {
+		return plan
+	}
+	filled := assignSlots(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
+	next, chain, voidOrders := filled.next, m.listRecoveryPredecessors(), m.listVoidOrders()
+	isIncomplete := func(v *view) bool { return v.config.Origin == ring.OriginMerge && v != m.view && !v.isComplete() }
+	if filled.unfilled.Count() > next.FaultLimit() || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
+		return nil
+	}
+	next.Origin, next.Predecessors = ring.OriginRecovery, nil
+	for _, v := range chain {
+		next.Predecessors = append(next.Predecessors, v.hash)
+		next.ListNumber = max(next.ListNumber, v.config.ListNumber)
+		next.InheritCommitWait(v.config)
+		if v.config.Prefix.Covers(next.Prefix) {
+			next.Prefix, next.MergePrepared, next.Order = v.config.Prefix, v.config.MergePrepared, v.config.Order
+			next.SplitEpochs = v.config.SplitEpochs
+		}
+	}
+	// The plan also outranks the merges and orders that it leaves out.
+	for _, v := range slices.Concat(chain, m.successors, []*view{m.promised, m.ordered}) {
+		if v != nil {
+			next.Generation, next.Epoch = max(next.Generation, v.config.ReservedGeneration()+1), max(next.Epoch, v.config.Epoch+1)
+		}
+	}
+	next.SetReservedGeneration(0)
+	next.SetVoidOrders(voidOrders)
+	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
+		widenToParent(next)
+	}
+	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
+}
+
+func (m *membership) findRecoveryPlan(hash ring.Hash) *ring.Succession {
+	for _, plan := range m.recoveryPlans {
+		if plan.Config.Hash() == hash {
+			return &plan.Succession
+		}
+	}
+	return nil
+}
+
+func (m *membership) addRecoveryPlan(plan *recoveryPlan) {
+	if len(m.recoveryPlans) == maxRecoveryPlans {
+		requested := slices.DeleteFunc(slices.Clone(m.recoveryPlans), func(p *recoveryPlan) bool { return !p.isRequested })
+		evictsRequested := len(requested) > maxRequestedPlans
+		index := slices.IndexFunc(m.recoveryPlans, func(p *recoveryPlan) bool { return p.isRequested == evictsRequested })
+		m.recoveryPlans = slices.Delete(m.recoveryPlans, index, index+1)
+	}
+	m.recoveryPlans = append(m.recoveryPlans, plan)
+}
+
+// inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may
+// have ordered one, and then accepts a recovery of this epoch only if it covers that one.
+func (m *membership) inheritRecoveryPlans() {
+	for _, predecessor := range m.predecessors {
+		if predecessor.member == nil {
+			continue
+		}
+		for _, plan := range predecessor.member.recoveryPlans {
+			if plan.isRequested && slices.Contains(plan.Config.Predecessors, m.hash) {
+				m.addRecoveryPlan(plan)
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// stallDetection is the state from which a member decides that its group needs a recovery.
+type stallDetection struct {
+	// isolatedAt is when the member began to suspect more than FaultLimit others, and quorumLostAt
+	// when the reports began to show that many vacancies. Both are zero otherwise.
+	isolatedAt, quorumLostAt time.Duration
+}
+
+// trackCondition keeps in *since the time at which a condition began to hold, or zero.
+func (g *Manager) trackCondition(since *time.Duration, holds bool) {
+	if !holds {
+		*since = 0
+	} else if *since == 0 {
+		*since = g.env.Now()
+	}
+}
+
+// getReportThreshold returns the number of reports that make a slot vacant or skip a candidate. It is
+// a majority, unless the quorum has long been lost: fewer members may be left to plan a recovery.
+func (m *membership) getReportThreshold() int {
+	if m.isolatedAt != 0 && m.env.Now()-m.isolatedAt > m.timing.batch {
+		return m.config.MinPromises()
+	}
+	return m.config.Majority()
+}
+
+// detectStall reports whether the group cannot complete its work. Colluders answer probes, so
+// an agreement or handoff that takes too long counts as well as missing members.
+func (m *membership) detectStall() bool {
+	now, vacantCount := m.env.Now(), m.listVacantSlots().Count()
+	// With half of the slack gone, colluders may be part of every quorum, and reads are failing.
+	isDepleted := 2*vacantCount > m.config.FaultLimit() && !m.load.isOverloaded()
+	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
+	m.trackCondition(&m.isolatedAt, m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit())
+	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > m.load.scaleTimeout(timeout) }
+	switch {
+	case m.promised != nil && m.promised.proof == nil:
+		return hasLasted(max(m.orderedAt, m.createdAt), max(m.timing.stall/4, 4*roundTimeout))
+	case m.promised != nil:
+		// The successor's new members may still be copying.
+		return hasLasted(max(m.orderedAt, m.createdAt), time.Duration(1+len(m.promised.predecessors))*m.timing.batch)
+	case m.awaitsMerge():
+		// A group that has yielded is recovered together with its sibling.
+		return false
+	case hasLasted(m.quorumLostAt, m.timing.tick):
+		return true
+	case len(m.successors) > 0 && isDepleted && m.lacksSources():
+		return hasLasted(max(m.frozenAt, m.createdAt), max(m.timing.tick, callTimeout))
+	case len(m.successors) > 0:
+		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall)
+	case isDepleted:
+		return hasLasted(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
+	default:
+		return hasLasted(m.dueSince, m.timing.stall)
+	}
+}
+
+// lacksSources reports whether the member, which holds the range, is not yet ready in its successor.
+// That takes a few round trips if a quorum serves as sources.
+func (m *membership) lacksSources() bool {
+	return m.caughtUp && slices.ContainsFunc(m.successors, func(v *view) bool {
+		return v.config.Origin == ring.OriginChange && v.member != nil && !v.member.ready
+	})
+}
