@@ -73,6 +73,16 @@ func Start(network *pollen.Network, options Options) (*Peer, error) {
 	return p, nil
 }
 
+// AcceptBackup declares that the copied or restored data directory of a stopped peer is the newest
+// state of that peer. It is for restoring a whole network: without it, a group in which half of the
+// members were restored stays unavailable. Writes that were saved after the backup are lost.
+func AcceptBackup(network *pollen.Network, dataDirectory string) error {
+	if err := daemon.AcceptBackup(dataDirectory, (*netfile.Resolved)(network).Network().ID); err != nil {
+		return fmt.Errorf("accept backup: %w", err)
+	}
+	return nil
+}
+
 func (p *Peer) startAPI(options Options) (err error) {
 	key := options.APIKey
 	if key == nil {

@@ -9,12 +9,14 @@ import (
 	"strings"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
 type networkCommand struct {
-	Init       networkInitCommand `cmd:"" help:"Create the supervisor's key and the public network file."`
-	ReplaceKey replaceKeyCommand  `cmd:"" help:"Replace the supervisor's key in three steps."`
+	Init         networkInitCommand  `cmd:"" help:"Create the supervisor's key and the public network file."`
+	ReplaceKey   replaceKeyCommand   `cmd:"" help:"Replace the supervisor's key in three steps."`
+	AcceptBackup acceptBackupCommand `cmd:"" help:"Make a stopped peer's restored directory count as current, to restore a whole network. Later writes are lost."`
 }
 
 type networkInitCommand struct {
@@ -84,6 +86,21 @@ func (c *replaceKeyCommand) Run() error {
 	}
 	if err == nil {
 		_, err = fmt.Printf("Updated %s. %s\n", c.Network, next)
+	}
+	return err
+}
+
+type acceptBackupCommand struct {
+	directoryFlags
+}
+
+func (c *acceptBackupCommand) Run() error {
+	network, directory, err := c.locate(peerRole)
+	if err == nil {
+		err = peer.AcceptBackup(network, directory)
+	}
+	if err == nil {
+		_, err = fmt.Printf("Accepted %s. Start its peer.\n", directory)
 	}
 	return err
 }

@@ -49,12 +49,17 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
+	h.disk = disk
 	h.addRelease(disk.Close)
 	if h.store, err = store.Open(disk); err != nil {
 		return fmt.Errorf("open store in %s: %w", directory, err)
 	}
 	if h.store.IsDamaged() {
 		h.logger.Warn("store was damaged; its state is discarded", "directory", directory)
+	}
+	if h.store.IsRestored() {
+		h.logger.Warn("data directory is a copy or a restored backup: the peer counts towards no quorum until it has caught up; "+
+			"never run two copies, which have the same identity", "directory", directory)
 	}
 	switch saved := h.store.State(networkStateName); {
 	case saved == nil:
@@ -63,4 +68,35 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 		return fmt.Errorf("data directory %s belongs to network %x, not %x: use another directory", directory, saved, networkID)
 	}
 	return nil
+}
+
+// changeStore durably applies change to the store of a locked directory, without an event loop.
+func (h *host) changeStore(directory string, networkID [32]byte, change func(*store.Store)) error {
+	completions := make(chan func(), 16)
+	if err := h.openStore(directory, networkID, func(completion func()) { completions <- completion }); err != nil {
+		return err
+	}
+	if h.store.IsDamaged() {
+		return fmt.Errorf("data directory %s: %w", directory, store.ErrCorrupt)
+	}
+	change(h.store)
+	isDurable := false
+	h.store.Sync(func() { isDurable = true })
+	for !isDurable && h.store.Err() == nil {
+		(<-completions)()
+	}
+	return h.store.Err()
+}
+
+// AcceptBackup makes the restored data directory of a stopped peer count as the original.
+func AcceptBackup(directory string, networkID [32]byte) (err error) {
+	if _, err := os.Stat(filepath.Join(directory, storeDirectoryName)); err != nil {
+		return fmt.Errorf("%s is not a data directory: %w", directory, err)
+	}
+	h := newHost(nil)
+	defer func() { err = errors.Join(err, h.Close()) }()
+	if err := h.lockDirectory(directory); err != nil {
+		return err
+	}
+	return h.changeStore(directory, networkID, (*store.Store).MarkOriginal)
 }

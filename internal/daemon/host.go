@@ -17,7 +17,7 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
-const storeCheckInterval = 30 * time.Second
+const storeCheckInterval = 10 * time.Second
 
 // ErrClosed is returned by calls to a daemon that has stopped.
 var ErrClosed = errors.New("closed")
@@ -26,7 +26,8 @@ var ErrClosed = errors.New("closed")
 type host struct {
 	loop   *eventloop.Loop
 	logger *slog.Logger
-	// store is nil for a client.
+	// disk and store are nil for a client.
+	disk  *store.FileDisk
 	store *store.Store
 	// address is the local address of the socket, or zero if the caller supplied the socket.
 	address netip.AddrPort
@@ -50,7 +51,7 @@ func (h *host) run(receive func(from netip.AddrPort, datagram []byte)) {
 	var runErr, storeErr error
 	if h.store != nil {
 		env.Repeat(h.loop, storeCheckInterval, func() {
-			if err := h.store.Err(); errors.Is(err, store.ErrCorrupt) {
+			if err := cmp.Or(h.disk.Verify(), h.store.Err()); errors.Is(err, store.ErrCorrupt) {
 				storeErr = fmt.Errorf("%w; restart to discard the damaged data", err)
 				cancel()
 			}

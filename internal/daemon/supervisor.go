@@ -57,19 +57,7 @@ func InitNetwork(directory string, networkID [32]byte, key *identity.Key) (err e
 	if err := keyfile.Save(filepath.Join(directory, SupervisorKeyFileName), key); err != nil {
 		return err
 	}
-	// There is no event loop, so this goroutine runs the completions of the disk.
-	completions := make(chan func(), 16)
-	if err := h.openStore(directory, networkID, func(completion func()) { completions <- completion }); err != nil {
-		return err
-	}
-	s := h.store
-	coordinator.AllowGenesis(s)
-	isDurable := false
-	s.Sync(func() { isDurable = true })
-	for !isDurable && s.Err() == nil {
-		(<-completions)()
-	}
-	return s.Err()
+	return h.changeStore(directory, networkID, coordinator.AllowGenesis)
 }
 
 // StartSupervisor starts a supervisor.

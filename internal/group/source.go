@@ -38,6 +38,9 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope reconcile.Scope, pr
 	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {
 		return reconcile.SourceRefused
 	}
+	if !m.knowsOwnHistory() {
+		return reconcile.SourceRestored
+	}
 	if m.caughtUp {
 		return reconcile.SourceRunning
 	}

@@ -45,7 +45,7 @@ func openFormat1Store(t *testing.T, network *virtual.Network, name string, addre
 	disk.SetEnv(host)
 	opened, err := store.Open(disk)
 	require.NoError(t, err)
-	require.False(t, opened.IsNew() || opened.IsDamaged(), name)
+	require.False(t, opened.IsNew() || opened.IsDamaged() || opened.IsRestored(), name)
 	return host, opened
 }
 

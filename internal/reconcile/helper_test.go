@@ -66,7 +66,7 @@ func newCluster(t testing.TB) *cluster {
 func (c *cluster) addPeer(records ...*record.Record) *peer {
 	index := len(c.peers)
 	host, key := c.AddHost(fmt.Sprint(index), virtual.MakeAddress(index)), identity.NewKey(identity.Seed{byte(index)})
-	p := &peer{cluster: c, contact: ring.Contact{ID: key.ID(), Address: host.Address()}, disk: store.NewMemoryDisk(host), sourceState: 2}
+	p := &peer{cluster: c, contact: ring.Contact{ID: key.ID(), Address: host.Address()}, disk: store.NewMemoryDisk(host), sourceState: SourceRunning}
 	p.endpoint = transport.New(host, key, testNetworkID, transport.Options{UploadLimit: 1 << 20})
 	host.SetReceiver(p.endpoint.Receive)
 	s, err := store.Open(p.disk)

@@ -20,7 +20,7 @@ func TestTrafficFollowsTheDifference(t *testing.T) {
 		previousBytes := c.countSentBytes()
 		source.requestCount = 0
 		o := learner.pullFrom(source)
-		require.Equal(t, Result{SourceState: 2, FetchedCount: expectedCount}, o.Result)
+		require.Equal(t, Result{SourceState: SourceRunning, FetchedCount: expectedCount}, o.Result)
 		t.Logf("%s: %d requests, %d bytes, %s", name, source.requestCount, c.countSentBytes()-previousBytes, o.duration)
 		return c.countSentBytes() - previousBytes
 	}

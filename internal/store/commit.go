@@ -97,18 +97,19 @@ func (s *Store) scheduleCommit() {
 	switch {
 	case s.running != nil:
 	case len(s.waiters) > 0 || len(s.pending) >= eagerCommitSize || s.compaction != nil:
-		s.setCommitTimer(&s.isUrgentCommitSet, 0)
+		s.setTimer(&s.isUrgentCommitSet, 0, (*Store).startCommit)
 	case s.hasChanges():
-		s.setCommitTimer(&s.isLazyCommitSet, lazyCommitDelay)
+		s.setTimer(&s.isLazyCommitSet, lazyCommitDelay, (*Store).startCommit)
 	}
 }
 
-func (s *Store) setCommitTimer(isSet *bool, delay time.Duration) {
+// setTimer runs callback after delay, unless *isSet shows that an earlier call will.
+func (s *Store) setTimer(isSet *bool, delay time.Duration, callback func(*Store)) {
 	if !*isSet {
 		*isSet = true
 		s.disk.After(delay, func() {
 			*isSet = false
-			s.startCommit()
+			callback(s)
 		})
 	}
 }
@@ -142,6 +143,10 @@ func (s *Store) submitCommit() { s.disk.Commit(s.running.Commit, s.finishCommit)
 
 func (s *Store) finishCommit(err error) {
 	if s.permanentErr != nil {
+		return
+	}
+	if errors.Is(err, ErrCorrupt) {
+		s.permanentErr = err
 		return
 	}
 	if err != nil {

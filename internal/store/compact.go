@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/wire"
@@ -14,6 +15,11 @@ const (
 	compactionStepSize = 128 << 10
 	// liveToGarbageRatio is the least number of live bytes per obsolete byte of the log.
 	liveToGarbageRatio = 2
+	// MaxErasureDelay is the time from the replacement, pruning or deletion of a record until a
+	// compaction starts to remove its value from the disk.
+	MaxErasureDelay = 6 * time.Hour
+	// startupErasureDelay applies to what an earlier process left, since sessions can be short.
+	startupErasureDelay = 10 * time.Minute
 )
 
 // compaction copies the live frames before cutoff to the end of the log, a few with each
@@ -25,13 +31,32 @@ type compaction struct {
 	remaining []keyspace.Prefix
 }
 
+// erasure forces a compaction where the amount of garbage would not start one in time.
+type erasure struct {
+	isTimerSet bool
+	// dueOffset is the offset that the start of the log must reach.
+	dueOffset int64
+}
+
+// scheduleErasure starts the removal of all frames that are obsolete now within delay.
+func (s *Store) scheduleErasure(delay time.Duration) {
+	s.setTimer(&s.erasure.isTimerSet, delay, (*Store).startErasure)
+}
+
+func (s *Store) startErasure() {
+	s.erasure.dueOffset = s.pendingOffset + int64(len(s.pending))
+	s.startCompactionIfNeeded()
+	s.scheduleCommit()
+}
+
 func (s *Store) startCompactionIfNeeded() {
 	liveSize := int64(s.index.byteCount + s.index.recordCount*frameHeaderSize)
 	for _, at := range s.loggedStates {
 		liveSize += at.frameSize()
 	}
 	garbageSize := s.pendingOffset + int64(len(s.pending)) - s.logStart - liveSize
-	if s.compaction == nil && garbageSize > max(liveSize/liveToGarbageRatio, s.disk.GarbageAllowance()) {
+	isDue := s.logStart < s.erasure.dueOffset || garbageSize > max(liveSize/liveToGarbageRatio, s.disk.GarbageAllowance())
+	if s.compaction == nil && isDue {
 		s.compaction = &compaction{cutoff: s.pendingOffset, remaining: []keyspace.Prefix{{}}}
 	}
 }

@@ -11,7 +11,7 @@ type Disk interface {
 	// Read fills buffer from the log at offset. Missing bytes read as zero.
 	Read(buffer []byte, offset int64) error
 	// Commit applies commit in the background and then calls onDone. One commit runs at a time,
-	// and a failed commit is repeated unchanged until it succeeds.
+	// and a failed commit is repeated unchanged until it succeeds or its error wraps ErrCorrupt.
 	Commit(commit Commit, onDone func(error))
 	// After runs callback after delay, and never from inside the call to After.
 	After(delay time.Duration, callback func())
@@ -25,6 +25,10 @@ type Contents struct {
 	Header []byte
 	// Start and End bound the log bytes that exist.
 	Start, End int64
+	// Fingerprint is equal in every Load of the same files, and differs for a copy of them.
+	Fingerprint []byte
+	// IsBackdated reports that another program may have overwritten the files since the last commit.
+	IsBackdated bool
 }
 
 // Commit is one durable write. The Disk must not modify its slices.
@@ -32,9 +36,8 @@ type Commit struct {
 	// Data replaces the log from Offset on. It is durable when the commit succeeds.
 	Offset int64
 	Data   []byte
-	// Header replaces the header atomically, after Data is durable. A crash may revert it to
-	// that of an earlier commit, but not past the first commit since Load.
+	// Header replaces the header atomically, after Data is durable. It is durable when the commit succeeds.
 	Header []byte
-	// Start allows the disk to release the log before this offset once Header is durable.
+	// Start tells the disk to erase the log before this offset once Header is durable.
 	Start int64
 }

@@ -1,13 +1,14 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -29,24 +30,33 @@ var ErrLocked = errors.New("in use by another process")
 // FileDisk is a Disk in a directory. Commits run on a background goroutine, and nothing reaches
 // the kernel before its commit, so killing the process loses unsynced changes.
 type FileDisk struct {
-	post     func(func())
-	lock     *flock.Flock
-	header   *os.File
-	log      *segmentSet
-	commits  sync.WaitGroup
-	isClosed atomic.Bool
-	// isTailRemoved and hasCommitted record the progress of the first commit.
-	isTailRemoved, hasCommitted bool
+	post    func(func())
+	lock    *flock.Flock
+	header  *trackedFile
+	log     *segmentSet
+	commits sync.WaitGroup
+	// commitMutex is held while the files change.
+	commitMutex sync.Mutex
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// isTailRemoved is set once the files end where the first commit starts.
+	isTailRemoved bool
 }
 
 // OpenFileDisk creates directory if necessary and locks it. post must queue its argument for
 // the thread of the Store, without blocking; it is called from that thread and from others.
 func OpenFileDisk(directory string, post func(func())) (*FileDisk, error) {
+	directory, err := filepath.Abs(directory) // The program may change its working directory.
+	if err != nil {
+		return nil, err
+	}
 	d := &FileDisk{
 		post: post,
 		lock: flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileio.PrivateMode)),
-		log:  &segmentSet{directory: directory, files: map[int64]*os.File{}},
+		log:  &segmentSet{directory: directory, files: map[int64]*trackedFile{}},
 	}
+	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	if err := d.openFiles(directory); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store directory %s: %w", directory, err), d.Close())
 	}
@@ -64,19 +74,20 @@ func (d *FileDisk) openFiles(directory string) error {
 	if !isLocked {
 		return ErrLocked
 	}
-	if d.header, err = os.OpenFile(filepath.Join(directory, headerFileName), os.O_RDWR|os.O_CREATE, fileio.PrivateMode); err != nil {
+	if d.header, err = openTrackedFile(filepath.Join(directory, headerFileName)); err != nil {
 		return err
 	}
 	return d.log.openExisting()
 }
 
-// Load implements Disk. It syncs the log, which a killed process may have left in the page cache.
+// Load implements Disk. It syncs the files, which a killed process may have left in the page cache.
 func (d *FileDisk) Load() (contents Contents, err error) {
 	if contents.Header, err = io.ReadAll(io.NewSectionReader(d.header, 0, maxHeaderFileSize)); err != nil {
 		return Contents{}, err
 	}
-	contents.Start, contents.End, err = d.log.findBounds()
-	return contents, errors.Join(err, d.log.syncAll())
+	contents.Start, contents.End = d.log.findBounds()
+	contents.Fingerprint, contents.IsBackdated, err = readFingerprint(d.header.File, d.lock.Path())
+	return contents, errors.Join(err, d.log.syncAll(), d.header.Sync())
 }
 
 // Read implements Disk.
@@ -90,9 +101,15 @@ func (d *FileDisk) Commit(commit Commit, onDone func(error)) {
 	})
 }
 
-// writeCommit needs one fsync in the usual case: an outdated header only weakens the detection
-// of damage, so it is left to the kernel's write-back unless segments depend on it.
+// writeCommit syncs the header too. Otherwise damage to the last acknowledged commit could not be
+// told from a commit that a power loss has torn.
 func (d *FileDisk) writeCommit(commit Commit) error {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	d.log.start = commit.Start
+	if err := d.verifyFiles(); err != nil {
+		return err
+	}
 	if !d.isTailRemoved {
 		if err := d.log.truncate(commit.Offset); err != nil {
 			return err
@@ -102,34 +119,54 @@ func (d *FileDisk) writeCommit(commit Commit) error {
 	if err := d.log.write(commit.Data, commit.Offset); err != nil {
 		return err
 	}
-	if _, err := d.header.WriteAt(commit.Header, 0); err != nil {
+	if err := d.writeHeader(commit.Header); err != nil {
 		return err
 	}
-	obsolete := d.log.listBefore(commit.Start)
-	if !d.hasCommitted || len(obsolete) > 0 {
-		if err := errors.Join(d.header.Truncate(int64(len(commit.Header))), d.header.Sync()); err != nil {
-			return err
-		}
-		d.hasCommitted = true
-	}
-	return d.log.remove(obsolete)
+	d.log.eraseBefore(commit.Start)
+	return nil
 }
+
+func (d *FileDisk) writeHeader(header []byte) error {
+	if err := d.header.writeDurably(header, 0); err != nil || d.header.minSize == int64(len(header)) {
+		return err
+	}
+	return d.header.truncateDurably(int64(len(header)))
+}
+
+// Verify returns an error that wraps ErrCorrupt if another program has deleted, replaced or
+// truncated a file. It returns nil during a commit, which makes the same check.
+func (d *FileDisk) Verify() error {
+	if !d.commitMutex.TryLock() {
+		return nil
+	}
+	defer d.commitMutex.Unlock()
+	return d.verifyFiles()
+}
+
+func (d *FileDisk) verifyFiles() error { return cmp.Or(d.header.verify(), d.log.verify()) }
 
 // After implements Disk.
 func (d *FileDisk) After(delay time.Duration, callback func()) {
 	if delay == 0 {
 		d.postUnlessClosed(callback)
-	} else {
-		time.AfterFunc(delay, func() { d.postUnlessClosed(callback) })
+		return
 	}
+	// Close ends the timer, which would otherwise keep the Store in memory for hours.
+	timer, cancel := context.WithTimeout(d.lifetime, delay)
+	context.AfterFunc(timer, func() {
+		cancel()
+		d.postUnlessClosed(callback)
+	})
 }
 
+func (d *FileDisk) isClosed() bool { return d.lifetime.Err() != nil }
+
 func (d *FileDisk) postUnlessClosed(callback func()) {
-	if d.isClosed.Load() {
+	if d.isClosed() {
 		return
 	}
 	d.post(func() {
-		if !d.isClosed.Load() {
+		if !d.isClosed() {
 			callback()
 		}
 	})
@@ -141,9 +178,10 @@ func (d *FileDisk) GarbageAllowance() int64 { return fileGarbageAllowance }
 // Close waits for the running commit and unlocks the directory. Call it on the thread of the
 // Store, or after that thread has stopped. Changes after the last completed Sync may be lost.
 func (d *FileDisk) Close() (err error) {
-	if d.isClosed.Swap(true) {
+	if d.isClosed() {
 		return nil
 	}
+	d.cancel()
 	d.commits.Wait()
 	if d.header != nil {
 		err = d.header.Close()

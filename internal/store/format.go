@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	headerMagic   = "pollen store\n"
-	formatVersion = 1
+	headerMagic = "pollen store\n"
+	// formatVersion 2 has the layout of version 1, with frames that a version 1 reader would discard as damage.
+	formatVersion       = 2
+	oldestFormatVersion = 1
 	// A header is the magic, the version byte, two offsets and a checksum.
 	headerSize   = len(headerMagic) + 1 + 8 + 8 + checksumSize
 	checksumSize = 4
@@ -22,8 +24,8 @@ const (
 	maxPayloadSize  = 16 << 20
 )
 
-// ErrUnknownVersion is wrapped by the error of Open for a disk in another format version.
-var ErrUnknownVersion = errors.New("unknown store format version")
+// ErrUnknownVersion is wrapped by the error of Open for a disk that a newer release has written.
+var ErrUnknownVersion = errors.New("store was written by a newer release")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -32,8 +34,10 @@ type header struct {
 	start, synced int64
 }
 
-func (h header) encode() []byte {
-	data := append([]byte(headerMagic), formatVersion)
+func (h header) encode() []byte { return h.encodeVersion(formatVersion) }
+
+func (h header) encodeVersion(version byte) []byte {
+	data := append([]byte(headerMagic), version)
 	data = binary.BigEndian.AppendUint64(data, uint64(h.start))
 	data = binary.BigEndian.AppendUint64(data, uint64(h.synced))
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
@@ -42,17 +46,22 @@ func (h header) encode() []byte {
 // decodeHeader returns an error that wraps ErrUnknownVersion or ErrCorrupt.
 func decodeHeader(data []byte) (header, error) {
 	body, hasMagic := bytes.CutPrefix(data, []byte(headerMagic))
-	if hasMagic && len(body) > 0 && body[0] != formatVersion {
-		return header{}, fmt.Errorf("%w: found %d, this program supports %d", ErrUnknownVersion, body[0], formatVersion)
+	if hasMagic && len(data) == headerSize {
+		h := header{int64(binary.BigEndian.Uint64(body[1:])), int64(binary.BigEndian.Uint64(body[9:]))}
+		for version := byte(oldestFormatVersion); version <= formatVersion; version++ {
+			expected := h.encodeVersion(version)
+			if bytes.Equal(expected, data) && h.start >= 0 && h.start <= h.synced {
+				return h, nil
+			}
+			if bytes.HasSuffix(data, expected[headerSize-checksumSize:]) {
+				return header{}, fmt.Errorf("%w: header of version %d is invalid", ErrCorrupt, version)
+			}
+		}
 	}
-	if len(data) != headerSize {
-		return header{}, fmt.Errorf("%w: header is %d bytes, expected %d", ErrCorrupt, len(data), headerSize)
+	if hasMagic && len(body) > 0 && body[0] > formatVersion {
+		return header{}, fmt.Errorf("%w: found version %d, this program supports up to %d", ErrUnknownVersion, body[0], formatVersion)
 	}
-	h := header{int64(binary.BigEndian.Uint64(body[1:])), int64(binary.BigEndian.Uint64(body[9:]))}
-	if !bytes.Equal(h.encode(), data) || h.start < 0 || h.start > h.synced {
-		return header{}, fmt.Errorf("%w: header is invalid", ErrCorrupt)
-	}
-	return h, nil
+	return header{}, fmt.Errorf("%w: header of %d bytes is invalid", ErrCorrupt, len(data))
 }
 
 type frameKind uint8
@@ -64,10 +73,13 @@ const (
 	frameState
 	// frameDeleteOutside holds the prefixList of DeleteOutside.
 	frameDeleteOutside
-	// frameReset discards all state blobs, and acknowledges any damage before it.
+	// frameReset discards all state blobs. Its payload is the checksum of the valid frames before it,
+	// so it acknowledges exactly the damage that existed when it was written.
 	frameReset
 	// frameCommit ends a commit. A commit without it is ignored.
 	frameCommit
+	// maxFrameKind reserves kinds for newer releases.
+	maxFrameKind frameKind = 15
 )
 
 // location addresses one frame of the log.
@@ -108,7 +120,7 @@ func (f frame) computeChecksum(offset int64) uint32 {
 
 // hasValidHeader needs only the first frameHeaderSize bytes of f.
 func (f frame) hasValidHeader() bool {
-	return f.kind() >= frameRecord && f.kind() <= frameCommit && f.payloadSize() <= maxPayloadSize
+	return f.kind() >= frameRecord && f.kind() <= maxFrameKind && f.payloadSize() <= maxPayloadSize
 }
 
 func (f frame) isValidAt(offset int64) bool {

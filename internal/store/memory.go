@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strconv"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -32,6 +33,8 @@ type MemoryDisk struct {
 	unsynced *Commit
 	// generation counts crashes, which cancel all callbacks.
 	generation int
+	// copyCount counts the calls of RestoreFiles.
+	copyCount int
 }
 
 // Snapshot is an immutable image of a MemoryDisk. The zero Snapshot is an empty disk.
@@ -57,7 +60,7 @@ func (d *MemoryDisk) SetEnv(e env.Env) { d.env = e }
 // Load implements Disk.
 func (d *MemoryDisk) Load() (Contents, error) {
 	start, end := d.findBounds()
-	return Contents{d.durable.header, start, end}, nil
+	return Contents{Header: d.durable.header, Start: start, End: end, Fingerprint: []byte(strconv.Itoa(d.copyCount))}, nil
 }
 
 func (d *MemoryDisk) findBounds() (start, end int64) {
@@ -148,10 +151,16 @@ func (d *MemoryDisk) Crash() {
 // Snapshot returns an image of the synced data. It copies no record data.
 func (d *MemoryDisk) Snapshot() Snapshot { return d.durable.clone() }
 
-// Restore crashes the disk and replaces its contents with snapshot.
+// Restore crashes the disk and replaces its contents with snapshot, like a disk image: Open cannot tell.
 func (d *MemoryDisk) Restore(snapshot Snapshot) {
 	d.Crash()
 	d.durable = snapshot.clone()
+}
+
+// RestoreFiles is like Restore from a file-by-file backup, which Open detects.
+func (d *MemoryDisk) RestoreFiles(snapshot Snapshot) {
+	d.Restore(snapshot)
+	d.copyCount++
 }
 
 func (s Snapshot) clone() Snapshot { return Snapshot{s.header, slices.Clone(s.extents)} }

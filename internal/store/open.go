@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
@@ -12,25 +14,22 @@ import (
 // readAheadSize is the least number of bytes that Open reads at a time.
 const readAheadSize = 64 << 10
 
-// Open replays the log on disk. It writes nothing. It fails for an unreadable disk and for an
-// unknown format version; for corrupt or missing data, see IsDamaged.
+// Open replays the log on disk. It writes nothing. It fails for an unreadable disk and for data
+// of a newer release; for corrupt or missing data, see IsDamaged.
 func Open(disk Disk) (*Store, error) {
 	s := &Store{disk: disk, stateTable: stateTable{map[string]location{}, map[string][]byte{}}}
-	if err := s.load(); err != nil {
+	contents, err := disk.Load()
+	if err == nil {
+		err = s.load(contents)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	if s.isDamaged {
-		clear(s.loggedStates)
-		s.appendPending(frameReset, nil)
-	}
+	s.detectRestore(contents)
 	return s, nil
 }
 
-func (s *Store) load() error {
-	contents, err := s.disk.Load()
-	if err != nil {
-		return err
-	}
+func (s *Store) load(contents Contents) error {
 	if len(contents.Header) == 0 && contents.End == 0 {
 		s.isNew, s.needsHeader = true, true
 		return nil
@@ -43,25 +42,46 @@ func (s *Store) load() error {
 	if isHeaderLost {
 		h = header{contents.Start, contents.End}
 	}
-	log := &scanner{disk: s.disk, end: contents.End}
-	s.logStart, s.pendingOffset = h.start, log.findLastCommit(h.synced)
-	log.end = min(log.end, s.pendingOffset)
-	s.replay(log)
-	s.isDamaged = s.isDamaged || isHeaderLost || log.end < h.synced
-	return log.err
+	log := &scanner{disk: s.disk, end: max(contents.End, h.synced)}
+	log.end = log.findCommittedEnd(h.synced)
+	s.logStart, s.pendingOffset = h.start, log.end
+	checksum, err := s.replay(log)
+	if err != nil {
+		return err
+	}
+	if s.isDamaged = s.isDamaged || isHeaderLost || contents.End < h.synced; s.isDamaged {
+		clear(s.loggedStates)
+		s.appendPending(frameReset, wire.Func(func(c *wire.Codec) { c.Fixed(checksum) }))
+	} else if log.end > h.synced {
+		// The header must cover the last commit before a Sync acknowledges it.
+		s.appendPending(frameCommit, nil)
+	}
+	s.scheduleErasure(startupErasureDelay)
+	return nil
 }
 
-// replay applies every valid frame. All of the log was committed, so a byte that belongs to no
-// valid frame is damage.
-func (s *Store) replay(log *scanner) {
+// replay applies every valid frame, and returns the checksum of those frames. All of the log was
+// committed, so a byte that belongs to no valid frame is damage.
+func (s *Store) replay(log *scanner) ([]byte, error) {
+	checksum := crc32.New(checksumTable)
 	for offset := s.logStart; offset < log.end && log.err == nil; {
-		if f := log.readFrame(offset); f != nil && s.applyFrame(f, offset) == nil {
-			offset += int64(len(f))
-		} else {
+		f := log.readFrame(offset)
+		if f == nil {
 			s.isDamaged = true
 			offset++
+			continue
 		}
+		// After damage, the bytes of a record's value can pass for a frame.
+		if err := s.applyFrame(f, offset); err != nil && !s.isDamaged {
+			return nil, fmt.Errorf("%w: frame at log offset %d: %w", ErrUnknownVersion, offset, err)
+		}
+		if f.kind() == frameReset && bytes.Equal(f.payload(), checksum.Sum(nil)) {
+			s.isDamaged = false
+		}
+		checksum.Write(f[:frameHeaderSize])
+		offset += int64(len(f))
 	}
+	return checksum.Sum(nil), log.err
 }
 
 func (s *Store) applyFrame(f frame, offset int64) (err error) {
@@ -84,8 +104,9 @@ func (s *Store) applyFrame(f frame, offset int64) (err error) {
 		}
 	case frameReset:
 		clear(s.loggedStates)
-		s.isDamaged = false
 	case frameCommit:
+	default:
+		err = fmt.Errorf("unknown kind %d", f.kind())
 	}
 	return err
 }
@@ -99,16 +120,20 @@ type scanner struct {
 	err          error
 }
 
-// findLastCommit returns the end of the last complete commit that follows offset without a
-// gap, or offset if there is none. What follows it is a torn tail.
-func (s *scanner) findLastCommit(offset int64) int64 {
-	commitEnd := offset
-	for f := s.readFrame(offset); f != nil; f = s.readFrame(offset) {
-		if offset += int64(len(f)); f.kind() == frameCommit {
-			commitEnd = offset
+// findCommittedEnd returns the end of the last commit after offset that is known to have been
+// durable: it has no gap, or a later commit was started. What follows it is a torn tail.
+func (s *scanner) findCommittedEnd(offset int64) int64 {
+	committedEnd, hasGap := offset, false
+	for offset < s.end && s.err == nil {
+		f := s.readFrame(offset)
+		if f == nil {
+			hasGap = true
+			offset++
+		} else if offset += int64(len(f)); f.kind() == frameCommit && (!hasGap || offset < s.end) {
+			committedEnd, hasGap = offset, false
 		}
 	}
-	return commitEnd
+	return committedEnd
 }
 
 // readFrame returns the frame at offset, or nil if there is no valid one. The next call

@@ -25,9 +25,11 @@ type segmentSet struct {
 	directory string
 	// mutex guards files, which are keyed by segment index.
 	mutex sync.Mutex
-	files map[int64]*os.File
+	files map[int64]*trackedFile
 	// hasUnsyncedName is set from the creation of a file until the directory is synced.
 	hasUnsyncedName bool
+	// The log before start is obsolete. This process has zeroed the segment of zeroedEnd up to there.
+	start, zeroedEnd int64
 }
 
 func (s *segmentSet) buildPath(index int64) string {
@@ -52,18 +54,18 @@ func (s *segmentSet) openExisting() error {
 	return nil
 }
 
-func (s *segmentSet) getFile(index int64) *os.File {
+func (s *segmentSet) getFile(index int64) *trackedFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.files[index]
 }
 
 // openFile returns the file of a segment, and creates it if necessary.
-func (s *segmentSet) openFile(index int64) (*os.File, error) {
+func (s *segmentSet) openFile(index int64) (*trackedFile, error) {
 	if file := s.getFile(index); file != nil {
 		return file, nil
 	}
-	file, err := os.OpenFile(s.buildPath(index), os.O_RDWR|os.O_CREATE, fileio.PrivateMode)
+	file, err := openTrackedFile(s.buildPath(index))
 	if err != nil {
 		return nil, err
 	}
@@ -80,22 +82,13 @@ func (s *segmentSet) listIndexes() []int64 {
 	return slices.Sorted(maps.Keys(s.files))
 }
 
-// listBefore returns the segments that end at or before offset.
-func (s *segmentSet) listBefore(offset int64) []int64 {
-	return slices.DeleteFunc(s.listIndexes(), func(index int64) bool { return index >= offset/segmentSize })
-}
-
-func (s *segmentSet) findBounds() (start, end int64, err error) {
-	indexes := s.listIndexes()
-	if len(indexes) == 0 {
-		return 0, 0, nil
+func (s *segmentSet) findBounds() (start, end int64) {
+	for _, index := range slices.Backward(s.listIndexes()) {
+		if size := s.getFile(index).minSize; size > 0 {
+			start, end = index*segmentSize, max(end, index*segmentSize+min(size, segmentSize))
+		}
 	}
-	lastIndex := indexes[len(indexes)-1]
-	info, err := s.getFile(lastIndex).Stat()
-	if err != nil {
-		return 0, 0, err
-	}
-	return indexes[0] * segmentSize, lastIndex*segmentSize + min(info.Size(), segmentSize), nil
+	return start, end
 }
 
 // splitAtSegments yields the offset and the bytes of each part of data that is in one segment.
@@ -130,10 +123,7 @@ func (s *segmentSet) write(data []byte, offset int64) error {
 		if err != nil {
 			return err
 		}
-		if _, err := file.WriteAt(part, partOffset%segmentSize); err != nil {
-			return err
-		}
-		if err := file.Sync(); err != nil {
+		if err := file.writeDurably(part, partOffset%segmentSize); err != nil {
 			return err
 		}
 	}
@@ -144,31 +134,48 @@ func (s *segmentSet) write(data []byte, offset int64) error {
 }
 
 // truncate durably ends the log at offset, so that no stale frame can follow a new commit.
-func (s *segmentSet) truncate(offset int64) error {
-	lastIndex := offset / segmentSize
-	if err := s.remove(slices.DeleteFunc(s.listIndexes(), func(index int64) bool { return index <= lastIndex })); err != nil {
-		return err
-	}
-	if file := s.getFile(lastIndex); file != nil {
-		if err := errors.Join(file.Truncate(offset%segmentSize), file.Sync()); err != nil {
-			return err
+func (s *segmentSet) truncate(offset int64) (err error) {
+	for _, index := range s.listIndexes() {
+		if index >= offset/segmentSize {
+			err = errors.Join(err, s.getFile(index).truncateDurably(max(offset-index*segmentSize, 0)))
 		}
 	}
-	return s.syncNames()
+	return err
 }
 
-func (s *segmentSet) remove(indexes []int64) error {
-	for _, index := range indexes {
-		// Windows cannot remove an open file. A close error is harmless for obsolete contents.
-		_ = s.getFile(index).Close()
-		if err := os.Remove(s.buildPath(index)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
+// eraseBefore removes the segments before offset, and zeroes the start of the one that contains it.
+// The next call repeats what fails, for example because a virus scanner has a file open.
+func (s *segmentSet) eraseBefore(offset int64) {
+	for _, index := range s.listIndexes() {
+		if index < offset/segmentSize {
+			s.remove(index)
 		}
-		s.mutex.Lock()
-		delete(s.files, index)
-		s.mutex.Unlock()
 	}
-	return nil
+	file := s.getFile(offset / segmentSize)
+	if file != nil && offset > s.zeroedEnd && file.writeDurably(make([]byte, offset%segmentSize), 0) == nil {
+		s.zeroedEnd = offset
+	}
+}
+
+func (s *segmentSet) remove(index int64) {
+	// Windows cannot remove an open file. A close error is harmless for obsolete contents.
+	_ = s.getFile(index).Close()
+	if err := os.Remove(s.buildPath(index)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.files, index)
+}
+
+// verify checks the files of the segments that are in use.
+func (s *segmentSet) verify() (err error) {
+	for _, index := range s.listIndexes() {
+		if err == nil && index >= s.start/segmentSize {
+			err = s.getFile(index).verify()
+		}
+	}
+	return err
 }
 
 func (s *segmentSet) syncNames() error {

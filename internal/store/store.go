@@ -31,9 +31,11 @@ type Store struct {
 	earliestExpiry uint64
 	stateTable
 	writer
-	compaction       *compaction
-	isNew, isDamaged bool
-	permanentErr     error
+	compaction                   *compaction
+	erasure                      erasure
+	fingerprint                  []byte
+	isNew, isDamaged, isRestored bool
+	permanentErr                 error
 }
 
 // Entry is what the index knows about a record.
@@ -73,8 +75,11 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 		return false, err
 	}
 	entry := describeRecord(r)
-	if current, found := s.Lookup(entry.Key); found && current.Version.Compare(entry.Version) >= 0 {
-		return false, nil
+	if current, found := s.Lookup(entry.Key); found {
+		if current.Version.Compare(entry.Version) >= 0 {
+			return false, nil
+		}
+		s.scheduleErasure(MaxErasureDelay)
 	}
 	s.indexRecord(entry, s.appendChange(frameRecord, r))
 	return true, nil
@@ -124,6 +129,7 @@ func (s *Store) DeleteOutside(keep []keyspace.Prefix) {
 	s.index.deleteOutside(keep, keyspace.Prefix{})
 	if s.index.recordCount != previousCount {
 		s.appendChange(frameDeleteOutside, (*prefixList)(&keep))
+		s.scheduleErasure(MaxErasureDelay)
 	}
 }
 
@@ -143,6 +149,7 @@ func (s *Store) PruneExpired(unixSeconds uint64) {
 			// Replacing an entry does not change the shape of the index, so the walk stays valid.
 			pruned := r.Prune()
 			s.indexRecord(describeRecord(pruned), s.appendChange(frameRecord, pruned))
+			s.scheduleErasure(MaxErasureDelay)
 		} else {
 			s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
 		}

@@ -62,9 +62,12 @@ func TestChangesAreCommittedWithoutSync(t *testing.T) {
 	for _, value := range []string{"first", "second"} {
 		f.SetState("name", []byte(value))
 		f.network.RunFor(3 * lazyCommitDelay)
+		snapshot := f.memory.Snapshot()
+		f.network.RunFor(startupErasureDelay)
 		eventCount := f.network.EventCount()
-		f.network.RunFor(time.Hour)
+		f.network.RunFor(2 * MaxErasureDelay)
 		require.Equal(t, eventCount, f.network.EventCount(), "an idle store sets no timers")
+		f.memory.Restore(snapshot)
 		f.restart()
 		require.Equal(t, []byte(value), f.State("name"))
 	}

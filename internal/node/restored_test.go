@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+// backUpPeers returns a function that restores the present files of peers.
+func backUpPeers(peers []*testPeer) (restoreFiles func()) {
+	var snapshots []store.Snapshot
+	for _, peer := range peers {
+		snapshots = append(snapshots, peer.disk.Snapshot())
+	}
+	return func() {
+		for index, peer := range peers {
+			peer.disk.RestoreFiles(snapshots[index])
+		}
+	}
+}
+
+func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
+	n := startNetwork(t, 10, 10, 0)
+	n.supervisorHost.Kill()
+	absent, restored, current := n.peers[:3], n.peers[3:7], n.peers[7:]
+	restoreFiles := backUpPeers(restored)
+	crashPeers(absent)
+	n.writeAll()
+	crashPeers(n.peers)
+	restoreFiles()
+	for range 2 {
+		crashPeers(n.peers)
+		n.restartPeers(n.peers[:7])
+		n.RunFor(2 * time.Minute)
+		require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	}
+	n.restartPeers(current)
+	n.waitUntilHealthy(time.Minute)
+	n.requireAllSaved()
+
+	// Having caught up, they count as sources again.
+	n.RunFor(2 * time.Minute)
+	crashPeers(n.peers)
+	n.restartPeers(n.peers[:7])
+	n.RunFor(20 * time.Second)
+	n.requireAllSaved()
+}
+
+func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
+	n := startNetwork(t, 200, 16, 2, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	config := n.waitUntilHealthy(time.Second)[1]
+	members := n.listMembers(config)
+	crashPeers(members)
+	backUpPeers(members[6:8])()
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		if update, isUpdate := m.(*message.Update); isUpdate {
+			for _, statement := range update.Statements {
+				isOwnPromise := statement.Kind == ring.ClaimPromise && int(statement.Slot) == config.FindSlot(peer.key.ID())
+				require.False(t, isOwnPromise && slices.Contains(members[6:8], peer))
+			}
+		}
+		return false
+	}
+	n.restartPeers(members[6:])
+	n.RunFor(time.Minute)
+	require.True(t, slices.ContainsFunc(members[6].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }))
+	n.restartPeers(members[5:6])
+	n.waitUntilHealthy(3 * time.Minute)
+	n.requireAllSaved()
+}
+
+func TestWholeNetworkIsRestoredOnlyByTheOperator(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	n.RunFor(time.Second)
+	crashPeers(n.peers)
+	backUpPeers(n.peers)()
+	n.restartPeers(n.peers)
+	n.RunFor(20 * time.Minute)
+	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+
+	crashPeers(n.peers)
+	for _, peer := range n.peers {
+		peer.disk.SetEnv(n.supervisorHost)
+		stopped, err := store.Open(peer.disk)
+		require.NoError(t, err)
+		stopped.MarkOriginal()
+	}
+	n.RunFor(2 * time.Second)
+	crashPeers(n.peers)
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(time.Minute)
+	n.serveFor(time.Second)
+}

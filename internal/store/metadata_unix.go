@@ -1,0 +1,16 @@
+//go:build unix
+
+package store
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func readMetadata(file *os.File) (fileMetadata, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &status)
+	return fileMetadata{status.Ino, time.Unix(status.Mtim.Unix()), time.Unix(status.Ctim.Unix())}, err
+}
