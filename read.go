@@ -105,14 +105,14 @@ func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
 }
 
 func convertResult(result lookup.GetResult) (*Record, error) {
-	switch {
-	case result.Err != nil:
+	switch result.Classify() {
+	case lookup.OutcomeFailed:
 		return nil, result.Err
-	case result.Record == nil:
+	case lookup.OutcomeNotFound:
 		return nil, ErrNotFound
-	case result.Record.Kind == record.KindTombstone:
+	case lookup.OutcomeDeleted:
 		return newRecord(result.Record), ErrDeleted
-	case result.Expired || result.Record.Pruned:
+	case lookup.OutcomeExpired:
 		return newRecord(result.Record), ErrExpired
 	default:
 		return newRecord(result.Record), nil

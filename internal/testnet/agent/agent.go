@@ -4,8 +4,6 @@ package agent
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"math/rand/v2"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
@@ -43,6 +41,8 @@ func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
 		a.node.Client.Get(request.Key, lookup.GetOptions{Timeout: request.Timeout}, func(result lookup.GetResult) {
 			reply(DescribeLookup(result))
 		})
+	case driver.ActionWatch:
+		a.node.Client.Watch(request.Key, func(result lookup.GetResult) { reply(DescribeLookup(result)) })
 	case driver.ActionPut:
 		a.putRecord(request, reply)
 	case driver.ActionPreload:
@@ -60,10 +60,16 @@ func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
 
 // DescribeLookup returns the reply for result, without an ID.
 func DescribeLookup(result lookup.GetResult) driver.Reply {
-	if result.Err == nil && result.Record == nil {
+	switch result.Classify() {
+	case lookup.OutcomeNotFound:
 		return driver.Reply{Outcome: driver.OutcomeNotFound}
+	case lookup.OutcomeDeleted:
+		return driver.Reply{Outcome: driver.OutcomeDeleted, Versions: listVersions(result.Record)}
+	case lookup.OutcomeExpired: // The value may have been erased.
+		return driver.Reply{Outcome: driver.OutcomeExpired, Versions: []driver.Version{{Sequence: result.Record.Sequence, Hash: result.Record.Hash()}}}
+	default:
+		return describeResult(result.Err, result.Record)
 	}
-	return describeResult(result.Err, result.Record)
 }
 
 func describeResult(err error, records ...*record.Record) driver.Reply {
@@ -83,15 +89,12 @@ func listVersions(records ...*record.Record) (versions []driver.Version) {
 	return versions
 }
 
-// buildRecord returns the owner's key and an unsigned record, whose value depends only on the
-// draft and salt.
+// buildRecord returns the owner's key and the unsigned record.
 func (a *Agent) buildRecord(draft driver.Draft, salt uint64) (*identity.Key, record.Record) {
 	if a.ownerKeys[draft.Owner] == nil {
 		a.ownerKeys[draft.Owner] = driver.DeriveOwnerKey(a.setup.Scenario.Seed, draft.Owner)
 	}
-	value := make([]byte, draft.ValueSize)
-	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, draft, salt))).Read(value) // It never fails.
-	return a.ownerKeys[draft.Owner], record.Record{Name: draft.Name, Sequence: draft.Sequence, Value: value}
+	return a.ownerKeys[draft.Owner], draft.BuildRecord(salt)
 }
 
 func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
@@ -102,11 +105,11 @@ func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
 	a.node.Client.Put(owner, draft, options, func(saved *record.Record, err error) { reply(describeResult(err, saved)) })
 }
 
-// preloadRecords uses no salt, so that a retried batch sends the same records.
+// preloadRecords salts with the sequence number, so that a retried batch sends the same records.
 func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply)) {
 	var records []*record.Record
 	for _, draft := range request.Drafts {
-		owner, unsigned := a.buildRecord(draft, 0)
+		owner, unsigned := a.buildRecord(draft, draft.Sequence)
 		signed, err := record.Sign(unsigned, a.setup.Network.ID, owner)
 		if err != nil {
 			reply(describeResult(err))

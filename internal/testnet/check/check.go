@@ -25,13 +25,15 @@ type Result struct {
 	Keys       int `json:"keys"`
 	// Forged counts lookups that returned a record that no put had started to send.
 	Forged int `json:"forged"`
-	// RolledBack counts lookups that returned less than a write that was saved before they began.
+	// RolledBack counts lookups that returned less than a write that was saved before they began,
+	// or an expired value.
 	RolledBack int `json:"rolled_back"`
-	// FalseNotFound counts not-found answers after a saved write.
+	// FalseNotFound counts not-found answers after a saved write, and false reports of a deletion or an expiry.
 	FalseNotFound int `json:"false_not_found"`
 	// ConflictingAcks counts additional records that were saved under one key and sequence number.
 	ConflictingAcks int `json:"conflicting_acks"`
-	// LostWrites counts audited keys whose newest saved write no audit lookup returned.
+	// LostWrites counts audited keys whose newest saved write no audit lookup returned, and writes that
+	// were saved below a write that was saved before they began.
 	LostWrites int `json:"lost_writes"`
 	// Unanswered counts lookups without a result within the timeout.
 	Unanswered int `json:"unanswered"`

@@ -46,6 +46,14 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 	base := entries{makePut(10, 20, history.Saved, 1, "aa"), makePut(30, 40, history.Saved, 2, "bb"), makePut(50, 60, history.Unknown, 3, "cc")}
 	unanswered := makeGet("a", 70, 80, history.Unavailable, 0, "")
 	unanswered.Unanswered = true
+	modify := func(entry history.Entry, change func(*history.Entry)) history.Entry {
+		change(&entry)
+		return entry
+	}
+	setDeleted, setExpired := func(e *history.Entry) { e.Deleted = true }, func(e *history.Entry) { e.Expired = true }
+	setWatch := func(e *history.Entry) { e.Watch = true }
+	deletion := modify(makePut(70, 80, history.Saved, 4, "dd"), setDeleted)
+	expiring := modify(makePut(70, 80, history.Saved, 4, "dd"), func(e *history.Entry) { e.Expiry = &history.Expiry{Earliest: 100, Latest: 110} })
 	for name, test := range map[string]struct {
 		added    entries
 		expected Result
@@ -58,6 +66,16 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 		"unsaved version disappears":    {entries{makeGet("a", 70, 80, history.OK, 3, "cc"), makeGet("b", 90, 95, history.OK, 2, "bb")}, Result{}},
 		"audit succeeds on a retry":     {entries{makeAudit(100, history.Unavailable, 0, ""), makeAudit(110, history.OK, 2, "bb")}, Result{}},
 		"same record saved twice":       {entries{makePut(41, 42, history.Saved, 2, "bb")}, Result{}},
+		"concurrent write saved below":  {entries{makePut(15, 45, history.Saved, 0, "dd")}, Result{}},
+		"lost update":                   {entries{makePut(61, 62, history.Saved, 5, "ee"), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
+		"deletion":                      {entries{deletion, modify(makeGet("a", 81, 82, history.NotFound, 4, "dd"), setDeleted)}, Result{}},
+		"false deletion":                {entries{modify(makeGet("a", 41, 45, history.NotFound, 2, "bb"), setDeleted)}, Result{FalseNotFound: 1}},
+		"tombstone as a value":          {entries{deletion, makeGet("a", 81, 82, history.OK, 4, "dd")}, Result{Forged: 1}},
+		"expiry within the clock error": {entries{expiring, modify(makeGet("a", 99, 100, history.NotFound, 4, "dd"), setExpired), makeGet("b", 110, 120, history.OK, 4, "dd")}, Result{}},
+		"early expiry":                  {entries{expiring, modify(makeGet("a", 98, 99, history.NotFound, 4, "dd"), setExpired)}, Result{FalseNotFound: 1}},
+		"expiry of a permanent value":   {entries{modify(makeGet("a", 41, 45, history.NotFound, 2, "bb"), setExpired)}, Result{FalseNotFound: 1}},
+		"value after its expiry":        {entries{expiring, makeGet("a", 111, 112, history.OK, 4, "dd")}, Result{RolledBack: 1}},
+		"watch out of order":            {entries{modify(makeGet("a", 25, 35, history.OK, 2, "bb"), setWatch), modify(makeGet("a", 25, 36, history.OK, 1, "aa"), setWatch)}, Result{NonMonotonic: 1}},
 		"rollback":                      {entries{makeGet("a", 41, 45, history.OK, 1, "aa")}, Result{RolledBack: 1}},
 		"rollback within a sequence":    {entries{makePut(30, 40, history.Unknown, 2, "ab"), makeGet("a", 41, 45, history.OK, 2, "ab")}, Result{RolledBack: 1}},
 		"forged value":                  {entries{makeGet("a", 41, 45, history.OK, 2, "ff")}, Result{Forged: 1}},

@@ -29,18 +29,21 @@ func (v version) String() string {
 // operation is the compact form of a history entry.
 type operation struct {
 	version
-	client, outcome              unique.Handle[string]
-	start, end                   int64
-	origin                       Origin
-	writer                       int32
-	isPut, isAudit, isUnanswered bool
+	client, outcome               unique.Handle[string]
+	start, end                    int64
+	origin                        Origin
+	writer                        int32
+	isPut, isAudit, isUnanswered  bool
+	isWatch, isDeleted, isExpired bool
+	expiry                        *history.Expiry
 }
 
 func newOperation(origin Origin, entry *history.Entry) operation {
 	return operation{
 		version: version{entry.Sequence, entry.Hash}, client: unique.Make(entry.Client), outcome: unique.Make(entry.Outcome),
 		start: entry.Start, end: entry.End, origin: origin, writer: int32(entry.Writer), //nolint:gosec // It is a machine index.
-		isPut: entry.Op == history.OpPut, isAudit: entry.Phase == history.PhaseAudit, isUnanswered: entry.Unanswered,
+		isPut: entry.Op == history.OpPut, isAudit: entry.Phase == history.PhaseAudit && !entry.Late && !entry.Watch, isUnanswered: entry.Unanswered,
+		isWatch: entry.Watch, isDeleted: entry.Deleted, isExpired: entry.Expired, expiry: entry.Expiry,
 	}
 }
 
@@ -68,14 +71,13 @@ func (o Options) precedes(first, second *operation) bool {
 	return first.end+int64(o.ClockError) < second.start
 }
 
-// findNewer returns the newest operation of w that precedes lookup, if it is newer than the answer
-// of lookup.
-func (o Options) findNewer(w watermark, lookup *operation) *operation {
-	count := sort.Search(len(w), func(index int) bool { return w[index].end >= lookup.start })
-	for count > 0 && !o.precedes(w[count-1], lookup) {
+// findNewer returns the newest operation of w that precedes later, if its version is newer.
+func (o Options) findNewer(w watermark, later *operation) *operation {
+	count := sort.Search(len(w), func(index int) bool { return w[index].end >= later.start })
+	for count > 0 && !o.precedes(w[count-1], later) {
 		count--
 	}
-	if count > 0 && lookup.isOlderThan(w[count-1].version) {
+	if count > 0 && later.isOlderThan(w[count-1].version) {
 		return w[count-1]
 	}
 	return nil
@@ -122,6 +124,9 @@ func (c *keyChecker) checkPuts(operations []operation) {
 		if put.outcome.Value() != history.Saved || isSaved[put.version] {
 			continue
 		}
+		if newer := c.findNewer(c.saved, put); newer != nil {
+			c.addViolation(&c.result.LostWrites, put, "lost", fmt.Sprintf("saved %v after %v saved %v", put.version, newer.origin, newer.version))
+		}
 		isSaved[put.version], c.saved = true, c.saved.add(put)
 		if first := firstSaved[put.sequence]; first != nil {
 			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but %v saved %v", put.version, first.origin, first.version))
@@ -156,6 +161,11 @@ func (c *keyChecker) checkAnswer(lookup *operation) {
 		return fmt.Sprintf("returned %v after %v %s %v", lookup.version, earlier.origin, verb, earlier.version)
 	}
 	saved, returned := c.findNewer(c.saved, lookup), c.findNewer(c.returned[lookup.client], lookup)
+	if delivered := c.returned[lookup.client]; lookup.isWatch && len(delivered) > 0 {
+		if previous := delivered[len(delivered)-1]; previous.end < lookup.end && lookup.isOlderThan(previous.version) {
+			returned = previous
+		}
+	}
 	switch {
 	case saved != nil && lookup.outcome.Value() == history.NotFound:
 		c.addViolation(&c.result.FalseNotFound, lookup, "false not-found", describe(saved, "saved"))
@@ -163,8 +173,31 @@ func (c *keyChecker) checkAnswer(lookup *operation) {
 		c.addViolation(&c.result.RolledBack, lookup, "rolled back", describe(saved, "saved"))
 	case returned != nil:
 		c.addViolation(&c.result.NonMonotonic, lookup, "non-monotonic", describe(returned, "returned"))
+	default:
+		c.checkOutcome(lookup)
 	}
 	c.returned[lookup.client] = c.returned[lookup.client].add(lookup)
+}
+
+// checkOutcome requires that lookup reports its record as live, deleted or expired only if it was.
+func (c *keyChecker) checkOutcome(lookup *operation) {
+	put := c.firstPuts[lookup.version]
+	if put == nil {
+		return
+	}
+	describe := func(outcome string) string {
+		return fmt.Sprintf("reported %v as %s, which contradicts %v", lookup.version, outcome, put.origin)
+	}
+	switch isLive := lookup.outcome.Value() == history.OK; {
+	case isLive && put.isDeleted:
+		c.addViolation(&c.result.Forged, lookup, "forged", describe("live"))
+	case isLive && put.expiry != nil && lookup.start > put.expiry.Latest+int64(c.ClockError):
+		c.addViolation(&c.result.RolledBack, lookup, "rolled back", describe("live"))
+	case lookup.isDeleted && !put.isDeleted:
+		c.addViolation(&c.result.FalseNotFound, lookup, "false not-found", describe("deleted"))
+	case lookup.isExpired && (put.expiry == nil || lookup.end+int64(c.ClockError) < put.expiry.Earliest):
+		c.addViolation(&c.result.FalseNotFound, lookup, "false not-found", describe("expired"))
+	}
 }
 
 // checkAudit requires one audit lookup with a fresh and authentic answer, if the key has a saved

@@ -55,7 +55,7 @@ func (d *driver) auditKey(k *key, deadline time.Duration, onDone func()) {
 	switch {
 	case client != nil:
 		d.sendLookup(&operation{client: client, keys: []*key{k}, start: d.backend.Now(), onDone: func(reply *Reply) {
-			if reply.isOK() || d.backend.Now() > deadline {
+			if reply.hasRecord() || d.backend.Now() > deadline {
 				onDone()
 			} else {
 				retry()

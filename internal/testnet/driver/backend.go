@@ -36,6 +36,8 @@ type Backend interface {
 	Finish()
 	// Now returns the time since the start of Run, or since Shard.Start if that is set, on the clock of the links.
 	Now() time.Duration
+	// WallTime returns the calendar time of a process without a clock offset.
+	WallTime() time.Time
 	// After runs callback once, after delay.
 	After(delay time.Duration, callback func()) env.Cancel
 

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -9,7 +10,6 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
 )
 
 // popularRankCount is the number of keys of each kind that reports call popular.
@@ -69,7 +69,7 @@ func (d *driver) derivePreloadedKey(kind, rank int) key {
 	peerIndex := (rank/worker.WorkerCount() + kind*honestCount/len(d.catalogs)) % honestCount
 	k := key{owner: d.getOwner(worker.Globalize(1 + peerIndex)), kind: kind, isSaved: true, isPopular: rank < popularRankCount}
 	k.name = fmt.Sprintf("%s/%d", d.scenario.Records.Kinds[kind].Name, rank)
-	k.position = record.DeriveKey(k.owner.id, k.name)
+	d.setPosition(&k)
 	return k
 }
 
@@ -109,7 +109,7 @@ func (d *driver) addPreloadedKey(kind int) {
 	d.catalogs[kind].keys[rank], d.keys = k, append(d.keys, k)
 	k.registerAtHome()
 	if isLoaded {
-		k.preloadSize, d.loadedKeys = d.drawValueSize(k), append(d.loadedKeys, k)
+		k.initialSize, d.loadedKeys = cmp.Or(k.initialSize, d.drawValueSize(k)), append(d.loadedKeys, k)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,7 @@ func TestRunReportsAFaultyStore(t *testing.T) {
 		"rollback":        {func(versions []Version, reply *Reply) { reply.Versions = versions[:1] }, func(r *check.Result) int { return r.RolledBack }},
 		"forgery":         {func(_ []Version, reply *Reply) { reply.Versions = []Version{{Sequence: 99}} }, func(r *check.Result) int { return r.Forged }},
 		"false not-found": {func(_ []Version, reply *Reply) { reply.Outcome = OutcomeNotFound }, func(r *check.Result) int { return r.FalseNotFound }},
+		"false expiry":    {func(_ []Version, reply *Reply) { reply.Outcome = OutcomeExpired }, func(r *check.Result) int { return r.FalseNotFound }},
 		"lost write":      {func(_ []Version, reply *Reply) { reply.Outcome = OutcomeUnavailable }, func(r *check.Result) int { return r.LostWrites }},
 		"no reply":        {nil, func(r *check.Result) int { return r.Unanswered }},
 	} {
@@ -111,7 +113,25 @@ func TestRunReportsAFaultyStore(t *testing.T) {
 		}
 		r, _ := runScenario(t, steadyScenario, backend)
 		assert.Positive(t, test.getCount(r.Check), name)
+		assert.False(t, r.Passed, name)
 	}
+}
+
+func TestRunChecksAnswersAfterASuspend(t *testing.T) {
+	backend := newFakeBackend(t)
+	backend.forgesWhenPaused = true
+	r, _ := runScenario(t, steadyScenario+"[[event]]\nat_s = 1\nkind = 'load_surge'\nfactor = 10\nduration_s = 5\n"+
+		"[[event]]\nat_s = 5\nkind = 'suspend'\nshare = 1.0\nduration_s = 20", backend)
+	assert.Positive(t, r.Check.Forged)
+	assert.EqualValues(t, 1, r.Lookups.SuccessShare)
+}
+
+func TestRunReportsWatchesThatMissWrites(t *testing.T) {
+	text := strings.Replace(steadyScenario, "size_bytes", "watches_per_peer = 2, size_bytes", 1)
+	r, _ := runScenario(t, text, newFakeBackend(t))
+	assert.True(t, r.Passed)
+	r, _ = runScenario(t, strings.Replace(text, "audit_timeout_s", "max_watch_delay_s = 60, audit_timeout_s", 1), newFakeBackend(t))
+	assert.Positive(t, r.Check.RolledBack)
 }
 
 func TestSessionsHaveTheConfiguredRateAndStartStationary(t *testing.T) {

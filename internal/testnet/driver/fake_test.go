@@ -11,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -35,6 +34,8 @@ type fakeBackend struct {
 	seeded map[ProcessID]bool
 	// alterLookup, if set, changes the reply to a lookup. It returns false to drop the reply.
 	alterLookup func(versions []Version, reply *Reply) bool
+	// forgesWhenPaused forges the answers of lookups that a pause interrupts.
+	forgesWhenPaused bool
 }
 
 func newFakeBackend(t *testing.T) *fakeBackend {
@@ -61,6 +62,8 @@ func (b *fakeBackend) Name() string       { return "fake" }
 func (b *fakeBackend) Finish()            { b.isFinished = true }
 func (b *fakeBackend) Now() time.Duration { return b.clock.Now() }
 func (b *fakeBackend) StartAttack()       { b.callCounts["StartAttack"]++ }
+
+func (b *fakeBackend) WallTime() time.Time { return b.clock.WallTime() }
 
 func (b *fakeBackend) After(delay time.Duration, callback func()) env.Cancel {
 	return b.clock.After(delay, callback)
@@ -123,7 +126,7 @@ func (b *fakeBackend) Send(id ProcessID, request Request) {
 	require.False(b.t, b.isPaused[id], "request to the paused process %d", id)
 	reply := Reply{ID: request.ID}
 	switch request.Action {
-	case ActionGet:
+	case ActionGet, ActionWatch: // A watch delivers only the initial state.
 		versions := b.versions[request.Key]
 		if reply.Versions = versions[max(0, len(versions)-1):]; len(versions) == 0 {
 			reply.Outcome = OutcomeNotFound
@@ -138,12 +141,17 @@ func (b *fakeBackend) Send(id ProcessID, request Request) {
 	default:
 		reply.Status = b.buildStatus(id)
 	}
-	b.After(fakeLatency, func() { b.listener.OnReply(id, reply) })
+	b.After(fakeLatency, func() {
+		if b.forgesWhenPaused && b.isPaused[id] && request.Action == ActionGet {
+			reply.Versions = []Version{{Sequence: 99}}
+		}
+		b.listener.OnReply(id, reply)
+	})
 }
 
 func (b *fakeBackend) storeDrafts(drafts []Draft) (versions []Version) {
 	for _, draft := range drafts {
-		key := record.DeriveKey(DeriveOwnerKey(b.setup.Scenario.Seed, draft.Owner).ID(), draft.Name)
+		key := draft.Key
 		sequence := uint64(len(b.versions[key]) + 1)
 		version := Version{sequence, sha256.Sum256(fmt.Append(nil, key, sequence))}
 		b.versions[key], versions = append(b.versions[key], version), append(versions, version)

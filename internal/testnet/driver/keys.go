@@ -1,10 +1,13 @@
 package driver
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
@@ -17,16 +20,23 @@ const probeKind = -1
 // probeValueSize is the size of a join probe.
 const probeValueSize = 100
 
-// key is one named record.
+// minBlobSize keeps the values of two blobs distinct.
+const minBlobSize = 16
+
+// key is one named record or blob.
 type key struct {
-	position    keyspace.Key
-	name        string
-	owner       *owner
-	kind        int
-	preloadSize int
+	position keyspace.Key
+	name     string
+	owner    *owner
+	kind     int
+	// initialSize is the size of the preloaded value, or of the blob.
+	initialSize int
 	// isSaved is set for preloaded keys and by an acknowledged write, and isWritten by a write after the preload.
 	isSaved, isWritten                bool
 	isTarget, isFlashCrowd, isPopular bool
+	// lastSent is the version that a write sent last, and lastWriteStart the start of that write.
+	lastSent       Version
+	lastWriteStart time.Duration
 }
 
 func (k *key) String() string { return k.owner.id.String() + "/" + k.name }
@@ -58,8 +68,50 @@ func (d *driver) makeKey(home *process, kind int) *key {
 		kindName = d.scenario.Records.Kinds[kind].Name
 	}
 	d.nameCount++
-	owner, name := d.getHomeOwner(home), fmt.Sprintf("%s/%d", kindName, d.nameCount)
-	return &key{position: record.DeriveKey(owner.id, name), name: name, owner: owner, kind: kind}
+	k := &key{name: fmt.Sprintf("%s/%d", kindName, d.nameCount), owner: d.getHomeOwner(home), kind: kind}
+	d.setPosition(k)
+	return k
+}
+
+// getKind returns the record kind of k.
+func (d *driver) getKind(k *key) *scenario.RecordKind {
+	if k.kind == probeKind {
+		return new(scenario.RecordKind)
+	}
+	return &d.scenario.Records.Kinds[k.kind]
+}
+
+// setPosition derives the position of k. The name of a blob determines its value on all machines.
+func (d *driver) setPosition(k *key) {
+	k.position = record.DeriveKey(k.owner.id, k.name)
+	if kind := d.getKind(k); kind.IsBlob {
+		k.initialSize = max(minBlobSize, int(math.Round(kind.SizeBytes.Draw(rand.New(rand.NewChaCha8(k.position))))))
+		k.position = record.DeriveBlobKey(k.owner.id, sha256.Sum256(d.buildInitialDraft(k).BuildRecord(0).Value))
+	}
+}
+
+func (d *driver) buildInitialDraft(k *key) Draft {
+	draft := Draft{Owner: k.owner.index, Name: k.name, Key: k.position, ValueSize: k.initialSize}
+	if d.getKind(k).IsBlob {
+		draft.Kind = record.KindBlob
+	}
+	return draft
+}
+
+// drawDraft returns the record of a write after the preload.
+func (d *driver) drawDraft(k *key) Draft {
+	draft, kind := d.buildInitialDraft(k), d.getKind(k)
+	switch {
+	case kind.IsBlob:
+	case kind.DeleteShare > 0 && d.drawChance(kind.DeleteShare):
+		draft.Kind, draft.ValueSize = record.KindTombstone, 0
+	default:
+		draft.ValueSize = d.drawValueSize(k)
+		if kind.LifetimeSeconds != nil {
+			draft.ExpiresAt = d.backend.WallTime().Add(d.drawSeconds(kind.LifetimeSeconds)).Unix()
+		}
+	}
+	return draft
 }
 
 // addKey returns a new key that the audit covers.
@@ -108,7 +160,7 @@ func (d *driver) chooseLookupKey() *key {
 // chooseWriteKey returns one of the owner's keys, or a new one.
 func (d *driver) chooseWriteKey(owner *process) *key {
 	kind := d.chooseKind(func(kind *scenario.RecordKind) float64 { return kind.WriteShare })
-	if len(owner.ownedKeys[kind]) == 0 || (d.isCreatedByLoad(kind) && d.drawChance(d.scenario.Load.CreateShare)) {
+	if len(owner.ownedKeys[kind]) == 0 || d.scenario.Records.Kinds[kind].IsBlob || (d.isCreatedByLoad(kind) && d.drawChance(d.scenario.Load.CreateShare)) {
 		return d.addKey(owner, kind)
 	}
 	return owner.ownedKeys[kind][d.random.IntN(len(owner.ownedKeys[kind]))]

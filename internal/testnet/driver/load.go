@@ -30,6 +30,9 @@ type loadState struct {
 
 func (d *driver) startLoad() {
 	load, from, until := &d.scenario.Load, -d.scenario.Warmup, d.scenario.Duration
+	for _, p := range d.clients {
+		d.startWatches(p)
+	}
 	d.repeatForClients(from, until, func() float64 { return load.LookupRate * d.loadFactor }, func(p *process, at time.Duration) {
 		if d.drawChance(load.ColdClientShare) {
 			d.issueColdLookup(d.chooseLookupKey(), d.origin+at)
@@ -123,18 +126,10 @@ func (d *driver) issueLoginLookups(p *process) {
 
 // sendWrite starts a put. onDone runs after the key's state is updated.
 func (d *driver) sendWrite(o *operation) {
-	k, onDone := o.keys[0], o.onDone
+	k := o.keys[0]
 	k.isWritten = true
 	o.tags = d.getClientTags(o.client) | d.getKeyTags(k)
-	o.onDone = func(reply *Reply) {
-		if reply.isOK() && !k.isSaved {
-			k.isSaved = true
-			d.publishKey(k)
-		}
-		onDone(reply)
-	}
-	draft := Draft{Owner: k.owner.index, Name: k.name, ValueSize: d.drawValueSize(k)}
-	d.sendRequest(o, Request{Action: ActionPut, Drafts: []Draft{draft}, Timeout: writeTimeout})
+	d.sendRequest(o, Request{Action: ActionPut, Drafts: []Draft{d.drawDraft(k)}, Timeout: writeTimeout})
 }
 
 // issueWrite starts a scored write, with its read-after-write lookup.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/report"
 )
@@ -31,23 +32,31 @@ type operation struct {
 	// onAttempt is optional. onDone gets nil if the client was stopped or did not reply.
 	onAttempt func()
 	onDone    func(*Reply)
+	// onDelivery is set for a watch, and gets all of its replies.
+	onDelivery func(*Reply)
 
-	id          uint64
-	isWrite     bool
-	clientName  string
-	phase       string
-	attempts    [][]Version
-	isClosed    bool
-	cancelTimer env.Cancel
+	id               uint64
+	isWrite          bool
+	drafts           []Draft
+	clientName       string
+	phase            string
+	attempts         [][]Version
+	isClosed, isLate bool
+	cancelTimer      env.Cancel
+}
+
+func (d *driver) registerOperation(o *operation) {
+	d.operationCount++
+	o.id, o.clientName, o.phase = d.operationCount, o.client.getClientName(), d.phase
+	d.operations[o.id] = o
 }
 
 // sendRequest starts o. Whatever happens to the client, o ends by request.Timeout.
 func (d *driver) sendRequest(o *operation, request Request) {
-	d.operationCount++
-	o.id, o.clientName, o.phase = d.operationCount, o.client.getClientName(), d.phase
-	o.isWrite = request.Action == ActionPut || request.Action == ActionPreload
+	d.registerOperation(o)
+	o.isWrite, o.drafts = len(request.Drafts) > 0, request.Drafts
 	o.isScored = o.isScored && d.phase == history.PhaseMeasure
-	d.operations[o.id], o.client.operations = o, append(o.client.operations, o)
+	o.client.operations = append(o.client.operations, o)
 	remaining := max(0, o.start+request.Timeout-d.backend.Now())
 	d.scheduleTimeout(o, remaining, request.Timeout)
 	request.ID, request.Timeout = o.id, max(time.Millisecond, scaleDuration(remaining, clientTimeoutShare))
@@ -71,17 +80,34 @@ func (d *driver) OnReply(_ ProcessID, reply Reply) {
 	o := d.operations[reply.ID]
 	switch {
 	case o == nil:
+	case o.onDelivery != nil:
+		o.onDelivery(&reply)
 	case reply.Outcome != OutcomeAttempt:
 		delete(d.operations, o.id)
-		d.closeOperation(o, &reply, false)
+		if o.isClosed {
+			d.recordLateResult(o, &reply)
+		} else {
+			d.closeOperation(o, &reply, false)
+		}
 	case o.isClosed:
 		// The writer sent this record just before it was stopped, or after a pause or a timeout.
 		d.recordPuts(o, reply.Versions, history.Unknown)
 	default:
 		o.attempts = append(o.attempts, reply.Versions)
+		o.keys[0].lastSent, o.keys[0].lastWriteStart = reply.Versions[0], o.start
 		if o.onAttempt != nil {
 			o.onAttempt()
 		}
+	}
+}
+
+// recordLateResult gives the checker a result that the application got after o was closed.
+func (d *driver) recordLateResult(o *operation, reply *Reply) {
+	o.isLate = true
+	if o.isWrite && reply.isOK() {
+		d.recordPuts(o, reply.Versions, history.Saved)
+	} else if !o.isWrite && reply.isAnswer() {
+		d.recordLookup(o, reply, false)
 	}
 }
 
@@ -91,7 +117,7 @@ func (d *driver) abortOperations(p *process) {
 	}
 }
 
-// closeOperation records the result. A write without a reply stays registered for late attempts.
+// closeOperation records the result. An operation without a reply stays registered for late ones.
 func (d *driver) closeOperation(o *operation, reply *Reply, isAborted bool) {
 	if o.isClosed {
 		return
@@ -102,7 +128,6 @@ func (d *driver) closeOperation(o *operation, reply *Reply, isAborted bool) {
 	if o.isWrite {
 		d.recordWrite(o, reply)
 	} else {
-		delete(d.operations, o.id)
 		d.recordLookup(o, reply, isAborted)
 	}
 	if o.isScored && !isAborted && !d.hasOutageSince(o.start) {
@@ -117,20 +142,43 @@ func (r *Reply) isOK() bool { return r != nil && r.Outcome == OutcomeOK }
 
 func (r *Reply) isAnswer() bool { return r != nil && r.Outcome != OutcomeUnavailable }
 
+func (r *Reply) hasRecord() bool { return r.isAnswer() && r.Outcome != OutcomeNotFound }
+
 func (r *Reply) describeFailure() string {
 	switch {
 	case r == nil:
 		return "no reply from the client"
 	case r.Outcome == OutcomeNotFound:
 		return "not found"
+	case r.Outcome == OutcomeDeleted:
+		return "deleted"
+	case r.Outcome == OutcomeExpired:
+		return "expired"
 	default:
 		return r.Error
 	}
 }
 
+// isSuccess reports whether the workload can explain reply. The checker decides whether it is correct.
+func (d *driver) isSuccess(o *operation, reply *Reply) bool {
+	if reply == nil {
+		return false
+	}
+	switch kind := d.getKind(o.keys[0]); reply.Outcome {
+	case OutcomeNotFound:
+		return o.tags.Has(report.TagAbsent)
+	case OutcomeDeleted:
+		return kind.DeleteShare > 0
+	case OutcomeExpired:
+		return kind.LifetimeSeconds != nil
+	default:
+		return reply.isOK()
+	}
+}
+
 func (d *driver) scoreOperation(o *operation, reply *Reply) {
 	sample := report.Operation{Start: o.start - d.origin, Latency: d.backend.Now() - o.start, IsWrite: o.isWrite, Tags: o.tags}
-	sample.Succeeded = reply.isOK() || (!o.isWrite && reply.isAnswer() && o.tags.Has(report.TagAbsent))
+	sample.Succeeded = d.isSuccess(o, reply)
 	d.measured.Operations = append(d.measured.Operations, sample)
 	if !sample.Succeeded {
 		d.measured.CountError(o.isWrite, reply.describeFailure())
@@ -141,7 +189,7 @@ func (d *driver) recordLookup(o *operation, reply *Reply, isAborted bool) {
 	if len(o.keys) == 0 {
 		return
 	}
-	entry := history.Entry{Op: history.OpGet, Outcome: history.Unavailable, Cold: o.tags.Has(report.TagCold)}
+	entry := history.Entry{Op: history.OpGet, Outcome: history.Unavailable, Cold: o.tags.Has(report.TagCold), Watch: o.onDelivery != nil}
 	var version Version
 	switch {
 	case isAborted:
@@ -150,6 +198,9 @@ func (d *driver) recordLookup(o *operation, reply *Reply, isAborted bool) {
 		entry.Unanswered = true
 	case reply.Outcome == OutcomeOK:
 		entry.Outcome, version = history.OK, reply.Versions[0]
+	case reply.hasRecord():
+		entry.Outcome, version = history.NotFound, reply.Versions[0]
+		entry.Deleted, entry.Expired = reply.Outcome == OutcomeDeleted, reply.Outcome == OutcomeExpired
 	case reply.Outcome == OutcomeNotFound:
 		entry.Outcome = history.NotFound
 	}
@@ -178,13 +229,28 @@ func (d *driver) recordWrite(o *operation, reply *Reply) {
 
 func (d *driver) recordPuts(o *operation, versions []Version, outcome string) {
 	for index, version := range versions {
-		d.writeEntry(o, o.keys[index], version, history.Entry{Op: history.OpPut, Outcome: outcome})
+		k, draft := o.keys[index], o.drafts[index]
+		d.writeEntry(o, k, version, history.Entry{Op: history.OpPut, Outcome: outcome, Deleted: draft.Kind == record.KindTombstone, Expiry: d.convertExpiry(draft)})
+		if outcome == history.Saved && !k.isSaved {
+			k.isSaved = true
+			d.publishKey(k)
+		}
 	}
+}
+
+// convertExpiry returns the expiry of draft on the clock of the history, or nil.
+func (d *driver) convertExpiry(draft Draft) *history.Expiry {
+	if draft.ExpiresAt == 0 {
+		return nil
+	}
+	// Members compare whole seconds.
+	at, margin := d.backend.Now()+time.Unix(draft.ExpiresAt, 0).Sub(d.backend.WallTime()), d.scenario.ComputeMaxClockError()+time.Second
+	return &history.Expiry{Earliest: int64(at - margin), Latest: int64(at + margin)}
 }
 
 func (d *driver) writeEntry(o *operation, k *key, version Version, entry history.Entry) {
 	entry.Client, entry.Key, entry.Writer = o.clientName, k.String(), k.owner.index%d.shard.MachineCount()
-	entry.Start, entry.End = int64(o.start), int64(max(o.start, d.backend.Now()))
+	entry.Start, entry.End, entry.Late = int64(o.start), int64(max(o.start, d.backend.Now())), o.isLate
 	if version.Sequence != 0 {
 		entry.Sequence, entry.Hash = version.Sequence, hex.EncodeToString(version.Hash[:])
 	}

@@ -77,7 +77,9 @@ func (d *driver) runLoader(keys []*key, onDone func()) {
 func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onSaved func()) {
 	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout}
 	for _, k := range keys {
-		request.Drafts = append(request.Drafts, Draft{Owner: k.owner.index, Name: k.name, ValueSize: k.preloadSize, Sequence: sequence})
+		draft := d.buildInitialDraft(k)
+		draft.Sequence = sequence
+		request.Drafts = append(request.Drafts, draft)
 	}
 	d.sendRequest(&operation{client: loader, keys: keys, start: d.backend.Now(), onDone: func(reply *Reply) {
 		switch {

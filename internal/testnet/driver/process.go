@@ -30,6 +30,7 @@ type process struct {
 	// clientIndex is the index in population.clients, while the process is in that list.
 	clientIndex int
 	operations  []*operation
+	watches     []*watch
 
 	// status is the last status of this run, and statusAt its time or else the start time.
 	status   Status
@@ -132,6 +133,7 @@ func (d *driver) startProcess(p *process) {
 	if p.isHonestPeer() && d.phase != history.PhasePreload {
 		d.scheduleDeparture(p, d.drawUptime())
 		d.issueLoginLookups(p)
+		d.startWatches(p)
 		d.measureJoin(p)
 	}
 }
@@ -153,6 +155,7 @@ func (d *driver) markStopped(p *process) {
 	p.hasDiskFault = false
 	p.cancelSession.Stop()
 	d.abortOperations(p)
+	p.watches = nil
 }
 
 // changeConditions applies change to the link faults of p, which outlast restarts.

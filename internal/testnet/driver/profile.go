@@ -103,6 +103,6 @@ func (d *driver) measureDistributions() {
 		}
 	}
 	for _, k := range d.loadedKeys {
-		produced.Samples.Add(map[string]float64{"size_bytes": float64(k.preloadSize)})
+		produced.Samples.Add(map[string]float64{"size_bytes": float64(k.initialSize)})
 	}
 }

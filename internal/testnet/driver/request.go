@@ -3,10 +3,13 @@ package driver
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 )
@@ -28,6 +31,8 @@ const (
 	ActionRoutes
 	// ActionRegister renews the registration of a peer. It has no reply.
 	ActionRegister
+	// ActionWatch watches Key until the process ends, and has one reply for each delivery.
+	ActionWatch
 )
 
 // Request is one operation for a process.
@@ -48,12 +53,27 @@ type Draft struct {
 	Name      string
 	ValueSize int
 	Sequence  uint64
+	Kind      record.Kind
+	Key       keyspace.Key
+	// ExpiresAt is in Unix seconds, or zero for never.
+	ExpiresAt int64
+}
+
+// BuildRecord returns the unsigned record. Its value depends only on the owner, the name, the size
+// and, unless it is a blob, salt.
+func (d Draft) BuildRecord(salt uint64) record.Record {
+	r := record.Record{Kind: d.Kind, Name: d.Name, Sequence: d.Sequence, ExpiresAt: uint64(max(d.ExpiresAt, 0)), Value: make([]byte, d.ValueSize)}
+	if d.Kind == record.KindBlob {
+		r.Name, r.Sequence, salt = "", 1, 0
+	}
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, d.Owner, d.Name, salt))).Read(r.Value) // It never fails.
+	return r
 }
 
 // Outcome is the result of a Request.
 type Outcome uint8
 
-// The outcomes. Every outcome except OutcomeAttempt ends its request.
+// The outcomes. Every outcome except OutcomeAttempt ends its request, unless that is a watch.
 const (
 	OutcomeOK Outcome = iota
 	// OutcomeAttempt announces the Versions that a write is about to send.
@@ -61,6 +81,9 @@ const (
 	OutcomeNotFound
 	// OutcomeUnavailable is a failed lookup, or a write that may still take effect.
 	OutcomeUnavailable
+	// OutcomeDeleted and OutcomeExpired come with the version of their record.
+	OutcomeDeleted
+	OutcomeExpired
 )
 
 // Reply answers the Request with the same ID.

@@ -109,6 +109,7 @@ func newDriver(s *scenario.Scenario, backend Backend, options Options) *driver {
 	d.createKeys()
 	d.setup.Network = d.buildNetwork()
 	d.measureDistributions()
+	d.noteUnusedKeys()
 	return d
 }
 
@@ -173,6 +174,7 @@ func (d *driver) startMeasurement() {
 // endMeasurement lets the outstanding operations end before the audit.
 func (d *driver) endMeasurement() {
 	d.phase = history.PhaseAudit
+	d.auditWatches()
 	d.backend.After(max(d.scenario.Load.LookupTimeout, writeTimeout, d.getPollInterval()), func() {
 		d.auditKeys(func() { d.finishPhase(resultmerge.PhaseAudit, func(time.Duration) { d.finish(nil) }) })
 	})

@@ -20,3 +20,11 @@ func ValidateAttack(attack *scenario.Attack) error {
 	}
 	return nil
 }
+
+// noteUnusedKeys reports attack.delay_ms without its strategy. That is no error, so that a file
+// can be narrowed to one tactic by editing attack.strategies alone.
+func (d *driver) noteUnusedKeys() {
+	if attack := d.scenario.Attack; attack.DelayMilliseconds != nil && !adversary.SelectsTactic(attack.Strategies, "delay_reply") {
+		d.measured.Notes = append(d.measured.Notes, "attack.delay_ms has no effect without the strategy delay")
+	}
+}

@@ -66,8 +66,24 @@ type Entry struct {
 	Cold     bool   `json:"cold,omitempty"`
 	// Unanswered marks a lookup whose client gave no result within the timeout.
 	Unanswered bool `json:"unanswered,omitempty"`
+	// Late marks a result that arrived after the timeout, or after its client was suspended or stopped.
+	Late bool `json:"late,omitempty"`
+	// Watch marks a delivery of a watch. Each watch is a client of its own.
+	Watch bool `json:"watch,omitempty"`
+	// Deleted marks the put of a tombstone, or a not-found answer that reported a deletion.
+	Deleted bool `json:"deleted,omitempty"`
+	// Expired marks a not-found answer that reported an expiry.
+	Expired bool `json:"expired,omitempty"`
+	// Expiry is set for the put of a value that expires.
+	Expiry *Expiry `json:"expiry,omitempty"`
 	// Writer is, on several machines, the only machine that writes Key after the preload.
 	Writer int `json:"writer,omitempty"`
+}
+
+// Expiry holds the times at which the fastest and the slowest honest clock reach an expiry time.
+type Expiry struct {
+	Earliest int64 `json:"earliest_ns"`
+	Latest   int64 `json:"latest_ns"`
 }
 
 // Writer appends entries to a history.

@@ -91,7 +91,7 @@ func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.
 	defer func() { err = errors.Join(err, b.logFile.Close(), os.RemoveAll(b.diskDirectory)) }()
 	defer b.killAll()
 
-	b.listener, b.clock = listener, newNetworkClock(cmp.Or(setup.Shard.Start, time.Now()))
+	b.listener, b.clock = listener, newNetworkClock(newClockOrigin(cmp.Or(setup.Shard.Start, time.Now())))
 	basePort := reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	b.template = launch{Setup: setup, Origin: b.clock.origin, BasePort: basePort, LogLevel: b.options.LogLevel}
 	b.After(-b.Now(), listener.OnStart)
@@ -153,6 +153,9 @@ func (b *Backend) Finish() { b.isFinished = true }
 
 // Now implements driver.Backend.
 func (b *Backend) Now() time.Duration { return b.clock.now() }
+
+// WallTime implements driver.Backend.
+func (b *Backend) WallTime() time.Time { return b.clock.getWallTime() }
 
 // After implements driver.Backend.
 func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {

@@ -1,20 +1,41 @@
 package process
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-// networkClock measures the time since an origin that the runner and all its children share.
-type networkClock struct{ origin time.Time }
-
-// newNetworkClock attaches a monotonic reading to origin, which loses it in a pipe.
-func newNetworkClock(origin time.Time) networkClock {
-	now := time.Now()
-	return networkClock{origin: now.Add(origin.Sub(now))}
+// clockOrigin is time zero of a run on one host.
+type clockOrigin struct {
+	WallTime time.Time
+	// Monotonic is the reading of readHostClock, which a step of the host's wall clock does not change.
+	Monotonic time.Duration
 }
 
-func (c networkClock) now() time.Duration { return time.Since(c.origin) }
+func newClockOrigin(wallTime time.Time) clockOrigin {
+	return clockOrigin{WallTime: wallTime.Round(0), Monotonic: readHostClock() + time.Until(wallTime)}
+}
+
+// networkClock measures the time since an origin that the runner and all its children share.
+type networkClock struct {
+	origin clockOrigin
+	// localOrigin is the origin on this process's monotonic clock, which needs no system call.
+	localOrigin time.Time
+}
+
+func newNetworkClock(origin clockOrigin) networkClock {
+	// A preemption between the two readings makes a sample late, so the earliest is the best.
+	sample := func() time.Time {
+		elapsed := readHostClock() - origin.Monotonic
+		return time.Now().Add(-elapsed)
+	}
+	return networkClock{origin, slices.MinFunc([]time.Time{sample(), sample(), sample()}, time.Time.Compare)}
+}
+
+func (c networkClock) now() time.Duration { return time.Since(c.localOrigin) }
+
+func (c networkClock) getWallTime() time.Time { return c.origin.WallTime.Add(c.now()) }
 
 // machineClock is the clock that the product sees. It implements eventloop.Clock.
 type machineClock struct {
@@ -42,7 +63,7 @@ func (c *machineClock) Now() time.Duration {
 func (c *machineClock) WallTime() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Now().Add(c.wallOffset)
+	return c.network.getWallTime().Add(c.wallOffset)
 }
 
 func (c *machineClock) setWallOffset(offset time.Duration) {

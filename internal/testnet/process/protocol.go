@@ -13,10 +13,9 @@ import (
 
 // launch is everything that a child needs to start.
 type launch struct {
-	Setup *driver.Setup
-	Spec  driver.ProcessSpec
-	// Origin is time zero of the network clock.
-	Origin time.Time
+	Setup  *driver.Setup
+	Spec   driver.ProcessSpec
+	Origin clockOrigin
 	// BasePort is the port of the real sockets of this network.
 	BasePort      uint16
 	DataDirectory string

@@ -25,7 +25,7 @@ func openSockets(t *testing.T, profiles ...link.Profile) (sockets []*emulatedSoc
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	topology := link.NewTopology(1, nil, func(float64) time.Duration { return 2 * oneWayDelay })
-	clock := networkClock{origin: time.Now()}
+	clock := networkClock{localOrigin: time.Now()}
 	for host, profile := range profiles {
 		profile.Site.Host = host
 		socket, err := listenEmulated(profile.Site, link.New(topology, profile, 0), socketPlan{basePort: reservation.LocalAddr().(*net.UDPAddr).AddrPort().Port()}, clock)
@@ -106,10 +106,10 @@ func TestDatagramsThatArriveDuringASuspensionAreLost(t *testing.T) {
 }
 
 func TestStoppedClockSkipsTheSuspension(t *testing.T) {
-	clock := &machineClock{network: networkClock{origin: time.Now().Add(-time.Minute)}, wallOffset: time.Hour}
+	clock := &machineClock{network: newNetworkClock(newClockOrigin(time.Now().Add(-time.Minute))), wallOffset: time.Hour}
 	clock.setStopped(true)
 	stoppedAt := clock.Now()
-	clock.network.origin = clock.network.origin.Add(-time.Hour)
+	clock.network.localOrigin = clock.network.localOrigin.Add(-time.Hour)
 	assert.Equal(t, stoppedAt, clock.Now())
 	clock.setStopped(false)
 	assert.InDelta(t, 0, (clock.Now() - stoppedAt).Minutes(), 1)

@@ -59,3 +59,10 @@ func measureResources() (memoryBytes uint64, cpuTime time.Duration) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return kibibytes * 1024, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// readHostClock returns a monotonic time that is the same in all processes of this host.
+func readHostClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Linux always has this clock.
+	return time.Duration(now.Nano())
+}

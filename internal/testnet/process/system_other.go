@@ -20,3 +20,5 @@ func signalSuspension(*os.Process, bool) error { return errPlatform }
 func failFileWrites() error { return errPlatform }
 
 func measureResources() (memoryBytes uint64, cpuTime time.Duration) { return 0, 0 }
+
+func readHostClock() time.Duration { return 0 }

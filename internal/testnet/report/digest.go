@@ -48,15 +48,18 @@ func (d *Digest) summarizeKeys(selected selection, keys string) Latency {
 	return NewLatency(d.Intervals[selected.restrictKeys(keys)].Lookups)
 }
 
+func (d *Digest) summarizeClients(selected selection, clients string) Latency {
+	return NewLatency(d.Intervals[selected.restrictClients(clients)].Lookups)
+}
+
 func listSelections(s *scenario.Scenario) []selection {
-	all, absent, cold := selectRun(s)
-	selections := []selection{absent, cold}
+	all := selection{To: s.Duration}
+	selections := []selection{all.restrictKeys(scenario.KeysAbsent), all.restrictClients(scenario.ClientsCold), all.restrictClients(scenario.ClientsWatch)}
 	for _, selected := range append(splitTimeline(s), all) {
 		selections = append(selections, selected, selected.restrictKeys(scenario.KeysPopular), selected.restrictKeys(scenario.KeysUnpopular))
 	}
 	for index := range s.Expect.Windows {
-		window := &s.Expect.Windows[index]
-		selections = append(append(selections, splitWindow(window)...), selectBaseline(s, window))
+		selections = append(selections, splitWindow(&s.Expect.Windows[index])...)
 	}
 	return selections
 }

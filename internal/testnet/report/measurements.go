@@ -81,6 +81,8 @@ const (
 	TagOwnerOffline
 	TagTargetGroup
 	TagPopular
+	// TagWatch marks an update that a watch delivered. It starts with its write.
+	TagWatch
 )
 
 // If returns t if condition holds, and else the empty set.

@@ -47,6 +47,7 @@ type Report struct {
 	UnpopularLookups Latency        `json:"unpopular_lookups"`
 	AbsentLookups    Latency        `json:"absent_lookups"`
 	ColdLookups      Latency        `json:"cold_lookups"`
+	WatchUpdates     Latency        `json:"watch_updates"`
 	Writes           Latency        `json:"writes"`
 	Joins            Latency        `json:"joins"`
 	Errors           map[string]int `json:"errors,omitempty"`
@@ -108,13 +109,9 @@ func Build(s *scenario.Scenario, m *Measurements, result *check.Result) *Report 
 	return NewDigest(s, m, 0).BuildReport(s, result, nil)
 }
 
-func selectRun(s *scenario.Scenario) (all, absent, cold selection) {
-	return selection{To: s.Duration}, selection{To: s.Duration, Keys: scenario.KeysAbsent}, selection{To: s.Duration, Clients: scenario.ClientsCold}
-}
-
 // BuildReport evaluates the expectations of s.
 func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missingMachines []int) *Report {
-	all, absent, cold := selectRun(s)
+	all := selection{To: s.Duration}
 	run := d.Intervals[all]
 	series, transitions := d.replayPolls()
 	r := &Report{
@@ -123,7 +120,8 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		State: d.State.Summarize(), RestartedMachines: d.RestartedMachines, PausedSeconds: d.PausedSeconds,
 		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
-		AbsentLookups: NewLatency(d.Intervals[absent].Lookups), ColdLookups: NewLatency(d.Intervals[cold].Lookups),
+		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
+		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
 		Errors: d.Errors, AuditedKeys: d.AuditedKeys,
 		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
 		Groups: summarizeGroups(series, transitions), AttackActions: d.AttackActions, Population: d.Population,

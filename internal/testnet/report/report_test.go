@@ -60,6 +60,7 @@ func TestWindowSelectsClientsAndKeys(t *testing.T) {
 	assert.False(t, buildReport(t, text+"clients = 'cold'", m, check.Result{}).Passed, "a window without operations fails")
 
 	m.Operations = append(m.Operations, Operation{Tags: TagCold}, Operation{Tags: TagAbsent}, Operation{IsWrite: true})
+	m.Operations = append(m.Operations, Operation{Tags: TagAbsent, Succeeded: true}, Operation{IsWrite: true, Succeeded: true})
 	assert.True(t, buildReport(t, text, m, check.Result{}).Passed)
 	r := buildReport(t, text+"keys = 'absent'", m, check.Result{})
 	assert.Equal(t, []bool{false, true, false}, []bool{r.Passed, r.Brief.Passed, r.Product.Passed})
@@ -100,14 +101,19 @@ func TestRunExpectations(t *testing.T) {
 		result   check.Result
 		isPassed bool
 	}{
-		"all strategies fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 2, "replayed_reply": 1, "replayed_message": 1}}}, check.Result{}, true},
-		"a tactic never fired":   {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 1, "replayed_reply": 1}}}, check.Result{}, false},
-		"a strategy never fired": {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1}}}, check.Result{}, false},
-		"a rollback":             {"[expect]\nmax_rolled_back = 0", Measurements{}, check.Result{RolledBack: 1}, false},
-		"a process failed":       {"", Measurements{Counters: Counters{ProcessFailures: []string{"panic"}}}, check.Result{}, false},
-		"no split":               {"[expect]\nmin_splits = 1", Measurements{}, check.Result{}, false},
-		"refilled in time":       {"[expect]\ngroups_full_by_s = 20", refill, check.Result{}, true},
-		"refilled late":          {"[expect]\ngroups_full_by_s = 19", refill, check.Result{}, false},
+		"all strategies fired":         {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 2, "replayed_reply": 1, "replayed_message": 1}}}, check.Result{}, true},
+		"a tactic never fired":         {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1, "drop_reply": 1, "replay": 1, "replayed_reply": 1}}}, check.Result{}, false},
+		"a strategy never fired":       {attack, Measurements{Counters: Counters{AttackActions: map[string]uint64{"drop": 1}}}, check.Result{}, false},
+		"a rollback":                   {"[expect]\nmax_rolled_back = 0", Measurements{}, check.Result{RolledBack: 1}, false},
+		"a violation without a limit":  {"", Measurements{}, check.Result{NonMonotonic: 1}, false},
+		"a violation within its limit": {"[expect]\nmax_lost_writes = 1", Measurements{}, check.Result{LostWrites: 1}, true},
+		"every write failed":           {"", Measurements{Operations: []Operation{{IsWrite: true}}}, check.Result{}, false},
+		"every absent lookup failed":   {"", Measurements{Operations: []Operation{{Tags: TagAbsent}}}, check.Result{}, false},
+		"upload without operations":    {window + "basis = 'brief'\nmax_upload_mean_bytes_s = 1", Measurements{Uploads: []Upload{{Elapsed: time.Second}}}, check.Result{}, false},
+		"a process failed":             {"", Measurements{Counters: Counters{ProcessFailures: []string{"panic"}}}, check.Result{}, false},
+		"no split":                     {"[expect]\nmin_splits = 1", Measurements{}, check.Result{}, false},
+		"refilled in time":             {"[expect]\ngroups_full_by_s = 20", refill, check.Result{}, true},
+		"refilled late":                {"[expect]\ngroups_full_by_s = 19", refill, check.Result{}, false},
 	} {
 		assert.Equal(t, test.isPassed, buildReport(t, test.text, &test.measured, test.result).Passed, name)
 	}

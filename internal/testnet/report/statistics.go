@@ -50,6 +50,13 @@ func (l Latency) String() string {
 		l.Count, l.SuccessShare*100, l.Milliseconds.P50, l.Milliseconds.P99)
 }
 
+func (l Latency) countSuccesses() float64 {
+	if l.Count == 0 {
+		return 0
+	}
+	return math.Round(float64(l.Count) * float64(l.SuccessShare))
+}
+
 // NewLatency describes a histogram of milliseconds.
 func NewLatency(milliseconds Histogram) Latency {
 	count := milliseconds.Count()
@@ -70,7 +77,7 @@ func (o *Operation) addTo(milliseconds Histogram) {
 func SummarizeLookups(operations []Operation) Latency {
 	milliseconds := Histogram{}
 	for _, o := range operations {
-		if !o.IsWrite {
+		if !o.IsWrite && !o.Tags.Has(TagWatch) {
 			o.addTo(milliseconds)
 		}
 	}
@@ -83,11 +90,12 @@ type tagFilter struct{ required, excluded Tag }
 func (f tagFilter) accept(tags Tag) bool { return tags.Has(f.required) && tags&f.excluded == 0 }
 
 var clientFilters = map[string]tagFilter{
-	"":                         {0, TagCold},
+	"":                         {0, TagCold | TagWatch},
 	scenario.ClientsCold:       {TagCold, 0},
-	scenario.ClientsAffected:   {TagAffected, TagCold},
-	scenario.ClientsUnaffected: {0, TagAffected | TagCold},
-	scenario.ClientsHardNAT:    {TagHardNAT, TagCold},
+	scenario.ClientsAffected:   {TagAffected, TagCold | TagWatch},
+	scenario.ClientsUnaffected: {0, TagAffected | TagCold | TagWatch},
+	scenario.ClientsHardNAT:    {TagHardNAT, TagCold | TagWatch},
+	scenario.ClientsWatch:      {TagWatch, 0},
 	scenario.ClientsLogin:      {TagLogin, 0},
 }
 
@@ -118,6 +126,11 @@ func (s selection) acceptClient(at time.Duration, tags Tag) bool {
 
 func (s selection) restrictKeys(keys string) selection {
 	s.Keys = keys
+	return s
+}
+
+func (s selection) restrictClients(clients string) selection {
+	s.Clients = clients
 	return s
 }
 

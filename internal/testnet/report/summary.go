@@ -15,8 +15,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "%-15s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	printLine("Scenario", "%s, %d peers, seed %d (%s)", r.Scenario, r.Peers, r.Seed, r.Backend)
-	labels := []string{"Lookups", "Popular keys", "Unpopular keys", "Absent lookups", "Cold lookups", "Writes", "Joins"}
-	for index, latency := range []Latency{r.Lookups, r.PopularLookups, r.UnpopularLookups, r.AbsentLookups, r.ColdLookups, r.Writes, r.Joins} {
+	labels := []string{"Lookups", "Popular keys", "Unpopular keys", "Absent lookups", "Cold lookups", "Watch updates", "Writes", "Joins"}
+	for index, latency := range []Latency{r.Lookups, r.PopularLookups, r.UnpopularLookups, r.AbsentLookups, r.ColdLookups, r.WatchUpdates, r.Writes, r.Joins} {
 		if latency.Count > 0 {
 			printLine(labels[index], "%v", latency)
 		}

@@ -41,6 +41,13 @@ func (v *Verdicts) add(name, window string, limit *float64, value Number) {
 	v.Passed = v.Passed && passed
 }
 
+// requireSuccess fails if there were operations and all of them failed.
+func (v *Verdicts) requireSuccess(name string, operations Latency) {
+	if operations.Count > 0 {
+		v.add(name, "", new(1.0), Number(operations.countSuccesses()))
+	}
+}
+
 // judgeRun adds the expectations on the whole run, all of which are promises.
 func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	expect := &s.Expect
@@ -49,13 +56,13 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 		limit *float64
 		value int
 	}{
-		{"max_forged", expect.MaxForged, r.Check.Forged},
-		{"max_rolled_back", expect.MaxRolledBack, r.Check.RolledBack},
-		{"max_false_not_found", expect.MaxFalseNotFound, r.Check.FalseNotFound},
-		{"max_lost_writes", expect.MaxLostWrites, r.Check.LostWrites},
-		{"max_conflicting_acks", expect.MaxConflictingAcks, r.Check.ConflictingAcks},
-		{"max_unanswered", expect.MaxUnanswered, r.Check.Unanswered},
-		{"max_non_monotonic", expect.MaxNonMonotonic, r.Check.NonMonotonic},
+		{"max_forged", new(float64(expect.MaxForged)), r.Check.Forged},
+		{"max_rolled_back", new(float64(expect.MaxRolledBack)), r.Check.RolledBack},
+		{"max_false_not_found", new(float64(expect.MaxFalseNotFound)), r.Check.FalseNotFound},
+		{"max_lost_writes", new(float64(expect.MaxLostWrites)), r.Check.LostWrites},
+		{"max_conflicting_acks", new(float64(expect.MaxConflictingAcks)), r.Check.ConflictingAcks},
+		{"max_unanswered", new(float64(expect.MaxUnanswered)), r.Check.Unanswered},
+		{"max_non_monotonic", new(float64(expect.MaxNonMonotonic)), r.Check.NonMonotonic},
 		{"max_process_failures", new(0.0), len(d.ProcessFailures)},
 		{"min_reconfigurations", expect.MinReconfigurations, r.Groups.Reconfigurations},
 		{"min_splits", expect.MinSplits, r.Groups.Splits},
@@ -70,6 +77,9 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 		r.Brief.add(count.name, "", count.limit, Number(count.value))
 	}
 	r.Brief.add("max_peer_stored_mb", "", expect.MaxPeerStoredMB, Number(d.PeakStoredBytes)/bytesPerMB)
+	r.Brief.requireSuccess("min_successful_lookups", r.Lookups)
+	r.Brief.requireSuccess("min_successful_absent_lookups", r.AbsentLookups)
+	r.Brief.requireSuccess("min_saved_writes", r.Writes)
 	if len(r.MissingMachines) > 0 {
 		r.Brief.add("max_missing_machines", "", new(float64(expect.MaxMissingMachines)), Number(len(r.MissingMachines)))
 		r.Brief.add("max_unchecked_partitions", "", new(0.0), Number(r.Check.UncheckedPartitions))
@@ -154,23 +164,6 @@ func judgeInterval(s *scenario.Scenario, d *Digest, window *scenario.Window, sel
 	v.add("max_upload_p99_bytes_s", name, window.MaxUploadP99, uploads.P99Bytes)
 	v.add("max_upload_peak_bytes_s", name, window.MaxUploadPeak, uploads.PeakBytes)
 	v.add("max_uplink_utilization_p99", name, window.MaxUplinkUtilizationP99, uploads.UtilizationP99)
-	if window.MaxUploadRatio != nil {
-		baseline := d.Intervals[selectBaseline(s, window)].summarizeUploads()
-		v.add("max_upload_ratio", name, window.MaxUploadRatio, uploads.MeanBytes/baseline.MeanBytes)
-	}
-	if len(v.Expectations) == 0 {
-		v.add("min_operations", name, new(1.0), Number(lookups.Count+writes.Count))
-	}
+	v.add("min_operations", name, new(1.0), Number(lookups.Count+writes.Count+joins.Count))
 	return v.Expectations
-}
-
-// selectBaseline selects the clients of window until the first event after time 0.
-func selectBaseline(s *scenario.Scenario, window *scenario.Window) selection {
-	first := s.Duration
-	for _, event := range s.Events {
-		if event.At > 0 {
-			first = min(first, event.At)
-		}
-	}
-	return selection{To: first, Clients: window.Clients}
 }

@@ -32,6 +32,8 @@ func (d Distribution) Quantile(probability float64) float64 {
 // Draw returns a random value.
 func (d Distribution) Draw(random *rand.Rand) float64 { return d.Quantile(random.Float64()) }
 
+func (d Distribution) getMaxMagnitude() float64 { return max(-d.Quantile(0), d.Quantile(1)) }
+
 // buildDistribution converts a {min, pNN, max} table.
 func buildDistribution(table map[string]float64) (Distribution, error) {
 	var points Distribution

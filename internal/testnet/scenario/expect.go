@@ -4,15 +4,17 @@ import "time"
 
 // Expect holds the limits of a run. A nil limit is not checked.
 type Expect struct {
-	MaxForged          *float64      `key:"max_forged"`
-	MaxRolledBack      *float64      `key:"max_rolled_back"`
-	MaxFalseNotFound   *float64      `key:"max_false_not_found"`
-	MaxLostWrites      *float64      `key:"max_lost_writes"`
-	MaxConflictingAcks *float64      `key:"max_conflicting_acks"`
-	MaxUnanswered      *float64      `key:"max_unanswered"`
-	MaxNonMonotonic    *float64      `key:"max_non_monotonic"`
+	MaxForged          int           `key:"max_forged"`
+	MaxRolledBack      int           `key:"max_rolled_back"`
+	MaxFalseNotFound   int           `key:"max_false_not_found"`
+	MaxLostWrites      int           `key:"max_lost_writes"`
+	MaxConflictingAcks int           `key:"max_conflicting_acks"`
+	MaxUnanswered      int           `key:"max_unanswered"`
+	MaxNonMonotonic    int           `key:"max_non_monotonic"`
 	AuditSampleShare   float64       `key:"audit_sample_share" limit:"share"`
 	AuditTimeout       time.Duration `key:"audit_timeout_s" limit:"positive"`
+	// MaxWatchDelay, if positive, is the age from which a saved write must have reached each watch.
+	MaxWatchDelay time.Duration `key:"max_watch_delay_s" limit:"positive"`
 	// MaxMissingMachines and MaxPausedMachines allow faults from outside the program, on several machines.
 	MaxMissingMachines int `key:"max_missing_machines"`
 	MaxPausedMachines  int `key:"max_paused_machines"`
@@ -47,6 +49,8 @@ const (
 	ClientsUnaffected = "unaffected"
 	ClientsHardNAT    = "symmetric_or_udp_blocked"
 	ClientsLogin      = "login"
+	// ClientsWatch selects the updates that watches deliver, with their delay since the start of the write.
+	ClientsWatch = "watch"
 )
 
 // The values of Window.Keys. KeysAttackTargets is also a value of Event.Keys.
@@ -69,7 +73,7 @@ type Window struct {
 	From    time.Duration `key:"from_s"`
 	To      time.Duration `key:"to_s"`
 	Basis   string        `key:"basis" values:"brief product"`
-	Clients string        `key:"clients" values:"cold affected unaffected symmetric_or_udp_blocked login"`
+	Clients string        `key:"clients" values:"cold affected unaffected symmetric_or_udp_blocked login watch"`
 	Keys    string        `key:"keys" values:"absent background flash_crowd attack_targets owner_offline target_group other_groups popular unpopular"`
 	// Every, if positive, applies the limits to each consecutive interval of this length.
 	Every time.Duration `key:"every_s" limit:"positive"`
@@ -83,7 +87,5 @@ type Window struct {
 	MaxUploadMean            *float64 `key:"max_upload_mean_bytes_s"`
 	MaxUploadP99             *float64 `key:"max_upload_p99_bytes_s"`
 	MaxUploadPeak            *float64 `key:"max_upload_peak_bytes_s"`
-	// MaxUploadRatio limits the mean upload, relative to the mean before the first event.
-	MaxUploadRatio          *float64 `key:"max_upload_ratio"`
-	MaxUplinkUtilizationP99 *float64 `key:"max_uplink_utilization_p99"`
+	MaxUplinkUtilizationP99  *float64 `key:"max_uplink_utilization_p99"`
 }

@@ -79,13 +79,19 @@ type Records struct {
 	Kinds           []RecordKind `key:"kind"`
 }
 
-// RecordKind is one class of named, mutable records.
+// RecordKind is one class of records.
 type RecordKind struct {
 	Name        string       `key:"name"`
 	Share       float64      `key:"share" limit:"share"`
 	SizeBytes   Distribution `key:"size_bytes" limit:"value_size"`
 	LookupShare float64      `key:"lookup_share" limit:"share"`
 	WriteShare  float64      `key:"write_share" limit:"share"`
+	IsBlob      bool         `key:"blob"`
+	// DeleteShare and LifetimeSeconds apply to the writes after the preload.
+	DeleteShare     float64      `key:"delete_share" limit:"share"`
+	LifetimeSeconds Distribution `key:"lifetime_s" limit:"positive"`
+	// WatchesPerPeer is the number of keys of this kind that each honest peer watches while it runs.
+	WatchesPerPeer int `key:"watches_per_peer"`
 }
 
 // ColdWarmupSnapshot is the key of Workload.ColdState for clients that start with cached routes.
@@ -158,3 +164,12 @@ type Attack struct {
 
 // PeerCount returns the initial population, colluders included.
 func (s *Scenario) PeerCount() int { return s.Network.Peers[0] }
+
+// ComputeMaxClockError returns a bound on the error of every peer's wall clock.
+func (s *Scenario) ComputeMaxClockError() time.Duration {
+	seconds := s.Network.ClockOffsetSeconds.getMaxMagnitude()
+	for _, event := range s.Events {
+		seconds += event.OffsetSeconds.getMaxMagnitude()
+	}
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -69,6 +70,9 @@ func (v *validator) validateRecords() {
 	for index, kind := range v.Records.Kinds {
 		v.require(kind.Name != "" && len(kind.Name) <= 200 && v.Records.FindKind(kind.Name) == index,
 			"records.kind[%d].name: value is %q, expected a unique name of 1 to 200 bytes", index, kind.Name)
+		v.require(!kind.IsBlob || kind.DeleteShare == 0 && kind.LifetimeSeconds == nil && kind.WatchesPerPeer == 0,
+			"records.kind[%d].blob: blobs support no delete_share, lifetime_s or watches_per_peer", index)
+		v.require(kind.WatchesPerPeer == 0 || kind.Share*v.Records.CountPerPeer > 0, "records.kind[%d].watches_per_peer: the key requires preloaded records", index)
 		share, lookupShare, writeShare = share+kind.Share, lookupShare+kind.LookupShare, writeShare+kind.WriteShare
 	}
 	requireSum := func(isUsed bool, key string, sum float64) {
@@ -86,8 +90,9 @@ func (v *validator) validateAttack() {
 	hasColluders := attack.Share > 0 || attack.TargetGroupColluders > 0
 	v.require(attack.Share <= 0.5, "attack.share: value is %v, limit is 0.5", attack.Share)
 	v.require(hasColluders || len(attack.Strategies) == 0, "attack.strategies: the key requires a positive attack.share")
-	v.require(attack.RejoinsPerHour > 0 || !slices.Contains(attack.Strategies, StrategyTargetedRejoin),
-		"attack.rejoins_per_identity_h: the strategy targeted_rejoin requires this key")
+	v.require((attack.RejoinsPerHour > 0) == slices.Contains(attack.Strategies, StrategyTargetedRejoin),
+		"attack.rejoins_per_identity_h: a positive value and the strategy targeted_rejoin require each other")
+	v.requireSelection("attack", attack.Share, float64(v.PeerCount()))
 	v.require(attack.TargetKeyCount <= MaxKeyCount, "attack.target_key_count: value is %d, limit is %d", attack.TargetKeyCount, MaxKeyCount)
 	v.require(attack.TargetKeyCount == 0 || v.Records.CountPerPeer > 0, "attack.target_key_count: the key requires records.count_per_peer")
 	v.require(attack.IdentitiesPerAddress <= maxIdentitiesPerAddress,
@@ -139,12 +144,41 @@ func (v *validator) validateSelection(path string, event *Event) {
 	v.require(event.Select != SelectColluders || v.Attack.Share > 0, `%s.select: "colluders" requires a positive attack.share`, path)
 	v.require(event.Share > 0 || event.MemberCount > 0 || !eventSchemas[event.Kind].hasSelection(),
 		"%s.share: kind %q requires a positive share", path, event.Kind)
+	candidateCount := float64(v.countPeakPeers())
+	switch event.Select {
+	case SelectRegion:
+		candidateCount *= v.Network.Regions[event.Region]
+	case SelectColluders:
+		candidateCount *= v.Attack.Share
+	case SelectGroup:
+		candidateCount = float64(v.Pollen.GroupSize)
+	}
+	v.requireSelection(path, event.Share, candidateCount)
+}
+
+// countPeakPeers returns the largest population, after any ramp.
+func (v *validator) countPeakPeers() int {
+	share := 1.0
+	for _, event := range v.Events {
+		share = max(share, event.TargetShare)
+	}
+	return int(share * float64(v.PeerCount()))
+}
+
+func (v *validator) requireSelection(path string, share, candidateCount float64) {
+	v.require(share == 0 || math.Round(share*candidateCount) > 0, "%s.share: value is %v, which selects no peer of %.0f", path, share, candidateCount)
 }
 
 func (v *validator) validateWindow(path string, window *Window) {
 	v.require(window.From < window.To && window.To <= v.Duration,
 		"%s: from_s is %v and to_s is %v, expected from_s < to_s <= duration_s", path, window.From.Seconds(), window.To.Seconds())
 	v.require(window.Basis != "", "%s.basis: the key is required", path)
+	hasOperationLimit := cmp.Or(window.MaxLookupP99Milliseconds, window.MinLookupSuccessShare, window.MaxLookupSuccessShare,
+		window.MaxWriteP99Milliseconds, window.MinWriteSuccessShare) != nil
+	hasPeerLimit := cmp.Or(window.MaxJoinP99Seconds, window.MaxUploadMean, window.MaxUploadP99, window.MaxUploadPeak, window.MaxUplinkUtilizationP99) != nil
+	v.require(window.Keys == "" || hasOperationLimit || !hasPeerLimit, "%s.keys: the key does not apply to limits on upload or joins", path)
+	v.require(window.MaxUplinkUtilizationP99 == nil || v.Network.UplinkKbit != nil,
+		"%s.max_uplink_utilization_p99: the key requires network.uplink_kbit", path)
 	v.require(window.Every == 0 || (window.To-window.From)/window.Every <= maxWindowIntervals,
 		"%s.every_s: the window has more than %d intervals", path, maxWindowIntervals)
 }

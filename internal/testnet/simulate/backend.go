@@ -57,7 +57,6 @@ type Backend struct {
 	machines []*machine
 	bySite   map[link.Site]*process
 	images   map[diskImage]store.Snapshot
-	ownerIDs map[int]identity.ID
 	shared   *sharedData
 
 	attackPlan               adversary.Plan
@@ -70,7 +69,7 @@ var _ driver.Backend = (*Backend)(nil)
 func New(options Options) *Backend {
 	b := &Backend{
 		options: options, bySite: map[link.Site]*process{}, images: map[diskImage]store.Snapshot{},
-		ownerIDs: map[int]identity.ID{}, shared: newSharedData(),
+		shared: newSharedData(),
 	}
 	b.monitor = invariant.NewMonitor(b.Now)
 	return b
@@ -104,6 +103,9 @@ func (b *Backend) Finish() { b.isFinished = true }
 
 // Now implements driver.Backend.
 func (b *Backend) Now() time.Duration { return b.driver.Now() }
+
+// WallTime implements driver.Backend.
+func (b *Backend) WallTime() time.Time { return b.driver.WallTime() }
 
 // After implements driver.Backend.
 func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {

@@ -1,7 +1,6 @@
 package simulate
 
 import (
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/footprint"
@@ -55,7 +54,7 @@ func (b *Backend) observeRequest(request driver.Request) func(driver.Reply) {
 			switch reply.Outcome {
 			case driver.OutcomeNotFound:
 				checkResult(record.Version{})
-			case driver.OutcomeOK:
+			case driver.OutcomeOK, driver.OutcomeDeleted, driver.OutcomeExpired:
 				checkResult(convertVersion(reply.Versions[0]))
 			default:
 			}
@@ -77,17 +76,9 @@ func (b *Backend) observeWrite(drafts []driver.Draft) func(driver.Reply) {
 			return
 		}
 		for index, version := range attempted {
-			draft := drafts[index]
-			b.monitor.RecordSaved(record.DeriveKey(b.getOwnerID(draft.Owner), draft.Name), convertVersion(version))
+			b.monitor.RecordSaved(drafts[index].Key, convertVersion(version))
 		}
 	}
-}
-
-func (b *Backend) getOwnerID(owner int) identity.ID {
-	if _, isKnown := b.ownerIDs[owner]; !isKnown {
-		b.ownerIDs[owner] = driver.DeriveOwnerKey(b.setup.Scenario.Seed, owner).ID()
-	}
-	return b.ownerIDs[owner]
 }
 
 func convertVersion(version driver.Version) record.Version {

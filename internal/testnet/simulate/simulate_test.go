@@ -3,6 +3,7 @@ package simulate_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,4 +52,23 @@ func TestSeedReproducesAParallelRun(t *testing.T) {
 	options := simulate.Options{IsParallel: true, SeedFingers: true}
 	history := runSmallScenario(t, 1, options)
 	require.Equal(t, history, runSmallScenario(t, 1, options))
+}
+
+func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
+	t.Parallel()
+	loaded, err := scenario.Load("../../../scenarios/record_kinds.toml")
+	require.NoError(t, err)
+	loaded.Pollen.GroupSize, loaded.Attack.Share = 16, 0.125
+	require.NoError(t, loaded.Override(16, nil))
+	directory := t.TempDir()
+	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: directory})
+	require.NoError(t, err)
+	require.True(t, report.Check.Passed(), report.Check.Examples)
+	require.Greater(t, float64(report.Lookups.SuccessShare), 0.99)
+	require.Positive(t, report.WatchUpdates.Count)
+	history, err := os.ReadFile(filepath.Join(directory, driver.HistoryFile))
+	require.NoError(t, err)
+	for _, pattern := range []string{`"op":"get".*"expired":true`, `"op":"get".*"deleted":true`, `/chunk/.*"outcome":"ok"`, `"watch":true,"expired"`} {
+		require.True(t, regexp.MustCompile(pattern).Match(history), pattern)
+	}
 }

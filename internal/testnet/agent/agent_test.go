@@ -1,0 +1,29 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/driver"
+)
+
+func TestDescribeLookupReportsWhatTheApplicationSees(t *testing.T) {
+	value := &record.Record{Sequence: 1, Value: []byte("a"), ValueHash: sha256.Sum256([]byte("a"))}
+	tombstone := &record.Record{Sequence: 2, Kind: record.KindTombstone, ValueHash: sha256.Sum256(nil)}
+	for _, test := range []struct {
+		result   lookup.GetResult
+		expected driver.Outcome
+	}{
+		{lookup.GetResult{Record: value}, driver.OutcomeOK},
+		{lookup.GetResult{Record: value, Expired: true}, driver.OutcomeExpired},
+		{lookup.GetResult{Record: value.Prune()}, driver.OutcomeExpired},
+		{lookup.GetResult{Record: tombstone}, driver.OutcomeDeleted},
+	} {
+		version := driver.Version{Sequence: test.result.Record.Sequence, Hash: test.result.Record.Hash()}
+		assert.Equal(t, driver.Reply{Outcome: test.expected, Versions: []driver.Version{version}}, DescribeLookup(test.result))
+	}
+}
