@@ -113,7 +113,7 @@ func TestStoppedClockSkipsTheSuspension(t *testing.T) {
 	assert.Equal(t, stoppedAt, clock.Now())
 	clock.setStopped(false)
 	assert.InDelta(t, 0, (clock.Now() - stoppedAt).Minutes(), 1)
-	assert.WithinDuration(t, time.Now().Add(time.Hour), clock.WallTime(), time.Minute)
+	assert.WithinDuration(t, time.Now().Add(2*time.Hour), clock.WallTime(), time.Minute, "the offset and the suspension")
 }
 
 func FuzzEnvelope(f *testing.F) {
