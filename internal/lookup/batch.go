@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -32,17 +33,6 @@ const (
 	minLatencyFactor, maxLatencyFactor = 0.25, 2.0
 )
 
-// conflictError is ErrSuperseded with its proof.
-type conflictError struct {
-	sent, stored *record.Record
-}
-
-func (e *conflictError) Error() string {
-	return fmt.Sprintf("%v: record %q has sequence %d, the stored one has %d", ErrSuperseded, e.sent.Name, e.sent.Sequence, e.stored.Sequence)
-}
-
-func (e *conflictError) Unwrap() error { return ErrSuperseded }
-
 // batch is the operation that writes records of one range.
 type batch struct {
 	call
@@ -51,25 +41,51 @@ type batch struct {
 	// write holds the records once a route has shown that they fit into one query.
 	write  message.Write
 	solver solver
+	// hasNewerVersion is set once a member has proven a newer version of the only record.
+	hasNewerVersion bool
+
+	releaseWindow func(succeeded bool)
+	cancelRead    env.Cancel
 }
 
 func (j *writeJob) startBatch(entries []entry) {
-	b := &batch{job: j, entries: entries}
-	b.call = call{Client: j.Client, operation: b, key: entries[0].key}
+	c := j.client
+	b := &batch{job: j, entries: entries, releaseWindow: func(bool) {}}
+	b.call = call{Client: c, operation: b, key: entries[0].key}
 	j.batches = append(j.batches, b)
+	b.addCleanup(c.env.After(j.deadline-c.env.Now(), func() { b.abort("timeout") }))
+	if j.isPut {
+		// A Put has held its part of the window since before its read.
+		b.startUnqueued()
+		return
+	}
 	var prefix keyspace.Prefix
-	if cached := j.router.findRoute(b.key); cached != nil {
+	if cached := c.router.findRoute(b.key); cached != nil {
 		prefix = cached.config.Prefix
 	}
 	_, size := countFitting(entries, prefix)
-	b.start(&j.writes, size)
-	b.addCleanup(j.env.After(j.deadline-j.env.Now(), func() { b.abort("timeout") }))
+	b.releaseWindow = c.writes.enqueue(entries[0], size, j.deadline, func(err error) {
+		if err != nil {
+			b.fail(err)
+		} else {
+			b.startUnqueued()
+		}
+	})
 }
+
+// cancel ends the call and the read of b, and frees its part of the window.
+func (b *batch) cancel() {
+	b.stop()
+	b.cancelRead.Stop()
+	b.releaseWindow(false)
+}
+
+func estimateSize(r *record.Record) int { return recordOverhead + len(r.Name) + len(r.Value) }
 
 // countFitting returns how many leading entries lie in prefix and fit into one query, and their size.
 func countFitting(entries []entry, prefix keyspace.Prefix) (count, size int) {
 	for _, e := range entries[:min(len(entries), message.MaxBatchRecords)] {
-		recordSize := recordOverhead + len(e.record.Name) + len(e.record.Value)
+		recordSize := estimateSize(e.record)
 		if !prefix.Contains(e.key) || size+recordSize > message.MaxBatchSize {
 			break
 		}
@@ -102,10 +118,14 @@ func (b *batch) acceptRoute(target *route) {
 	for index := range b.entries {
 		e := &b.entries[index]
 		b.write.Records = append(b.write.Records, e.record)
-		if !e.isAttempted && b.job.onAttempt != nil {
-			b.job.onAttempt(e.record)
+		if e.isAttempted {
+			continue
 		}
 		e.isAttempted = true
+		b.job.effectCount++
+		if onAttempt := b.job.options.OnAttempt; onAttempt != nil {
+			onAttempt(e.record)
+		}
 	}
 }
 
@@ -124,20 +144,29 @@ func (b *batch) buildQuery(header message.QueryHeader, _ time.Duration) message.
 	return b.write.CopyWithHeader(header)
 }
 
-// addRecord believes VoteSuperseded only with the owner's record as proof.
+// addRecord believes a conflict only with the owner's record as proof. A member refuses a whole
+// query for one such record, so that record continues in a batch of its own.
 func (b *batch) addRecord(_ identity.ID, _ message.Query, stored *record.Record) {
-	if stored == nil {
+	if stored == nil || b.hasNewerVersion {
 		return
 	}
-	if index := b.write.FindSuperseded(stored); index >= 0 && stored.Verify(b.network.ID) == nil {
-		b.dropEntry(index, &conflictError{sent: b.write.Records[index], stored: stored})
+	switch index := b.write.FindSuperseded(stored); {
+	case index < 0 || stored.Verify(b.network.ID) != nil:
+	case stored.Sequence == b.entries[index].record.Sequence:
+		// At most one record of a sequence is saved, although the other may win by its hash.
+		b.dropEntry(index, fmt.Errorf("%w: record %q has another version with sequence %d", ErrSuperseded, stored.Name, stored.Sequence))
+	case len(b.entries) == 1:
+		b.hasNewerVersion = true
+	default:
+		b.job.replaceBatch(b, nil, []entry{b.entries[index]}, slices.Concat(b.entries[:index], b.entries[index+1:]))
 	}
 }
 
 func (b *batch) evaluate() time.Duration {
 	for _, t := range b.tallies {
-		if t.DecideWrite() == quorum.WriteSaved {
-			b.finish(t)
+		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
+			b.succeed(t)
+			b.handleQuorum(t.config, outcome)
 			return 0
 		}
 	}
@@ -152,15 +181,44 @@ func (b *batch) evaluate() time.Duration {
 	return 0
 }
 
-func (b *batch) listUseful(t *tally) ring.Slots { return t.FilterStatus(message.VoteSaved) }
+func (b *batch) listUseful(t *tally) ring.Slots {
+	if b.hasNewerVersion {
+		return t.ListCovering()
+	}
+	return t.FilterStatus(message.VoteSaved)
+}
 
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 
-func (b *batch) finish(t *tally) {
-	b.succeed(t)
+// handleQuorum runs when a quorum of config holds the records of b, or newer versions.
+func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {
+	b.releaseWindow(true)
 	b.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
-	for _, r := range b.write.Records {
-		b.cache.remember(r)
+	b.job.savedAt = max(b.job.savedAt, b.env.Now()+config.CommitWait())
+	if outcome == quorum.WriteSaved || b.job.isPut {
+		b.finish()
+		return
+	}
+	// The newer version may have been saved before this write began, or be a failed write at one member.
+	sent := b.entries[0].record
+	b.cancelRead = b.readQuorum(b.key, GetOptions{Timeout: b.getRemainingTime(b.job.deadline)}, func(seen observation) {
+		switch {
+		case seen.Err != nil:
+			b.fail(seen.Err)
+		case getVersion(seen.Record).Compare(sent.Version()) <= 0:
+			b.finish()
+		default:
+			if seen.isConfirmed {
+				b.job.effectCount--
+			}
+			b.fail(fmt.Errorf("%w: record %q has sequence %d, and a newer version has %d", ErrSuperseded, sent.Name, sent.Sequence, seen.Record.Sequence))
+		}
+	})
+}
+
+func (b *batch) finish() {
+	for _, e := range b.entries {
+		b.markStored(e)
 	}
 	b.job.replaceBatch(b, nil)
 }

@@ -16,6 +16,8 @@ const (
 type minVersionEntry struct {
 	version   record.Version
 	isExpired bool
+	// unconfirmed is the record of version if the group may lose it. No read could succeed without it then.
+	unconfirmed *record.Record
 }
 
 // versionCache remembers the newest version of each key that the client has returned or saved.
@@ -39,27 +41,36 @@ func (c *versionCache) getMinVersion(key keyspace.Key) record.Version {
 // hasExpired reports whether version is the minimum version of key, and was returned as expired.
 func (c *versionCache) hasExpired(key keyspace.Key, version record.Version) bool {
 	minVersion, _ := c.minVersions.Get(key)
-	return minVersion == minVersionEntry{version, true}
+	return minVersion.isExpired && minVersion.version == version
 }
 
-// markExpired records that the minimum version of key was returned as expired.
-func (c *versionCache) markExpired(key keyspace.Key) {
-	c.minVersions.Add(key, minVersionEntry{c.getMinVersion(key), true})
-}
-
-// getRecord returns an unpruned record of key, or nil. It may be below the minimum version.
+// getRecord returns a record of key, or nil. It may be below the minimum version.
 func (c *versionCache) getRecord(key keyspace.Key) *record.Record {
+	if minVersion, _ := c.minVersions.Get(key); minVersion.unconfirmed != nil {
+		return minVersion.unconfirmed
+	}
 	cached, _ := c.records.Get(key)
 	return cached
 }
 
-// remember raises the minimum version of the key of r, which is verified.
-func (c *versionCache) remember(r *record.Record) {
+// remember raises the minimum version to that of seen, which the client returns or has stored.
+func (c *versionCache) remember(seen observation) {
+	r := seen.Record
+	if r == nil {
+		return
+	}
 	key, version := r.Key(), r.Version()
 	if version.Compare(c.getMinVersion(key)) < 0 {
 		return
 	}
-	c.minVersions.Add(key, minVersionEntry{version, c.hasExpired(key, version)})
+	minVersion := minVersionEntry{version: version, isExpired: seen.Expired || c.hasExpired(key, version)}
+	if !seen.isConfirmed {
+		minVersion.unconfirmed = r
+	}
+	// A blob has one version, so it needs no minimum.
+	if r.Kind != record.KindBlob {
+		c.minVersions.Add(key, minVersion)
+	}
 	if !r.Pruned {
 		c.records.Add(key, r)
 	}

@@ -103,6 +103,9 @@ func (c *call) start(gate *semaphore, weight int) {
 	c.acquire(gate, weight, c.findRoute)
 }
 
+// startUnqueued runs a call that its caller has admitted.
+func (c *call) startUnqueued() { c.start(&semaphore{env: c.env, capacity: 1}, 1) }
+
 // acquire runs onGranted once gate admits weight, which the call then holds until it ends.
 func (c *call) acquire(gate *semaphore, weight int, onGranted func()) {
 	release := gate.acquire(weight, onGranted)

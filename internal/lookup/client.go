@@ -18,8 +18,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// Errors of reads and writes. After any of them a write is not saved, but some members may hold
-// it, and so a read may return it.
+// Errors of reads and writes.
 var (
 	// ErrUnavailable says that no quorum answered in time.
 	ErrUnavailable = errors.New("unavailable")
@@ -30,16 +29,17 @@ var (
 	ErrSuperseded = errors.New("superseded")
 	// ErrQuota says that the range is full.
 	ErrQuota = errors.New("quota exceeded")
+	// ErrOutcomeUnknown accompanies the error of a write that may be or become the latest version.
+	ErrOutcomeUnknown = errors.New("the write may still take effect")
 )
 
 // DefaultTimeout applies to an operation whose options name none.
 const DefaultTimeout = 10 * time.Second
 
 const (
-	// maxRunningReads and maxRunningWriteBytes limit the operations in flight. Others wait.
-	maxRunningReads      = 256
-	maxRunningWriteBytes = 32 << 10
-	// maxWaitingCalls limits the operations of each kind that wait.
+	// maxRunningReads limits the reads in flight. Others wait.
+	maxRunningReads = 256
+	// maxWaitingCalls limits the reads that wait.
 	maxWaitingCalls = 1 << 16
 )
 
@@ -50,10 +50,11 @@ type Client struct {
 	network   *ring.Network
 	router    *Router
 
-	cache         *versionCache
-	reads, writes semaphore
-	retryBudget   retryBudget
-	burstSize     int
+	cache       *versionCache
+	reads       semaphore
+	writes      writeQueue
+	retryBudget retryBudget
+	burstSize   int
 	// stalledReadCount is the number of reads that have had to back off, and so send little.
 	stalledReadCount int
 	// overloadedAt is when a read last found most members silent or many forwarders busy, or zero.
@@ -66,17 +67,22 @@ type Client struct {
 	// tierSearches limits the searches of suggestAggregators.
 	tierSearches ratelimit.Bucket
 	// puts holds the unfinished Put operations of each key, oldest first.
-	puts       map[keyspace.Key][]*put
-	watchCount int
+	puts map[keyspace.Key][]*put
+	// issuedSequences holds the highest sequence of each key that was reserved or sent, until it is stored.
+	issuedSequences *lru.Cache[keyspace.Key, uint64]
+	clockOffset     clockOffset
+	watches         map[keyspace.Key]*watch
+	watchCount      int
 }
 
 // NewClient returns a Client.
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *Router) *Client {
 	return &Client{
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), hotKeys: lru.New[keyspace.Key, *hotKey](maxHotKeys),
-		reads:  semaphore{env: e, capacity: maxRunningReads},
-		writes: semaphore{env: e, capacity: maxRunningWriteBytes},
-		puts:   map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
+		reads:           semaphore{env: e, capacity: maxRunningReads},
+		writes:          writeQueue{env: e, transport: t, findRoute: router.Find, flowEnds: map[flow]int64{}},
+		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences), watches: map[keyspace.Key]*watch{},
+		puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
 }
 
@@ -91,6 +97,11 @@ func resolveTimeout(option time.Duration) time.Duration {
 // computeDeadline returns the time at which an operation with the given option ends.
 func (c *Client) computeDeadline(timeout time.Duration) time.Duration {
 	return c.env.Now() + resolveTimeout(timeout)
+}
+
+// getRemainingTime returns the timeout option of a step that must end at deadline.
+func (c *Client) getRemainingTime(deadline time.Duration) time.Duration {
+	return max(deadline-c.env.Now(), time.Nanosecond)
 }
 
 // awaitRoute passes the route of key to onFound, and repeats failed searches until cancelled.

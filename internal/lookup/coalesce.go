@@ -17,7 +17,7 @@ const (
 
 // waiter is one Get that waits for the result of a read.
 type waiter struct {
-	onDone        func(GetResult)
+	onDone        func(observation)
 	deadline      time.Duration
 	cancelTimeout env.Cancel
 }
@@ -51,11 +51,11 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 func (r *read) hasAsked() bool { return r.hasBegun() || r.hot != nil }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
-func (r *read) addWaiter(timeout time.Duration, onDone func(GetResult)) env.Cancel {
+func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Cancel {
 	w := &waiter{onDone: onDone, deadline: r.env.Now() + timeout}
 	w.cancelTimeout = r.env.After(timeout, func() {
 		r.removeWaiter(w)
-		onDone(GetResult{Err: r.buildError("timeout")})
+		onDone(observation{GetResult: GetResult{Err: r.buildError("timeout")}})
 	})
 	r.waiters = append(r.waiters, w)
 	return func() { r.removeWaiter(w) }
@@ -70,7 +70,7 @@ func (r *read) removeWaiter(w *waiter) {
 }
 
 // notifyWaiters passes result to all waiters. A callback may cancel a later waiter.
-func (r *read) notifyWaiters(result GetResult) {
+func (r *read) notifyWaiters(result observation) {
 	for len(r.waiters) > 0 {
 		w := r.waiters[0]
 		r.waiters = r.waiters[1:]

@@ -4,23 +4,25 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
 
-// expiryCheck is the operation that asks all members whether the expiry time of a record has
-// passed. A read needs it if too few of its voters hold the record.
-type expiryCheck struct {
+// clockQuery is the operation that asks members whether their clocks have reached deadline, or with
+// message.DeadlineNow for their time.
+type clockQuery struct {
 	call
-	record *record.Record
-	// decisive is the tally that decided the expiry of record, or nil.
+	deadline   uint64
+	isDecisive func(*tally) bool
+	// decisive is the tally that ended the query, or nil.
 	decisive *tally
 	onDone   func(error)
 }
 
-// findKnownExpiry returns the state of held by the cache or the latest expiryCheck.
+// findKnownExpiry returns the state of held by the cache or the latest clockQuery.
 func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 	switch {
 	case r.cache.hasExpired(r.key, held.Version):
@@ -33,37 +35,44 @@ func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 
 func (r *read) isCheckingExpiry() bool { return r.check != nil && !r.check.isDone }
 
+// startExpiryCheck asks about the expiry of held, which too few voters of t hold.
 func (r *read) startExpiryCheck(t *tally, held *record.Record) {
 	r.trace.emit(TraceQuery, identity.ID{}, "ask whether the expiry time of sequence %d has passed", held.Sequence)
-	r.check = &expiryCheck{record: held, onDone: func(err error) {
+	candidate := quorum.NewCandidate(held)
+	isDecisive := func(votes *tally) bool { return votes.DecideExpiry(candidate) != quorum.ExpiryUnknown }
+	r.check = &clockQuery{deadline: held.ExpiresAt, isDecisive: isDecisive, onDone: func(err error) {
 		if err != nil {
 			r.finish(GetResult{Err: err})
 		} else if !r.decide(t) && r.target != nil {
 			r.advance()
 		}
 	}}
-	// An adjacent key has the same members and no record, so their votes are equal and it is not hot.
-	key := r.key
-	key[len(key)-1] ^= byte(1 + r.env.Random().IntN(255))
-	r.check.call = call{Client: r.Client, operation: r.check, key: key, trace: r.trace, policy: readPolicy}
-	// The check runs under the permit of r. Waiting for another one could deadlock.
-	r.check.start(&semaphore{env: r.env, capacity: 1}, 1)
+	r.check.ask(r.Client, r.key, r.trace)
 	r.addCleanup(r.check.stop)
 }
 
-func (*expiryCheck) awaitTurn(_ *route, onReady func()) { onReady() }
-
-func (*expiryCheck) acceptRoute(*route) {}
-
-func (x *expiryCheck) buildQuery(header message.QueryHeader, _ time.Duration) message.Query {
-	return &message.Read{QueryHeader: header, Key: x.key, Deadline: x.record.ExpiresAt}
+// ask starts the query in the group of key. It runs under the permit of its read or write, because
+// waiting for another one could deadlock.
+func (x *clockQuery) ask(c *Client, key keyspace.Key, trace tracer) {
+	// An adjacent key has the same members and no record, so it is not hot.
+	key[len(key)-1] ^= byte(1 + c.env.Random().IntN(255))
+	x.call = call{Client: c, operation: x, key: key, trace: trace, policy: readPolicy}
+	x.startUnqueued()
 }
 
-func (*expiryCheck) addRecord(identity.ID, message.Query, *record.Record) {}
+func (*clockQuery) awaitTurn(_ *route, onReady func()) { onReady() }
 
-func (x *expiryCheck) evaluate() time.Duration {
+func (*clockQuery) acceptRoute(*route) {}
+
+func (x *clockQuery) buildQuery(header message.QueryHeader, _ time.Duration) message.Query {
+	return &message.Read{QueryHeader: header, Key: x.key, Deadline: x.deadline}
+}
+
+func (*clockQuery) addRecord(identity.ID, message.Query, *record.Record) {}
+
+func (x *clockQuery) evaluate() time.Duration {
 	for _, t := range x.tallies {
-		if t.DecideExpiry(quorum.NewCandidate(x.record)) != quorum.ExpiryUnknown {
+		if x.isDecisive(t) {
 			x.decisive = t
 			x.succeed(t)
 			x.onDone(nil)
@@ -73,8 +82,8 @@ func (x *expiryCheck) evaluate() time.Duration {
 	return 0
 }
 
-func (x *expiryCheck) listUseful(t *tally) ring.Slots {
-	return t.Filter(func(vote *message.Vote) bool { return vote.Deadline == x.record.ExpiresAt })
+func (x *clockQuery) listUseful(t *tally) ring.Slots {
+	return t.Filter(func(vote *message.Vote) bool { return vote.Deadline == x.deadline || x.deadline == message.DeadlineNow })
 }
 
-func (x *expiryCheck) fail(err error) { x.onDone(err) }
+func (x *clockQuery) fail(err error) { x.onDone(err) }

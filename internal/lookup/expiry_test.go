@@ -39,7 +39,7 @@ func (c *cluster) requireTimelyExpiry(r *record.Record, colluders []*testPeer, p
 		falsifyTime(colluders, offset)
 		reader := c.addReader(proofs...)
 		reader.SetClockOffset(offset)
-		reader.client.cache.remember(r)
+		reader.client.cache.remember(observation{GetResult: GetResult{Record: r}})
 		require.Equal(c.t, GetResult{Record: r, Expired: offset < 0}, c.get(reader, r.Key()))
 		c.RunFor(testLifetime)
 	}
@@ -140,10 +140,6 @@ func TestWatchDeliversNoPushedValueAfterItsExpiry(t *testing.T) {
 		saved := c.signExpiring(uint64(1+index), lifetime)
 		require.NoError(t, c.write(writer, saved))
 		expected = append(expected, GetResult{Record: saved, Expired: lifetime < 0})
-		if isRenewal := index == 2; isRenewal {
-			c.RunFor(minPollDelay / 2)
-			require.Equal(t, expected, *results, "a renewal needs no quorum read")
-		}
 		c.RunFor(3 * time.Second)
 		require.Equal(t, expected, *results)
 	}

@@ -389,7 +389,7 @@ func TestHintDelayIncludesTimeBeforeFirstQuery(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	killPeers(h.members)
 	r := h.addReader(h.proofs...).client.startRead(saved.Key(), nil)
-	r.addWaiter(DefaultTimeout, func(GetResult) {})
+	r.addWaiter(DefaultTimeout, func(observation) {})
 	h.RunFor(singleHintDelay)
 	r.startedAt = r.env.Now()
 	(&exchange{call: &r.call, requested: r.target.route}).handleHint(&message.KeyHot{})

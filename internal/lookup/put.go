@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,132 +11,135 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-const (
-	// randomSequenceBits is the number of random low bits in a sequence number. They keep two
-	// devices from choosing the same one.
-	randomSequenceBits = 8
-	// maxClockSequence leaves half of an era for increments, however wrong the clock is.
-	maxClockSequence = 1 << (record.EraShift - 1)
-)
-
-// put is one Put.
+// put is one Put. It signs once: a reader may have seen the first signature, so a second one would
+// apply the call twice.
 type put struct {
-	*Client
-	owner     *identity.Key
-	draft     record.Record
-	key       keyspace.Key
-	deadline  time.Duration
-	onAttempt func(*record.Record)
-	onDone    func(*record.Record, error)
+	client   *Client
+	owner    *identity.Key
+	draft    record.Record
+	key      keyspace.Key
+	options  WriteOptions
+	deadline time.Duration
+	onDone   func(*record.Record, error)
 
-	// knownSequence is the highest sequence number that the key is known to have had.
-	knownSequence uint64
-	attemptCount  int
-	// cancelStep cancels the current step, and cancelTimeout the timeout outside a write.
-	cancelStep, cancelTimeout env.Cancel
+	// queryCount is the number of queries that must end before draft is complete.
+	queryCount    int
+	cancels       []env.Cancel
+	cancelTimeout env.Cancel
+	releaseWindow func(succeeded bool)
 }
 
-// Put signs draft with a sequence number above that of every saved write of its key, and saves
-// it. onDone receives the saved record. Puts of one key through one client run in order.
+// Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved
+// record, which a concurrent write of another client may have replaced already. Puts of one key
+// through one client take effect in order; each starts when the previous one is stored or has failed.
 func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOptions, onDone func(*record.Record, error)) env.Cancel {
-	draft.Owner, draft.ValueHash = owner.ID(), sha256.Sum256(draft.Value)
-	p := &put{
-		Client: c, owner: owner, draft: draft, key: draft.Key(),
-		deadline: c.computeDeadline(options.Timeout), onAttempt: options.OnAttempt, onDone: onDone,
-	}
 	// An invalid draft fails at once, even without a route.
-	if _, err := p.sign(1); err != nil {
+	draft.Sequence = 1
+	if err := draft.Prepare(owner.ID()); err != nil {
 		return c.env.After(0, func() { onDone(nil, err) })
 	}
-	c.puts[p.key] = append(c.puts[p.key], p)
-	p.startTimeout()
-	if len(c.puts[p.key]) == 1 {
-		p.startAttempt()
+	p := &put{client: c, owner: owner, draft: draft, key: draft.Key(), options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone}
+	p.cancelTimeout = c.env.After(p.deadline-c.env.Now(), func() {
+		p.finish(nil, fmt.Errorf("%w: key %.8s: timeout behind other writes", ErrUnavailable, p.key))
+	})
+	if c.puts[p.key] = append(c.puts[p.key], p); len(c.puts[p.key]) == 1 {
+		p.enqueue()
 	}
 	return p.stop
 }
 
-func (p *put) sign(sequence uint64) (*record.Record, error) {
-	if p.draft.Sequence = sequence; p.draft.Kind == record.KindBlob {
-		p.draft.Sequence = 1
-	}
-	return record.Sign(p.draft, p.network.ID, p.owner)
+func (p *put) enqueue() {
+	p.releaseWindow = p.client.writes.enqueue(entry{record: &p.draft, key: p.key}, estimateSize(&p.draft), p.deadline, p.completeDraft)
 }
 
-func (p *put) startTimeout() {
-	p.cancelTimeout = p.env.After(p.deadline-p.env.Now(), func() {
-		p.finish(nil, fmt.Errorf("%w: key %.8s: timeout after %d attempts, while waiting for a route or another write",
-			ErrUnavailable, p.key, p.attemptCount))
-	})
+// completeDraft obtains the sequence number and the expiry time concurrently.
+func (p *put) completeDraft(queueErr error) {
+	if queueErr != nil {
+		p.finish(nil, queueErr)
+		return
+	}
+	// Each further step has its own timeout, with a more specific error.
+	p.cancelTimeout()
+	timeout := p.client.getRemainingTime(p.deadline)
+	p.queryCount = 1
+	if p.draft.Kind != record.KindBlob {
+		p.queryCount++
+		p.cancels = append(p.cancels, p.client.ReserveSequence(p.key, timeout, func(sequence uint64, err error) {
+			p.draft.Sequence = sequence
+			p.finishQuery(err)
+		}))
+	}
+	if p.options.Lifetime > 0 || isLiveAt(&p.draft, p.client.env.WallTime()) {
+		p.queryCount++
+		p.cancels = append(p.cancels, p.client.GetNetworkTime(p.key, timeout, p.applyNetworkTime))
+	}
+	p.finishQuery(nil)
 }
 
-func (p *put) startAttempt() { p.cancelStep = p.awaitRoute(p.key, searchOptions{}, p.write) }
-
-func (p *put) write(target *route) {
-	p.knownSequence = max(p.knownSequence, p.cache.getMinVersion(p.key).Sequence)
-	signed, err := p.sign(p.chooseSequence(target.config.Era))
-	if err == nil && signed.Kind != record.KindBlob && signed.Sequence <= p.knownSequence {
-		err = fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, p.knownSequence)
+func (p *put) applyNetworkTime(now time.Time, err error) {
+	if p.options.Lifetime > 0 {
+		p.draft.ExpiresAt = uint64(max(now.Add(p.options.Lifetime).Unix(), 1))
+	} else if err == nil {
+		err = p.client.checkExpiry(&p.draft, now)
 	}
+	p.finishQuery(err)
+}
+
+func (p *put) finishQuery(err error) {
+	if p.queryCount--; err != nil {
+		p.finish(nil, err)
+	} else if p.queryCount == 0 {
+		p.signAndWrite()
+	}
+}
+
+func (p *put) signAndWrite() {
+	signed, err := record.Sign(p.draft, p.client.network.ID, p.owner)
 	if err != nil {
 		p.finish(nil, err)
 		return
 	}
-	p.attemptCount++
-	p.cancelTimeout.Stop()
-	p.cancelStep = p.startWrite([]entry{{record: signed, key: p.key}}, p.deadline, p.onAttempt, func(err error) {
-		switch {
-		case err == nil:
-			p.finish(signed, nil)
-		case errors.Is(err, ErrSuperseded):
-			p.retry(signed, err)
-		default:
-			p.finish(nil, err)
+	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, onDone: func(err error) { p.finish(signed, err) }}
+	job.options.OnStored = func(commitWait time.Duration) {
+		p.leaveQueues(true)
+		if p.options.OnStored != nil {
+			p.options.OnStored(commitWait)
 		}
-	})
-}
-
-// chooseSequence returns a number above knownSequence, if its era has one. It follows the clock,
-// so that a writer without state usually needs no second round trip.
-func (p *put) chooseSequence(era uint16) uint64 {
-	eraStart := max(uint64(era), p.knownSequence>>record.EraShift) << record.EraShift
-	eraEnd := eraStart | (1<<record.EraShift - 1)
-	clock := min(uint64(max(p.env.WallTime().UnixMilli(), 0)), maxClockSequence>>randomSequenceBits) << randomSequenceBits
-	base := max(p.knownSequence, eraStart+clock)
-	return base + min(1+p.env.Random().Uint64N(1<<randomSequenceBits), eraEnd-base)
-}
-
-// retry signs again: at once after the first conflict, and with backoff against another writer.
-func (p *put) retry(refused *record.Record, err error) {
-	p.knownSequence = refused.Sequence
-	if conflict, isConflict := errors.AsType[*conflictError](err); isConflict {
-		p.knownSequence = conflict.stored.Sequence
 	}
-	p.startTimeout()
-	if p.attemptCount == 1 {
-		p.startAttempt()
-	} else {
-		p.cancelStep = p.env.After(computeBackoff(p.env, p.attemptCount-2), p.startAttempt)
-	}
+	p.cancels = append(p.cancels, job.stop)
+	job.startBatch([]entry{{record: signed, key: p.key}})
 }
 
-// stop ends p and starts the next Put of its key.
-func (p *put) stop() {
-	p.cancelStep.Stop()
-	p.cancelTimeout.Stop()
-	index := slices.Index(p.puts[p.key], p)
+// leaveQueues frees the window, and starts the next Put of the key. It is idempotent.
+func (p *put) leaveQueues(succeeded bool) {
+	puts := p.client.puts
+	index := slices.Index(puts[p.key], p)
 	if index < 0 {
 		return
 	}
-	queue := slices.Delete(p.puts[p.key], index, index+1)
-	if p.puts[p.key] = queue; len(queue) == 0 {
-		delete(p.puts, p.key)
+	if index == 0 {
+		p.releaseWindow(succeeded)
+	}
+	queue := slices.Delete(puts[p.key], index, index+1)
+	if puts[p.key] = queue; len(queue) == 0 {
+		delete(puts, p.key)
 	} else if index == 0 {
-		queue[0].startAttempt()
+		queue[0].enqueue()
 	}
 }
 
-func (p *put) finish(saved *record.Record, err error) {
+func (p *put) stop() {
+	p.cancelTimeout()
+	for _, cancel := range p.cancels {
+		cancel()
+	}
+	p.leaveQueues(false)
+}
+
+func (p *put) finish(signed *record.Record, err error) {
 	p.stop()
-	p.onDone(saved, err)
+	if err != nil {
+		signed = nil
+	}
+	p.onDone(signed, err)
 }

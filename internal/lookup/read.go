@@ -32,6 +32,11 @@ type GetOptions struct {
 	Timeout time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(TraceEvent)
+	// Quorum asks the members themselves, so the read also finds writes that are stored but not yet saved.
+	Quorum bool
+
+	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
+	ignored record.Version
 }
 
 // GetResult is the outcome of a read.
@@ -43,6 +48,14 @@ type GetResult struct {
 	Expired bool
 	// Err wraps ErrUnavailable. The other fields are then zero.
 	Err error
+}
+
+// observation is the result of a quorum read that the client has not returned yet.
+type observation struct {
+	GetResult
+	// isConfirmed is quorum.Tally.IsConfirmed for the version of Record.
+	isConfirmed bool
+	era         uint16
 }
 
 // read is the operation of Get.
@@ -57,8 +70,8 @@ type read struct {
 	aggregation
 
 	held quorum.Candidates
-	// check is the latest expiryCheck, or nil.
-	check *expiryCheck
+	// check is the latest query about an expiry time, or nil.
+	check *clockQuery
 
 	// valueQuota is the number of queries that have yet to ask for the value.
 	valueQuota int
@@ -76,9 +89,19 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	if cached := c.cache.getRecord(key); cached != nil && cached.Kind == record.KindBlob {
 		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
+	return c.readQuorum(key, options, func(seen observation) {
+		c.cache.remember(seen)
+		onDone(seen.GetResult)
+	})
+}
+
+// readQuorum reads key from a quorum. It obeys the minimum version, but does not raise it.
+func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	timeout := resolveTimeout(options.Timeout)
-	if options.Trace != nil {
-		return c.startRead(key, newTracer(c.env, options.Trace)).addWaiter(timeout, onDone)
+	if options.Trace != nil || options.ignored.Sequence != 0 {
+		r := c.startRead(key, newTracer(c.env, options.Trace))
+		r.held.Ignored = options.ignored
+		return r.addWaiter(timeout, onDone)
 	}
 	return c.findSharedRead(key, timeout).addWaiter(timeout, onDone)
 }
@@ -166,11 +189,11 @@ func (r *read) decide(t *tally) bool {
 			t.ListAtMost(held.Version).Count(), t.config.Size(), t.config.Ref, held.Version.Sequence)
 		r.succeed(t)
 		r.reviewVoters(t, held.Version)
+		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired}
 		if outcome == quorum.ReadReopened {
-			r.finish(GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)})
-		} else {
-			r.finish(GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired})
+			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)}
 		}
+		r.notifyWaiters(observation{result, t.IsConfirmed(held.Version), t.config.Era})
 		return true
 	}
 	return false
@@ -191,17 +214,12 @@ func (r *read) listUseful(t *tally) ring.Slots {
 	return t.ListAtMost(r.held.Complete.Version) | t.ListAtMost(t.FindCommonVersion())
 }
 
-func (r *read) fail(err error) { r.notifyWaiters(GetResult{Err: err}) }
+func (r *read) fail(err error) { r.finish(GetResult{Err: err}) }
 
+// finish ends a read that no quorum has decided.
 func (r *read) finish(result GetResult) {
 	r.stop()
-	if result.Record != nil {
-		r.cache.remember(result.Record)
-	}
-	if result.Expired {
-		r.cache.markExpired(r.key)
-	}
-	r.notifyWaiters(result)
+	r.notifyWaiters(observation{GetResult: result})
 }
 
 // getVersion returns the version of r, or that of an absent key if r is nil.

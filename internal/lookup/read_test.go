@@ -198,7 +198,7 @@ func TestGetIsMonotonic(t *testing.T) {
 	c.requireRecord(c.addReader(proof), old)
 
 	reader.client.cache.records.Purge()
-	require.ErrorIs(t, c.get(reader, old.Key()).Err, ErrUnavailable, "the minimum version outlives the cached record")
+	c.requireRecord(reader, unsaved)
 }
 
 func TestExpiryFollowsTheMembers(t *testing.T) {
@@ -286,7 +286,7 @@ func TestCancelledOperationsNeverCallBack(t *testing.T) {
 				cancel()
 			}
 			c.RunFor(time.Minute)
-			require.Zero(t, p.client.reads.getDemand()+p.client.writes.getDemand()+len(p.client.puts)+p.client.watchCount)
+			require.Zero(t, p.client.reads.getDemand()+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watchCount)
 			require.Empty(t, slices.Concat(p.router.running, p.router.waiting))
 		}
 	}

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -25,49 +26,37 @@ const (
 	subscribeTimeout = time.Second
 	// pollInterval separates the quorum reads that bound the delay if all notifications fail.
 	pollInterval = time.Minute
-	// minPollDelay separates the reads that an expiry or a notification causes.
-	minPollDelay = 500 * time.Millisecond
-	// maxBoundAge limits the age of a clockBound, and so the drift that it can accumulate.
-	maxBoundAge = 5 * time.Minute
+	// minPollDelay is the time that a write gets to reach the other members after its first notification.
+	minPollDelay = 150 * time.Millisecond
 )
 
-// watch is one Watch.
+// watch follows one key for all Watch calls of a client. A notification only starts a quorum read,
+// because the pushed version may be a failed write that outranks later saved ones.
 type watch struct {
 	*Client
-	key      keyspace.Key
-	onChange func(GetResult)
+	key       keyspace.Key
+	listeners []*listener
 
-	// delivered is the latest result, and version that of its record. Both are valid once
-	// hasDelivered is set.
-	delivered    GetResult
-	version      record.Version
-	hasDelivered bool
-	// bound shows that a pushed record is live.
-	bound clockBound
-	// serial is that of the latest Subscribe. It follows the clock, because a peer keeps its ID across restarts.
-	serial uint64
-
-	failureCount int
-	// pollAt is the time of the next quorum read, or zero. cancelRead is set while one runs.
+	// confirmed is the newest version that a quorum read has confirmed, and announced the latest
+	// one that a member has shown. serial is that of the latest Subscribe.
+	confirmed, announced record.Version
+	serial               uint64
+	// unconfirmed is the result of the latest read if too few members held it, and else zero.
+	unconfirmed record.Version
+	// retryCount counts the consecutive reads that failed, or did not confirm announced.
+	retryCount int
+	// pollAt is the time of the next quorum read, if cancelPoll is set. cancelRead is set while one runs.
 	pollAt                 time.Duration
 	cancelPoll, cancelRead env.Cancel
 	subscriptions          [subscriptionCount]subscription
-	isStopped              bool
 }
 
-// clockBound says that the members' time was below unixSeconds when a read began. It depends on the
-// rate of the local clocks, and not on their setting. The zero clockBound is invalid.
-type clockBound struct {
-	unixSeconds uint64
-	startedAt   time.Duration
-	// startWallTime measures a suspend, during which the monotonic clock stops.
-	startWallTime time.Time
-}
-
-// precedes reports whether b proves that the members' time is still below unixSeconds.
-func (b clockBound) precedes(e env.Env, unixSeconds uint64) bool {
-	age := max(e.Now()-b.startedAt, e.WallTime().Sub(b.startWallTime))
-	return age <= maxBoundAge && float64(b.unixSeconds)+age.Seconds() <= float64(unixSeconds)
+// listener is one Watch call.
+type listener struct {
+	onChange func(GetResult)
+	// version and isExpired describe the latest result, once hasResult is set.
+	version              record.Version
+	isExpired, hasResult bool
 }
 
 // subscription is the lease at one member.
@@ -84,18 +73,28 @@ func (c *Client) Watch(key keyspace.Key, onChange func(GetResult)) env.Cancel {
 	if c.watchCount >= MaxWatches {
 		return c.env.After(0, func() { onChange(GetResult{Err: fmt.Errorf("%w: the client has %d watches", ErrQuota, MaxWatches)}) })
 	}
+	w, added := c.watches[key], &listener{onChange: onChange}
+	if w == nil {
+		w = &watch{Client: c, key: key}
+		c.watches[key] = w
+	}
 	c.watchCount++
-	w := &watch{Client: c, key: key, onChange: onChange}
-	w.poll()
-	return w.stop
+	w.listeners = append(w.listeners, added)
+	w.schedulePoll(0)
+	return func() { w.removeListener(added) }
 }
 
-func (w *watch) stop() {
-	if w.isStopped {
+// removeListener stops w with its last listener.
+func (w *watch) removeListener(removed *listener) {
+	index := slices.Index(w.listeners, removed)
+	if index < 0 {
 		return
 	}
-	w.isStopped = true
 	w.watchCount--
+	if w.listeners = slices.Delete(w.listeners, index, index+1); len(w.listeners) > 0 {
+		return
+	}
+	delete(w.watches, w.key)
 	w.cancelPoll.Stop()
 	w.cancelRead.Stop()
 	for index := range w.subscriptions {
@@ -104,63 +103,86 @@ func (w *watch) stop() {
 	}
 }
 
-func (w *watch) poll() {
-	if w.pollAt = 0; w.cancelRead != nil {
-		w.schedulePoll(minPollDelay)
-		return
-	}
-	bound := clockBound{startedAt: w.env.Now(), startWallTime: w.env.WallTime()}
-	w.cancelRead = w.Get(w.key, GetOptions{}, func(result GetResult) {
-		if w.cancelRead = nil; result.Err != nil {
-			w.failureCount++
-			w.schedulePoll(4 * computeBackoff(w.env, w.failureCount))
-			return
-		}
-		if r := result.Record; r != nil && r.ExpiresAt != 0 && !result.Expired && !w.bound.precedes(w.env, r.ExpiresAt) {
-			bound.unixSeconds = r.ExpiresAt
-			w.bound = bound
-		}
-		isFirst := !w.hasDelivered
-		w.failureCount = 0
-		w.schedulePoll(env.AddJitter(w.env, pollInterval))
-		w.deliver(result)
-		for index := 0; isFirst && !w.isStopped && index < subscriptionCount; index++ {
-			w.subscribe(&w.subscriptions[index])
-		}
-	})
-}
-
 // schedulePoll makes a quorum read start no later than after delay.
 func (w *watch) schedulePoll(delay time.Duration) {
-	if pollAt := w.env.Now() + delay; w.pollAt == 0 || pollAt < w.pollAt {
+	if pollAt := w.env.Now() + delay; w.cancelPoll == nil || pollAt < w.pollAt {
 		w.cancelPoll.Stop()
 		w.pollAt, w.cancelPoll = pollAt, w.env.After(delay, w.poll)
 	}
 }
 
-// deliver passes result on if it is new, and schedules a read for the time of expiry.
-func (w *watch) deliver(result GetResult) {
-	var version record.Version
-	if result.Record != nil {
-		version = result.Record.Version()
+func (w *watch) poll() {
+	if w.cancelPoll = nil; w.cancelRead != nil {
+		w.schedulePoll(minPollDelay)
+		return
 	}
-	order := version.Compare(w.version)
-	isNew := !w.hasDelivered || order > 0 || order == 0 && result.Expired && !w.delivered.Expired
-	if isNew {
-		w.delivered, w.version, w.hasDelivered = result, version, true
+	// The read may be too old for a listener that is added meanwhile.
+	listeners := slices.Clone(w.listeners)
+	var options GetOptions
+	if w.retryCount > 1 {
+		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
+		options.ignored = w.unconfirmed
 	}
-	if r := w.delivered.Record; r != nil && r.ExpiresAt != 0 && !w.delivered.Expired {
-		// Past the expiry, the delay grows with the apparent error of the local clock.
-		w.schedulePoll(min(max(w.computeRemainingLifetime(r).Abs(), minPollDelay), 2*pollInterval))
-	}
-	if isNew {
-		w.onChange(result)
-	}
+	w.cancelRead = w.readQuorum(w.key, options, func(seen observation) {
+		w.cancelRead = nil
+		if !w.applyObservation(seen) {
+			return
+		}
+		for _, l := range listeners {
+			if slices.Contains(w.listeners, l) {
+				l.deliver(seen.GetResult)
+			}
+		}
+	})
 }
 
-// computeRemainingLifetime returns the time until r expires by the local clock.
-func (w *watch) computeRemainingLifetime(r *record.Record) time.Duration {
-	return time.Unix(int64(min(r.ExpiresAt, 1<<40)), 0).Sub(w.env.WallTime())
+// applyObservation schedules the next read, and reports whether the listeners may receive seen.
+func (w *watch) applyObservation(seen observation) bool {
+	version := getVersion(seen.Record)
+	if version.Compare(w.announced) > 0 {
+		w.announced = version
+	}
+	// A version that Get has returned is the client's minimum, confirmed or not.
+	isAccepted := seen.Err == nil && (seen.isConfirmed || version == w.cache.getMinVersion(w.key))
+	if w.unconfirmed = version; isAccepted {
+		w.cache.remember(seen)
+		w.confirmed, w.unconfirmed = version, record.Version{}
+	}
+	if isAccepted && w.confirmed == w.announced {
+		w.retryCount = 0
+		w.schedulePoll(env.AddJitter(w.env, pollInterval))
+	} else {
+		w.scheduleRetry(seen.Err != nil)
+	}
+	if r := seen.Record; r != nil && r.ExpiresAt != 0 && !seen.Expired {
+		// Past the expiry, the delay grows with the apparent error of the local clock.
+		w.schedulePoll(min(max(time.Unix(int64(r.ExpiresAt), 0).Sub(w.env.WallTime()).Abs(), minPollDelay), 2*pollInterval))
+	}
+	if seen.Err == nil && w.subscriptions[0].cancelTimer == nil {
+		for index := range w.subscriptions {
+			w.subscribe(&w.subscriptions[index])
+		}
+	}
+	return isAccepted
+}
+
+// scheduleRetry backs off to the usual interval if a version stays unconfirmed, and less after an error.
+func (w *watch) scheduleRetry(hasFailed bool) {
+	maxDelay := pollInterval
+	if hasFailed {
+		maxDelay = DefaultTimeout
+	}
+	w.schedulePoll(env.AddJitter(w.env, ratelimit.ComputeBackoff(2*minPollDelay, maxDelay, w.retryCount)))
+	w.retryCount++
+}
+
+// deliver passes result on if it is new to l.
+func (l *listener) deliver(result GetResult) {
+	version := getVersion(result.Record)
+	if order := version.Compare(l.version); !l.hasResult || order > 0 || order == 0 && result.Expired && !l.isExpired {
+		l.version, l.isExpired, l.hasResult = version, result.Expired, true
+		l.onChange(result)
+	}
 }
 
 // subscribe moves s to a random member, so that one that withholds is replaced within a lease.
@@ -175,9 +197,10 @@ func (w *watch) subscribe(s *subscription) {
 	}
 	s.slot = w.chooseNotifier(group)
 	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
-	member, isFirstReply := group.config.Contact(s.slot), true
+	member, isFirstReply, latest := group.config.Contact(s.slot), true, w.confirmed
+	// The serial follows the clock, because a peer keeps its ID across restarts.
 	w.serial = max(w.serial+1, uint64(max(w.env.WallTime().UnixMilli(), 0)))
-	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.version, Serial: w.serial}, options, func(reply message.Message, _ error) {
+	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.confirmed, Serial: w.serial}, options, func(reply message.Message, _ error) {
 		voteReply, pushed := message.UnpackVoteReply(reply)
 		if voteReply == nil {
 			return
@@ -190,7 +213,11 @@ func (w *watch) subscribe(s *subscription) {
 			s.failureCount, s.cancelTimer = 0, w.env.After(env.AddJitter(w.env, renewalInterval), func() { w.subscribe(s) })
 		}
 		isFirstReply = false
-		w.handleNotification(pushed)
+		// A member that repeats versions would cause a read each time.
+		if version := getVersion(pushed); version.Compare(latest) > 0 {
+			latest = version
+			w.handleNotification(pushed)
+		}
 	})
 }
 
@@ -214,20 +241,13 @@ func (w *watch) chooseNotifier(group *route) int {
 	})[0]
 }
 
-// handleNotification delivers pushed, which may be nil, if it is authentic and newer. The era needs
-// a quorum, and so does an expiry time that may have passed.
+// handleNotification starts a read if pushed is authentic and newer than the confirmed version.
 func (w *watch) handleNotification(pushed *record.Record) {
-	if pushed == nil || pushed.Version().Compare(w.version) <= 0 || w.verifyRecord(w.key, pushed) != nil {
+	if pushed.Version().Compare(w.confirmed) <= 0 || w.verifyRecord(w.key, pushed) != nil {
 		return
 	}
-	group := w.router.findRoute(w.key)
-	needsQuorum := pushed.Pruned || pushed.ExpiresAt != 0 && !w.bound.precedes(w.env, pushed.ExpiresAt) ||
-		group == nil || pushed.Kind != record.KindBlob && pushed.Era() != group.config.Era ||
-		pushed.Version().Compare(w.cache.getMinVersion(w.key)) < 0
-	if needsQuorum {
+	if version := pushed.Version(); version != w.announced {
+		w.announced, w.retryCount = version, 0
 		w.schedulePoll(minPollDelay)
-		return
 	}
-	w.cache.remember(pushed)
-	w.deliver(GetResult{Record: pushed})
 }

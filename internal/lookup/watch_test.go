@@ -82,3 +82,40 @@ func TestWatchCountIsLimited(t *testing.T) {
 	}
 	require.ErrorIs(t, await(c, func(onDone func(GetResult)) { client.Watch(keyspace.Key{}, onDone) }).Err, ErrQuota)
 }
+
+func TestWatchSkipsFailedWriteAndDeliversLaterSavedOne(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	proof := c.startGroup("*", 1, members)
+	failed, saved := c.signValue("presence", 9), c.signValue("presence", 2)
+	for _, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			if _, isSubscribe := request.Message.(*message.Subscribe); isSubscribe {
+				p.After(time.Second, func() { request.Reply(message.PackVoteReply(message.VoteReply{}, failed)) })
+			}
+			return false
+		}
+	}
+	members[0].delay = time.Millisecond
+	c.storeRecord(failed, members[:1])
+	watcher := c.addReader(proof)
+	results := c.startWatch(watcher)
+	require.NoError(t, c.write(c.addReader(proof), saved))
+	c.RunFor(5 * time.Second)
+	require.Equal(t, []GetResult{{}, {Record: saved}}, *results)
+	killPeers(members[:1])
+	c.requireRecord(watcher, saved)
+}
+
+func TestWatchesOfOneKeyAreIndependent(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	watcher, saved := c.addReader(proof), c.signValue("presence", 1)
+	cancel := watcher.client.Watch(saved.Key(), func(result GetResult) { require.Nil(t, result.Record) })
+	first, second := c.startWatch(watcher), c.startWatch(watcher)
+	cancel()
+	require.NoError(t, c.write(c.addReader(proof), saved))
+	c.RunFor(time.Second)
+	require.Equal(t, []GetResult{{}, {Record: saved}}, *first)
+	require.Equal(t, *first, *second)
+}

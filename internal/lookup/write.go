@@ -14,10 +14,15 @@ import (
 
 // WriteOptions control one Write or Put.
 type WriteOptions struct {
-	// Timeout is the time after which the outcome is unknown. Zero selects DefaultTimeout.
+	// Timeout limits the whole write, with its commit wait. Zero selects DefaultTimeout.
 	Timeout time.Duration
+	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
+	Lifetime time.Duration
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
+	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,
+	// even if the write is cancelled or times out meanwhile.
+	OnStored func(commitWait time.Duration)
 }
 
 // entry is a record to write.
@@ -29,12 +34,21 @@ type entry struct {
 
 // writeJob is one Write. It divides its records into batches as their routes become known.
 type writeJob struct {
-	*Client
-	deadline  time.Duration
-	onAttempt func(*record.Record)
-	onDone    func(error)
-	batches   []*batch
-	err       error
+	client   *Client
+	options  WriteOptions
+	deadline time.Duration
+	// isPut says that the sequence follows a quorum read, so a newer version is that of a concurrent write.
+	isPut  bool
+	onDone func(error)
+
+	batches []*batch
+	// cancelStep cancels the query for the network time, or the commit wait.
+	cancelStep env.Cancel
+	// effectCount is the number of sent records that may be or become the latest version.
+	effectCount int
+	// savedAt is the end of the latest commit wait.
+	savedAt time.Duration
+	err     error
 }
 
 // Write saves records, which are signed, and passes the first failure or nil to onDone. A failure
@@ -44,9 +58,14 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 	if err != nil || len(entries) == 0 {
 		return c.env.After(0, func() { onDone(err) })
 	}
+	job := &writeJob{client: c, options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone}
+	for _, e := range entries {
+		c.MarkIssued(e.key, e.record.Sequence)
+	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
 	offset := c.env.Random().IntN(len(entries))
-	return c.startWrite(slices.Concat(entries[offset:], entries[:offset]), c.computeDeadline(options.Timeout), options.OnAttempt, onDone)
+	job.checkExpiryAndStart(slices.Concat(entries[offset:], entries[:offset]))
+	return job.stop
 }
 
 // prepareEntries verifies records and returns the newest of each key, in key order.
@@ -70,19 +89,36 @@ func (c *Client) prepareEntries(records []*record.Record) ([]entry, error) {
 	return slices.CompactFunc(entries, func(a, b entry) bool { return a.key == b.key }), nil
 }
 
-func (c *Client) startWrite(entries []entry, deadline time.Duration, onAttempt func(*record.Record), onDone func(error)) env.Cancel {
-	job := &writeJob{Client: c, deadline: deadline, onAttempt: onAttempt, onDone: onDone}
-	job.startBatch(entries)
-	return func() {
-		for _, b := range job.batches {
-			b.stop()
+// checkExpiryAndStart sends entries, unless one of them is live by the local clock only.
+func (j *writeJob) checkExpiryAndStart(entries []entry) {
+	c := j.client
+	index := slices.IndexFunc(entries, func(e entry) bool { return isLiveAt(e.record, c.env.WallTime()) })
+	if index < 0 {
+		j.startBatch(entries)
+		return
+	}
+	j.cancelStep = c.GetNetworkTime(entries[index].key, c.getRemainingTime(j.deadline), func(now time.Time, err error) {
+		for index := 0; err == nil && index < len(entries); index++ {
+			err = c.checkExpiry(entries[index].record, now)
 		}
+		if err != nil {
+			j.onDone(err)
+			return
+		}
+		j.startBatch(entries)
+	})
+}
+
+func (j *writeJob) stop() {
+	j.cancelStep.Stop()
+	for _, b := range j.batches {
+		b.cancel()
 	}
 }
 
 // replaceBatch ends b with err, which may be nil, and starts a batch for each part.
 func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
-	b.stop()
+	b.cancel()
 	j.err = cmp.Or(j.err, err)
 	j.batches = slices.DeleteFunc(j.batches, func(other *batch) bool { return other == b })
 	for _, part := range parts {
@@ -91,6 +127,22 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
 		}
 	}
 	if len(j.batches) == 0 {
-		j.onDone(j.err)
+		j.startCommitWait()
+	}
+}
+
+// startCommitWait delays the result until no certificate that lacks the stored records is valid.
+func (j *writeJob) startCommitWait() {
+	now := j.client.env.Now()
+	wait, isStored := max(j.savedAt-now, 0), j.err == nil
+	if isStored && wait > 0 && j.savedAt > j.deadline {
+		j.err = fmt.Errorf("%w: a quorum has stored the write, but its commit wait of %s exceeds the timeout", ErrUnavailable, wait.Round(time.Millisecond))
+	}
+	if j.err != nil && j.effectCount > 0 {
+		j.err = fmt.Errorf("%w; %w", j.err, ErrOutcomeUnknown)
+	}
+	j.cancelStep = j.client.env.After(min(wait, max(j.deadline-now, 0)), func() { j.onDone(j.err) })
+	if isStored && j.options.OnStored != nil {
+		j.options.OnStored(wait)
 	}
 }

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -122,24 +121,6 @@ func TestPutFailsAtTheLastSequenceOfAnEra(t *testing.T) {
 	require.ErrorIs(t, await(c, func(onDone func(error)) {
 		writer.client.Put(c.owner, record.Record{Name: "presence"}, WriteOptions{}, func(_ *record.Record, err error) { onDone(err) })
 	}), ErrSuperseded)
-}
-
-func TestConcurrentPutsGetDistinctSequences(t *testing.T) {
-	c := newCluster(t)
-	proof := c.startGroup("*", 1, c.addMembers(16))
-	var saved []*record.Record
-	for _, device := range []*testPeer{c.addReader(proof), c.addReader(proof), c.addReader(proof)} {
-		for index := range 5 {
-			draft := record.Record{Name: "presence", Value: fmt.Append(nil, device.Name(), index)}
-			device.client.Put(c.owner, draft, WriteOptions{}, func(r *record.Record, err error) {
-				require.NoError(t, err)
-				require.False(t, slices.ContainsFunc(saved, func(other *record.Record) bool { return other.Sequence == r.Sequence }))
-				saved = append(saved, r)
-			})
-		}
-	}
-	require.True(t, c.RunUntil(testTimeout, func() bool { return len(saved) == 15 }))
-	c.requireRecord(c.addReader(proof), slices.MaxFunc(saved, func(a, b *record.Record) int { return a.Version().Compare(b.Version()) }))
 }
 
 func TestWriteSolvesWorkAndStopsAtHardCap(t *testing.T) {

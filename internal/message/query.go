@@ -101,6 +101,9 @@ func (h *QueryHeader) code(c *wire.Codec, first, second, third *bool) {
 	}
 }
 
+// DeadlineNow as Read.Deadline makes each member vote with its own time as the Deadline.
+const DeadlineNow = record.MaxExpiresAt + 1
+
 // Read asks members which version of Key they hold.
 type Read struct {
 	QueryHeader

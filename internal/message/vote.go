@@ -25,8 +25,10 @@ const (
 	VoteSaved
 	// VotePaused says that the member accepts no writes now.
 	VotePaused
-	// VoteSuperseded says that the member holds a conflicting record, which it attaches.
+	// VoteSuperseded says that the member has a higher sequence on disk, and attaches that record.
 	VoteSuperseded
+	// VoteConflict says that the member holds another record with the same sequence, which it attaches.
+	VoteConflict
 	// VoteNeedsWork demands a proof of work of WorkBits.
 	VoteNeedsWork
 	// VoteFull says that the range is at its hard cap.

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"slices"
+
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -47,4 +49,15 @@ func (t *Tally) DecideExpiry(held Candidate) Expiry {
 		return ExpiryUnknown
 	}
 	return state
+}
+
+// FindMedianTime returns the median of the answers to message.DeadlineNow, in Unix seconds. If a
+// quorum has voted, it lies between the clocks of two honest members.
+func (t *Tally) FindMedianTime() uint64 {
+	var times []uint64
+	for slot := range t.voted.All() {
+		times = append(times, t.votes[slot].Deadline)
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
 }

@@ -27,7 +27,11 @@ func (c Candidate) IsBlob() bool {
 }
 
 // Candidates holds the newest verified record of one key with a value, and the newest without one.
-type Candidates struct{ Complete, Pruned Candidate }
+type Candidates struct {
+	Complete, Pruned Candidate
+	// Ignored, unless it is zero, is the oldest version that Add discards.
+	Ignored record.Version
+}
 
 // Add keeps verified, which may be nil, if it is the newest record of its form.
 func (c *Candidates) Add(verified *record.Record) {
@@ -38,7 +42,8 @@ func (c *Candidates) Add(verified *record.Record) {
 	if verified == held.Record {
 		return
 	}
-	if added := NewCandidate(verified); added.Version.Compare(held.Version) > 0 {
+	added := NewCandidate(verified)
+	if added.Version.Compare(held.Version) > 0 && (c.Ignored.Sequence == 0 || added.Version.Compare(c.Ignored) < 0) {
 		*held = added
 	}
 }
@@ -110,6 +115,12 @@ func (t *Tally) ListAtMost(version record.Version) ring.Slots {
 	return t.Filter(func(vote *message.Vote) bool {
 		return vote.Status == message.VoteVersion && vote.Version.Compare(version) <= 0
 	})
+}
+
+// IsConfirmed reports whether so many members voted for version that the others are no quorum.
+// Later reads, and so later writers, then find it. An unconfirmed version may be a failed write.
+func (t *Tally) IsConfirmed(version record.Version) bool {
+	return !t.IsQuorum(t.config.AllSlots() &^ t.Filter(func(vote *message.Vote) bool { return vote.Version == version }))
 }
 
 // FindCommonVersion returns the version that most members voted for.

@@ -107,10 +107,15 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// Prepare sets Owner and ValueHash of a draft, and checks its fields.
+func (r *Record) Prepare(owner identity.ID) error {
+	r.Owner, r.ValueHash = owner, sha256.Sum256(r.Value)
+	return r.validateFields()
+}
+
 // Sign returns draft with Owner, ValueHash and Signature set.
 func Sign(draft Record, networkID [32]byte, key *identity.Key) (*Record, error) {
-	draft.Owner, draft.ValueHash = key.ID(), sha256.Sum256(draft.Value)
-	if err := draft.validateFields(); err != nil {
+	if err := draft.Prepare(key.ID()); err != nil {
 		return nil, err
 	}
 	draft.Signature = key.Sign(draft.buildSignedMessage(networkID))

@@ -81,7 +81,10 @@ func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) 
 	entry, _ := v.store.Lookup(read.Key)
 	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version}
 	vote.Expired = entry.Pruned || v.hasPassed(entry.ExpiresAt)
-	vote.Deadline, vote.IsPastDeadline = read.Deadline, v.hasPassed(read.Deadline)
+	if vote.Deadline = read.Deadline; read.Deadline == message.DeadlineNow {
+		vote.Deadline = uint64(max(v.env.WallTime().Unix(), 0))
+	}
+	vote.IsPastDeadline = v.hasPassed(vote.Deadline)
 	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
 		return vote, nil
 	}

@@ -104,7 +104,7 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 		"earlier era":   {func(f *fixture) { f.membership.Config.Era = 1 }, valid, message.VoteInvalid},
 		"later era":     {nil, signer.sign(record.Record{Name: "other", Sequence: 1 << record.EraShift}), message.VoteInvalid},
 		"older":         {nil, signer.sign(record.Record{Name: "presence", Sequence: 4}), message.VoteSuperseded},
-		"same sequence": {nil, signer.sign(record.Record{Name: "presence", Sequence: 5, Value: []byte("x")}), message.VoteSuperseded},
+		"same sequence": {nil, signer.sign(record.Record{Name: "presence", Sequence: 5, Value: []byte("x")}), message.VoteConflict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

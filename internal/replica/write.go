@@ -25,8 +25,8 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		return
 	}
 	vote, conflict := v.voteOnWrite(write)
-	if vote.Status == message.VoteSaved {
-		v.store.Sync(func() { v.sendVote(request, write, vote, nil) })
+	if vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded {
+		v.store.Sync(func() { v.sendVote(request, write, vote, conflict) })
 	} else {
 		v.sendVote(request, write, vote, conflict)
 	}
@@ -48,8 +48,8 @@ func (v *Replica) isWellFormed(write *message.Write) bool {
 	return !slices.ContainsFunc(write.Records, isMalformed) && record.VerifyAll(write.Records, v.networkID) == nil
 }
 
-// voteOnWrite stores all records of write or none. With VoteSuperseded it returns the stored
-// record that conflicts. The caller sends VoteSaved only after the store is synchronized.
+// voteOnWrite stores all records of write or none. It also returns the stored record that prevents
+// the write, if any. The caller sends VoteSaved and VoteSuperseded only after the store is synchronized.
 func (v *Replica) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
 	if found {
@@ -70,6 +70,9 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 	change, conflicting := v.planChange(write.Records)
 	if conflicting != nil {
 		vote.Status = message.VoteSuperseded
+		if stored, _ := v.store.Lookup(conflicting.Key()); stored.Version.Sequence == conflicting.Sequence {
+			vote.Status = message.VoteConflict
+		}
 		return vote, v.loadRecord(conflicting.Key())
 	}
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {

@@ -1,0 +1,67 @@
+package lookup
+
+import (
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+)
+
+const (
+	// maxClockOffsetAge limits the drift of a clockOffset, and the effect of a pause that stops all local clocks.
+	maxClockOffsetAge = 10 * time.Minute
+	// maxClockStep is the difference between the wall and the monotonic clock that shows a step or a suspend.
+	maxClockStep = 500 * time.Millisecond
+)
+
+// clockOffset is the network time minus the local wall clock, which read wallTime at measuredAt.
+type clockOffset struct {
+	offset, measuredAt time.Duration
+	wallTime           time.Time
+}
+
+func (o clockOffset) isValid(e env.Env) bool {
+	age := e.Now() - o.measuredAt
+	return age <= maxClockOffsetAge && e.WallTime().Sub(o.wallTime.Add(age)).Abs() <= maxClockStep
+}
+
+// GetNetworkTime passes the median time of a quorum of members to onDone, to within about a second.
+// It asks the group of key unless it has a recent measurement.
+func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	if c.clockOffset.isValid(c.env) {
+		now := c.env.WallTime().Add(c.clockOffset.offset)
+		return c.env.After(0, func() { onDone(now, nil) })
+	}
+	startedAt := c.env.Now()
+	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *tally) bool { return t.IsQuorum(t.Voted()) }}
+	query.onDone = func(err error) {
+		if err != nil {
+			onDone(time.Time{}, err)
+			return
+		}
+		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
+		local := c.env.WallTime()
+		minOffset := time.Unix(int64(min(query.decisive.FindMedianTime(), record.MaxExpiresAt)), 0).Sub(local)
+		offset := max(minOffset, min(minOffset+time.Second+c.env.Now()-startedAt, 0))
+		c.clockOffset = clockOffset{offset, c.env.Now(), local}
+		onDone(local.Add(offset), nil)
+	}
+	query.ask(c, key, nil)
+	query.addCleanup(c.env.After(resolveTimeout(timeout), func() { query.abort("timeout") }))
+	return query.stop
+}
+
+// isLiveAt reports whether r has an expiry time, and that is after now.
+func isLiveAt(r *record.Record, now time.Time) bool { return r.ExpiresAt > uint64(max(now.Unix(), 0)) }
+
+// checkExpiry fails if r is live by the local clock only. It would replace a value by an expired one.
+func (c *Client) checkExpiry(r *record.Record, networkTime time.Time) error {
+	if local := c.env.WallTime(); isLiveAt(r, local) && !isLiveAt(r, networkTime) {
+		return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
+			record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339), networkTime.Sub(local).Round(time.Second))
+	}
+	return nil
+}
