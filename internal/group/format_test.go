@@ -89,11 +89,11 @@ func TestFormat1Membership(t *testing.T) {
 	require.NoError(t, saved.activation[0].Verify(saved.own.Predecessors[0], ring.ClaimRetire, ring.Hash{}, 3))
 	require.Equal(t, []bool{true, false}, []bool{saved.ready, saved.retired})
 
-	require.EqualValues(t, 3, saved.round)
-	require.Equal(t, ring.Claim{Kind: ring.ClaimPrevote, Round: 3, Subject: nextHash}, saved.prevote)
-	require.Equal(t, ring.Claim{Kind: ring.ClaimPrecommit, Round: 2, Subject: nextHash}, saved.precommit)
-	require.Equal(t, nextHash, saved.lock.Config.Hash())
-	require.NoError(t, saved.lock.Prevotes.Verify(own, ring.ClaimPrevote, nextHash, own.Quorum()))
+	require.EqualValues(t, 3, saved.agreement.Round)
+	require.Equal(t, ring.Claim{Kind: ring.ClaimPrevote, Round: 3, Subject: nextHash}, saved.agreement.Prevote)
+	require.Equal(t, ring.Claim{Kind: ring.ClaimPrecommit, Round: 2, Subject: nextHash}, saved.agreement.Precommit)
+	require.Equal(t, nextHash, saved.agreement.Lock.Config.Hash())
+	require.NoError(t, saved.agreement.Lock.Prevotes.Verify(own, ring.ClaimPrevote, nextHash, own.Quorum()))
 
 	require.Equal(t, []uint32{1, 2}, []uint32{saved.promised.Config.Generation, saved.ordered.Config.Generation})
 	require.NoError(t, saved.promised.Order.Verify(vectorNetwork, saved.promised.Config))

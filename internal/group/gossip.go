@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -17,10 +18,6 @@ func (m *membership) publish(claim ring.Claim) {
 		return
 	}
 	m.published[claim.Kind] = &claim
-	if claim.Kind == ring.ClaimRound {
-		m.push(ring.SignStatement(m.key, m.hash, m.slot, claim))
-		return
-	}
 	m.save()
 	m.store.Sync(func() {
 		if !m.dropped {
@@ -36,7 +33,7 @@ func (m *membership) push(statement *ring.Statement) {
 	update := &message.Update{Tag: m.tag, Statements: []*ring.Statement{statement}}
 	isProposal := statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot
 	if isProposal {
-		update.Proposal, update.Lock = m.proposal, m.lock
+		update.Proposal, update.Lock = m.agreement.GetProposal(), m.agreement.GetState().Lock
 	} else if statement.Kind == ring.ClaimPromise {
 		update.Related = []message.Tag{m.promised.tag}
 	}
@@ -92,9 +89,8 @@ func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	lackedProposal := m != nil && !m.hasFirstProposal()
 	g.applyUpdate(buildSenderContact(request), update)
 	// A proposal needs no collector. A member that cannot vote for it has missed what precedes it.
-	if lackedProposal && m.hasFirstProposal() && m.prevote.Round == 0 && m.isOpen() && hasCollectors(m.config) {
+	if lackedProposal && m.hasFirstProposal() && m.agreement.GetState().Prevote.Round == 0 && m.isOpen() && hasCollectors(m.config) {
 		m.pollCollectors(ring.ClaimReport)
-		m.pollCollectors(ring.ClaimRound)
 	}
 }
 
@@ -126,8 +122,7 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 		g.acceptCountersigned(&ring.Proof{Base: v.config, Signature: *update.Countersignature})
 	}
 	if m := v.member; m != nil {
-		m.acceptLock(update.Lock)
-		m.acceptProposal(update.Proposal)
+		m.advanceAgreement(agreement.Input{Lock: update.Lock, Proposal: update.Proposal})
 	}
 	g.advance()
 }

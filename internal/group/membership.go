@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
@@ -18,11 +19,11 @@ type membership struct {
 	watching
 	handoff
 	resumption
-	agreement
 	planning
 	recovery
 	arbitration
 
+	agreement *agreement.Machine
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	dropped   bool
@@ -39,7 +40,7 @@ type membership struct {
 func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
 	m := &membership{Manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
-	m.createdAt = now
+	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
 	v.member = m
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
@@ -50,7 +51,6 @@ func (g *Manager) addMembership(v *view) *membership {
 func (m *membership) drop(replaced keyspace.Prefix) {
 	m.dropped, m.member = true, nil
 	m.cancelTick.Stop()
-	m.cancelRound.Stop()
 	m.stopTransfers()
 	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
 	// A void order may outrank the configurations that serve the rest of its range.
@@ -86,7 +86,7 @@ func (m *membership) listRelatedViews() []*view {
 func (m *membership) advance() {
 	m.advanceHandoff()
 	m.advanceRecovery()
-	m.advanceAgreement()
+	m.advanceAgreement(agreement.Input{})
 	if m.busySince == 0 && !m.dropped && m.isBusy() {
 		m.busySince = m.env.Now()
 		m.scheduleTick(fastTick)

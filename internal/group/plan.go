@@ -148,8 +148,8 @@ func (m *membership) buildMemberProposal() *message.Proposal {
 	return proposal
 }
 
-// buildProposal returns what the member proposes when no value is locked.
-func (m *membership) buildProposal() *message.Proposal {
+// BuildProposal returns what the member proposes when no value is locked.
+func (m *membership) BuildProposal() *message.Proposal {
 	if transition := m.chooseTransition(); transition != message.TransitionMembers {
 		return &message.Proposal{Transition: transition}
 	}
@@ -174,7 +174,7 @@ func (m *membership) chooseTransition() message.Transition {
 	// A resize fails its round while many members lack the order or the sibling's records.
 	// Replacements do not wait for them.
 	maxVacantCount := m.config.Size() / 8
-	if m.round > maxResizeRound {
+	if m.agreement.GetState().Round > maxResizeRound {
 		maxVacantCount = 0
 	}
 	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
@@ -195,9 +195,9 @@ func (m *membership) allowsTransition(transition message.Transition) bool {
 	return m.allowsResize(transition)
 }
 
-// deriveSuccessor returns the configuration that proposal stands for, or nil if the member
+// DeriveSuccessor returns the configuration that proposal stands for, or nil if the member
 // lacks the inputs. For a split it returns the lower half.
-func (m *membership) deriveSuccessor(proposal *message.Proposal) *ring.Config {
+func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 	switch proposal.Transition {
 	case message.TransitionMembers:
 		list := m.findList()
@@ -213,9 +213,9 @@ func (m *membership) deriveSuccessor(proposal *message.Proposal) *ring.Config {
 	}
 }
 
-// isJustified reports whether the signed reports, the list and the other local evidence
+// IsJustified reports whether the signed reports, the list and the other local evidence
 // support every part of proposal.
-func (m *membership) isJustified(proposal *message.Proposal) bool {
+func (m *membership) IsJustified(proposal *message.Proposal) bool {
 	if proposal.Transition != message.TransitionMembers {
 		return m.allowsTransition(proposal.Transition)
 	}

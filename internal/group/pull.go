@@ -52,7 +52,7 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 		NeedsCountersignature: v.proof != nil && len(v.proof.Steps) > 0,
 	}
 	if m := v.member; m != nil && m.isAgreeing() {
-		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.getLockRound(), m.proposed == nil
+		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.agreement.GetState().GetLockRound(), m.agreement.GetProposal() == nil
 	}
 	for _, kind := range kinds {
 		request.Inventories = append(request.Inventories, v.pool.BuildInventory(kind, request.Salt))
@@ -93,11 +93,11 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 		update.Countersignature = &v.proof.Signature
 	}
 	if m := v.member; m != nil {
-		if pull.NeedsLock && m.getLockRound() > pull.LockRound {
-			update.Lock = m.lock
+		if state := m.agreement.GetState(); pull.NeedsLock && state.GetLockRound() > pull.LockRound {
+			update.Lock = state.Lock
 		}
 		if pull.NeedsProposal {
-			update.Proposal = m.proposal
+			update.Proposal = m.agreement.GetProposal()
 		}
 	}
 	request.Reply(update)

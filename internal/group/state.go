@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
@@ -23,15 +24,13 @@ const (
 
 // savedMembership is the durable part of a membership.
 type savedMembership struct {
-	own                *message.Description
-	activation         []*ring.Certificate
-	ready, retired     bool
-	successors         []*message.Description
-	ordered, promised  *message.Description
-	round              uint64
-	prevote, precommit ring.Claim
-	lock               *message.Lock
-	recoveryPlans      []*recoveryPlan
+	own               *message.Description
+	activation        []*ring.Certificate
+	ready, retired    bool
+	successors        []*message.Description
+	ordered, promised *message.Description
+	agreement         agreement.State
+	recoveryPlans     []*recoveryPlan
 }
 
 // Code implements wire.Value.
@@ -42,10 +41,10 @@ func (s *savedMembership) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &s.successors, maxSuccessors, wire.Ref[message.Description])
 	wire.Optional(c, &s.ordered)
 	wire.Optional(c, &s.promised)
-	wire.Uint(c, &s.round)
-	s.prevote.Code(c)
-	s.precommit.Code(c)
-	wire.Optional(c, &s.lock)
+	wire.Uint(c, &s.agreement.Round)
+	s.agreement.Prevote.Code(c)
+	s.agreement.Precommit.Code(c)
+	wire.Optional(c, &s.agreement.Lock)
 	wire.SliceFunc(c, &s.recoveryPlans, maxRecoveryPlans, wire.Ref[recoveryPlan])
 }
 
@@ -65,7 +64,7 @@ func (m *membership) buildStateName() string {
 func (m *membership) save() {
 	saved := savedMembership{
 		own: m.describe(), activation: m.activation, ready: m.ready, retired: m.retired,
-		round: m.round, prevote: m.prevote, precommit: m.precommit, lock: m.lock, recoveryPlans: m.recoveryPlans,
+		agreement: m.agreement.GetState(), recoveryPlans: m.recoveryPlans,
 	}
 	for _, successor := range m.successors {
 		saved.successors = append(saved.successors, successor.describe())
@@ -107,7 +106,7 @@ func (g *Manager) restore() error {
 func (g *Manager) restoreMembership(saved *savedMembership) {
 	m := g.addMembership(g.internDescription(saved.own))
 	m.activation, m.ready, m.retired = saved.activation, saved.ready, saved.retired
-	m.round, m.prevote, m.precommit, m.lock = saved.round, saved.prevote, saved.precommit, saved.lock
+	m.agreement = agreement.New(m.config, m.slot, saved.agreement)
 	m.recoveryPlans, m.reportedActive = saved.recoveryPlans, m.isActive()
 	for _, successor := range saved.successors {
 		m.successors = append(m.successors, g.internDescription(successor))
