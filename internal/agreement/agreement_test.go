@@ -24,11 +24,12 @@ func TestQuorumOfPrevotesLocksAndQuorumOfPrecommitsDecides(t *testing.T) {
 	require.NoError(t, decision.Certificate.Verify(s.config, ring.ClaimPrecommit, decision.Config.Hash(), len(quorumSlots)))
 }
 
-func TestPrecommitsOfDifferentRoundsDoNotDecide(t *testing.T) {
+func TestPrecommitsOfDifferentRoundsOrValuesDoNotDecide(t *testing.T) {
 	s := newScript(t)
 	s.receiveValue(1, valueA)
 	s.receive(buildPrecommit(1, valueA), 0, 1, 2, 3)
-	s.receive(buildPrecommit(2, valueA), 4, 5)
+	s.receive(buildPrecommit(2, valueA), 4)
+	s.receive(buildPrecommit(1, valueB), 5)
 	require.Nil(t, s.expect(buildPrevote(1, valueA)).Decision)
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -20,7 +21,11 @@ const (
 	// maxSeedCount is the number of seeds within which the campaign must find each bug.
 	maxSeedCount = "3000"
 
-	lostWrite = "saved write lost|stale read"
+	agreementPath = "internal/agreement/agreement.go"
+	lostWrite     = "saved write lost|stale read"
+	// These match a scripted test of agreement that expected no vote.
+	unexpectedPrevote   = `Claim\(nil\)\s+actual +: \S+Kind:0x2,`
+	unexpectedPrecommit = `Claim\(nil\)\s+actual +: \S+Kind:0x3,`
 )
 
 // mutation changes one product file, for one build only.
@@ -28,11 +33,12 @@ type mutation struct {
 	name, path string
 	// replacements holds pairs of an original text and its replacement.
 	replacements []string
-	// expectedViolation is a regular expression.
-	expectedViolation string
+	// expectedFailure is a regular expression.
+	expectedFailure string
 }
 
-var mutations = []mutation{
+// campaignMutations are found by random faults.
+var campaignMutations = []mutation{
 	{
 		"skipped_freeze", "internal/group/manager.go",
 		[]string{"Writable: best.isOpen()", "Writable: best.isActive()"}, lostWrite,
@@ -47,12 +53,8 @@ var mutations = []mutation{
 		[]string{"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1"}, lostWrite + "|two successors",
 	},
 	{
-		"lock_ignored", "internal/group/agreement.go",
-		[]string{
-			"m.lock == nil && m.proposal != nil", "m.proposal != nil", "if m.lock != nil {\n\t\tm.proposed =", "if false {\n\t\tm.proposed =",
-			"m.getLockRound()+1 == m.round", "false",
-		},
-		"two successors",
+		"lock_ignored", agreementPath,
+		[]string{"case lock != nil:", "case false:", "if m.state.Lock != nil {", "if false {"}, "two successors",
 	},
 	{
 		"no_catch_up_after_restart", "internal/group/state.go",
@@ -62,6 +64,41 @@ var mutations = []mutation{
 		"reads_after_retirement", "internal/group/membership.go",
 		[]string{"return m.caughtUp && !m.retired &&", "return m.caughtUp &&"}, lostWrite,
 	},
+}
+
+// scriptedMutations need schedules that random faults seldom produce.
+var scriptedMutations = []struct {
+	mutation
+	testName string
+}{
+	{mutation{
+		"unverified_lock", agreementPath,
+		[]string{" && lock.Prevotes.Verify(m.config, ring.ClaimPrevote, lock.Config.Hash(), m.config.Quorum()) == nil", ""}, unexpectedPrecommit,
+	}, "TestLockWithAnInvalidCertificateIsIgnored"},
+	{mutation{
+		"lock_from_a_lower_round", agreementPath,
+		[]string{"lock.Prevotes.Round > m.state", "lock.Prevotes.Round != m.state"}, unexpectedPrevote,
+	}, "TestLockMovesOnlyToAHigherRound"},
+	{mutation{
+		"unjustified_prevote", agreementPath,
+		[]string{"input.Values.IsJustified(m.proposal) && ", ""}, unexpectedPrevote,
+	}, "TestUnjustifiedProposalGetsNoPrevote"},
+	{mutation{
+		"second_prevote", agreementPath,
+		[]string{"case m.hasPrevoted(input.Statements, m.state.Round):", ""}, unexpectedPrevote,
+	}, "TestMemberPrevotesOncePerRound"},
+	{mutation{
+		"late_precommit", agreementPath,
+		[]string{"m.state.GetLockRound() == round", "m.state.Lock != nil"}, unexpectedPrecommit,
+	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
+	{mutation{
+		"state_forgotten_on_restart", "internal/group/state.go",
+		[]string{"m.slot, saved.agreement)", "m.slot, agreement.State{})"}, "the restart forgot the round",
+	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
+	{mutation{
+		"vote_before_fsync", "internal/group/gossip.go",
+		[]string{"m.store.Sync(func() {", "m.store.Sync(func() {}); m.env.After(0, func() {"}, "the precommit left before it was durable",
+	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
 }
 
 // writeOverlay returns the path of a `go build -overlay` file that applies bug.
@@ -83,17 +120,32 @@ func writeOverlay(t *testing.T, bug mutation) string {
 	return overlayPath
 }
 
+// runMutated runs a subcommand of go with bug applied, requires that it fails, and returns its output.
+func runMutated(t *testing.T, bug mutation, subcommand string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "go", append([]string{subcommand, "-overlay", writeOverlay(t, bug)}, arguments...)...)
+	command.Dir = moduleRoot
+	output, err := command.CombinedOutput()
+	require.Error(t, err, "%s", output)
+	return string(output)
+}
+
 func TestCampaignFindsMutations(t *testing.T) {
-	for _, bug := range mutations {
+	for _, bug := range campaignMutations {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "run", "-overlay", writeOverlay(t, bug),
-				"./cmd/pollen-testnet", "campaign", "--fail-fast", "--seeds", maxSeedCount)
-			command.Dir = moduleRoot
-			output, err := command.CombinedOutput()
-			require.Error(t, err, "%s", output)
-			finding := regexp.MustCompile(`violation at .*(` + bug.expectedViolation + `).*\n.*--seed \d+`).Find(output)
-			require.NotNil(t, finding, "%s", output)
-			t.Logf("%s", finding)
+			output := runMutated(t, bug, "run", "./cmd/pollen-testnet", "campaign", "--fail-fast", "--seeds", maxSeedCount)
+			finding := regexp.MustCompile(`violation at .*(` + bug.expectedFailure + `).*\n.*--seed \d+`).FindString(output)
+			require.NotEmpty(t, finding, output)
+			t.Log(finding)
+		})
+	}
+}
+
+func TestScriptsFindMutations(t *testing.T) {
+	for _, bug := range scriptedMutations {
+		t.Run(bug.name, func(t *testing.T) {
+			output := runMutated(t, bug.mutation, "test", "-run", bug.testName, "./"+path.Dir(bug.path))
+			require.Regexp(t, `(?s)--- FAIL: `+bug.testName+`.*`+bug.expectedFailure, output)
 		})
 	}
 }
