@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"pollen.example/pollen/internal/testnet/driver"
@@ -12,8 +13,24 @@ import (
 
 type simulateCommand struct {
 	scenarioArguments
-	Parallel    bool `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
-	SeedFingers bool `help:"Give the initial peers their fingers at genesis, for large networks."`
+	Parallel     bool    `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
+	SeedFingers  bool    `help:"Give the initial peers their fingers at genesis, for large networks."`
+	PeersPerCore int     `placeholder:"N" help:"Charge processor time, with N peers on each core."`
+	CPUSlowdown  float64 `name:"cpu-slowdown" default:"1" placeholder:"X" help:"Multiply the processor time of --peers-per-core."`
+}
+
+const maxCPUSlowdown = 1000
+
+func (c *simulateCommand) Validate() error {
+	switch {
+	case c.PeersPerCore < 0:
+		return fmt.Errorf("--peers-per-core is %d, expected at least 1", c.PeersPerCore)
+	case math.IsNaN(c.CPUSlowdown) || c.CPUSlowdown <= 0 || c.CPUSlowdown > maxCPUSlowdown:
+		return fmt.Errorf("--cpu-slowdown is %v, expected above 0 and at most %d", c.CPUSlowdown, maxCPUSlowdown)
+	case c.CPUSlowdown != 1 && c.PeersPerCore == 0:
+		return errors.New("--cpu-slowdown requires --peers-per-core")
+	}
+	return nil
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
@@ -21,7 +38,10 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backend := simulate.New(simulate.Options{LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel, SeedFingers: c.SeedFingers})
+	backend := simulate.New(simulate.Options{
+		LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel, SeedFingers: c.SeedFingers,
+		PeersPerCore: c.PeersPerCore, CPUSlowdown: c.CPUSlowdown,
+	})
 	err = runScenario(ctx, loaded, backend, driver.Options{Directory: c.Directory})
 	findings := backend.Findings()
 	if findings.BrokenAssumption != "" {

@@ -69,7 +69,7 @@ func (d *driver) requestStatus(p *process, measureResources bool, record func(*p
 	}}, Request{Action: ActionStatus, Timeout: statusTimeout, MeasureResources: measureResources})
 }
 
-// MachineMeter is implemented by a Backend whose processes load a real machine.
+// MachineMeter is implemented by a Backend whose processes load a real or simulated machine.
 type MachineMeter interface {
 	// MeasureMachine returns the busy share of all cores since its previous call, and the memory
 	// that is not available.
@@ -77,13 +77,14 @@ type MachineMeter interface {
 }
 
 func (d *driver) measureMachine() {
-	if meter, isReal := d.backend.(MachineMeter); isReal {
+	if meter, hasMeter := d.backend.(MachineMeter); hasMeter {
 		// The first sample ends before the measurement starts, so it is never reported.
 		elapsed := d.backend.Now() - d.machineMeasuredAt
 		d.machineMeasuredAt = d.backend.Now()
 		usage := report.Usage{Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed}
-		usage.CPUShare, usage.MemoryBytes = meter.MeasureMachine()
-		d.measured.Machine = append(d.measured.Machine, usage)
+		if usage.CPUShare, usage.MemoryBytes = meter.MeasureMachine(); usage.CPUShare > 0 || usage.MemoryBytes > 0 {
+			d.measured.Machine = append(d.measured.Machine, usage)
+		}
 	}
 }
 

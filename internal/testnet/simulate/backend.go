@@ -39,6 +39,12 @@ type Options struct {
 	// of the time and memory of a large run; see journal/scale.md. It is off by default, because those peers
 	// then lack the links that the searches create. Turn it on above about 10,000 peers.
 	SeedFingers bool
+	// PeersPerCore, if positive, makes that many peers share each core from the warm-up on, and charges
+	// their processor time; see journal/cpu-model.md. It is off by default, because home peers share no
+	// processor. Turn it on to study an overload, or to predict a run on few machines.
+	PeersPerCore int
+	// CPUSlowdown multiplies the charges. Zero means 1.
+	CPUSlowdown float64
 }
 
 // Backend implements driver.Backend.
@@ -50,6 +56,7 @@ type Backend struct {
 	// supervisor is the one that started last.
 	supervisor *coordinator.Supervisor
 	lanes      []*lane
+	cpu        processors
 	topology   *link.Topology
 	monitor    *invariant.Monitor
 
@@ -83,6 +90,7 @@ func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.
 	identity.SetVerifyCacheSize(VerifyCacheSize)
 	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
 	b.createLanes()
+	b.createCores()
 	listener.OnStart()
 	needsFingers := b.options.SeedFingers
 	for b.runFor(sweepInterval); !b.isFinished; b.runFor(sweepInterval) {
@@ -116,6 +124,9 @@ func (b *Backend) After(delay time.Duration, callback func()) env.Cancel {
 func (b *Backend) SetPreloading(isPreloading bool) (isBypassed bool) {
 	b.isPreloading = isPreloading
 	b.forEachProcess(b.applyPreloading)
+	if !isPreloading {
+		b.startCharging()
+	}
 	return true
 }
 

@@ -73,7 +73,7 @@ func (b *Backend) createLanes() {
 	}
 }
 
-func (b *Backend) getLane(site link.Site) *lane { return b.lanes[site.Host%len(b.lanes)] }
+func (b *Backend) getLane(site link.Site) *lane { return b.lanes[b.getCoreIndex(site)%len(b.lanes)] }
 
 // runFor advances all lanes by at least duration, or until Finish.
 func (b *Backend) runFor(duration time.Duration) {

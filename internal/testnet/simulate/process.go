@@ -59,6 +59,9 @@ func (b *Backend) Start(spec driver.ProcessSpec) {
 		host: b.getLane(site).AddHost(fmt.Sprintf("process-%d", spec.ID), site.Address(0)),
 		link: link.New(b.topology, spec.Profile, b.driver.Random().Uint64()),
 	}
+	if len(b.cpu.cores) > 0 && spec.Kind != driver.KindSupervisor {
+		p.host.SetCore(b.cpu.cores[b.getCoreIndex(site)])
+	}
 	p.streams = &streams{backend: b, process: p}
 	p.host.SetClockOffset(spec.ClockOffset)
 	p.link.SetConditions(spec.Conditions)

@@ -31,6 +31,10 @@ type Host struct {
 	wallOffset      time.Duration
 	receiveDelay    time.Duration
 
+	// core is nil if computation takes no time.
+	core    *Core
+	backlog backlog
+
 	isKilled, isPaused, isSuspended bool
 	suspendedAt                     time.Duration
 	deferredTimers                  []*event
@@ -115,8 +119,16 @@ func (h *Host) Send(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-// Receive passes datagram to the receiver now, or buffers it while the host is paused.
+// Receive passes datagram to the receiver now, or buffers it while the host is paused or waits for its core.
 func (h *Host) Receive(from netip.AddrPort, datagram []byte) {
+	if h.core != nil && h.IsRunning() {
+		h.core.queueDatagram(h, from, datagram)
+	} else {
+		h.deliverDatagram(from, datagram)
+	}
+}
+
+func (h *Host) deliverDatagram(from netip.AddrPort, datagram []byte) {
 	switch {
 	case h.isKilled || h.isSuspended || h.receiver == nil:
 	case !h.isPaused:

@@ -122,7 +122,9 @@ func (n *Network) runEvent(e *event) {
 		return
 	}
 	n.eventCount++
-	callback := e.callback
-	e.callback = nil
-	callback()
+	if e.host != nil && e.host.core != nil {
+		e.host.core.queueTimer(e)
+	} else {
+		e.fire()
+	}
 }

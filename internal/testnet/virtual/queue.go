@@ -12,6 +12,12 @@ type event struct {
 	monotonicDeadline time.Duration
 }
 
+func (e *event) fire() {
+	callback := e.callback
+	e.callback = nil
+	callback()
+}
+
 type queueEntry struct {
 	deadline time.Duration
 	sequence uint64

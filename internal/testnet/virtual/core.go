@@ -1,0 +1,133 @@
+package virtual
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	// timeSlice is the processor time after which a host yields its core to the next one.
+	timeSlice = 3 * time.Millisecond
+	// maxQueuedDatagrams is the capacity of the socket buffer of a host that waits for a core.
+	maxQueuedDatagrams = 1 << 14
+)
+
+// Costs are the processor times that a Core charges.
+type Costs struct {
+	// Wakeup is charged for each turn of a host, and Timer for each of its timers.
+	Wakeup, Timer time.Duration
+	// Send and Receive are charged for each datagram, and ReceivedKilobyte in proportion to its size.
+	Send, Receive, ReceivedKilobyte time.Duration
+}
+
+// Core is a processor that hosts take in turns, as under a fair scheduler. So a busy host gets no
+// more time than any other that has work, and its own queue grows.
+type Core struct {
+	network *Network
+	costs   Costs
+	// runQueue holds the hosts that have work. The first one is running.
+	runQueue []*Host
+	// busyTime is cumulative, and turnStart is its value at the start of the current turn.
+	busyTime, turnStart time.Duration
+	// elapsedBusyTime is the part of busyTime by which virtual time has advanced.
+	elapsedBusyTime time.Duration
+}
+
+// backlog is the work of one host that waits for its core.
+type backlog struct {
+	timers     []*event
+	datagrams  []queuedDatagram
+	isRunnable bool
+}
+
+type queuedDatagram struct {
+	from      netip.AddrPort
+	payload   []byte
+	arrivedAt time.Duration
+}
+
+// AddCore returns a core that charges nothing until SetCosts.
+func (n *Network) AddCore() *Core { return &Core{network: n} }
+
+// SetCosts replaces the costs.
+func (c *Core) SetCosts(costs Costs) { c.costs = costs }
+
+// BusyTime returns the sum of all charges.
+func (c *Core) BusyTime() time.Duration { return c.busyTime }
+
+// SetCore makes the timers and datagrams of h wait for core, which must belong to the network of h.
+func (h *Host) SetCore(core *Core) { h.core = core }
+
+func (c *Core) queueTimer(timer *event) {
+	timer.host.backlog.timers = append(timer.host.backlog.timers, timer)
+	c.wakeHost(timer.host)
+}
+
+func (c *Core) queueDatagram(h *Host, from netip.AddrPort, payload []byte) {
+	if len(h.backlog.datagrams) < maxQueuedDatagrams {
+		h.backlog.datagrams = append(h.backlog.datagrams, queuedDatagram{from, payload, c.network.now})
+		c.wakeHost(h)
+	}
+}
+
+func (c *Core) wakeHost(h *Host) {
+	if h.backlog.isRunnable {
+		return
+	}
+	h.backlog.isRunnable = true
+	if c.runQueue = append(c.runQueue, h); len(c.runQueue) == 1 {
+		c.startTurn()
+	}
+}
+
+func (c *Core) startTurn() {
+	c.turnStart = c.busyTime
+	c.busyTime += c.costs.Wakeup
+	c.scheduleStep()
+}
+
+// scheduleStep lets virtual time catch up with the charges.
+func (c *Core) scheduleStep() {
+	c.network.queue.push(c.network.now+c.busyTime-c.elapsedBusyTime, &event{callback: c.runStep})
+	c.elapsedBusyTime = c.busyTime
+}
+
+// runStep runs one callback of the running host, or ends its turn. Timers precede datagrams and
+// may overrun the slice, because many of them complete the work of the previous callback.
+func (c *Core) runStep() {
+	h, used := c.runQueue[0], c.busyTime-c.turnStart
+	switch work := &h.backlog; {
+	case len(work.timers) > 0 && used < 2*timeSlice:
+		if timer := popFirst(&work.timers); timer.callback != nil && h.admitTimer(timer) {
+			c.busyTime += c.costs.Timer
+			timer.fire()
+		}
+	case len(work.datagrams) > 0 && used < timeSlice:
+		if datagram := popFirst(&work.datagrams); !h.isKilled {
+			c.busyTime += c.costs.Receive + c.costs.ReceivedKilobyte*time.Duration(len(datagram.payload))/1000
+			h.receiveDelay = c.network.now - datagram.arrivedAt
+			h.deliverDatagram(datagram.from, datagram.payload)
+		}
+	default:
+		c.endTurn()
+		return
+	}
+	c.scheduleStep()
+}
+
+func (c *Core) endTurn() {
+	h := popFirst(&c.runQueue)
+	if h.backlog.isRunnable = len(h.backlog.timers)+len(h.backlog.datagrams) > 0; h.backlog.isRunnable {
+		c.runQueue = append(c.runQueue, h)
+	}
+	if len(c.runQueue) > 0 {
+		c.startTurn()
+	}
+}
+
+func popFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	*queue = (*queue)[1:]
+	return first
+}
