@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
 )
 
 // handoff is a member's state in taking a range over and in passing it on.
@@ -22,8 +24,10 @@ type handoff struct {
 	served         []*view
 	reportedActive bool
 
-	createdAt, frozenAt, replacedAt                   time.Duration
-	cancelTakeover, cancelLateTakeover, cancelCatchUp env.Cancel
+	repairer statesync.Repairer
+
+	createdAt, frozenAt, overtakenAt, replacedAt                   time.Duration
+	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer env.Cancel
 }
 
 // freeze stops writes in this configuration, because successor is decided.
@@ -63,8 +67,23 @@ func (m *membership) startServing() {
 	served := m.listServedViews()
 	m.store.Sync(func() {
 		m.served = served
-		m.pushDigests()
+		m.updateCheckpointOffer()
 	})
+}
+
+// updateCheckpointOffer takes part in the checkpoint from the durable freeze until the successor is active.
+func (m *membership) updateCheckpointOffer() {
+	if m.dropped || m.promised != nil || m.replacedAt != 0 {
+		m.cancelOffer.Stop()
+		return
+	}
+	for _, successor := range m.served {
+		// One signature serves both halves of a split, so the member must have stored both.
+		isComplete := successor.config.Origin != ring.OriginSplit || len(m.served) > 1
+		if m.cancelOffer == nil && isComplete && successor.config.Origin != ring.OriginMergeRelease {
+			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config)
+		}
+	}
 }
 
 // listReplacements returns the proven configurations that take the range over from this member.
@@ -96,6 +115,7 @@ func (m *membership) advanceHandoff() {
 		v.updateActivation()
 		m.publishRoute(v)
 	}
+	m.updateCheckpointOffer()
 	if m.proof != nil && m.promised == nil {
 		m.acquireState()
 		m.confirmMergeRelease()
@@ -161,7 +181,7 @@ func (m *membership) notifyUnreadyMember(v *view) {
 
 // repair runs anti-entropy with a random member.
 func (m *membership) repair() {
-	if m.caughtUp && m.promised == nil && m.tryStartInterval(&m.repairedAt, m.load.scaleTimeout(m.timing.repair)) {
-		m.pullFromRandomMember(m.view, &m.repairing)
+	if m.caughtUp && m.promised == nil && m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, m.timing.repair, overload.Fallback)) {
+		m.runRepair(&m.repairer, m.view)
 	}
 }

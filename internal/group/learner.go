@@ -8,9 +8,9 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
 )
 
 // maxLearners limits the ranges for which one peer tracks invitations.
@@ -22,10 +22,11 @@ type learner struct {
 	source   *view
 	inviters ring.Slots
 	// renewedAt is the time of the latest invitation.
-	renewedAt         time.Duration
-	copied, repairing bool
-	cancelCopy        env.Cancel
-	cancelTick        env.Cancel
+	renewedAt  time.Duration
+	copied     bool
+	repairer   statesync.Repairer
+	cancelCopy env.Cancel
+	cancelTick env.Cancel
 }
 
 // handleInvitation answers at once, because the answer shows that the candidate is alive. The
@@ -102,7 +103,7 @@ func (l *learner) renew() {
 		return
 	}
 	l.log("learner started")
-	l.cancelCopy = l.copyRange(l.source.config.Prefix, l.buildSource, func() {
+	l.cancelCopy = l.transfers.Copy(l.source.config.Prefix, l.buildSource, func() {
 		l.log("learner copied")
 		l.copied = true
 		for slot := range l.inviters.All() {
@@ -117,7 +118,7 @@ func (l *learner) log(event string, attributes ...any) {
 	l.env.Logger().Debug(event, append([]any{"configuration", l.source.config.Ref, "byte_count", byteCount}, attributes...)...)
 }
 
-func (l *learner) buildSource() (*ring.Config, reconcile.Scope) {
+func (l *learner) buildSource() (*ring.Config, statesync.Scope) {
 	return l.source.config, buildCopyScope(l.source)
 }
 
@@ -138,7 +139,7 @@ func (l *learner) tick() {
 		l.detector.sendHeartbeats(l.source.config)
 	}
 	if l.copied {
-		l.pullFromRandomMember(l.source, &l.repairing)
+		l.runRepair(&l.repairer, l.source)
 	}
 }
 

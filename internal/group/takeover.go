@@ -4,8 +4,9 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/reconcile"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
 )
 
 // acquireState starts the transfers that the member needs before it may vote.
@@ -26,47 +27,33 @@ func (m *membership) acquireState() {
 	if !m.ready && m.cancelLateTakeover == nil && m.isLate() {
 		m.startLateTakeover()
 	}
-	// The late takeover needs half as many sources, and both share the uplink of a member that is slow.
-	if m.cancelLateTakeover != nil && m.isActive() {
-		m.cancelTakeover.Stop()
-	}
 	if m.ready && m.cancelCatchUp == nil {
-		m.cancelCatchUp = m.mergeFromQuorum(reconcile.Merge{
+		m.cancelCatchUp = m.mergeSources(statesync.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
-			OnRunning: m.markRunning,
+			OnCompared: func(slot int, difference statesync.Difference) {
+				if difference.SourceState >= statesync.SourceRunning {
+					m.markRunning(slot)
+				}
+			},
 		}, m.finishCatchUp)
 	}
 }
 
 // buildCatchUpScope accepts frozen sources only once the member is frozen too. So a member that
 // lost its freeze with an old disk cannot catch up without learning the decision again.
-func (m *membership) buildCatchUpScope() reconcile.Scope {
+func (m *membership) buildCatchUpScope() statesync.Scope {
 	if len(m.successors) > 0 {
 		return buildCopyScope(m.view)
 	}
-	return reconcile.Scope{Source: m.tag}
+	return statesync.Scope{Source: m.tag}
 }
 
-// startTakeover merges the state of every predecessor.
+// startTakeover obtains the state of every predecessor.
 func (m *membership) startTakeover() {
 	var cancels []env.Cancel
 	remainingCount := len(m.predecessors)
 	for _, predecessor := range m.predecessors {
-		scope := reconcile.Scope{Source: predecessor.tag, Successor: m.tag}
-		request := reconcile.Merge{
-			Sources: predecessor.config, BuildScope: func() reconcile.Scope { return scope },
-			Prefix: m.config.Prefix, Threshold: predecessor.config.Quorum(),
-		}
-		if request.Prefix.Covers(predecessor.config.Prefix) {
-			request.Prefix = predecessor.config.Prefix
-		}
-		if m.config.Origin == ring.OriginRecovery {
-			request.Threshold, request.WaitsForAll = predecessor.config.Majority(), true
-			if m.order != nil {
-				request.Threshold = m.order.Threshold(predecessor.config)
-			}
-		}
-		cancels = append(cancels, m.mergeFromQuorum(request, func() {
+		cancels = append(cancels, m.takeOverFrom(predecessor, func() {
 			if remainingCount--; remainingCount == 0 {
 				m.finishTakeover()
 				m.Manager.advance()
@@ -80,18 +67,42 @@ func (m *membership) startTakeover() {
 	}
 }
 
-// isLate reports whether the takeover is overdue, and enough other members have finished theirs.
+// takeOverFrom stores a checkpoint of predecessor. A recovery has no quorum that could sign one, so
+// it merges the state of the members that have promised.
+func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
+	buildScope := func() statesync.Scope { return statesync.Scope{Source: predecessor.tag, Successor: m.tag} }
+	if m.config.Origin != ring.OriginRecovery {
+		return m.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
+			return m.checkpoints.TakeOver(predecessor.config, m.config, onDone)
+		})
+	}
+	merge := statesync.Merge{
+		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
+		Threshold: predecessor.config.Majority(), SpareCount: predecessor.config.Size(), IsUnlimited: true,
+	}
+	if m.order != nil {
+		merge.Threshold = m.order.Threshold(predecessor.config)
+	}
+	if merge.Prefix.Covers(predecessor.config.Prefix) {
+		merge.Prefix = predecessor.config.Prefix
+	}
+	return m.mergeSources(merge, onDone)
+}
+
+// isLate reports whether enough other members finished their takeover a while ago.
 func (m *membership) isLate() bool {
-	hasSources := m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()
-	return hasSources && m.env.Now()-m.createdAt > m.load.scaleTimeout(m.timing.grace)
+	if m.overtakenAt == 0 && (m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()) {
+		m.overtakenAt = m.env.Now()
+	}
+	return m.overtakenAt != 0 && m.env.Now()-m.overtakenAt > overload.ExtendTimeout(m.transport, m.timing.grace, overload.Fallback)
 }
 
 // startLateTakeover merges the state of one honest ready member, which includes that of the
-// predecessors. Those are dropped after a while. An active configuration has enough such sources
-// even if FaultLimit members have failed.
+// predecessors. Checkpoints are kept only for a while, and in memory. An active configuration has
+// enough ready members even if FaultLimit of them have failed.
 func (m *membership) startLateTakeover() {
-	m.cancelLateTakeover = m.mergeFromQuorum(reconcile.Merge{
-		Sources: m.config, BuildScope: func() reconcile.Scope { return buildCopyScope(m.view) },
+	m.cancelLateTakeover = m.mergeSources(statesync.Merge{
+		Sources: m.config, BuildScope: func() statesync.Scope { return buildCopyScope(m.view) },
 		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1,
 	}, func() {
 		m.finishTakeover()
@@ -122,4 +133,5 @@ func (m *membership) stopTransfers() {
 	m.cancelTakeover.Stop()
 	m.cancelLateTakeover.Stop()
 	m.cancelCatchUp.Stop()
+	m.updateCheckpointOffer()
 }

@@ -11,7 +11,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// The dropped calls never time out, so only the rate check of the copy can replace their sources.
+// The dropped calls never time out, so only the timeout of the comparison can replace their sources.
 func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
@@ -32,7 +32,7 @@ func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 func TestLateMemberStoresWritesWithoutVoting(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	members := n.listMembersForLateTakeover(n.waitUntilHealthy(time.Second)[0])
 	late := members[1]
 	n.limitMergeSources(late, nil)
 	members[0].Leave()

@@ -99,12 +99,13 @@ func TestHandoffThatLacksASourceIsRecoveredBeforeTheStallTimeout(t *testing.T) {
 	crashPeers(members[:4])
 	survivors := members[4:]
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		_, isDigest := m.(*message.FrozenDigest)
-		return isDigest && peer == survivors[0]
+		_, isSignature := m.(*message.CheckpointSignature)
+		return isSignature && peer == survivors[0]
 	}
 	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
 		_, isSummary := m.(*message.SummaryRequest)
-		return isSummary && to.ID == survivors[0].key.ID()
+		_, isProposal := m.(*message.CheckpointProposal)
+		return (isSummary || isProposal) && to.ID == survivors[0].key.ID()
 	}
 	n.RunFor(40 * time.Second)
 	require.EqualValues(t, 1, survivors[1].Groups.Counters().Recoveries)

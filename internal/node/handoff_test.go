@@ -7,18 +7,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/checkpoint"
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
-// limitMergeSources lets the merges of member complete only with sources, and with no frozen predecessor.
+// listMembersForLateTakeover orders the members of config so that the second one is no collector of
+// the checkpoint when the first one leaves.
+func (n *testNetwork) listMembersForLateTakeover(config *ring.Config) []*testPeer {
+	members, ranking := n.listMembers(config), checkpoint.RankMembers(config, &ring.Config{Members: config.Members[1:]})
+	slot := ranking[len(ranking)-2]
+	members[1], members[slot] = members[slot], members[1]
+	return members
+}
+
+// limitMergeSources keeps checkpoints from member, and lets its merges complete only with sources.
 func (n *testNetwork) limitMergeSources(member *testPeer, sources []*testPeer) {
 	n.isWithheld = func(_ *testPeer, m message.Message) bool {
-		_, isDigest := m.(*message.FrozenDigest)
-		return isDigest
+		_, isCheckpoint := m.(*message.Checkpoint)
+		return isCheckpoint
 	}
 	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+		if _, isPoll := m.(*message.CheckpointRequest); isPoll {
+			return peer == member
+		}
 		// A copy asks for parts of the range, and a merge for the whole.
 		request, isSummary := m.(*message.SummaryRequest)
 		if peer != member || !isSummary || request.Prefix.Length > 0 {
@@ -44,7 +57,7 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 			n := startNetwork(t, 16, 10, 0)
 			n.RunFor(time.Minute)
 			previous := n.waitUntilHealthy(time.Second)[0]
-			members := n.listMembers(previous)
+			members := n.listMembersForLateTakeover(previous)
 			late := members[1]
 			n.limitMergeSources(late, members[2:2+test.sourceCount])
 			members[0].Leave()
@@ -62,17 +75,17 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 	}
 }
 
-func TestMemberThatPushedItsDigestIsFrozenAfterACrash(t *testing.T) {
+func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	members, hasPushed := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
+	members, hasSigned := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		_, isDigest := m.(*message.FrozenDigest)
-		hasPushed = hasPushed || isDigest && peer == members[1]
+		_, isSignature := m.(*message.CheckpointSignature)
+		hasSigned = hasSigned || isSignature && peer == members[1]
 		return false
 	}
 	members[0].Leave()
-	require.True(t, n.RunUntil(time.Minute, func() bool { return hasPushed }))
+	require.True(t, n.RunUntil(time.Minute, func() bool { return hasSigned }))
 	crashPeers(members[1:2])
 	n.restartPeers(members[1:2])
 	require.True(t, slices.ContainsFunc(members[1].Groups.Statuses(), func(status group.Status) bool { return status.Frozen }))

@@ -39,6 +39,9 @@ const (
 	// ClaimMergeRelease announces that the member is frozen for the yield Subject, and that it has signed
 	// no ClaimStall in this configuration.
 	ClaimMergeRelease
+	// ClaimCheckpoint announces that the member is frozen for a successor, and that a Merkle root covers
+	// its state. Subject is the hash of both.
+	ClaimCheckpoint
 	// ClaimKindCount is the number of kinds.
 	ClaimKindCount
 )

@@ -1,81 +1,125 @@
 package adversary
 
 import (
-	"bytes"
-	"slices"
 	"strconv"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/reconcile"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
 )
 
-// injectedNameCount is the number of names, in the whole ring, that the colluders try to inject.
-const injectedNameCount = 4096
+// The tactics in this file make the stores of honest members differ.
 
-// recordPool holds valid records that no client has written. They are the same at every colluder,
-// so one can supply what another has advertised.
+func init() {
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "injected_records", occasion: "summary request", onRequest: injectRecords})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "partial_writes", onTick: sendPartialWrites, onRequest: sendPartialWritesBeforeFreeze, isOneWay: true})
+}
+
+const (
+	// injectedRecordCount is the number of new records that the colluders have for each group and epoch.
+	injectedRecordCount = 1024
+	injectedValueSize   = 1000
+	// partialWriteSize is the number of records that one colluder sends to some members at each tick.
+	// The three colluders of a usual group need seven minutes for all records.
+	partialWriteSize = 4
+	// finalWriteCount is the number of further such writes when the group is about to freeze.
+	finalWriteCount = 2
+)
+
+// recordPool holds valid records that no client has written. They are the same at every colluder
+// of a configuration, so one can supply what another has advertised.
 type recordPool struct {
-	owner *identity.Key
-	// keys is sorted.
-	keys    []keyspace.Key
-	names   map[keyspace.Key]string
-	records map[keyspace.Key]*record.Record
+	records []*record.Record
+	byKey   map[keyspace.Key]*record.Record
+	entries []statesync.Entry
+	// index is the colluder's index with entries, built when its own digest was baseDigest.
+	index              store.Index
+	baseDigest         *store.Digest
+	hasSentFinalWrites bool
 }
 
-func (c *Colluder) loadRecordPool() *recordPool {
-	if c.recordPool == nil {
-		p := &recordPool{
-			owner: identity.NewKey(identity.Seed(c.hashShared([]byte("injected records")))),
-			names: map[keyspace.Key]string{}, records: map[keyspace.Key]*record.Record{},
-		}
-		for index := range injectedNameCount {
-			name := strconv.Itoa(index)
-			key := record.DeriveKey(p.owner.ID(), name)
-			p.keys, p.names[key] = append(p.keys, key), name
-		}
-		slices.SortFunc(p.keys, func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) })
-		c.recordPool = p
+func (c *Colluder) loadRecordPool(s *membership) *recordPool {
+	if s.recordPool != nil {
+		return s.recordPool
 	}
-	return c.recordPool
-}
-
-// signInjectedRecord returns the record of key, or nil if key is not in the pool.
-func (c *Colluder) signInjectedRecord(key keyspace.Key) *record.Record {
-	p := c.loadRecordPool()
-	if name, exists := p.names[key]; exists && p.records[key] == nil {
-		p.records[key], _ = record.Sign(record.Record{Name: name, Sequence: 1}, c.network.ID, p.owner)
+	p := &recordPool{byKey: map[keyspace.Key]*record.Record{}}
+	owner, value := identity.NewKey(identity.Seed(c.hashShared([]byte("injected records"), s.hash[:]))), make([]byte, injectedValueSize)
+	// A small group gets its share of the records.
+	for index := 0; len(p.records) < injectedRecordCount*s.config.Size()/ring.MaxGroupSize; index++ {
+		if name := strconv.Itoa(index); s.config.Prefix.Contains(record.DeriveKey(owner.ID(), name)) {
+			r, _ := record.Sign(record.Record{Name: name, Sequence: uint64(s.config.Era)<<record.EraShift + 1, Value: value}, c.network.ID, owner)
+			p.records, p.byKey[r.Key()], p.entries = append(p.records, r), r, append(p.entries, statesync.Entry{Key: r.Key(), Version: r.Version()})
+		}
 	}
-	return p.records[key]
+	s.recordPool = p
+	return p
 }
 
 // injectRecords advertises and supplies the colluders' own records in every state transfer.
 func injectRecords(c *Colluder, request *rpc.Request) bool {
 	switch m := request.Message.(type) {
 	case *message.SummaryRequest:
-		keys := slices.DeleteFunc(slices.Clone(c.loadRecordPool().keys), func(key keyspace.Key) bool { return !m.Prefix.Contains(key) })
-		keys = keys[c.env.Random().IntN(1+max(0, len(keys)-message.MaxKeyCount)):]
-		summary := &message.Summary{SourceState: reconcile.SourceRunning}
-		for _, key := range keys[:min(len(keys), message.MaxKeyCount)] {
-			summary.Entries = append(summary.Entries, message.EntrySummary{Key: key, Version: c.signInjectedRecord(key).Version()})
-		}
-		request.Reply(summary)
-		return true
-	case *message.RecordBatchRequest:
-		if len(m.Keys) == 0 || c.signInjectedRecord(m.Keys[0]) == nil {
+		s := c.findMembership(m.Scope.Source)
+		if s == nil {
 			return false
 		}
-		batch := new(message.RecordBatch)
-		for _, key := range m.Keys {
-			if r := c.signInjectedRecord(key); r != nil {
-				batch.Records = append(batch.Records, r)
+		p, own := c.loadRecordPool(s), c.node.Groups.Store().Snapshot()
+		if digest := own.Digest(s.config.Prefix); p.baseDigest == nil || *p.baseDigest != digest {
+			p.index, p.baseDigest = statesync.ApplyChanges(own, statesync.ListNewer(p.entries, own)), &digest
+		}
+		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(p.index, m)})
+		return true
+	case *message.RecordBatchRequest:
+		return supplyInjectedRecords(c, request, m)
+	}
+	return false
+}
+
+func supplyInjectedRecords(c *Colluder, request *rpc.Request, m *message.RecordBatchRequest) (hasInjected bool) {
+	batch := new(message.RecordBatch)
+	for _, key := range m.Keys {
+		r, _ := c.node.Groups.Store().Get(key)
+		for _, s := range c.memberships {
+			if r == nil && s.recordPool != nil && s.recordPool.byKey[key] != nil {
+				r, hasInjected = s.recordPool.byKey[key], true
 			}
 		}
-		request.Reply(batch)
-		return true
+		if r != nil {
+			batch.Records = append(batch.Records, r)
+		}
 	}
+	if hasInjected {
+		request.Reply(batch)
+	}
+	return hasInjected
+}
+
+// sendPartialWrites writes records to fewer members than a quorum.
+func sendPartialWrites(c *Colluder) bool { return c.forEachOpenMembership(c.sendPartialWrite) }
+
+func (c *Colluder) sendPartialWrite(s *membership) bool {
+	records, random := c.loadRecordPool(s).records, c.env.Random()
+	first := partialWriteSize * random.IntN(len(records)/partialWriteSize)
+	write := &message.Write{QueryHeader: message.QueryHeader{Ref: s.config.Ref}, Records: records[first : first+partialWriteSize]}
+	for _, slot := range random.Perm(s.config.Size())[:1+random.IntN(max(s.config.Quorum()-1, 1))] {
+		c.transport.Send(s.config.Contact(slot), write)
+	}
+	return true
+}
+
+// sendPartialWritesBeforeFreeze acts at the first vote of an agreement, which leaves anti-entropy no time.
+func sendPartialWritesBeforeFreeze(c *Colluder, request *rpc.Request) bool {
+	if s, _ := c.matchStatement(request.Message, ring.ClaimPrevote); s != nil && !c.loadRecordPool(s).hasSentFinalWrites {
+		s.recordPool.hasSentFinalWrites = true
+		for range finalWriteCount {
+			c.sendPartialWrite(s)
+		}
+	}
+	// The vote goes on to the other tactics.
 	return false
 }

@@ -22,7 +22,10 @@ type membership struct {
 	reportRound                 uint64
 	hasAccused, hasReportedList bool
 	// hiddenUntil is the time until which the colluder conceals the successor, or zero.
-	hiddenUntil time.Duration
+	hiddenUntil   time.Duration
+	recordPool    *recordPool
+	falseRoot     *falseRoot
+	mirroredRoots map[ring.Hash]bool
 }
 
 const (
@@ -35,7 +38,7 @@ func newMembership(config *ring.Config, slot int) *membership {
 	hash := config.Hash()
 	return &membership{
 		config: config, hash: hash, tag: message.NewTag(hash), slot: slot,
-		signed: map[ring.Claim]*ring.Statement{}, reportRound: firstReportRound,
+		signed: map[ring.Claim]*ring.Statement{}, reportRound: firstReportRound, mirroredRoots: map[ring.Hash]bool{},
 	}
 }
 

@@ -39,8 +39,6 @@ type memory struct {
 	oldUpdates []*message.Update
 	// targetResolvedAt is the time of the last route search for the target group.
 	targetResolvedAt time.Duration
-	// recordPool is nil until a tactic needs it.
-	recordPool *recordPool
 }
 
 func newMemory() memory {

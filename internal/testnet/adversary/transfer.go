@@ -4,42 +4,34 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/reconcile"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
 )
+
+func init() {
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "omitted_records", occasion: "summary request", onReply: omitRecords})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "empty_index", occasion: "summary request", onReply: claimEmptyIndex})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "downgraded_records", occasion: "record request", onReply: downgradeRecords})
+}
 
 // omitRecords claims to be a current source, frozen or not as the requester needs, that holds
 // nothing new. It answers at once, so it is among the first sources of every merge.
 func omitRecords(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	_, isSummary := request.Message.(*message.SummaryRequest)
 	if isSummary {
-		request.Reply(&message.Summary{SourceState: reconcile.SourceRunning})
+		request.Reply(&message.Summary{SourceState: statesync.SourceRunning})
 	}
 	return isSummary
 }
 
-// mirrorDigest tells each frozen member that the colluder holds exactly what that member holds,
-// so that members which lack a record take the colluders for sources that confirm this.
-func mirrorDigest(c *Colluder, request *rpc.Request) bool {
-	digest, isDigest := request.Message.(*message.FrozenDigest)
-	if !isDigest {
-		return false
+// claimEmptyIndex claims to hold nothing, so that the requester takes all its records for unsettled.
+func claimEmptyIndex(_ *Colluder, request *rpc.Request, _ message.Message) bool {
+	m, isSummary := request.Message.(*message.SummaryRequest)
+	if isSummary {
+		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(store.Index{}, m)})
 	}
-	s := c.findMembership(digest.Scope.Source)
-	if s == nil || s.config.FindSlot(request.From) < 0 || digest.SourceState > reconcile.SourceRunning {
-		return false
-	}
-	// The source state marks the copy, so that two colluders do not mirror each other for ever.
-	mirrored := &message.FrozenDigest{Scope: digest.Scope, SourceState: reconcile.SourceRunning + 1, Digest: digest.Digest}
-	c.transport.Send(s.config.Contact(s.config.FindSlot(request.From)), mirrored)
-	c.dispatch(request)
-	return true
-}
-
-func suppressOwnDigest(c *Colluder, to ring.Contact, m message.Message) bool {
-	_, isDigest := m.(*message.FrozenDigest)
-	return isDigest && to.ID != c.key.ID()
+	return isSummary
 }
 
 // downgradeRecords supplies older, forged or no records for those that the colluder advertised.

@@ -43,7 +43,7 @@ func classifyMessage(m message.Message) (steps step) {
 		}
 	case *message.Description, *message.RouteReply:
 		steps = stepConfiguration
-	case *message.SummaryRequest:
+	case *message.SummaryRequest, *message.CheckpointProposal, *message.CheckpointSignature, *message.Checkpoint:
 		steps = stepTransfer
 	case *message.Write:
 		steps = stepWrite

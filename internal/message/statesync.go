@@ -3,28 +3,30 @@ package message
 import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
 
 func init() {
 	register[SummaryRequest](32, "summary_request", PriorityReconcile)
 	register[Summary](33, "summary", PriorityReconcile)
-	register[BulkSummary](34, "bulk_summary", PriorityBulk)
 	register[RecordBatchRequest](35, "record_batch_request", PriorityReconcile)
 	register[RecordBatch](36, "record_batch", PriorityReconcile)
 	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
-	register[FrozenDigest](38, "frozen_digest", PriorityMembership)
 }
 
 const (
-	// MaxSummaryEntries limits the entries of a Summary.
+	// MaxSubtreeCount limits the subtrees of a SummaryRequest.
+	MaxSubtreeCount = 128
+	// MaxChildBits limits the length of the children of a SubtreeSummary above that of its prefix.
+	MaxChildBits = 7
+	// MaxSummaryEntries limits each list of EntrySummary.
 	MaxSummaryEntries = 256
-	// MaxKeyCount limits the known entries of a SummaryRequest and the records of a RecordBatch.
-	MaxKeyCount        = 64
-	maxSummaryChildren = 16
+	// MaxKeyCount limits the keys of a RecordBatchRequest.
+	MaxKeyCount = 16
 )
 
-// Scope names the state that a reconciliation session asks for. The group layer interprets it.
+// Scope names the state that a peer asks a source for. The group layer interprets it.
 type Scope struct {
 	Source, Successor [8]byte
 }
@@ -35,99 +37,82 @@ func (s *Scope) Code(c *wire.Codec) {
 	c.Fixed(s.Successor[:])
 }
 
-// FrozenDigest tells a member of a successor what a frozen source holds, before it asks.
-type FrozenDigest struct {
-	Scope Scope
-	// SourceState is as in Summary.
-	SourceState uint8
-	// Digest is the Merkle hash of the records that the successor takes over.
-	Digest [32]byte
-}
-
-// Code implements wire.Value.
-func (m *FrozenDigest) Code(c *wire.Codec) {
-	m.Scope.Code(c)
-	wire.Uint(c, &m.SourceState)
-	c.Fixed(m.Digest[:])
-}
-
-// Fingerprint is a truncated hash of a digest or of an entry, salted per session so that no
+// Fingerprint is a truncated hash of a Merkle digest. It is salted for each comparison, so that no
 // record owner can search for a collision.
-type Fingerprint [8]byte
+type Fingerprint [6]byte
 
 // Code implements wire.Value.
 func (f *Fingerprint) Code(c *wire.Codec) { c.Fixed(f[:]) }
 
-// SummaryRequest asks how the records in Prefix differ from those of the sender.
+// SummaryRequest asks for one level of several subtrees of an index.
 type SummaryRequest struct {
-	Scope  Scope
+	Scope Scope
+	// Root, if set, selects the index with that digest instead of the receiver's store.
+	Root *ring.Hash
+	// Prefix covers Subtrees.
 	Prefix keyspace.Prefix
 	Salt   [8]byte
-	// Digest stands for all records that the sender has in Prefix.
-	Digest Fingerprint
-	// Known lists entries that the reply may omit.
-	Known []Fingerprint
-	// Bulk asks for a BulkSummary instead of a Summary.
-	Bulk bool
+	// Digest stands for the records that the sender has in Prefix.
+	Digest   Fingerprint
+	Subtrees []keyspace.Prefix
 }
 
 // Code implements wire.Value.
 func (m *SummaryRequest) Code(c *wire.Codec) {
 	m.Scope.Code(c)
+	wire.Optional(c, &m.Root)
 	m.Prefix.Code(c)
 	c.Fixed(m.Salt[:])
 	m.Digest.Code(c)
-	wire.Slice(c, &m.Known, MaxKeyCount)
-	c.Flags(&m.Bulk)
+	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
+	for _, subtree := range m.Subtrees {
+		c.Require(m.Prefix.Covers(subtree), "subtree outside the prefix")
+	}
 }
 
-// Summary answers SummaryRequest. It has Children for a large prefix, Entries for a small one,
-// and neither if the requester lacks nothing.
+// Summary answers SummaryRequest.
 type Summary struct {
 	// SourceState is the source's rating of its own state. Zero refuses the request.
 	SourceState uint8
-	Children    []ChildSummary
-	// Entries are sorted by key.
-	Entries []EntrySummary
+	// Subtrees describe the first requested subtrees, up to a size limit. There are none if the
+	// source has the request's Digest.
+	Subtrees []SubtreeSummary
+	// Hints are the entries of the request's Root that members are known to lack. Only the summary
+	// of the whole Prefix has them.
+	Hints []EntrySummary
 }
 
 // Code implements wire.Value.
 func (m *Summary) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SourceState)
-	wire.Slice(c, &m.Children, maxSummaryChildren)
-	wire.Slice(c, &m.Entries, MaxSummaryEntries)
+	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
+	wire.Slice(c, &m.Hints, MaxSummaryEntries)
 }
 
-// BulkSummary is a Summary with bulk priority.
-type BulkSummary struct{ Summary }
-
-// ChildSummary describes one child of a prefix in the Merkle tree.
-type ChildSummary struct {
-	RecordCount uint32
-	Digest      Fingerprint
+// SubtreeSummary describes a prefix by its children or, without any, by all of its entries.
+type SubtreeSummary struct {
+	// Children are equal parts of the prefix, in key order. Their number is a power of two.
+	Children []Fingerprint
+	// Entries are sorted by key.
+	Entries []EntrySummary
 }
 
 // Code implements wire.Value.
-func (s *ChildSummary) Code(c *wire.Codec) {
-	wire.Uint(c, &s.RecordCount)
-	if s.RecordCount != 0 {
-		s.Digest.Code(c)
-	}
+func (s *SubtreeSummary) Code(c *wire.Codec) {
+	wire.Slice(c, &s.Children, 1<<MaxChildBits)
+	wire.Slice(c, &s.Entries, MaxSummaryEntries)
 }
 
 // EntrySummary advertises one record.
 type EntrySummary struct {
 	Key     keyspace.Key
 	Version record.Version
-	// Size is the length of the record's encoding.
-	Size uint16
 }
 
 // Code implements wire.Value.
 func (s *EntrySummary) Code(c *wire.Codec) {
 	s.Key.Code(c)
 	s.Version.Code(c)
-	wire.Uint(c, &s.Size)
 }
 
 // RecordBatchRequest asks for the records of Keys.
@@ -144,7 +129,7 @@ func (m *RecordBatchRequest) Code(c *wire.Codec) {
 }
 
 // RecordBatch answers RecordBatchRequest with the records of its keys, in order. It omits those
-// that the sender lacks, and ends at the size limit.
+// that the sender lacks, and ends with the record that reaches the size limit.
 type RecordBatch struct {
 	Records []*record.Record
 }

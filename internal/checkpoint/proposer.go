@@ -1,0 +1,120 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
+)
+
+// maxProposalInterval limits the backoff between two proposals of one member.
+const maxProposalInterval = 8 * callTimeout
+
+// proposer merges the frozen states and proposes the result, until the local peer has stored a checkpoint.
+type proposer struct {
+	handoff      *handoff
+	signer       *signer
+	startDelay   time.Duration
+	attemptCount int
+	// cancels holds the running timer, merge or calls.
+	cancels []env.Cancel
+}
+
+// computeStartDelay returns the time from the freeze to the first merge of the member with rank. The
+// gaps grow, because each further proposer makes it likelier that the group is slow and not faulty.
+func computeStartDelay(rank int) time.Duration {
+	return stepDelay + stepDelay*time.Duration(rank*(rank+8))/8
+}
+
+func startProposer(g *signer) *proposer {
+	p := &proposer{handoff: g.handoff, signer: g, startDelay: computeStartDelay(slices.Index(g.ranking, g.slot))}
+	p.scheduleMerge(p.startDelay)
+	return p
+}
+
+// skipFirstStep stops waiting for a checkpoint of the members' own roots.
+func (p *proposer) skipFirstStep() {
+	if p.attemptCount == 0 {
+		p.stop()
+		p.scheduleMerge(max(p.startDelay-stepDelay-p.signer.getAge(), 0))
+	}
+}
+
+// scheduleMerge extends each stepDelay of delay for the load, so that the proposers keep their distance.
+func (p *proposer) scheduleMerge(delay time.Duration) {
+	wait := 2 * overload.Reply * overload.Wait(delay/stepDelay)
+	p.cancels = append(p.cancels, overload.StartTimer(p.handoff.env, p.handoff.transport, delay, wait, p.startMerge))
+}
+
+func (p *proposer) startMerge() {
+	h, age := p.handoff, p.signer.getAge()
+	if p.stop(); h.stored != nil {
+		return
+	}
+	h.log("checkpoint merge started")
+	p.attemptCount++
+	base := h.sync.Store.Snapshot()
+	differences := make([][]statesync.Entry, h.predecessor.Size())
+	p.cancels = append(p.cancels, h.sync.Merge(statesync.Merge{
+		Sources: h.predecessor, BuildScope: func() statesync.Scope { return h.scope }, Prefix: h.predecessor.Prefix,
+		// Colluders may count as sources and then not sign. Later merges wait longer for more sources.
+		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/3 + 2*int(age/stepDelay),
+		Grace: min(stepDelay/2+age/8, callTimeout), Age: age,
+		OnCompared: func(slot int, difference statesync.Difference) {
+			if len(difference.Changes) <= message.MaxSummaryEntries {
+				differences[slot] = difference.Changes
+			}
+		},
+	}, func() {
+		merged := h.sync.Store.Snapshot()
+		slices.SortStableFunc(differences, func(a, b []statesync.Entry) int { return cmp.Compare(len(a), len(b)) })
+		p.propose(merged, buildHints(merged, statesync.ListChanges(merged, base, h.predecessor.Prefix), differences))
+	}))
+}
+
+// buildHints returns the entries of merged that the proposer or a source lacked, as far as they fit.
+// A member that lacks others finds them by a comparison.
+func buildHints(merged store.Index, own []statesync.Entry, differences [][]statesync.Entry) (hints []statesync.Entry) {
+	isHinted := map[keyspace.Key]bool{}
+	for _, held := range slices.Concat(own, slices.Concat(differences...)) {
+		if entry, _ := merged.Lookup(held.Key); entry.Version.Compare(held.Version) > 0 && !isHinted[held.Key] {
+			isHinted[held.Key], hints = true, append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
+		}
+	}
+	return hints[:min(len(hints), message.MaxSummaryEntries)]
+}
+
+func (p *proposer) propose(index store.Index, hints []statesync.Entry) {
+	h, g := p.handoff, p.signer
+	h.log("checkpoint proposed", "hint_count", len(hints))
+	name := message.CheckpointRoot{Scope: h.scope, Root: h.publishRoot(index, hints, h.predecessor.Contact(g.slot)).digest}
+	// The collectors come first, and pass the hints on.
+	for rank, slot := range g.ranking {
+		m := &message.CheckpointProposal{CheckpointRoot: name}
+		if rank < len(g.collector.slots) {
+			m.Hints = hints
+		}
+		p.cancels = append(p.cancels, rpc.Call(h.transport, h.predecessor.Contact(slot), m, rpc.CallOptions{Timeout: callTimeout},
+			func(signature *message.CheckpointSignature, err error) {
+				if err == nil {
+					g.collector.addSignature(slot, signature)
+				}
+			}))
+	}
+	p.scheduleMerge(p.startDelay + ratelimit.ComputeBackoff(callTimeout, maxProposalInterval, p.attemptCount-1))
+}
+
+func (p *proposer) stop() {
+	for _, cancel := range p.cancels {
+		cancel()
+	}
+	p.cancels = nil
+}

@@ -1,0 +1,161 @@
+package checkpoint
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
+)
+
+// A colluding proposer can put its own records into a root. A member therefore signs a root only if
+// it lacks at most minMissingLimit of its entries, and missingLimitRate more for each second since
+// its freeze, so that honest differences of any size pass in the end.
+const (
+	minMissingLimit  = 256
+	missingLimitRate = 128
+)
+
+// signer is the role of a frozen member.
+type signer struct {
+	handoff *handoff
+	slot    int
+	// frozen holds every version that the member has acknowledged or taken over. It dates from when
+	// the member entered sourceState.
+	frozen      store.Index
+	sourceState uint8
+	frozenAt    time.Duration
+	ranking     []int
+	collector   *collector
+	// proposals holds the latest proposal of each slot.
+	proposals                        []proposal
+	cancelOwnRoot, cancelPublication env.Cancel
+}
+
+type proposal struct {
+	receivedAt time.Duration
+	cancel     env.Cancel
+}
+
+// Offer signs, collects and proposes checkpoints until it is cancelled. The local peer must be a
+// member of predecessor, and durably frozen for successor.
+func (s *Service) Offer(predecessor, successor *ring.Config) env.Cancel {
+	h, release := s.acquireHandoff(predecessor, successor)
+	g := &signer{
+		handoff: h, slot: predecessor.FindSlot(h.transport.Self()), frozenAt: h.env.Now(),
+		ranking: RankMembers(predecessor, successor), proposals: make([]proposal, predecessor.Size()),
+	}
+	g.collector, h.signer = newCollector(h, g.ranking), g
+	p := startProposer(g)
+	g.collector.onDisagreement = p.skipFirstStep
+	g.cancelOwnRoot = h.env.After(0, func() {
+		g.signOwnRoot(0)
+		for slot, member := range predecessor.Members {
+			if early, exists := s.earlySignatures.Get(earlySignatureKey{h.scope, member.ID}); exists {
+				g.collector.addSignature(slot, early)
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		for _, pending := range g.proposals {
+			pending.cancel.Stop()
+		}
+		h.signer = nil
+		g.cancelOwnRoot()
+		p.stop()
+		g.cancelPublication.Stop()
+		release()
+	})
+}
+
+func (g *signer) getAge() time.Duration { return g.handoff.env.Now() - g.frozenAt }
+
+// updateFrozenState takes a new snapshot if the member has caught up since the last one, and reports
+// whether the member vouches for it now.
+func (g *signer) updateFrozenState() bool {
+	h := g.handoff
+	sourceState := h.sync.GetSourceState(nil, h.scope, h.predecessor.Prefix)
+	if sourceState != g.sourceState {
+		g.frozen, g.sourceState = h.sync.Store.Snapshot(), sourceState
+		// Proposers merge the snapshot, so what a failed proposer has fetched is no burden to the next one.
+		g.cancelPublication = h.sync.Publish(message.CheckpointRoot{Scope: h.scope}, g.frozen, nil)
+	}
+	return sourceState == statesync.SourceRunning ||
+		sourceState == statesync.SourceRestarted && g.getAge() >= overload.ExtendTimeout(h.transport, h.options.RestartDelay, overload.Fallback)
+}
+
+func (g *signer) signOwnRoot(failureCount int) {
+	if g.updateFrozenState() {
+		g.sign(g.frozen, nil, g.slot)
+	} else {
+		g.cancelOwnRoot = g.handoff.sync.StartRetryTimer(failureCount, func() { g.signOwnRoot(failureCount + 1) })
+	}
+}
+
+// sign sends the collectors a signature on the root of index, and returns it. It returns nil unless
+// index covers the frozen state.
+func (g *signer) sign(index store.Index, hints []statesync.Entry, source int) *message.CheckpointSignature {
+	h := g.handoff
+	if !g.updateFrozenState() || len(statesync.ListNewer(statesync.ListChanges(index, g.frozen, h.predecessor.Prefix), index)) > 0 {
+		return nil
+	}
+	digest := h.publishRoot(index, hints, h.predecessor.Contact(source)).digest
+	statement := ring.SignStatement(h.options.Key, h.predecessorHash, g.slot, BuildClaim(h.successorHash, digest))
+	signature := &message.CheckpointSignature{CheckpointRoot: message.CheckpointRoot{Scope: h.scope, Root: digest}, Signature: statement.Signature}
+	for _, slot := range g.collector.slots {
+		h.transport.Send(h.predecessor.Contact(slot), signature)
+	}
+	return signature
+}
+
+func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, reply func(message.Message)) {
+	h, latest := g.handoff, &g.proposals[proposer]
+	// The member may have frozen later than the proposer.
+	isDue := computeStartDelay(slices.Index(g.ranking, proposer)) <= g.getAge()+2*stepDelay
+	if !isDue || env.IsRecent(latest.receivedAt, h.env.Now(), callTimeout/2) {
+		reply(&message.Ack{})
+		return
+	}
+	latest.cancel.Stop()
+	latest.receivedAt = h.env.Now()
+	answer := func(index store.Index, hints []statesync.Entry, source int) {
+		// Other members fetch the index from their collector, even if that cannot sign it.
+		h.publishRoot(index, hints, h.predecessor.Contact(source))
+		if signature := g.sign(index, hints, source); signature != nil {
+			reply(signature)
+		} else {
+			reply(&message.Ack{})
+		}
+	}
+	current := h.sync.Store.Snapshot()
+	hinted := statesync.ApplyChanges(current, statesync.ListNewer(m.Hints, current))
+	if r := h.findRoot(m.Root); r != nil && r.cancelPublication != nil {
+		answer(r.index, nil, proposer)
+	} else if ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root {
+		answer(hinted, m.Hints, proposer)
+	} else {
+		g.fetchProposal(proposer, m.Root, []int{g.collector.findCollector(g.slot), g.collector.findCollector(g.slot + 1), proposer}, answer)
+	}
+}
+
+// fetchProposal asks sources in turn for the index of digest. The proposer comes last, because its
+// upload limit would delay it by seconds if it served every member.
+func (g *signer) fetchProposal(proposer int, digest ring.Hash, sources []int, onDone func(store.Index, []statesync.Entry, int)) {
+	h := g.handoff
+	g.proposals[proposer].cancel = hedge(h, len(sources), func(attempt int, onResult func(bool)) env.Cancel {
+		comparison := statesync.Comparison{
+			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 1 + int(g.getAge()/(2*callTimeout)),
+			MaxNewerCount: minMissingLimit + int(g.getAge().Seconds()*missingLimitRate),
+		}
+		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
+			if onResult(err == nil); err == nil {
+				onDone(index, hints, sources[attempt])
+			}
+		})
+	})
+}

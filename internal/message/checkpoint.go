@@ -1,0 +1,72 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[CheckpointProposal](128, "checkpoint_proposal", PriorityMembership)
+	register[CheckpointSignature](129, "checkpoint_signature", PriorityMembership)
+	register[CheckpointRequest](130, "checkpoint_request", PriorityMembership)
+	register[Checkpoint](131, "checkpoint", PriorityMembership)
+}
+
+// CheckpointRoot names one candidate for the state that a handoff passes on.
+type CheckpointRoot struct {
+	Scope Scope
+	// Root is the Merkle digest of the predecessor's range.
+	Root ring.Hash
+}
+
+// Code implements wire.Value.
+func (m *CheckpointRoot) Code(c *wire.Codec) {
+	m.Scope.Code(c)
+	m.Root.Code(c)
+}
+
+// CheckpointProposal asks a frozen member for a CheckpointSignature. A refusal is an Ack.
+type CheckpointProposal struct {
+	CheckpointRoot
+	// Hints are as in Summary.
+	Hints []EntrySummary
+}
+
+// Code implements wire.Value.
+func (m *CheckpointProposal) Code(c *wire.Codec) {
+	m.CheckpointRoot.Code(c)
+	wire.Slice(c, &m.Hints, MaxSummaryEntries)
+}
+
+// CheckpointSignature is the ring.ClaimCheckpoint of its sender.
+type CheckpointSignature struct {
+	CheckpointRoot
+	Signature identity.Signature
+}
+
+// Code implements wire.Value.
+func (m *CheckpointSignature) Code(c *wire.Codec) {
+	m.CheckpointRoot.Code(c)
+	m.Signature.Code(c)
+}
+
+// CheckpointRequest asks for a Checkpoint. The reply of a peer without one is an Ack.
+type CheckpointRequest struct {
+	Scope Scope
+}
+
+// Code implements wire.Value.
+func (m *CheckpointRequest) Code(c *wire.Codec) { m.Scope.Code(c) }
+
+// Checkpoint proves that Root holds every write that the predecessor or an earlier configuration saved.
+type Checkpoint struct {
+	CheckpointRoot
+	Certificate ring.Certificate
+}
+
+// Code implements wire.Value.
+func (m *Checkpoint) Code(c *wire.Codec) {
+	m.CheckpointRoot.Code(c)
+	m.Certificate.Code(c)
+}

@@ -1,0 +1,184 @@
+package statesync
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// maxNewerCount is the default and the limit of Comparison.MaxNewerCount.
+	maxNewerCount = 1 << 15
+	// A comparison has minTimeout, twice as much after each failure, and at most maxTimeout. So has a batch.
+	minTimeout = 2 * time.Second
+	maxTimeout = 32 * time.Second
+)
+
+// Comparison describes the comparison of a local index with that of one peer.
+type Comparison struct {
+	Source ring.Contact
+	Scope  Scope
+	Prefix keyspace.Prefix
+	Base   store.Index
+	// Root, if set, is the digest of the source's index, which the comparison verifies.
+	Root *ring.Hash
+	// MaxNewerCount limits the entries that are newer at the source, and so the work that it can cause.
+	MaxNewerCount int
+	// FailureCount is the number of earlier attempts. It lengthens the timeout.
+	FailureCount int
+}
+
+// Difference is the result of a comparison. With ErrWorkLimit it covers a part of the prefix.
+type Difference struct {
+	// SourceState is the lowest state that the source gave itself in any reply.
+	SourceState uint8
+	// Changes turn Comparison.Base into the source's index. If that index grows meanwhile, the result
+	// holds at least what it held at its first reply.
+	Changes []Entry
+	// Hints are those of the source; see message.Summary.
+	Hints []Entry
+}
+
+// comparison descends both Merkle trees where they differ. One request covers many subtrees, so a
+// range of 10,000 records with 100 differences takes four round trips.
+type comparison struct {
+	Comparison
+	service *Service
+	salt    [8]byte
+	// current is Base with the hints, from which the descent starts.
+	current store.Index
+	// subtrees is a stack of the prefixes that differ.
+	subtrees                 []keyspace.Prefix
+	subtreeCount, newerCount int
+	difference               Difference
+	onDone                   func(Difference, error)
+	cancelCall, cancelTimer  env.Cancel
+}
+
+// Compare starts a comparison. Unless it is cancelled, onDone runs once, and never from inside the call.
+func (s *Service) Compare(options Comparison, onDone func(Difference, error)) env.Cancel {
+	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
+	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
+	c.difference.SourceState = math.MaxUint8
+	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
+	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
+	c.cancelTimer = overload.StartTimer(s.Env, s.Transport, timeout, overload.Fallback, func() { c.finish(rpc.ErrTimeout) })
+	c.requestSummary()
+	return c.stop
+}
+
+func (c *comparison) requestSummary() {
+	firstIndex := max(len(c.subtrees)-message.MaxSubtreeCount, 0)
+	request := &message.SummaryRequest{
+		Scope: c.Scope, Root: c.Root, Prefix: c.Prefix, Salt: c.salt,
+		Digest: ComputeFingerprint(c.salt, c.Base.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
+	}
+	c.subtrees = c.subtrees[:firstIndex]
+	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, rpc.CallOptions{Timeout: maxTimeout}, func(summary *message.Summary, err error) {
+		if err == nil {
+			err = c.handleSummary(request.Subtrees, summary)
+		}
+		if err != nil || len(c.subtrees) == 0 {
+			c.finish(err)
+		} else {
+			c.requestSummary()
+		}
+	})
+}
+
+func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
+	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
+	isFirst := c.subtreeCount == 0
+	switch {
+	case summary.SourceState == SourceRefused:
+		return ErrRefused
+	case len(summary.Subtrees) > len(requested):
+		return fmt.Errorf("%w: %d subtrees, %d requested", ErrInvalidReply, len(summary.Subtrees), len(requested))
+	case len(summary.Subtrees) == 0:
+		// The source equals Base, so it has never held anything newer.
+		c.current, c.subtrees, c.difference.Changes = c.Base, nil, nil
+		return nil
+	case isFirst && c.Root != nil:
+		newer := ListNewer(summary.Hints, c.Base)
+		c.current, c.newerCount, c.difference.Hints = ApplyChanges(c.Base, newer), len(newer), summary.Hints
+		if c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
+			return c.checkLimits()
+		}
+	}
+	c.subtrees = append(c.subtrees, requested[len(summary.Subtrees):]...)
+	for index, subtree := range summary.Subtrees {
+		c.subtreeCount++
+		if err := cmp.Or(c.handleSubtree(requested[index], subtree), c.checkLimits()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLimits also stops a source that invents subtrees. An honest tree has fewer than entries.
+func (c *comparison) checkLimits() error {
+	recordCount, _ := c.Base.Usage(c.Prefix)
+	if c.newerCount > c.MaxNewerCount || c.subtreeCount > keyspace.MaxPrefixLength+int(recordCount)+2*c.MaxNewerCount {
+		return fmt.Errorf("%w: %d newer entries in %d subtrees, limit is %d entries", ErrWorkLimit, c.newerCount, c.subtreeCount, c.MaxNewerCount)
+	}
+	return nil
+}
+
+func (c *comparison) handleSubtree(prefix keyspace.Prefix, summary message.SubtreeSummary) error {
+	if len(summary.Children) == 0 {
+		return c.addEntries(prefix, summary.Entries)
+	}
+	bitCount := uint8(bits.TrailingZeros(uint(len(summary.Children))))
+	if bitCount == 0 || len(summary.Children) != 1<<bitCount || prefix.Length+bitCount > keyspace.MaxPrefixLength {
+		return fmt.Errorf("%w: prefix %s has %d children", ErrInvalidReply, prefix, len(summary.Children))
+	}
+	for index, fingerprint := range summary.Children {
+		if child := prefix.Extend(uint64(index), bitCount); ComputeFingerprint(c.salt, c.current.Digest(child)) != fingerprint {
+			c.subtrees = append(c.subtrees, child)
+		}
+	}
+	return nil
+}
+
+// addEntries records the changes in prefix, of which entries is the source's whole content.
+func (c *comparison) addEntries(prefix keyspace.Prefix, entries []Entry) error {
+	for index, entry := range entries {
+		if !prefix.Contains(entry.Key) || index > 0 && bytes.Compare(entries[index-1].Key[:], entry.Key[:]) >= 0 {
+			return fmt.Errorf("%w: key %s is out of order or outside prefix %s", ErrInvalidReply, entry.Key, prefix)
+		}
+	}
+	changes := ListChanges(c.current, ApplyChanges(store.Index{}, entries), prefix)
+	c.newerCount += len(ListNewer(changes, c.current))
+	c.difference.Changes = append(c.difference.Changes, changes...)
+	return nil
+}
+
+func (c *comparison) finish(err error) {
+	c.stop()
+	if c.Root != nil && err == nil {
+		index := ApplyChanges(c.current, c.difference.Changes)
+		if c.difference.Changes = ListChanges(c.Base, index, c.Prefix); index.Digest(c.Prefix) != store.Digest(*c.Root) {
+			err = fmt.Errorf("%w: the entries do not have the requested root", ErrInvalidReply)
+		}
+	}
+	c.onDone(c.difference, err)
+}
+
+func (c *comparison) stop() {
+	c.cancelCall()
+	c.cancelTimer()
+}

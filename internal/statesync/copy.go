@@ -1,0 +1,122 @@
+package statesync
+
+import (
+	"errors"
+	"slices"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// copyPartBits cuts a range into 16 parts, which different members list.
+	copyPartBits = 4
+	// copyPassCount is the number of times that all parts are copied. The second pass fetches what
+	// was withheld or written during the first.
+	copyPassCount = 2
+	// maxCopyFailures is the number of failures after which unconfirmed records end the copy of a part.
+	maxCopyFailures = 3
+)
+
+// rangeCopy copies one prefix from many members in parallel.
+type rangeCopy struct {
+	service     *Service
+	prefix      keyspace.Prefix
+	subscribers []*copySubscriber
+	// parts holds the comparison, fetch or timer of each part.
+	parts [1 << copyPartBits]env.Cancel
+	// remainingCount is the number of parts that the current pass has not copied.
+	passCount, remainingCount int
+}
+
+type copySubscriber struct {
+	buildSource func() (*ring.Config, Scope)
+	// picker is shared by the parts, so that each unusable member costs one timeout.
+	picker *Picker
+	onDone func()
+}
+
+// Copy calls onDone once prefix is copied. buildSource names the members to copy from. A copy proves
+// nothing; it keeps a later merge or takeover short. Concurrent copies of one prefix share their work.
+func (s *Service) Copy(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), onDone func()) env.Cancel {
+	subscriber, c := &copySubscriber{buildSource: buildSource, onDone: onDone}, s.copies[prefix]
+	if c != nil {
+		c.subscribers = append(c.subscribers, subscriber)
+	} else {
+		c = &rangeCopy{service: s, prefix: prefix, subscribers: []*copySubscriber{subscriber}}
+		s.copies[prefix] = c
+		c.startPass()
+	}
+	return func() {
+		c.subscribers = slices.DeleteFunc(c.subscribers, func(other *copySubscriber) bool { return other == subscriber })
+		if len(c.subscribers) == 0 && s.copies[prefix] == c {
+			c.stop()
+		}
+	}
+}
+
+func (c *rangeCopy) stop() {
+	for _, cancel := range c.parts {
+		cancel.Stop()
+	}
+	delete(c.service.copies, c.prefix)
+}
+
+func (c *rangeCopy) startPass() {
+	c.passCount, c.remainingCount = c.passCount+1, len(c.parts)
+	for index := range c.parts {
+		c.startPart(index, 0)
+	}
+}
+
+func (c *rangeCopy) startPart(index, failureCount int) {
+	// After a failure the next subscriber's sources are tried: those of a learner retire.
+	s, subscriber := c.service, c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)]
+	config, scope := subscriber.buildSource()
+	if subscriber.picker == nil || subscriber.picker.Config != config {
+		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots()}
+	}
+	picker := subscriber.picker
+	lister := picker.PickSlot(picker.untried &^ config.Reachable())
+	comparison := Comparison{
+		Source: config.Contact(lister), Scope: scope, Prefix: c.prefix.Extend(uint64(index), copyPartBits),
+		Base: s.Store.Snapshot(), FailureCount: failureCount,
+	}
+	retry := func() {
+		c.parts[index] = s.StartRetryTimer(failureCount, func() { c.startPart(index, failureCount+1) })
+	}
+	c.parts[index] = s.Compare(comparison, func(difference Difference, listErr error) {
+		if listErr != nil && !errors.Is(listErr, ErrWorkLimit) {
+			picker.MarkFailed(lister)
+		}
+		// An incomplete list is progress too.
+		c.parts[index] = s.fetchConfirmed(difference.Changes, picker, lister, true, func(err error) {
+			isUnconfirmed := errors.Is(err, ErrNotSupplied)
+			if isUnconfirmed {
+				picker.MarkFailed(lister)
+			}
+			if listErr == nil && (err == nil || isUnconfirmed && failureCount >= maxCopyFailures) {
+				c.finishPart()
+			} else {
+				retry()
+			}
+		})
+	})
+}
+
+func (c *rangeCopy) finishPart() {
+	if c.remainingCount--; c.remainingCount > 0 {
+		return
+	}
+	if c.passCount < copyPassCount {
+		c.startPass()
+		return
+	}
+	c.stop()
+	for len(c.subscribers) > 0 {
+		next := c.subscribers[0]
+		c.subscribers = c.subscribers[1:]
+		next.onDone()
+	}
+}

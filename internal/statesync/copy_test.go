@@ -1,0 +1,38 @@
+package statesync_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/syncgroup"
+)
+
+func runCopy(g *syncgroup.Group, learner *syncgroup.Peer, sources peers) time.Duration {
+	config, isDone := syncgroup.BuildConfig(sources...), false
+	learner.Copy(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
+	return g.WaitUntil(func() bool { return isDone })
+}
+
+func TestCopySendsEachRecordOnceAroundSilentMembers(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 4000, 1, 1000)
+	sources, learner := g.AddPeers(16, records...), g.AddPeer()
+	syncgroup.SilencePeers(sources[:3])
+	duration := runCopy(g, learner, sources)
+	learner.RequireHolds(records...)
+	_, storedBytes := learner.Store.Usage(wholeRing)
+	_, sentBytes := g.CountTraffic()
+	t.Logf("%.3f bytes sent for each byte stored, in %s", float64(sentBytes)/float64(storedBytes), duration)
+	require.Equal(t, len(records), countSuppliedRecords(sources))
+	require.Less(t, sentBytes, storedBytes*125/100)
+}
+
+func TestCopyStoresOnlyWhatTwoMembersHold(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 4000, 1, 0)
+	sources, learner := append(g.AddPeers(3, records[:100]...), g.AddPeer(records...)), g.AddPeer()
+	runCopy(g, learner, sources)
+	require.Equal(t, sources[0].Store.Digest(wholeRing), learner.Store.Digest(wholeRing))
+}

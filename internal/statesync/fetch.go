@@ -1,0 +1,243 @@
+package statesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// urgentWorkerCount is the number of concurrent requests of a fetch that does not use bulk calls.
+	urgentWorkerCount = 4
+	// relayedKeyCount is the size of a bulk request to a member without a direct path.
+	relayedKeyCount = 2
+	// maxUnconfirmedCount is the number of records that other members may lack before a lister counts as faulty.
+	maxUnconfirmedCount = 128
+	// attemptsPerBackoff is the number of members that a worker asks in vain before each backoff.
+	attemptsPerBackoff = 3
+)
+
+// fetch obtains records through several workers, each of which requests one batch at a time.
+type fetch struct {
+	service *Service
+	picker  *Picker
+	// chooseSlot returns the supplier of a worker whose last missCount requests were incomplete.
+	chooseSlot func(missCount int) int
+	// handleMiss decides on the entries that slot did not supply; err is nil if it lacks them. It
+	// returns whether to request them again, or the error that ends the fetch.
+	handleMiss func(missingCount int, err error) (shouldRetry bool, result error)
+	// minTimeout is that of a request until most members have failed.
+	minTimeout time.Duration
+	isBulk     bool
+	onDone     func(error)
+
+	queue []Entry
+	// workers holds the call or timer of each worker, or nil for an idle one.
+	workers []env.Cancel
+	isDone  bool
+}
+
+// FetchAll stores entries, or newer versions, from any members. It never gives up. Every third
+// attempt goes to holder, a slot that probably has them all; more would exceed its upload limit.
+func (s *Service) FetchAll(entries []Entry, picker *Picker, holder int, onDone func()) env.Cancel {
+	return s.startFetch(entries, &fetch{
+		picker: picker, minTimeout: minTimeout / 2, onDone: func(error) { onDone() },
+		chooseSlot: func(missCount int) int {
+			if missCount%attemptsPerBackoff == attemptsPerBackoff-1 && holder >= 0 && !picker.failed.Has(holder) {
+				return holder
+			}
+			return picker.PickSlot(0)
+		},
+		handleMiss: func(int, error) (bool, error) { return true, nil },
+	})
+}
+
+// fetchFrom stores entries from the member that has advertised them, and fails at its first miss.
+func (s *Service) fetchFrom(entries []Entry, config *ring.Config, slot, failureCount int, onDone func(error)) env.Cancel {
+	return s.startFetch(entries, &fetch{
+		picker: &Picker{Config: config, service: s, resetCount: failureCount}, onDone: onDone,
+		chooseSlot: func(int) int { return slot },
+		handleMiss: func(_ int, err error) (bool, error) { return false, cmp.Or(err, ErrNotSupplied) },
+	})
+}
+
+// fetchConfirmed stores those entries that a random member other than lister holds too, so that one
+// colluder cannot inject records.
+func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, lister int, isBulk bool, onDone func(error)) env.Cancel {
+	unconfirmedCount, resetCount := 0, picker.resetCount
+	return s.startFetch(entries, &fetch{
+		picker: picker, isBulk: isBulk, onDone: onDone,
+		chooseSlot: func(int) int { return picker.PickSlot(ring.Slots(0).With(lister)) },
+		handleMiss: func(missingCount int, err error) (bool, error) {
+			if err != nil && picker.resetCount == resetCount {
+				return true, nil
+			}
+			if unconfirmedCount += missingCount; unconfirmedCount > maxUnconfirmedCount {
+				err = ErrNotSupplied
+			}
+			return false, err
+		},
+	})
+}
+
+func (s *Service) startFetch(entries []Entry, f *fetch) env.Cancel {
+	f.service, f.queue, f.workers = s, slices.Clone(entries), make([]env.Cancel, urgentWorkerCount)
+	if f.isBulk {
+		f.workers = f.workers[:1]
+	}
+	f.workers[0] = s.Env.After(0, func() { f.resumeWorker(0, 0) })
+	return f.stop
+}
+
+// resumeWorker gives work to worker and to the idle ones, and finishes the fetch if there is none.
+func (f *fetch) resumeWorker(worker, missCount int) {
+	if f.isDone {
+		return
+	}
+	if f.service.Store.IsBacklogged() {
+		f.service.Store.Sync(func() { f.resumeWorker(worker, missCount) })
+		return
+	}
+	f.workers[worker] = nil
+	idleCount := 0
+	for _, cancel := range f.workers {
+		if cancel == nil {
+			idleCount++
+		}
+	}
+	// Half a batch is the least that is worth a request of its own.
+	keyCount := min(max(len(f.queue)/idleCount+1, message.MaxKeyCount/2), message.MaxKeyCount)
+	for index, cancel := range f.workers {
+		if cancel == nil && f.requestBatch(index, keyCount, missCount) {
+			idleCount--
+		}
+	}
+	if idleCount == len(f.workers) {
+		f.finish(nil)
+	}
+}
+
+// takeBatch removes up to keyCount entries that the store lacks from the queue.
+func (f *fetch) takeBatch(keyCount int) (batch []Entry) {
+	for ; len(f.queue) > 0 && len(batch) < keyCount; f.queue = f.queue[1:] {
+		if compareVersion(f.queue[0], f.service.Store) > 0 {
+			batch = append(batch, f.queue[0])
+		}
+	}
+	return batch
+}
+
+// requestBatch reports whether there was something to request.
+func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
+	batch := f.takeBatch(1)
+	if len(batch) == 0 {
+		return false
+	}
+	slot := f.chooseSlot(missCount)
+	if f.isBulk && !f.picker.hasDirectPath(slot) && f.picker.Config.Reachable().Count() >= minDirectCount {
+		keyCount = relayedKeyCount
+	}
+	batch = append(batch, f.takeBatch(keyCount-1)...)
+	request := &message.RecordBatchRequest{Bulk: f.isBulk}
+	for _, entry := range batch {
+		request.Keys = append(request.Keys, entry.Key)
+	}
+	options := rpc.CallOptions{Timeout: ratelimit.ComputeBackoff(cmp.Or(f.minTimeout, minTimeout), maxTimeout, f.picker.resetCount), Bulk: f.isBulk}
+	f.workers[worker] = f.service.Transport.Call(f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
+		answeredCount := len(batch)
+		if err == nil {
+			answeredCount, err = f.service.storeBatch(batch, reply)
+		}
+		if err != nil {
+			f.picker.MarkFailed(slot)
+		}
+		f.queue = append(f.queue, batch[answeredCount:]...)
+		f.handleResult(worker, missCount, ListNewer(batch[:answeredCount], f.service.Store), err)
+	})
+	return true
+}
+
+func (f *fetch) handleResult(worker, missCount int, missing []Entry, err error) {
+	if len(missing) == 0 {
+		f.resumeWorker(worker, 0)
+		return
+	}
+	isTimeout := errors.Is(err, rpc.ErrTimeout)
+	shouldRetry, err := f.handleMiss(len(missing), err)
+	retry := func() {
+		f.queue = append(missing, f.queue...)
+		f.resumeWorker(worker, missCount+1)
+	}
+	switch {
+	case err != nil:
+		f.finish(err)
+	case !shouldRetry:
+		f.resumeWorker(worker, 0)
+	case missCount < attemptsPerBackoff || isTimeout:
+		retry()
+	default:
+		f.workers[worker] = f.service.StartRetryTimer(missCount/attemptsPerBackoff-1, retry)
+	}
+}
+
+// storeBatch stores the records of reply, and returns the number of requested entries that it covers.
+func (s *Service) storeBatch(requested []Entry, reply message.Message) (answeredCount int, err error) {
+	if bulk, isBulk := reply.(*message.BulkRecordBatch); isBulk {
+		reply = &bulk.RecordBatch
+	}
+	batch, isBatch := reply.(*message.RecordBatch)
+	if !isBatch {
+		return len(requested), rpc.ErrUnexpectedReply
+	}
+	var newer []*record.Record
+	for _, r := range batch.Records {
+		supplied := Entry{Key: r.Key(), Version: r.Version()}
+		offset := slices.IndexFunc(requested[answeredCount:], func(entry Entry) bool { return entry.Key == supplied.Key })
+		if offset < 0 {
+			return len(requested), fmt.Errorf("%w: key %s is out of order or was not requested", ErrInvalidReply, supplied.Key)
+		}
+		if answeredCount += offset + 1; supplied.Version.Compare(requested[answeredCount-1].Version) >= 0 && compareVersion(supplied, s.Store) > 0 {
+			newer = append(newer, r)
+		}
+	}
+	if !isFull(*batch) {
+		answeredCount = len(requested)
+	}
+	return answeredCount, s.storeRecords(newer)
+}
+
+func (s *Service) storeRecords(records []*record.Record) error {
+	if err := record.VerifyAll(records, s.NetworkID); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidReply, err)
+	}
+	for _, r := range records {
+		if !s.Host.AcceptRecord(r) {
+			return fmt.Errorf("%w: key %s", ErrRejected, r.Key())
+		}
+		if _, err := s.Store.Put(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fetch) finish(err error) {
+	f.stop()
+	f.onDone(err)
+}
+
+func (f *fetch) stop() {
+	f.isDone = true
+	for _, cancel := range f.workers {
+		cancel.Stop()
+	}
+}

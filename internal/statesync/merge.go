@@ -1,0 +1,222 @@
+package statesync
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// Anyone can sign records, so a colluding source can advertise any number. A merge therefore fetches
+// from a source only if it lacks at most an allowance of that source's records: twice as many as from
+// the median source, or allowanceRate for each second after allowanceDelay. The allowance decides
+// only which sources count first; safety does not depend on it.
+const (
+	allowanceDelay = 300 * time.Millisecond
+	allowanceRate  = 128
+)
+
+// Merge describes a merge of the state of enough members of one configuration.
+type Merge struct {
+	Sources    *ring.Config
+	BuildScope func() Scope
+	Prefix     keyspace.Prefix
+	// The merge ends when it has Threshold + SpareCount running sources, or Grace after it has
+	// Threshold sources of any state.
+	Threshold, SpareCount int
+	Grace                 time.Duration
+	// IsUnlimited disables the allowance, for a merge in which every source that answers matters.
+	IsUnlimited bool
+	// Age is the time that earlier merges for the same purpose have taken. It raises the allowance.
+	Age time.Duration
+	// OnCompared, if set, receives the result of each complete comparison.
+	OnCompared func(slot int, difference Difference)
+}
+
+// mergeSource is what a merge knows about one member.
+type mergeSource struct {
+	// cancel stops the comparison, fetch or timer.
+	cancel env.Cancel
+	// missing holds the advertised entries that the store lacked at the last check.
+	missing                    []Entry
+	failureCount, timeoutCount int
+}
+
+type merge struct {
+	Merge
+	service   *Service
+	onDone    func()
+	startedAt time.Duration
+	sources   []mergeSource
+	// The sources in compared have listed their difference; those in partial only a part of it.
+	compared, partial, running, restored, fetching ring.Slots
+	// requestCounts counts the running fetches of each key. Each failed fetch allows one more at a time,
+	// so the number doubles with each timeout, and colluders cannot withhold a record in turn.
+	requestCounts                          map[keyspace.Key]int
+	failedFetchCount                       int
+	cancelGraceTimer, cancelAllowanceTimer env.Cancel
+}
+
+// Merge calls onDone once the store holds every record that options.Threshold sources held. onDone
+// never runs from inside the call.
+func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
+	j := &merge{
+		Merge: options, service: s, onDone: onDone, startedAt: s.Env.Now() - options.Age,
+		sources: make([]mergeSource, options.Sources.Size()), requestCounts: map[keyspace.Key]int{},
+	}
+	for slot := range j.sources {
+		j.compareSource(slot)
+	}
+	return j.stop
+}
+
+func (j *merge) compareSource(slot int) {
+	source := &j.sources[slot]
+	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
+	comparison := Comparison{
+		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
+		// The merge may have no other source to turn to, so the first timeout is a long one.
+		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
+	}
+	source.cancel = j.service.Compare(comparison, func(difference Difference, err error) {
+		source.missing = ListNewer(difference.Changes, j.service.Store)
+		switch {
+		case errors.Is(err, ErrWorkLimit) && len(source.missing) > 0:
+			j.partial = j.partial.With(slot)
+		case err != nil:
+			j.retrySource(slot, err)
+			return
+		case j.OnCompared != nil:
+			j.OnCompared(slot, difference)
+		}
+		if j.compared = j.compared.With(slot); difference.SourceState >= SourceRunning {
+			j.running = j.running.With(slot)
+		}
+		if j.restored = j.restored.Without(slot); difference.SourceState == SourceRestored {
+			j.restored = j.restored.With(slot)
+		}
+		j.advance()
+	})
+}
+
+func (j *merge) retrySource(slot int, err error) {
+	source := &j.sources[slot]
+	j.compared, source.missing = j.compared.Without(slot), nil
+	source.cancel = j.service.StartRetryTimer(source.failureCount, func() { j.compareSource(slot) })
+	if source.failureCount++; errors.Is(err, rpc.ErrTimeout) {
+		source.timeoutCount++
+	}
+}
+
+// listMergedSources returns the sources whose records are all stored. It asks again those that cannot count yet.
+func (j *merge) listMergedSources() (merged ring.Slots) {
+	for slot := range j.compared.All() {
+		source := &j.sources[slot]
+		source.missing = slices.DeleteFunc(source.missing, func(entry Entry) bool { return compareVersion(entry, j.service.Store) <= 0 })
+		switch {
+		case len(source.missing) > 0:
+		case !(j.partial | j.restored).Has(slot):
+			merged = merged.With(slot)
+		case !j.fetching.Has(slot):
+			j.retrySource(slot, nil)
+		}
+	}
+	return merged
+}
+
+func (j *merge) advance() {
+	merged := j.listMergedSources()
+	if (merged & j.running).Count() >= min(j.Threshold+j.SpareCount, j.Sources.Size()) {
+		j.finish()
+		return
+	}
+	if merged.Count() >= j.computeThreshold() && j.cancelGraceTimer == nil {
+		j.cancelGraceTimer = overload.StartTimer(j.service.Env, j.service.Transport, j.Grace, overload.Reply, j.finish)
+	}
+	if j.IsUnlimited || j.compared != 0 && (j.compared|j.restored).Count() >= j.computeThreshold() {
+		j.startFetches(j.compared &^ merged &^ j.fetching)
+	}
+}
+
+// computeThreshold lowers Threshold to a majority, as in a recovery, if so many sources are restored
+// that the others cannot form a quorum.
+func (j *merge) computeThreshold() int {
+	if j.restored.Count() > j.Sources.FaultLimit() {
+		return min(j.Threshold, j.Sources.Majority())
+	}
+	return j.Threshold
+}
+
+func (j *merge) computeAllowance() int {
+	if j.IsUnlimited {
+		return math.MaxInt
+	}
+	var missingCounts []int
+	for slot := range j.compared.All() {
+		missingCounts = append(missingCounts, len(j.sources[slot].missing))
+	}
+	slices.Sort(missingCounts)
+	elapsed := j.service.Env.Now() - j.startedAt - overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply)
+	return max(2*missingCounts[(len(missingCounts)-1)/2], int(elapsed.Seconds()*allowanceRate))
+}
+
+func (j *merge) startFetches(idle ring.Slots) {
+	allowance := j.computeAllowance()
+	for slot := range idle.All() {
+		if len(j.sources[slot].missing) <= allowance {
+			j.fetchSource(slot)
+		} else if j.cancelAllowanceTimer == nil {
+			j.cancelAllowanceTimer = j.service.Env.After(allowanceDelay, func() {
+				j.cancelAllowanceTimer = nil
+				j.advance()
+			})
+		}
+	}
+}
+
+// fetchSource requests one window of records, so that a large difference comes from many sources.
+func (j *merge) fetchSource(slot int) {
+	source := &j.sources[slot]
+	var entries []Entry
+	for _, entry := range source.missing {
+		if len(entries) < 2*message.MaxKeyCount && j.requestCounts[entry.Key] <= j.failedFetchCount {
+			entries = append(entries, entry)
+			j.requestCounts[entry.Key]++
+		}
+	}
+	if len(entries) == 0 {
+		return
+	}
+	j.fetching = j.fetching.With(slot)
+	source.cancel = j.service.fetchFrom(entries, j.Sources, slot, source.timeoutCount, func(err error) {
+		j.fetching = j.fetching.Without(slot)
+		for _, entry := range entries {
+			j.requestCounts[entry.Key]--
+		}
+		if err != nil {
+			j.failedFetchCount++
+			j.retrySource(slot, err)
+		}
+		j.advance()
+	})
+}
+
+func (j *merge) finish() {
+	j.stop()
+	j.onDone()
+}
+
+func (j *merge) stop() {
+	for _, source := range j.sources {
+		source.cancel.Stop()
+	}
+	j.cancelGraceTimer.Stop()
+	j.cancelAllowanceTimer.Stop()
+}

@@ -1,0 +1,61 @@
+package statesync_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/syncgroup"
+)
+
+// runRepairRounds gives each member roundCount sessions. Members store every write that they receive.
+func runRepairRounds(g *syncgroup.Group, repair statesync.Repair, roundCount int) []statesync.Repairer {
+	repair.Config = syncgroup.BuildConfig(g.Peers...)
+	repairers := make([]statesync.Repairer, len(g.Peers))
+	for _, member := range g.Peers {
+		rpc.Handle(member.Mux, func(_ *rpc.Request, write *message.Write) { syncgroup.PutRecords(peers{member}, write.Records...) })
+	}
+	for range roundCount {
+		for index, member := range g.Peers {
+			repairers[index].Start(member.Service, repair)
+		}
+		g.RunFor(10 * time.Second)
+	}
+	return repairers
+}
+
+func TestRepairCompletesWritesThatReachedOneMember(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 32, 1, 100)
+	for pair := range slices.Chunk(records, 2) {
+		g.AddPeer(pair...)
+	}
+	runRepairRounds(g, statesync.Repair{MayFetch: true, MayPush: true}, 12)
+	for _, member := range g.Peers {
+		member.RequireHolds(records...)
+	}
+}
+
+func TestRepairFetchesNothingThatOnlyOneMemberHolds(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 1000, 1, 0)
+	g.AddPeer(records...)
+	others := g.AddPeers(9)
+	repairers := runRepairRounds(g, statesync.Repair{MayFetch: true}, 20)
+	require.InDelta(t, len(records), repairers[0].EstimateUnsettledCount(), 250)
+	for index, member := range others {
+		require.Zero(t, member.CountRecords())
+		require.Zero(t, repairers[1+index].EstimateUnsettledCount())
+	}
+}
+
+func TestRepairClosesADifferenceAboveTheLimitOfOneSession(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 1500, 1, 0)
+	g.AddPeers(3, records...)
+	lagging := g.AddPeer(records[500:]...)
+	runRepairRounds(g, statesync.Repair{MayFetch: true}, 40)
+	lagging.RequireHolds(records...)
+}

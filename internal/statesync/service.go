@@ -1,0 +1,138 @@
+// Package statesync moves records between the stores of peers that do not trust each other.
+// Compare finds the difference to one peer's index, and Fetch obtains records. Copy, Merge and
+// Repair combine the two. A store only gains versions, so concurrent transfers never conflict.
+package statesync
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// Errors of a transfer, besides those of package rpc and package store.
+var (
+	ErrRefused = errors.New("source refused the comparison")
+	// ErrInvalidReply means that a peer broke the protocol.
+	ErrInvalidReply = errors.New("invalid reply from source")
+	// ErrRejected means that Host.AcceptRecord returned false.
+	ErrRejected = errors.New("record rejected by the host")
+	// ErrWorkLimit means that the difference exceeds Comparison.MaxNewerCount.
+	ErrWorkLimit = errors.New("comparison exceeded its work limit")
+	// ErrNotSupplied means that too many advertised records were not supplied.
+	ErrNotSupplied = errors.New("advertised records were not supplied")
+)
+
+// States of a source.
+const (
+	SourceRefused = iota
+	// SourceRestored is a member with a copied or restored store that has not caught up. Its records
+	// are merged, but it does not count towards a threshold.
+	SourceRestored
+	// SourceRestarted is a member that has not caught up since it started.
+	SourceRestarted
+	SourceRunning
+)
+
+// The backoff between two attempts of any transfer.
+const (
+	minRetryDelay = 80 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+)
+
+type (
+	// Scope is opaque to this package. It is sent with each summary request.
+	Scope = message.Scope
+	// Entry is the key and the version of a record. The zero version stands for an absent key.
+	Entry = message.EntrySummary
+)
+
+// Host makes the decisions that depend on group membership.
+type Host interface {
+	// GetSourceState rates the local store as a source of scope for prefix. request is nil if nobody has asked.
+	GetSourceState(request *rpc.Request, scope Scope, prefix keyspace.Prefix) uint8
+	// AcceptRecord is called after signature verification.
+	AcceptRecord(r *record.Record) bool
+	// ListSuspects returns the members of config that probably do not answer.
+	ListSuspects(config *ring.Config) ring.Slots
+}
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Env       env.Env
+	Transport rpc.Transport
+	Mux       *rpc.Mux
+	Store     *store.Store
+	NetworkID [32]byte
+	Host      Host
+}
+
+// Service runs the local transfers and answers those of other peers.
+type Service struct {
+	Options
+	published map[message.CheckpointRoot]*publication
+	copies    map[keyspace.Prefix]*rangeCopy
+}
+
+// New returns a Service and registers its handlers.
+func New(options Options) *Service {
+	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}}
+	rpc.Handle(s.Mux, s.handleSummaryRequest)
+	rpc.Handle(s.Mux, s.handleBatchRequest)
+	return s
+}
+
+// StartRetryTimer runs callback after the backoff for failureCount earlier failures.
+func (s *Service) StartRetryTimer(failureCount int, callback func()) env.Cancel {
+	firstDelay := overload.ExtendTimeout(s.Transport, minRetryDelay, overload.Reply)
+	return s.Env.After(env.AddJitter(s.Env, ratelimit.ComputeBackoff(firstDelay, max(firstDelay, maxRetryDelay), failureCount)), callback)
+}
+
+// ComputeFingerprint returns the fingerprint of digest for the salt of a request.
+func ComputeFingerprint(salt [8]byte, digest store.Digest) message.Fingerprint {
+	hash := sha256.Sum256(append(append(make([]byte, 0, 64), salt[:]...), digest[:]...))
+	return message.Fingerprint(hash[:])
+}
+
+// versionTable is a store.Store or a store.Index.
+type versionTable interface {
+	Lookup(key keyspace.Key) (store.Entry, bool)
+}
+
+// compareVersion returns -1, 0 or 1 if entry is older than, equal to or newer than that of table.
+func compareVersion(entry Entry, table versionTable) int {
+	current, _ := table.Lookup(entry.Key)
+	return entry.Version.Compare(current.Version)
+}
+
+// ListNewer returns the entries that are newer than those of table.
+func ListNewer(entries []Entry, table versionTable) []Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return compareVersion(entry, table) <= 0 })
+}
+
+// ListChanges returns the entries of prefix that turn base into index.
+func ListChanges(base, index store.Index, prefix keyspace.Prefix) (changes []Entry) {
+	for entry := range index.Diff(base, prefix) {
+		changes = append(changes, Entry{Key: entry.Key, Version: entry.Version})
+	}
+	return changes
+}
+
+// ApplyChanges is the inverse of ListChanges.
+func ApplyChanges(base store.Index, changes []Entry) store.Index {
+	entries := make([]store.Entry, len(changes))
+	for index, change := range changes {
+		entries[index] = store.Entry{Key: change.Key, Version: change.Version}
+	}
+	return base.With(entries...)
+}

@@ -1,0 +1,123 @@
+package statesync
+
+import (
+	"errors"
+	"math/bits"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// fullReplySize is the number of bytes at which a reply ends.
+	fullReplySize = 16 << 10
+	// entrySize is the usual size of an encoded Entry.
+	entrySize = 56
+	// maxLeafEntries is the number of entries up to which their list saves more than a further level.
+	maxLeafEntries = 12
+	// entriesPerChild minimizes the bytes of one difference: its parent's children, and its own leaf.
+	entriesPerChild = 3
+)
+
+type publication struct {
+	index store.Index
+	hints []Entry
+}
+
+// Publish answers the comparisons for name from index, until it is cancelled. A zero name.Root
+// replaces the store as the state of name.Scope. hints are as in message.Summary.
+func (s *Service) Publish(name message.CheckpointRoot, index store.Index, hints []Entry) env.Cancel {
+	s.published[name] = &publication{index, hints}
+	return func() { delete(s.published, name) }
+}
+
+// selectIndex returns the index that m asks for, and the state of the local peer as its source.
+func (s *Service) selectIndex(request *rpc.Request, m *message.SummaryRequest) (*publication, uint8) {
+	if m.Root != nil {
+		// The requester verifies the result against the root, so the local state is irrelevant.
+		if published := s.published[message.CheckpointRoot{Scope: m.Scope, Root: *m.Root}]; published != nil {
+			return published, SourceRunning
+		}
+		return nil, SourceRefused
+	}
+	published := s.published[message.CheckpointRoot{Scope: m.Scope}]
+	if published == nil {
+		published = &publication{index: s.Store.Snapshot()}
+	}
+	return published, s.GetSourceState(request, m.Scope, m.Prefix)
+}
+
+// GetSourceState is Host.GetSourceState, except that a corrupt store refuses.
+func (s *Service) GetSourceState(request *rpc.Request, scope Scope, prefix keyspace.Prefix) uint8 {
+	if errors.Is(s.Store.Err(), store.ErrCorrupt) {
+		return SourceRefused
+	}
+	return s.Host.GetSourceState(request, scope, prefix)
+}
+
+func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryRequest) {
+	published, sourceState := s.selectIndex(request, m)
+	summary := message.Summary{SourceState: sourceState}
+	if sourceState != SourceRefused {
+		summary.Subtrees = Summarize(published.index, m)
+		if len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix {
+			summary.Hints = published.hints
+		}
+	}
+	request.Reply(&summary)
+}
+
+// Summarize returns the message.Summary.Subtrees of index that answer m.
+func Summarize(index store.Index, m *message.SummaryRequest) (subtrees []message.SubtreeSummary) {
+	if ComputeFingerprint(m.Salt, index.Digest(m.Prefix)) == m.Digest {
+		return nil
+	}
+	leafSize, childSize := uint64(maxLeafEntries), uint64(entriesPerChild)
+	if m.Digest == ComputeFingerprint(m.Salt, store.Digest{}) {
+		// A requester without records needs every entry.
+		leafSize, childSize = message.MaxSummaryEntries, message.MaxSummaryEntries/4
+	}
+	replySize := 0
+	for _, prefix := range m.Subtrees {
+		var summary message.SubtreeSummary
+		recordCount, _ := index.Usage(prefix)
+		bitCount := min(uint8(bits.Len64(recordCount/childSize)), message.MaxChildBits, keyspace.MaxPrefixLength-prefix.Length)
+		if recordCount <= leafSize || bitCount == 0 {
+			summary.Entries = ListChanges(store.Index{}, index, prefix)
+		} else {
+			for child := range uint64(1) << bitCount {
+				summary.Children = append(summary.Children, ComputeFingerprint(m.Salt, index.Digest(prefix.Extend(child, bitCount))))
+			}
+		}
+		subtrees = append(subtrees, summary)
+		if replySize += len(summary.Entries)*entrySize + len(summary.Children)*len(m.Digest); replySize >= fullReplySize {
+			break
+		}
+	}
+	return subtrees
+}
+
+// handleBatchRequest needs no source state: records are public and certify themselves.
+func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatchRequest) {
+	var batch message.RecordBatch
+	for _, key := range m.Keys {
+		if isFull(batch) {
+			break
+		}
+		if r, _ := s.Store.Get(key); r != nil {
+			batch.Records = append(batch.Records, r)
+		}
+	}
+	if m.Bulk {
+		request.Reply(&message.BulkRecordBatch{RecordBatch: batch})
+	} else {
+		request.Reply(&batch)
+	}
+}
+
+func isFull(batch message.RecordBatch) bool {
+	return message.CountValueBytes(batch.Records) >= fullReplySize
+}
