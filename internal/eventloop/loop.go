@@ -7,6 +7,7 @@ package eventloop
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -59,6 +60,15 @@ type systemClock struct{ origin time.Time }
 func (c systemClock) Now() time.Duration { return time.Since(c.origin) }
 func (systemClock) WallTime() time.Time  { return time.Now() }
 
+// systemSource reads each number from the operating system. A generator in the process would repeat
+// its exchange IDs and nonces after a memory snapshot is restored, and so accept replayed replies.
+type systemSource [8]byte
+
+func (s *systemSource) Uint64() uint64 {
+	_, _ = cryptorand.Read(s[:]) // It never returns an error.
+	return binary.LittleEndian.Uint64(s[:])
+}
+
 // Options configure a Loop.
 type Options struct {
 	// Logger defaults to a logger that discards everything.
@@ -97,9 +107,7 @@ func New(socket Socket, options Options) *Loop {
 	if options.Clock == nil {
 		options.Clock = systemClock{origin: time.Now().Add(-time.Second)}
 	}
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
-	return &Loop{socket: socket, options: options, random: rand.New(rand.NewChaCha8(seed)), turnRequests: make(chan struct{}, 1)}
+	return &Loop{socket: socket, options: options, random: rand.New(new(systemSource)), turnRequests: make(chan struct{}, 1)}
 }
 
 // Run passes datagrams to receive, which must not retain them, until ctx ends or the socket

@@ -5,4 +5,4 @@ package eventloop
 import "net"
 
 // NewSocket returns connection as a Socket.
-func NewSocket(connection *net.UDPConn) (Socket, error) { return connection, nil }
+func NewSocket(connection *net.UDPConn) (Socket, error) { return newQueuedSocket(connection), nil }

@@ -8,10 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSocketReportsTimeInReceiveQueue(t *testing.T) {
+func TestSocketReportsTimeInReceiveQueue(t *testing.T) { checkReceiveDelay(t, NewSocket) }
+
+func TestPortableSocketReportsTimeInReceiveQueue(t *testing.T) {
+	checkReceiveDelay(t, func(connection *net.UDPConn) (Socket, error) { return newQueuedSocket(connection), nil })
+}
+
+func checkReceiveDelay(t *testing.T, newSocket func(*net.UDPConn) (Socket, error)) {
 	connection, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	socket, err := NewSocket(connection)
+	socket, err := newSocket(connection)
 	require.NoError(t, err)
 	defer socket.Close()
 	const waitTime = 20 * time.Millisecond
