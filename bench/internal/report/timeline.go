@@ -50,6 +50,11 @@ var timelinePanels = []timelinePanel{
 		{"lookups", func(r *run.Row) run.Number { return 100 * r.LookupSuccess }},
 		{"writes", func(r *run.Row) run.Number { return 100 * r.WriteSuccess }},
 	}},
+	{title: "Goodput", unit: "lookups/s", series: []series{
+		{"offered", func(r *run.Row) run.Number { return r.OfferedRate }},
+		{"successful", func(r *run.Row) run.Number { return r.Goodput }},
+	}},
+	{title: "Datagrams", unit: "1/s", series: []series{{"peer mean", func(r *run.Row) run.Number { return r.UploadDatagrams }}}},
 	{title: "Upload", unit: "kB/s", series: []series{
 		{"peer mean", func(r *run.Row) run.Number { return r.UploadMeanBytes / 1000 }},
 		{"peer p99", func(r *run.Row) run.Number { return r.UploadP99Bytes / 1000 }},

@@ -21,12 +21,16 @@ const maxRoutes = 1024
 type Agent struct {
 	node      *node.Node
 	setup     *driver.Setup
+	freezes   *FreezeMeter
 	ownerKeys map[int]*identity.Key
 }
 
-// New returns the agent of n.
-func New(n *node.Node, setup *driver.Setup) *Agent {
-	return &Agent{node: n, setup: setup, ownerKeys: map[int]*identity.Key{}}
+// New returns the agent of n, whose transport freezes wraps.
+func New(n *node.Node, setup *driver.Setup, freezes *FreezeMeter) *Agent {
+	if n.Groups != nil {
+		freezes.listStatuses = n.Groups.Statuses
+	}
+	return &Agent{node: n, freezes: freezes, setup: setup, ownerKeys: map[int]*identity.Key{}}
 }
 
 // Handle starts request and passes its replies to emit. An attempt is emitted before its records
@@ -124,6 +128,7 @@ func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply))
 func (a *Agent) getStatus() *driver.Status {
 	nodeStatus := a.node.Status()
 	status := &driver.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]driver.Traffic{}}
+	status.Freezes = a.freezes.takeFreezes()
 	for _, m := range nodeStatus.Memberships {
 		status.Memberships = append(status.Memberships, driver.Membership{
 			Ref: m.Config.Ref, GroupSize: m.Config.Size(), Ready: m.Ready, Active: m.Active, Retired: m.Retired,

@@ -33,7 +33,7 @@ type Result struct {
 	// ConflictingAcks counts additional records that were saved under one key and sequence number.
 	ConflictingAcks int `json:"conflicting_acks"`
 	// LostWrites counts audited keys whose newest saved write no audit lookup returned, and writes that
-	// were saved below a write that was saved before they began.
+	// were saved below an earlier write that was saved, or that their own client had sent.
 	LostWrites int `json:"lost_writes"`
 	// Unanswered counts lookups without a result within the timeout.
 	Unanswered int `json:"unanswered"`

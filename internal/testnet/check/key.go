@@ -116,16 +116,20 @@ func (c *keyChecker) addViolation(counter *int, o *operation, kind, detail strin
 
 func (c *keyChecker) checkPuts(operations []operation) {
 	firstSaved, isSaved := map[uint64]*operation{}, map[version]bool{}
+	sentByClient := map[unique.Handle[string]]watermark{}
 	for index := range operations {
 		put := &operations[index]
 		if first := c.firstPuts[put.version]; put.isPut && (first == nil || put.start < first.start) {
 			c.firstPuts[put.version] = put
 		}
+		if put.isPut {
+			sentByClient[put.client] = sentByClient[put.client].add(put)
+		}
 		if put.outcome.Value() != history.Saved || isSaved[put.version] {
 			continue
 		}
-		if newer := c.findNewer(c.saved, put); newer != nil {
-			c.addViolation(&c.result.LostWrites, put, "lost", fmt.Sprintf("saved %v after %v saved %v", put.version, newer.origin, newer.version))
+		if newer := cmp.Or(c.findNewer(c.saved, put), c.findNewer(sentByClient[put.client], put)); newer != nil {
+			c.addViolation(&c.result.LostWrites, put, "lost", fmt.Sprintf("saved %v after %v wrote %v", put.version, newer.origin, newer.version))
 		}
 		isSaved[put.version], c.saved = true, c.saved.add(put)
 		if first := firstSaved[put.sequence]; first != nil {

@@ -47,8 +47,8 @@ type Backend interface {
 	Kill(id ProcessID)
 	// Stop ends a process after it has announced its exit.
 	Stop(id ProcessID)
-	// Pause suspends a process until Resume. If clockStops is set, its monotonic clock stops too.
-	Pause(id ProcessID, clockStops bool)
+	// Pause suspends a process until Resume.
+	Pause(id ProcessID, clocks StoppedClocks)
 	Resume(id ProcessID)
 	// SetConditions replaces the link faults of a running or paused process.
 	SetConditions(id ProcessID, conditions link.Conditions)
@@ -142,6 +142,8 @@ type ProcessSpec struct {
 	Profile     link.Profile
 	Conditions  link.Conditions
 	ClockOffset time.Duration
+	// ClockRateError is the fraction by which both clocks of the process run fast.
+	ClockRateError float64
 	// UploadLimit is the node's limit in bytes per second. Zero selects the product's default.
 	UploadLimit int
 	// AllowGenesis is set for the first start of the supervisor.
@@ -149,6 +151,16 @@ type ProcessSpec struct {
 	// Routes is a Reply.Routes for a client to start with; agent.DecodeRoutes decodes it.
 	Routes []byte
 }
+
+// StoppedClocks selects the clocks that do not count the time of a pause.
+type StoppedClocks uint8
+
+// The kinds of pause, which correspond to SIGSTOP, a suspended laptop and a paused virtual machine.
+const (
+	NoClockStops StoppedClocks = iota
+	MonotonicClockStops
+	AllClocksStop
+)
 
 // DiskFault is the argument of Backend.DamageDisk.
 type DiskFault uint8

@@ -174,3 +174,9 @@ func TestRunRejectsAnInvalidAttack(t *testing.T) {
 		assert.ErrorContains(t, err, expectedError)
 	}
 }
+
+func TestUploadIncludesColdClients(t *testing.T) {
+	r, _ := runScenario(t, strings.Replace(steadyScenario, "zipf_exponent", "cold_client_share = 0.01, zipf_exponent", 1), newFakeBackend(t))
+	assert.Greater(t, float64(r.Upload.MeanBytes), 1100.0)
+	assert.InDelta(t, 1000, float64(r.Upload.P99Bytes), 10)
+}

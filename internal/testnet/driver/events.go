@@ -31,19 +31,21 @@ func (d *driver) prepareEvent(event *scenario.Event) func(*scenario.Event) {
 		return d.prepareStateRestore(event)
 	}
 	return map[string]func(*scenario.Event){
-		scenario.EventStorm:            d.startStorm,
-		scenario.EventBootstrapOutage:  d.startBootstrapOutage,
-		scenario.EventPartition:        d.startPartition,
-		scenario.EventLinkStall:        d.startLinkStall,
-		scenario.EventSuspend:          d.startSuspend,
-		scenario.EventClockStep:        d.startClockStep,
-		scenario.EventAddressChange:    d.startAddressChange,
-		scenario.EventOwnerCrash:       d.startOwnerCrash,
-		scenario.EventPopulationRamp:   d.startPopulationRamp,
-		scenario.EventUplinkSaturation: d.startUplinkSaturation,
-		scenario.EventFlashCrowd:       d.startFlashCrowd,
-		scenario.EventRequestFlood:     d.startRequestFlood,
-		scenario.EventLoadSurge:        d.startLoadSurge,
+		scenario.EventStorm:             d.startStorm,
+		scenario.EventBootstrapOutage:   d.startBootstrapOutage,
+		scenario.EventPartition:         d.startPartition,
+		scenario.EventLinkStall:         d.startLinkStall,
+		scenario.EventSuspend:           d.startSuspend,
+		scenario.EventClockStep:         d.startClockStep,
+		scenario.EventAddressChange:     d.startAddressChange,
+		scenario.EventOwnerCrash:        d.startOwnerCrash,
+		scenario.EventPopulationRamp:    d.startPopulationRamp,
+		scenario.EventUplinkSaturation:  d.startUplinkSaturation,
+		scenario.EventFlashCrowd:        d.startFlashCrowd,
+		scenario.EventRequestFlood:      d.startRequestFlood,
+		scenario.EventLoadSurge:         d.startLoadSurge,
+		scenario.EventClientSurge:       d.startClientSurge,
+		scenario.EventSupervisorSuspend: d.startSupervisorSuspend,
 	}[event.Kind]
 }
 
@@ -184,4 +186,18 @@ func (d *driver) startOwnerCrash(event *scenario.Event) {
 func (d *driver) startLoadSurge(event *scenario.Event) {
 	d.loadFactor *= event.Factor
 	d.scheduleAt(d.getEnd(event), func() { d.loadFactor /= event.Factor })
+}
+
+// startClientSurge adds lookups at the first bootstrap peer, which has no background churn.
+func (d *driver) startClientSurge(event *scenario.Event) {
+	if d.shard.WorkerIndex() != 0 {
+		return
+	}
+	p := d.processes[SupervisorID+1]
+	d.markAffected(d.getEnd(event), p)
+	d.repeatPoisson(event.At, d.getEnd(event), func() float64 { return event.LookupRate }, func(at time.Duration) {
+		if p.isOnline() {
+			d.issueLookup(p, d.chooseLookupKey(), d.origin+at, 0, d.scenario.Load.ApplicationRetries)
+		}
+	})
 }

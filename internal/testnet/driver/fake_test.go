@@ -91,7 +91,7 @@ func (b *fakeBackend) Stop(id ProcessID) {
 	delete(b.running, id)
 }
 
-func (b *fakeBackend) Pause(id ProcessID, _ bool) {
+func (b *fakeBackend) Pause(id ProcessID, _ StoppedClocks) {
 	b.recordCall("Pause", id, true)
 	b.isPaused[id] = true
 }

@@ -141,9 +141,29 @@ func (d *driver) startUplinkSaturation(event *scenario.Event) {
 	}
 }
 
+func getStoppedClocks(event *scenario.Event) StoppedClocks {
+	switch {
+	case event.AllClocksStop:
+		return AllClocksStop
+	case event.MonotonicClockStops:
+		return MonotonicClockStops
+	default:
+		return NoClockStops
+	}
+}
+
 func (d *driver) startSuspend(event *scenario.Event) {
-	for _, p := range d.selectPeers(event, d.getEnd(event)) {
-		d.backend.Pause(p.spec.ID, event.MonotonicClockStops)
+	d.suspendProcesses(event, d.selectPeers(event, d.getEnd(event)))
+	d.resetRefills()
+}
+
+func (d *driver) startSupervisorSuspend(event *scenario.Event) {
+	d.suspendProcesses(event, d.filterProcesses(func(p *process) bool { return p.spec.Kind == KindSupervisor && p.isOnline() }))
+}
+
+func (d *driver) suspendProcesses(event *scenario.Event, processes []*process) {
+	for _, p := range processes {
+		d.backend.Pause(p.spec.ID, getStoppedClocks(event))
 		d.setState(p, true, true)
 		d.abortOperations(p)
 		d.scheduleAt(d.getEnd(event), func() {
@@ -155,10 +175,11 @@ func (d *driver) startSuspend(event *scenario.Event) {
 			}
 			d.backend.Resume(p.spec.ID)
 			d.setState(p, true, false)
-			d.issueLoginLookups(p)
+			if p.spec.Kind == KindPeer {
+				d.issueLoginLookups(p)
+			}
 		})
 	}
-	d.resetRefills()
 }
 
 // startClockStep steps the wall clocks, and steps them back if the event has a duration.

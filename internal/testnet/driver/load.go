@@ -104,8 +104,21 @@ func (d *driver) issueColdLookup(k *key, start time.Duration) {
 	}
 	d.startProcess(p)
 	d.sendLookup(&operation{client: p, keys: []*key{k}, start: start, isScored: true, tags: report.TagCold, onDone: func(*Reply) {
-		d.stopProcess(p, true)
+		d.stopColdClient(p)
 	}})
+}
+
+// stopColdClient accounts for the traffic of p, and then stops it.
+func (d *driver) stopColdClient(p *process) {
+	if !p.isRunning || d.isFinished {
+		return
+	}
+	d.sendRequest(&operation{client: p, start: d.backend.Now(), onDone: func(reply *Reply) {
+		if reply.isOK() {
+			d.recordStatus(p, reply.Status)
+		}
+		d.stopProcess(p, true)
+	}}, Request{Action: ActionStatus, Timeout: writeTimeout})
 }
 
 func (d *driver) saveRouteSnapshots() {

@@ -112,14 +112,24 @@ func (d *driver) recordStatus(p *process, status *Status) {
 		return
 	}
 	d.recordResources(p, status)
+	for _, freeze := range status.Freezes {
+		if d.phase != history.PhasePreload {
+			d.measured.Freezes = append(d.measured.Freezes, report.Operation{Start: d.getTime() - freeze.Age, Latency: freeze.Length, Succeeded: true})
+		}
+	}
 	midpoint := d.getTime() - elapsed/2
 	if d.phase == history.PhasePreload || midpoint < 0 || midpoint >= d.scenario.Duration {
 		return
 	}
-	d.measured.Uploads = append(d.measured.Uploads, report.Upload{
-		Peer: int(p.spec.ID), Midpoint: midpoint, Elapsed: elapsed, Tags: d.getClientTags(p), UplinkRate: p.spec.Profile.UplinkRate,
-		Traffic: report.Traffic{Bytes: status.Link.SentBytes - previous.Link.SentBytes, Datagrams: status.Link.SentPackets - previous.Link.SentPackets},
-	})
+	upload := report.Upload{
+		Peer: int(p.spec.ID), Midpoint: midpoint, Tags: d.getClientTags(p), UplinkRate: p.spec.Profile.UplinkRate,
+		Traffic:         report.Traffic{Bytes: status.Link.SentBytes - previous.Link.SentBytes, Datagrams: status.Link.SentPackets - previous.Link.SentPackets},
+		BacklogIntegral: status.Link.BacklogIntegral - previous.Link.BacklogIntegral,
+	}
+	if p.spec.Kind == KindPeer { // A cold client reads in place of a peer, so it adds bytes but no time.
+		upload.Elapsed = elapsed
+	}
+	d.measured.Uploads = append(d.measured.Uploads, upload)
 	for name, traffic := range status.Messages {
 		total := d.measured.Messages[name]
 		total.Bytes += traffic.Bytes - previous.Messages[name].Bytes

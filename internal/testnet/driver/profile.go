@@ -66,6 +66,12 @@ func (d *driver) addHomeProcess(kind ProcessKind, region string) *process {
 		Kind: kind, UploadLimit: d.scenario.Pollen.UploadLimit, ClockOffset: d.drawSeconds(network.ClockOffsetSeconds),
 		Profile: DrawHomeProfile(network, d.random),
 	})
+	if network.ClockRateErrorPPM != nil {
+		p.spec.ClockRateError = network.ClockRateErrorPPM.Draw(d.random) / 1e6
+	}
+	if network.DuplicatePercent != nil {
+		p.spec.Profile.DuplicateShare = network.DuplicatePercent.Draw(d.random) / 100
+	}
 	p.spec.Profile.Site = d.allocateSite(region)
 	p.isMultiDevice = d.drawChance(d.scenario.Load.MultiDeviceShare)
 	return p

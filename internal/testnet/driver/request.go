@@ -111,6 +111,8 @@ type Status struct {
 	StoredBytes uint64
 	// Messages counts what the process sent, by message type.
 	Messages map[string]Traffic
+	// Freezes holds those that have ended since the previous status.
+	Freezes []Freeze
 
 	// The backend fills in the remaining fields.
 	Link link.Stats
@@ -122,6 +124,9 @@ type Status struct {
 	// State is the result of footprint.Measure, for a sample of simulated peers.
 	State map[string]float64
 }
+
+// Freeze is a time for which a member took no writes because of a handoff. It began Age ago.
+type Freeze struct{ Age, Length time.Duration }
 
 // Traffic counts datagrams and their bytes at the IP layer.
 type Traffic struct{ Bytes, Datagrams uint64 }

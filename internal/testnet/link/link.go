@@ -53,6 +53,9 @@ type Stats struct {
 	// LossDrops are random losses, QueueDrops are uplink overflows, FaultDrops are due to stalls and
 	// partitions, and NATDrops are due to filtering, a full table or an outdated address.
 	LossDrops, QueueDrops, FaultDrops, NATDrops uint64
+	// BacklogIntegral sums the time that the queued packets need to leave, over time, in square seconds.
+	// Its rate of growth is the mean delay that they add to the other traffic of the household.
+	BacklogIntegral float64
 	// PeakMappings is the largest size of the NAT table.
 	PeakMappings int
 }
@@ -161,7 +164,9 @@ func (l *Link) enqueueUplink(now time.Duration, packetBytes int) (departsAt time
 	l.uplinkFreeAt = startsAt
 	if l.profile.UplinkRate > 0 {
 		rate := l.profile.UplinkRate * max(1-saturation.Utilization, minRateShare)
-		l.uplinkFreeAt += scaleDuration(time.Second, float64(packetBytes)/rate)
+		seconds := float64(packetBytes) / rate
+		l.uplinkFreeAt += scaleDuration(time.Second, seconds)
+		l.stats.BacklogIntegral += seconds * ((startsAt - now).Seconds() + seconds/2)
 	}
 	return l.uplinkFreeAt + scaleDuration(saturation.Queue, min(saturation.Utilization, 1)), true
 }

@@ -163,3 +163,11 @@ func TestPartitionDirectionAndBridging(t *testing.T) {
 		assert.Equal(t, test.leaves, isDelivered(0, inside, outside, outside.Address()), test)
 	}
 }
+
+func TestBacklogIntegralMeasuresTheAddedDelay(t *testing.T) {
+	sender := New(NewTopology(1, nil, func(float64) time.Duration { return 0 }), Profile{UplinkRate: 1000}, 1)
+	for range 4 {
+		sender.Send(0, Site{Host: 1}.Address(0), 500-HeaderBytes)
+	}
+	assert.InDelta(t, 2, sender.Stats().BacklogIntegral, 1e-9, "the backlog falls from 2 s to 0 in 2 s")
+}

@@ -24,7 +24,7 @@ func TestSegmentsPassAUDPBlockInOrderAndLossDelaysThem(t *testing.T) {
 		require.GreaterOrEqual(t, packet.ArrivesAt, previous)
 		previous, maxDelay = packet.ArrivesAt, max(maxDelay, packet.ArrivesAt-now)
 	}
-	assert.Greater(t, maxDelay, rtt+minRetransmissionTimeout)
+	assert.Greater(t, maxDelay, rtt+RetransmissionInterval)
 	assert.Equal(t, (1000+sender.Stats().LossDrops)*(100+SegmentHeaderBytes), sender.Stats().SentBytes)
 	assert.EqualValues(t, 1000*SegmentHeaderBytes, receiver.Stats().SentBytes)
 

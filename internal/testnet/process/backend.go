@@ -218,8 +218,8 @@ func (b *Backend) Kill(id driver.ProcessID) { b.postInfallible(id, (*machine).ki
 func (b *Backend) Stop(id driver.ProcessID) { b.postInfallible(id, (*machine).stop) }
 
 // Pause implements driver.Backend.
-func (b *Backend) Pause(id driver.ProcessID, clockStops bool) {
-	b.postInfallible(id, func(m *machine) { m.pause(clockStops) })
+func (b *Backend) Pause(id driver.ProcessID, clocks driver.StoppedClocks) {
+	b.postInfallible(id, func(m *machine) { m.pause(clocks) })
 }
 
 // Resume implements driver.Backend.

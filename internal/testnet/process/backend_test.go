@@ -95,7 +95,7 @@ func TestCallsForOneProcessTakeEffectInOrder(t *testing.T) {
 	f := newFixture(t)
 	f.drive(func(b *Backend) {
 		startPeer(b)
-		b.Pause(peerID, false)
+		b.Pause(peerID, driver.NoClockStops)
 		b.SaveDisk(peerID, 1)
 		b.Kill(peerID)
 		startPeer(b)
@@ -132,7 +132,7 @@ func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 	f := newFixture(t)
 	f.drive(func(b *Backend) {
 		startPeer(b)
-		b.Pause(peerID, true)
+		b.Pause(peerID, driver.MonotonicClockStops)
 		requestStatus(b)
 	})
 	assert.Never(t, func() bool { return len(f.replies) > 0 }, time.Second, 10*time.Millisecond)

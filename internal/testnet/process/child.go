@@ -17,11 +17,13 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/agent"
 	"pollen.example/pollen/internal/testnet/driver"
@@ -87,7 +89,7 @@ func (c *child) run(commands *gob.Decoder) error {
 
 func (c *child) start() (err error) {
 	network := newNetworkClock(c.Origin)
-	c.clock = &machineClock{network: network, wallOffset: c.Spec.ClockOffset}
+	c.clock = &machineClock{network: network, wallOffset: c.Spec.ClockOffset, rateError: c.Spec.ClockRateError}
 	c.logger = newLogger(os.Stderr, c.LogLevel, network).With("process", c.Spec.ID)
 	model := link.New(c.Setup.NewTopology(), c.Spec.Profile, uint64(network.now()))
 	model.SetConditions(c.Spec.Conditions)
@@ -148,14 +150,20 @@ func (c *child) startDaemon() (err error) {
 	}
 	if c.Spec.Profile.Role == link.Colluder {
 		c.colluder = adversary.New(c.Setup.Network)
-		options.WrapTransport = c.colluder.Wrap
+	}
+	freezes := new(agent.FreezeMeter)
+	options.WrapTransport = func(e env.Env, key *identity.Key, transport rpc.Transport) rpc.Transport {
+		if transport = freezes.Wrap(e, transport); c.colluder != nil {
+			return c.colluder.Wrap(e, key, transport)
+		}
+		return transport
 	}
 	if c.daemon, err = daemon.Start(options); err != nil {
 		return err
 	}
 	c.host = c.daemon
 	c.daemon.Do(func(n *node.Node) {
-		c.agent = agent.New(n, c.Setup)
+		c.agent = agent.New(n, c.Setup, freezes)
 		if c.colluder != nil {
 			c.colluder.Attach(n)
 		}
@@ -183,10 +191,10 @@ func (c *child) serveCommands(commands *gob.Decoder) error {
 			c.startAttack()
 		case commandPause:
 			c.socket.setOfflineUntil(math.MaxInt64)
-			c.clock.setStopped(next.ClockStops)
+			c.clock.setStopped(next.StoppedClocks)
 			c.report(report{IsPaused: true})
 		case commandResume:
-			c.clock.setStopped(false)
+			c.clock.setStopped(driver.NoClockStops)
 			c.socket.setOfflineUntil(c.clock.network.now())
 		case commandLeave:
 			return nil

@@ -1,9 +1,12 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
+
+	"pollen.example/pollen/internal/testnet/driver"
 )
 
 // clockOrigin is time zero of a run on one host.
@@ -39,31 +42,48 @@ func (c networkClock) getWallTime() time.Time { return c.origin.WallTime.Add(c.n
 
 // machineClock is the clock that the product sees. It implements eventloop.Clock.
 type machineClock struct {
-	network networkClock
+	network   networkClock
+	rateError float64
 
-	mutex      sync.Mutex
-	wallOffset time.Duration
-	// skipped is the total time for which the monotonic clock has been stopped.
-	skipped time.Duration
-	// stoppedAt is the network time at which the monotonic clock stopped, or zero while it runs.
-	stoppedAt time.Duration
+	mutex           sync.Mutex
+	wallOffset      time.Duration
+	monotonic, wall stopwatch
+}
+
+// stopwatch counts network time, except while it is stopped.
+type stopwatch struct {
+	// skipped is the total length of the completed stops. stoppedAt is zero while the stopwatch runs.
+	skipped, stoppedAt time.Duration
+}
+
+func (s *stopwatch) getElapsed(now time.Duration) time.Duration {
+	return cmp.Or(s.stoppedAt, now) - s.skipped
+}
+
+func (s *stopwatch) setStopped(now time.Duration, isStopped bool) {
+	s.skipped, s.stoppedAt = now-s.getElapsed(now), 0
+	if isStopped {
+		s.stoppedAt = now
+	}
+}
+
+func (c *machineClock) readLocked(s *stopwatch) time.Duration {
+	elapsed := s.getElapsed(c.network.now())
+	return elapsed + time.Duration(c.rateError*float64(elapsed))
 }
 
 // Now returns the monotonic time.
 func (c *machineClock) Now() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stoppedAt != 0 {
-		return c.stoppedAt - c.skipped
-	}
-	return c.network.now() - c.skipped
+	return c.readLocked(&c.monotonic)
 }
 
 // WallTime returns the calendar time with its offset.
 func (c *machineClock) WallTime() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.network.getWallTime().Add(c.wallOffset)
+	return c.network.origin.WallTime.Add(c.readLocked(&c.wall) + c.wallOffset)
 }
 
 func (c *machineClock) setWallOffset(offset time.Duration) {
@@ -72,16 +92,11 @@ func (c *machineClock) setWallOffset(offset time.Duration) {
 	c.wallOffset = offset
 }
 
-// setStopped stops or restarts the monotonic clock.
-func (c *machineClock) setStopped(isStopped bool) {
+// setStopped stops clocks, and restarts the others.
+func (c *machineClock) setStopped(clocks driver.StoppedClocks) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.network.now()
-	if c.stoppedAt != 0 {
-		c.skipped += now - c.stoppedAt
-	}
-	c.stoppedAt = 0
-	if isStopped {
-		c.stoppedAt = now
-	}
+	c.monotonic.setStopped(now, clocks != driver.NoClockStops)
+	c.wall.setStopped(now, clocks == driver.AllClocksStop)
 }

@@ -75,9 +75,9 @@ func (m *machine) stop() {
 	}
 }
 
-func (m *machine) pause(clockStops bool) {
+func (m *machine) pause(clocks driver.StoppedClocks) {
 	if m.child != nil && !m.isPaused {
-		m.send(command{Kind: commandPause, ClockStops: clockStops})
+		m.send(command{Kind: commandPause, StoppedClocks: clocks})
 		m.waitForChild(m.child.paused)
 		m.child.setSuspended(true)
 		m.isPaused = true

@@ -42,11 +42,11 @@ type command struct {
 	Kind    commandKind
 	Request driver.Request
 	// SentAt is the network time at which the timeout of Request began.
-	SentAt       time.Duration
-	Conditions   link.Conditions
-	ClockOffset  time.Duration
-	IsPreloading bool
-	ClockStops   bool
+	SentAt        time.Duration
+	Conditions    link.Conditions
+	ClockOffset   time.Duration
+	IsPreloading  bool
+	StoppedClocks driver.StoppedClocks
 }
 
 // report has exactly one field set.

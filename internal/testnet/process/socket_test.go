@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/wire"
 )
@@ -107,13 +108,23 @@ func TestDatagramsThatArriveDuringASuspensionAreLost(t *testing.T) {
 
 func TestStoppedClockSkipsTheSuspension(t *testing.T) {
 	clock := &machineClock{network: newNetworkClock(newClockOrigin(time.Now().Add(-time.Minute))), wallOffset: time.Hour}
-	clock.setStopped(true)
+	clock.setStopped(driver.MonotonicClockStops)
 	stoppedAt := clock.Now()
 	clock.network.localOrigin = clock.network.localOrigin.Add(-time.Hour)
 	assert.Equal(t, stoppedAt, clock.Now())
-	clock.setStopped(false)
+	clock.setStopped(driver.NoClockStops)
 	assert.InDelta(t, 0, (clock.Now() - stoppedAt).Minutes(), 1)
 	assert.WithinDuration(t, time.Now().Add(2*time.Hour), clock.WallTime(), time.Minute, "the offset and the suspension")
+}
+
+func TestClocksAgreeAfterARateErrorAndAPauseOfBoth(t *testing.T) {
+	clock := &machineClock{network: newNetworkClock(newClockOrigin(time.Now().Add(-time.Second))), rateError: 0.5}
+	start, wallStart := clock.Now(), clock.WallTime()
+	for _, clocks := range []driver.StoppedClocks{driver.AllClocksStop, driver.NoClockStops} {
+		clock.setStopped(clocks)
+		clock.network.localOrigin = clock.network.localOrigin.Add(-time.Hour)
+	}
+	assert.InDeltaSlice(t, []float64{90, 90}, []float64{(clock.Now() - start).Minutes(), clock.WallTime().Sub(wallStart).Minutes()}, 1)
 }
 
 func FuzzEnvelope(f *testing.F) {

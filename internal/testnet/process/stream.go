@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
@@ -25,11 +27,12 @@ type segment struct {
 // sender transmits at once and the receiver waits for the arrival time.
 type emulatedStream struct {
 	net.Conn
-	socket  *emulatedSocket
-	flow    link.Flow
-	encoder *gob.Encoder
-	decoder *gob.Decoder
-	unread  []byte
+	socket   *emulatedSocket
+	flow     link.Flow
+	encoder  *gob.Encoder
+	decoder  *gob.Decoder
+	unread   []byte
+	isClosed atomic.Bool
 }
 
 func (s *emulatedSocket) newStream(connection net.Conn) *emulatedStream {
@@ -57,15 +60,20 @@ func (s *emulatedSocket) dialStream(ctx context.Context, address netip.AddrPort)
 // RemoteAddr returns the emulated address of the other end.
 func (s *emulatedStream) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.flow.To) }
 
-// Write sends payload as one segment. A dropped segment is not an error.
+// Write sends payload as one segment, once the uplink has room. A broken connection stays silent.
 func (s *emulatedStream) Write(payload []byte) (int, error) {
 	var packet link.Packet
 	var isSent bool
-	s.socket.accessLink(func(l *link.Link) {
-		if now := s.socket.clock.now(); now >= s.socket.offlineUntil {
+	err := s.retrySegment(func(l *link.Link, now time.Duration) time.Duration {
+		delay := l.GetSegmentDelay(now)
+		if delay == 0 {
 			packet, isSent = l.SendSegment(now, &s.flow, len(payload))
 		}
+		return delay
 	})
+	if err != nil {
+		return 0, err
+	}
 	if !isSent {
 		return len(payload), nil
 	}
@@ -85,22 +93,43 @@ func (s *emulatedStream) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// readSegment returns the next segment that the link delivers, at its arrival time.
-func (s *emulatedStream) readSegment() (segment, error) {
-	for {
-		var next segment
-		if err := s.decoder.Decode(&next); err != nil {
-			return segment{}, err
+// readSegment returns the next segment, once it has arrived and the link delivers it.
+func (s *emulatedStream) readSegment() (next segment, err error) {
+	if err := s.decoder.Decode(&next); err != nil {
+		return segment{}, err
+	}
+	packet := next.Packet
+	time.Sleep(packet.ArrivesAt - s.socket.clock.now())
+	return next, s.retrySegment(func(l *link.Link, now time.Duration) time.Duration {
+		if packet.ArrivesAt = now; l.ReceiveSegment(packet) {
+			return 0
 		}
-		time.Sleep(next.Packet.ArrivesAt - s.socket.clock.now())
-		var isDelivered bool
+		return link.RetransmissionInterval
+	})
+}
+
+// retrySegment calls attempt while the machine is online, and again after each delay that it returns.
+func (s *emulatedStream) retrySegment(attempt func(l *link.Link, now time.Duration) time.Duration) error {
+	for deadline := s.socket.clock.now() + link.MaxSegmentDelay; s.socket.clock.now() < deadline; {
+		delay := link.RetransmissionInterval
 		s.socket.accessLink(func(l *link.Link) {
-			isDelivered = next.Packet.ArrivesAt >= s.socket.offlineUntil && l.ReceiveSegment(next.Packet)
+			if now := s.socket.clock.now(); now >= s.socket.offlineUntil {
+				delay = attempt(l, now)
+			}
 		})
-		if isDelivered {
-			return next, nil
+		if delay == 0 {
+			return nil
+		}
+		if time.Sleep(delay); s.isClosed.Load() {
+			return net.ErrClosed
 		}
 	}
+	return os.ErrDeadlineExceeded
+}
+
+func (s *emulatedStream) Close() error {
+	s.isClosed.Store(true)
+	return s.Conn.Close()
 }
 
 // emulatedListener accepts the connections whose handshake passes the link.

@@ -52,6 +52,12 @@ func (d *Digest) summarizeClients(selected selection, clients string) Latency {
 	return NewLatency(d.Intervals[selected.restrictClients(clients)].Lookups)
 }
 
+// computeLookupRates returns the rates per second of all lookups that started in selected, and of those that succeeded.
+func (d *Digest) computeLookupRates(selected selection) (offered, goodput Number) {
+	lookups, seconds := NewLatency(d.Intervals[selected].Lookups), (selected.To - selected.From).Seconds()
+	return Number(float64(lookups.Count) / seconds), Number(lookups.countSuccesses() / seconds)
+}
+
 func listSelections(s *scenario.Scenario) []selection {
 	all := selection{To: s.Duration}
 	selections := []selection{all.restrictKeys(scenario.KeysAbsent), all.restrictClients(scenario.ClientsCold), all.restrictClients(scenario.ClientsWatch)}

@@ -21,7 +21,9 @@ type Measurements struct {
 	Counters
 	Operations []Operation
 	// Joins last from the start of a process to its first saved write and successful lookup.
-	Joins     []*Operation
+	Joins []*Operation
+	// Freezes are the times for which a member took no writes because of a handoff.
+	Freezes   []Operation
 	Uploads   []Upload
 	Polls     []Poll
 	Resources []Resources
@@ -121,6 +123,8 @@ type Upload struct {
 	Tags              Tag
 	// UplinkRate is in bytes per second, and zero for an unlimited uplink.
 	UplinkRate float64
+	// BacklogIntegral is the increase of link.Stats.BacklogIntegral.
+	BacklogIntegral float64
 }
 
 // Resources describes one honest peer process at the end of the measurement.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/scenario"
@@ -42,16 +43,18 @@ type Report struct {
 	PausedSeconds     map[int]int `json:"paused_machines_s,omitempty"`
 
 	// Lookups covers running clients and existing keys.
-	Lookups          Latency        `json:"lookups"`
-	PopularLookups   Latency        `json:"popular_lookups"`
-	UnpopularLookups Latency        `json:"unpopular_lookups"`
-	AbsentLookups    Latency        `json:"absent_lookups"`
-	ColdLookups      Latency        `json:"cold_lookups"`
-	WatchUpdates     Latency        `json:"watch_updates"`
-	Writes           Latency        `json:"writes"`
-	Joins            Latency        `json:"joins"`
-	Errors           map[string]int `json:"errors,omitempty"`
-	AuditedKeys      int            `json:"audited_keys"`
+	Lookups          Latency `json:"lookups"`
+	PopularLookups   Latency `json:"popular_lookups"`
+	UnpopularLookups Latency `json:"unpopular_lookups"`
+	AbsentLookups    Latency `json:"absent_lookups"`
+	ColdLookups      Latency `json:"cold_lookups"`
+	WatchUpdates     Latency `json:"watch_updates"`
+	Writes           Latency `json:"writes"`
+	Joins            Latency `json:"joins"`
+	// WriteFreezes has one sample for each handoff and honest member that kept its slot.
+	WriteFreezes Latency        `json:"write_freezes"`
+	Errors       map[string]int `json:"errors,omitempty"`
+	AuditedKeys  int            `json:"audited_keys"`
 
 	Upload          UploadRates        `json:"upload"`
 	Messages        map[string]Traffic `json:"messages"`
@@ -83,6 +86,7 @@ type Hardware struct {
 // Groups describes the ring during the measurement.
 type Groups struct {
 	Transitions
+	EpochsPerGroupHour Number `json:"epochs_per_group_h"`
 	// The first three counts and SlotsByNAT are from the last poll.
 	Count            int            `json:"count"`
 	WithQuorum       int            `json:"with_quorum"`
@@ -122,9 +126,9 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
-		Errors: d.Errors, AuditedKeys: d.AuditedKeys,
+		WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors, AuditedKeys: d.AuditedKeys,
 		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
-		Groups: summarizeGroups(series, transitions), AttackActions: d.AttackActions, Population: d.Population,
+		Groups: summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
 		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],
 		Setup:           d.Setup, Produced: d.Produced.summarize(), Notes: d.Notes, Timeline: d.buildTimeline(s, series),
@@ -134,7 +138,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 	}
 	r.judgeRun(s, d)
 	for index := range s.Expect.Windows {
-		r.judgeWindow(s, d, &s.Expect.Windows[index])
+		r.judgeWindow(d, &s.Expect.Windows[index])
 	}
 	r.Passed = r.Brief.Passed && r.Product.Passed
 	return r
@@ -152,10 +156,12 @@ func (r *Report) Save(path string) error {
 	return nil
 }
 
-func summarizeGroups(series []Health, transitions Transitions) Groups {
+func summarizeGroups(series []Health, transitions Transitions, duration time.Duration) Groups {
+	var groupHours float64
 	groups := Groups{Transitions: transitions, RefilledSeconds: Number(math.Inf(1))}
 	for _, health := range series {
 		groups.Count, groups.WithQuorum, groups.Full, groups.SlotsByNAT = health.Groups, health.WithQuorum, health.Full, health.SlotsByNAT
+		groupHours += float64(health.Groups) * duration.Hours() / float64(len(series))
 		groups.MaxColluders = max(groups.MaxColluders, health.MaxColluders)
 		groups.MaxColluderShare = max(groups.MaxColluderShare, Number(health.MaxColluderShare))
 		groups.MaxTargetColluders = max(groups.MaxTargetColluders, health.TargetColluders)
@@ -164,6 +170,7 @@ func summarizeGroups(series []Health, transitions Transitions) Groups {
 			groups.RefilledSeconds = Number(math.Inf(1))
 		}
 	}
+	groups.EpochsPerGroupHour = Number(float64(transitions.Reconfigurations) / groupHours)
 	return groups
 }
 

@@ -150,3 +150,14 @@ func TestHistogramRoundsUpToThreeDigits(t *testing.T) {
 		assert.Equal(t, Histogram{expected: 1}, h, sample)
 	}
 }
+
+func TestGoodputMustHoldUnderOverload(t *testing.T) {
+	const text = window + "basis = 'brief'\nevery_s = 60\nmin_goodput_share = 0.8\n"
+	for successCount, isPassed := range map[int]bool{85: true, 75: false, 500: true} {
+		m := &Measurements{Operations: slices.Repeat([]Operation{{Succeeded: true}}, 100)}
+		for index := range 2000 {
+			m.Operations = append(m.Operations, Operation{Start: time.Minute, Succeeded: index < successCount})
+		}
+		assert.Equal(t, isPassed, buildReport(t, text, m, check.Result{}).Passed, successCount)
+	}
+}

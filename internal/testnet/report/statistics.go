@@ -144,12 +144,12 @@ func (s selection) split(step time.Duration) (parts []selection) {
 // Interval holds the samples of one selection.
 type Interval struct {
 	// The latencies are in milliseconds.
-	Lookups, Writes, Joins Histogram
+	Lookups, Writes, Joins, Freezes Histogram
 	// Sent and PeerSeconds are sums over the honest peers.
 	Sent        Traffic
 	PeerSeconds float64
-	// UploadRates and Utilizations hold the means for each peer and uploadPeriod.
-	UploadRates, Utilizations Histogram
+	// UploadRates, Utilizations and AddedDelays hold the means for each peer and uploadPeriod.
+	UploadRates, Utilizations, AddedDelays Histogram
 }
 
 func (i *Interval) merge(other Interval) {
@@ -158,12 +158,17 @@ func (i *Interval) merge(other Interval) {
 	AddCounts(i.Joins, other.Joins)
 	AddCounts(i.UploadRates, other.UploadRates)
 	AddCounts(i.Utilizations, other.Utilizations)
+	AddCounts(i.AddedDelays, other.AddedDelays)
+	AddCounts(i.Freezes, other.Freezes)
 	i.Sent.add(other.Sent)
 	i.PeerSeconds += other.PeerSeconds
 }
 
 func (m *Measurements) measureInterval(s selection) Interval {
-	interval := Interval{Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, UploadRates: Histogram{}, Utilizations: Histogram{}}
+	interval := Interval{
+		Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, Freezes: Histogram{},
+		UploadRates: Histogram{}, Utilizations: Histogram{}, AddedDelays: Histogram{},
+	}
 	keyFilter := keyFilters[s.Keys]
 	for _, o := range m.Operations {
 		switch {
@@ -179,6 +184,11 @@ func (m *Measurements) measureInterval(s selection) Interval {
 			join.addTo(interval.Joins)
 		}
 	}
+	for _, freeze := range m.Freezes {
+		if s.contains(freeze.Start) {
+			freeze.addTo(interval.Freezes)
+		}
+	}
 	interval.addUploads(s, m.Uploads)
 	return interval
 }
@@ -191,6 +201,7 @@ type UploadRates struct {
 	P99Bytes       Number `json:"p99_bytes_s"`
 	PeakBytes      Number `json:"peak_bytes_s"`
 	UtilizationP99 Number `json:"uplink_utilization_p99"`
+	AddedDelayP99  Number `json:"added_delay_p99_ms"`
 }
 
 // addUploads leaves periods out of the histograms if a peer was online for less than half of them.
@@ -203,6 +214,7 @@ func (i *Interval) addUploads(s selection, uploads []Upload) {
 			key := [2]int{upload.Peer, int((upload.Midpoint - s.From) / uploadPeriod)}
 			upload.add(periods[key].Traffic)
 			upload.Elapsed += periods[key].Elapsed
+			upload.BacklogIntegral += periods[key].BacklogIntegral
 			periods[key] = upload
 		}
 	}
@@ -214,6 +226,7 @@ func (i *Interval) addUploads(s selection, uploads []Upload) {
 			}
 			i.UploadRates.Add(rate)
 			i.Utilizations.Add(utilization)
+			i.AddedDelays.Add(1000 * period.BacklogIntegral / period.Elapsed.Seconds())
 		}
 	}
 }
@@ -223,5 +236,6 @@ func (i Interval) summarizeUploads() UploadRates {
 	return UploadRates{
 		MeanBytes: Number(float64(i.Sent.Bytes) / i.PeerSeconds), MeanDatagrams: Number(float64(i.Sent.Datagrams) / i.PeerSeconds),
 		P99Bytes: rates.P99, PeakBytes: rates.Max, UtilizationP99: i.Utilizations.Quantiles().P99,
+		AddedDelayP99: i.AddedDelays.Quantiles().P99,
 	}
 }

@@ -1,10 +1,12 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 )
 
 var verdictNames = map[bool]string{true: "PASS", false: "FAIL"}
@@ -15,8 +17,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "%-15s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	printLine("Scenario", "%s, %d peers, seed %d (%s)", r.Scenario, r.Peers, r.Seed, r.Backend)
-	labels := []string{"Lookups", "Popular keys", "Unpopular keys", "Absent lookups", "Cold lookups", "Watch updates", "Writes", "Joins"}
-	for index, latency := range []Latency{r.Lookups, r.PopularLookups, r.UnpopularLookups, r.AbsentLookups, r.ColdLookups, r.WatchUpdates, r.Writes, r.Joins} {
+	labels := []string{"Lookups", "Popular keys", "Unpopular keys", "Absent lookups", "Cold lookups", "Watch updates", "Writes", "Joins", "Write freezes"}
+	for index, latency := range []Latency{r.Lookups, r.PopularLookups, r.UnpopularLookups, r.AbsentLookups, r.ColdLookups, r.WatchUpdates, r.Writes, r.Joins, r.WriteFreezes} {
 		if latency.Count > 0 {
 			printLine(labels[index], "%v", latency)
 		}
@@ -25,11 +27,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printLine("Errors", "%d x %s", r.Errors[cause], cause)
 	}
 	printLine("Upload", "mean %.0f bytes/s and %.1f datagrams/s per peer, p99 %.0f bytes/s", r.Upload.MeanBytes, r.Upload.MeanDatagrams, r.Upload.P99Bytes)
+	printLine("Datagrams", "%s", describeMessages(r.Messages))
 	groups := r.Groups
-	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations, %d splits, %d merges, %d recoveries",
-		groups.Count, groups.Full, groups.MaxColluders, groups.Reconfigurations, groups.Splits, groups.Merges, groups.Recoveries)
+	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations (%.1f per group-hour), %d splits, %d merges, %d recoveries",
+		groups.Count, groups.Full, groups.MaxColluders, groups.Reconfigurations, groups.EpochsPerGroupHour, groups.Splits, groups.Merges, groups.Recoveries)
 	if r.Processes != nil {
-		printLine("Peer process", "one slot: p50 %.1f MB, max %.1f MB; CPU p50 %.2f%% of a core",
+		printLine("Peer process", "one slot: p50 %.1f MB, max %.1f MB; CPU p50 %.2f%% of a core, with shared wake-ups",
 			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)
 	}
 	if m := r.Machines; m != nil {
@@ -52,6 +55,23 @@ func (r *Report) WriteSummary(output io.Writer) {
 	r.Brief.writeSummary(output, "Brief")
 	r.Product.writeSummary(output, "Product")
 	fmt.Fprintln(output, verdictNames[r.Passed])
+}
+
+// describeMessages lists the message types with the largest shares of the datagrams.
+func describeMessages(messages map[string]Traffic) string {
+	const maxTypeCount = 10
+	var total Traffic
+	for _, traffic := range messages {
+		total.add(traffic)
+	}
+	names := slices.SortedFunc(maps.Keys(messages), func(a, b string) int {
+		return cmp.Or(cmp.Compare(messages[b].Datagrams, messages[a].Datagrams), cmp.Compare(a, b))
+	})
+	var shares []string
+	for _, name := range names[:min(len(names), maxTypeCount)] {
+		shares = append(shares, fmt.Sprintf("%s %.1f%%", name, 100*float64(messages[name].Datagrams)/float64(total.Datagrams)))
+	}
+	return strings.Join(shares, ", ")
 }
 
 func (v *Verdicts) writeSummary(output io.Writer, basis string) {

@@ -22,6 +22,8 @@ type Row struct {
 	MaxColluderShare Number `json:"max_colluder_share"`
 
 	Lookups         int       `json:"lookups"`
+	OfferedRate     Number    `json:"offered_lookups_s"`
+	Goodput         Number    `json:"successful_lookups_s"`
 	LookupSuccess   Number    `json:"lookup_success_share"`
 	LookupP50       Number    `json:"lookup_p50_ms"`
 	LookupP99       Number    `json:"lookup_p99_ms"`
@@ -31,6 +33,7 @@ type Row struct {
 	WriteP99        Number    `json:"write_p99_ms"`
 	UploadMeanBytes Number    `json:"upload_mean_bytes_s"`
 	UploadP99Bytes  Number    `json:"upload_p99_bytes_s"`
+	UploadDatagrams Number    `json:"upload_mean_datagrams_s"`
 	Machines        *Machines `json:"machines,omitempty"`
 	Supervisor      *Load     `json:"supervisor,omitempty"`
 }
@@ -49,9 +52,10 @@ func (d *Digest) buildTimeline(s *scenario.Scenario, series []Health) (rows []Ro
 			PopularP99:   d.summarizeKeys(selected, scenario.KeysPopular).Milliseconds.P99,
 			UnpopularP99: d.summarizeKeys(selected, scenario.KeysUnpopular).Milliseconds.P99,
 			WriteSuccess: writes.SuccessShare, WriteP99: writes.Milliseconds.P99,
-			UploadMeanBytes: uploads.MeanBytes, UploadP99Bytes: uploads.P99Bytes,
+			UploadMeanBytes: uploads.MeanBytes, UploadP99Bytes: uploads.P99Bytes, UploadDatagrams: uploads.MeanDatagrams,
 			Machines: d.summarizeMachines(selected), Supervisor: summarizeLoad(d.Supervisor, selected),
 		}
+		row.OfferedRate, row.Goodput = d.computeLookupRates(selected)
 		for _, health := range series {
 			if health.Time >= selected.From && health.Time <= selected.To {
 				row.Peers, row.Groups, row.GroupsFull = health.Peers, health.Groups, health.Full

@@ -48,7 +48,7 @@ func (v *Verdicts) requireSuccess(name string, operations Latency) {
 	}
 }
 
-// judgeRun adds the expectations on the whole run, all of which are promises.
+// judgeRun adds the expectations on the whole run.
 func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 	expect := &s.Expect
 	for _, count := range []struct {
@@ -77,6 +77,7 @@ func (r *Report) judgeRun(s *scenario.Scenario, d *Digest) {
 		r.Brief.add(count.name, "", count.limit, Number(count.value))
 	}
 	r.Brief.add("max_peer_stored_mb", "", expect.MaxPeerStoredMB, Number(d.PeakStoredBytes)/bytesPerMB)
+	r.Product.add("max_epochs_per_group_h", "", expect.MaxEpochsPerGroupHour, r.Groups.EpochsPerGroupHour)
 	r.Brief.requireSuccess("min_successful_lookups", r.Lookups)
 	r.Brief.requireSuccess("min_successful_absent_lookups", r.AbsentLookups)
 	r.Brief.requireSuccess("min_saved_writes", r.Writes)
@@ -120,10 +121,15 @@ func splitWindow(window *scenario.Window) []selection {
 }
 
 // judgeWindow adds one verdict for each limit of window: that of its worst interval.
-func (r *Report) judgeWindow(s *scenario.Scenario, d *Digest, window *scenario.Window) {
+func (r *Report) judgeWindow(d *Digest, window *scenario.Window) {
+	var peakGoodput Number
+	for _, selected := range splitWindow(window) {
+		_, goodput := d.computeLookupRates(selected)
+		peakGoodput = max(peakGoodput, goodput)
+	}
 	var worst []Verdict
 	for _, selected := range splitWindow(window) {
-		verdicts := judgeInterval(s, d, window, selected)
+		verdicts := judgeInterval(d, window, selected, peakGoodput)
 		if worst == nil {
 			worst = verdicts
 		}
@@ -149,7 +155,7 @@ func (v Verdict) isWorseThan(other Verdict) bool {
 	return math.IsNaN(float64(v.Value)) || v.Value > other.Value
 }
 
-func judgeInterval(s *scenario.Scenario, d *Digest, window *scenario.Window, selected selection) []Verdict {
+func judgeInterval(d *Digest, window *scenario.Window, selected selection, peakGoodput Number) []Verdict {
 	interval, name := d.Intervals[selected], selected.String()
 	lookups, writes, joins := NewLatency(interval.Lookups), NewLatency(interval.Writes), NewLatency(interval.Joins)
 	uploads := interval.summarizeUploads()
@@ -164,6 +170,10 @@ func judgeInterval(s *scenario.Scenario, d *Digest, window *scenario.Window, sel
 	v.add("max_upload_p99_bytes_s", name, window.MaxUploadP99, uploads.P99Bytes)
 	v.add("max_upload_peak_bytes_s", name, window.MaxUploadPeak, uploads.PeakBytes)
 	v.add("max_uplink_utilization_p99", name, window.MaxUplinkUtilizationP99, uploads.UtilizationP99)
+	v.add("max_added_delay_p99_ms", name, window.MaxAddedDelayP99Milliseconds, uploads.AddedDelayP99)
+	v.add("max_write_freeze_p99_ms", name, window.MaxWriteFreezeP99Milliseconds, interval.Freezes.Quantiles().P99)
+	offered, goodput := d.computeLookupRates(selected)
+	v.add("min_goodput_share", name, window.MinGoodputShare, goodput/min(offered, peakGoodput))
 	v.add("min_operations", name, new(1.0), Number(lookups.Count+writes.Count+joins.Count))
 	return v.Expectations
 }

@@ -24,6 +24,7 @@ var numberLimits = map[string]struct{ low, high float64 }{
 	"":           {0, maxNumber},
 	"positive":   {1e-6, maxNumber},
 	"signed":     {-maxNumber, maxNumber},
+	"rate_error": {-500_000, 500_000},
 	"share":      {0, 1},
 	"percent":    {0, 100},
 	"value_size": {0, record.MaxValueSize},

@@ -7,21 +7,23 @@ import (
 
 // The values of Event.Kind.
 const (
-	EventStorm            = "storm"
-	EventSupervisorOutage = "supervisor_outage"
-	EventBootstrapOutage  = "bootstrap_outage"
-	EventPartition        = "partition"
-	EventLinkStall        = "link_stall"
-	EventSuspend          = "suspend"
-	EventClockStep        = "clock_step"
-	EventAddressChange    = "address_change"
-	EventStateRestore     = "state_restore"
-	EventOwnerCrash       = "owner_crash"
-	EventPopulationRamp   = "population_ramp"
-	EventUplinkSaturation = "uplink_saturation"
-	EventFlashCrowd       = "flash_crowd"
-	EventRequestFlood     = "request_flood"
-	EventLoadSurge        = "load_surge"
+	EventStorm             = "storm"
+	EventSupervisorOutage  = "supervisor_outage"
+	EventSupervisorSuspend = "supervisor_suspend"
+	EventBootstrapOutage   = "bootstrap_outage"
+	EventPartition         = "partition"
+	EventLinkStall         = "link_stall"
+	EventSuspend           = "suspend"
+	EventClockStep         = "clock_step"
+	EventAddressChange     = "address_change"
+	EventStateRestore      = "state_restore"
+	EventOwnerCrash        = "owner_crash"
+	EventPopulationRamp    = "population_ramp"
+	EventUplinkSaturation  = "uplink_saturation"
+	EventFlashCrowd        = "flash_crowd"
+	EventRequestFlood      = "request_flood"
+	EventLoadSurge         = "load_surge"
+	EventClientSurge       = "client_surge"
 )
 
 // The values of Event.Select.
@@ -77,9 +79,11 @@ type Event struct {
 	Utilization     float64       `key:"utilization" limit:"share"`
 	Queue           time.Duration `key:"queue_ms"`
 
-	ChangeAddress       bool         `key:"change_address"`
-	MonotonicClockStops bool         `key:"monotonic_clock_stops"`
-	OffsetSeconds       Distribution `key:"offset_s" limit:"signed"`
+	ChangeAddress       bool `key:"change_address"`
+	MonotonicClockStops bool `key:"monotonic_clock_stops"`
+	// AllClocksStop stops the wall clock too, as in a paused virtual machine.
+	AllClocksStop bool         `key:"all_clocks_stop"`
+	OffsetSeconds Distribution `key:"offset_s" limit:"signed"`
 
 	WriteShare       float64 `key:"write_share" limit:"share"`
 	TargetShare      float64 `key:"target_share"`
@@ -113,21 +117,23 @@ const (
 )
 
 var eventSchemas = map[string]eventSchema{
-	EventStorm:            {"", selectionKeys + departureKeys},
-	EventSupervisorOutage: {"", "state state_age_s"},
-	EventBootstrapOutage:  {"share", ""},
-	EventPartition:        {"region", "direction colluders_bridge supervisor_side"},
-	EventLinkStall:        {"", selectionKeys + "direction stall_s period_s"},
-	EventSuspend:          {"", selectionKeys + "change_address monotonic_clock_stops"},
-	EventClockStep:        {"offset_s", selectionKeys},
-	EventAddressChange:    {"", selectionKeys},
-	EventStateRestore:     {"state_age_s", selectionKeys},
-	EventOwnerCrash:       {"write_share", ""},
-	EventPopulationRamp:   {"target_share", "select region new_identity_share"},
-	EventUplinkSaturation: {"utilization", selectionKeys + "queue_ms"},
-	EventFlashCrowd:       {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s cold_client_share"},
-	EventRequestFlood:     {"", "lookups_per_colluder_s writes_per_colluder_s registrations_per_colluder_s"},
-	EventLoadSurge:        {"factor", ""},
+	EventStorm:             {"", selectionKeys + departureKeys},
+	EventSupervisorOutage:  {"", "state state_age_s"},
+	EventBootstrapOutage:   {"share", ""},
+	EventPartition:         {"region", "direction colluders_bridge supervisor_side"},
+	EventLinkStall:         {"", selectionKeys + "direction stall_s period_s"},
+	EventSuspend:           {"", selectionKeys + "change_address monotonic_clock_stops all_clocks_stop"},
+	EventSupervisorSuspend: {"", "monotonic_clock_stops all_clocks_stop"},
+	EventClockStep:         {"offset_s", selectionKeys},
+	EventAddressChange:     {"", selectionKeys},
+	EventStateRestore:      {"state_age_s", selectionKeys},
+	EventOwnerCrash:        {"write_share", ""},
+	EventPopulationRamp:    {"target_share", "select region new_identity_share"},
+	EventUplinkSaturation:  {"utilization", selectionKeys + "queue_ms"},
+	EventFlashCrowd:        {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s cold_client_share"},
+	EventRequestFlood:      {"", "lookups_per_colluder_s writes_per_colluder_s registrations_per_colluder_s"},
+	EventLoadSurge:         {"factor", ""},
+	EventClientSurge:       {"lookups_per_peer_s", ""},
 }
 
 // hasSelection reports whether the kind applies to a share of the selected peers.

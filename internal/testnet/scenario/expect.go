@@ -19,13 +19,14 @@ type Expect struct {
 	MaxMissingMachines int `key:"max_missing_machines"`
 	MaxPausedMachines  int `key:"max_paused_machines"`
 
-	MinReconfigurations *float64 `key:"min_reconfigurations"`
-	MinSplits           *float64 `key:"min_splits"`
-	MaxSplits           *float64 `key:"max_splits"`
-	MinMerges           *float64 `key:"min_merges"`
-	MaxMerges           *float64 `key:"max_merges"`
-	MinRecoveries       *float64 `key:"min_recoveries"`
-	MaxRecoveries       *float64 `key:"max_recoveries"`
+	MinReconfigurations   *float64 `key:"min_reconfigurations"`
+	MaxEpochsPerGroupHour *float64 `key:"max_epochs_per_group_h"`
+	MinSplits             *float64 `key:"min_splits"`
+	MaxSplits             *float64 `key:"max_splits"`
+	MinMerges             *float64 `key:"min_merges"`
+	MaxMerges             *float64 `key:"max_merges"`
+	MinRecoveries         *float64 `key:"min_recoveries"`
+	MaxRecoveries         *float64 `key:"max_recoveries"`
 	// GroupsFullBy is a time at which every group must be active, with all of its members online.
 	GroupsFullBy      *time.Duration `key:"groups_full_by_s"`
 	MaxGroupColluders *float64       `key:"max_group_colluders"`
@@ -78,14 +79,19 @@ type Window struct {
 	// Every, if positive, applies the limits to each consecutive interval of this length.
 	Every time.Duration `key:"every_s" limit:"positive"`
 
-	MaxLookupP99Milliseconds *float64 `key:"max_lookup_p99_ms"`
-	MinLookupSuccessShare    *float64 `key:"min_lookup_success_share" limit:"share"`
-	MaxLookupSuccessShare    *float64 `key:"max_lookup_success_share" limit:"share"`
-	MaxWriteP99Milliseconds  *float64 `key:"max_write_p99_ms"`
-	MinWriteSuccessShare     *float64 `key:"min_write_success_share" limit:"share"`
-	MaxJoinP99Seconds        *float64 `key:"max_join_p99_s"`
-	MaxUploadMean            *float64 `key:"max_upload_mean_bytes_s"`
-	MaxUploadP99             *float64 `key:"max_upload_p99_bytes_s"`
-	MaxUploadPeak            *float64 `key:"max_upload_peak_bytes_s"`
-	MaxUplinkUtilizationP99  *float64 `key:"max_uplink_utilization_p99"`
+	MaxLookupP99Milliseconds      *float64 `key:"max_lookup_p99_ms"`
+	MinLookupSuccessShare         *float64 `key:"min_lookup_success_share" limit:"share"`
+	MaxLookupSuccessShare         *float64 `key:"max_lookup_success_share" limit:"share"`
+	MaxWriteP99Milliseconds       *float64 `key:"max_write_p99_ms"`
+	MinWriteSuccessShare          *float64 `key:"min_write_success_share" limit:"share"`
+	MaxJoinP99Seconds             *float64 `key:"max_join_p99_s"`
+	MaxUploadMean                 *float64 `key:"max_upload_mean_bytes_s"`
+	MaxUploadP99                  *float64 `key:"max_upload_p99_bytes_s"`
+	MaxUploadPeak                 *float64 `key:"max_upload_peak_bytes_s"`
+	MaxAddedDelayP99Milliseconds  *float64 `key:"max_added_delay_p99_ms"`
+	MaxWriteFreezeP99Milliseconds *float64 `key:"max_write_freeze_p99_ms"`
+	// MinGoodputShare limits the rate of successful lookups, relative to the lesser of the offered rate
+	// and the highest rate of successful lookups in any interval of the window.
+	MinGoodputShare         *float64 `key:"min_goodput_share" limit:"share"`
+	MaxUplinkUtilizationP99 *float64 `key:"max_uplink_utilization_p99"`
 }

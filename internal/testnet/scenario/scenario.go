@@ -5,6 +5,7 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type Network struct {
 	NATMaxMappings        int           `key:"nat_max_mappings"`
 	AddressChangesPerHour float64       `key:"address_changes_per_peer_h"`
 	ClockOffsetSeconds    Distribution  `key:"clock_offset_s" limit:"signed"`
+	ClockRateErrorPPM     Distribution  `key:"clock_rate_error_ppm" limit:"rate_error"`
+	DuplicatePercent      Distribution  `key:"duplicate_percent" limit:"percent"`
 }
 
 // Pollen overrides parameters of the product. An omitted key has its production value.
@@ -168,8 +171,14 @@ func (s *Scenario) PeerCount() int { return s.Network.Peers[0] }
 // ComputeMaxClockError returns a bound on the error of every peer's wall clock.
 func (s *Scenario) ComputeMaxClockError() time.Duration {
 	seconds := s.Network.ClockOffsetSeconds.getMaxMagnitude()
+	// A process runs for at most this long before the warm-up.
+	const maxSetupTime = time.Hour
+	seconds += s.Network.ClockRateErrorPPM.getMaxMagnitude() / 1e6 * (maxSetupTime + s.Warmup + s.Duration).Seconds()
 	for _, event := range s.Events {
 		seconds += event.OffsetSeconds.getMaxMagnitude()
+		if event.AllClocksStop {
+			seconds += cmp.Or(event.Duration, s.Duration).Seconds()
+		}
 	}
 	return time.Duration(seconds * float64(time.Second))
 }

@@ -174,11 +174,14 @@ func (v *validator) validateWindow(path string, window *Window) {
 		"%s: from_s is %v and to_s is %v, expected from_s < to_s <= duration_s", path, window.From.Seconds(), window.To.Seconds())
 	v.require(window.Basis != "", "%s.basis: the key is required", path)
 	hasOperationLimit := cmp.Or(window.MaxLookupP99Milliseconds, window.MinLookupSuccessShare, window.MaxLookupSuccessShare,
-		window.MaxWriteP99Milliseconds, window.MinWriteSuccessShare) != nil
-	hasPeerLimit := cmp.Or(window.MaxJoinP99Seconds, window.MaxUploadMean, window.MaxUploadP99, window.MaxUploadPeak, window.MaxUplinkUtilizationP99) != nil
-	v.require(window.Keys == "" || hasOperationLimit || !hasPeerLimit, "%s.keys: the key does not apply to limits on upload or joins", path)
-	v.require(window.MaxUplinkUtilizationP99 == nil || v.Network.UplinkKbit != nil,
-		"%s.max_uplink_utilization_p99: the key requires network.uplink_kbit", path)
+		window.MinGoodputShare, window.MaxWriteP99Milliseconds, window.MinWriteSuccessShare) != nil
+	uplinkLimit := cmp.Or(window.MaxUplinkUtilizationP99, window.MaxAddedDelayP99Milliseconds)
+	hasPeerLimit := cmp.Or(window.MaxJoinP99Seconds, window.MaxWriteFreezeP99Milliseconds,
+		window.MaxUploadMean, window.MaxUploadP99, window.MaxUploadPeak, uplinkLimit) != nil
+	v.require(window.Keys == "" || hasOperationLimit || !hasPeerLimit, "%s.keys: the key applies only to limits on lookups and writes", path)
+	v.require(uplinkLimit == nil || v.Network.UplinkKbit != nil, "%s: a limit on utilization or added delay requires network.uplink_kbit", path)
+	v.require(window.MinGoodputShare == nil || window.Every > 0 && window.Every < window.To-window.From,
+		"%s.min_goodput_share: the key requires an every_s below the length of the window", path)
 	v.require(window.Every == 0 || (window.To-window.From)/window.Every <= maxWindowIntervals,
 		"%s.every_s: the window has more than %d intervals", path, maxWindowIntervals)
 }

@@ -64,6 +64,7 @@ func (b *Backend) Start(spec driver.ProcessSpec) {
 	}
 	p.streams = &streams{backend: b, process: p}
 	p.host.SetClockOffset(spec.ClockOffset)
+	p.host.SetClockRateError(spec.ClockRateError)
 	p.link.SetConditions(spec.Conditions)
 	m.process, b.bySite[site] = p, p
 	if spec.Kind != driver.KindClient {
@@ -83,9 +84,9 @@ func (b *Backend) Start(spec driver.ProcessSpec) {
 }
 
 func (b *Backend) startPeer(m *machine, spec driver.ProcessSpec) (err error) {
-	p := m.process
+	p, freezes := m.process, new(agent.FreezeMeter)
 	wrapTransport := func(transport rpc.Transport) rpc.Transport {
-		return &sharingTransport{Transport: transport, shared: b.shared, process: p}
+		return &sharingTransport{Transport: freezes.Wrap(p.host, transport), shared: b.shared, process: p}
 	}
 	p.peer, err = StartPeer(PeerOptions{
 		Node: node.Options{
@@ -97,7 +98,7 @@ func (b *Backend) startPeer(m *machine, spec driver.ProcessSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	p.agent = agent.New(p.peer.Node, b.setup)
+	p.agent = agent.New(p.peer.Node, b.setup, freezes)
 	if m.hasOldDisk {
 		m.hasOldDisk = false
 		b.monitor.MarkOldDisk(p.peer.ID())
@@ -167,11 +168,16 @@ func (b *Backend) Stop(id driver.ProcessID) {
 }
 
 // Pause implements driver.Backend. Datagrams are lost meanwhile, as on a suspended machine.
-func (b *Backend) Pause(id driver.ProcessID, clockStops bool) {
+func (b *Backend) Pause(id driver.ProcessID, clocks driver.StoppedClocks) {
 	b.withProcess(id, func(p *process) {
 		delete(b.bySite, p.site)
-		if p.host.Pause(); clockStops {
+		switch clocks {
+		case driver.NoClockStops:
+			p.host.Pause()
+		case driver.MonotonicClockStops:
 			p.host.Suspend()
+		case driver.AllClocksStop:
+			p.host.SuspendAllClocks()
 		}
 	})
 }

@@ -30,6 +30,7 @@ func runSmallScenario(t *testing.T, seed uint64, options simulate.Options) strin
 	report.WriteSummary(&summary)
 	require.True(t, report.Passed, summary.String())
 	require.Positive(t, report.State["membership_bytes"].P50)
+	require.Positive(t, report.WriteFreezes.Milliseconds.P50)
 	findings := backend.Findings()
 	require.Empty(t, findings.Violation)
 	require.Empty(t, findings.BrokenAssumption)

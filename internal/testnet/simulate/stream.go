@@ -3,13 +3,18 @@ package simulate
 import (
 	"bytes"
 	"net/netip"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/testnet/link"
 )
 
-// lengthPrefixSize is what a frame costs on a stream beyond its own bytes.
-const lengthPrefixSize = 2
+const (
+	// lengthPrefixSize is what a frame costs on a stream beyond its own bytes.
+	lengthPrefixSize = 2
+	// maxQueuedFrames is the capacity of the daemon's queue for one connection.
+	maxQueuedFrames = 64
+)
 
 // streams implements env.Streams for one process, over link.Flow. A process that has stopped
 // stays silent, like a machine without power.
@@ -27,6 +32,29 @@ type streamEnd struct {
 	isClosed bool
 	// other is nil until the connection is accepted.
 	other *streamEnd
+	// unsent holds the segments that wait for the uplink, and undelivered those that the receiver's link refuses.
+	unsent, undelivered segmentQueue
+}
+
+// segmentQueue retries steps in order. A step returns the delay until its next attempt, or zero if it is done.
+type segmentQueue struct{ steps []func() time.Duration }
+
+func (q *segmentQueue) push(l *lane, step func() time.Duration) {
+	if q.steps = append(q.steps, step); len(q.steps) == 1 {
+		q.runSteps(l, 0)
+	}
+}
+
+// runSteps leaves a step at the head for good, which breaks the connection, once it has waited for link.MaxSegmentDelay.
+func (q *segmentQueue) runSteps(l *lane, waited time.Duration) {
+	for ; len(q.steps) > 0; q.steps, waited = q.steps[1:], 0 {
+		if delay := q.steps[0](); delay > 0 {
+			if waited < link.MaxSegmentDelay {
+				l.After(delay, func() { q.runSteps(l, waited+delay) })
+			}
+			return
+		}
+	}
 }
 
 func (s *streams) Listen(accept func(netip.AddrPort, env.Stream) env.StreamHandler) {
@@ -55,7 +83,7 @@ func (s *streams) acceptConnection(dialer *streamEnd) {
 }
 
 func (e *streamEnd) Write(frame []byte) {
-	if !e.isClosed && len(frame) <= env.MaxFrameSize {
+	if !e.isClosed && len(frame) <= env.MaxFrameSize && len(e.unsent.steps) < maxQueuedFrames {
 		frame = bytes.Clone(frame)
 		e.notifyOther(lengthPrefixSize+len(frame), func(handler env.StreamHandler) { handler.HandleFrame(frame) })
 	}
@@ -80,13 +108,28 @@ func (e *streamEnd) notifyOther(payloadBytes int, notify func(env.StreamHandler)
 }
 
 func (e *streamEnd) transmit(receiver *process, payloadBytes int, onArrival func()) {
-	sender := e.process
-	if packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes); isSent {
-		// An arrival touches both ends, so it runs in the driver's lane.
-		sender.lane.post(e.backend.driver, packet.ArrivesAt, func() {
-			if receiver.host.IsRunning() && receiver.link.ReceiveSegment(packet) {
-				onArrival()
-			}
-		})
-	}
+	sender, driverLane := e.process, e.backend.driver
+	e.unsent.push(sender.lane, func() time.Duration {
+		if !sender.host.IsRunning() {
+			return link.RetransmissionInterval
+		}
+		if delay := sender.link.GetSegmentDelay(sender.lane.Now()); delay > 0 {
+			return delay
+		}
+		if packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes); isSent {
+			// An arrival touches both ends, so it runs in the driver's lane.
+			sender.lane.post(driverLane, packet.ArrivesAt, func() { e.deliver(receiver, packet, onArrival) })
+		}
+		return 0
+	})
+}
+
+func (e *streamEnd) deliver(receiver *process, packet link.Packet, onArrival func()) {
+	e.undelivered.push(e.backend.driver, func() time.Duration {
+		if packet.ArrivesAt = e.backend.Now(); !receiver.host.IsRunning() || !receiver.link.ReceiveSegment(packet) {
+			return link.RetransmissionInterval
+		}
+		onArrival()
+		return 0
+	})
 }

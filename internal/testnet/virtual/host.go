@@ -30,12 +30,16 @@ type Host struct {
 	monotonicOffset time.Duration
 	wallOffset      time.Duration
 	receiveDelay    time.Duration
+	rateError       float64
+	// wallLag is the total time for which the wall clock was stopped.
+	wallLag time.Duration
 
 	// core is nil if computation takes no time.
 	core    *Core
 	backlog backlog
 
 	isKilled, isPaused, isSuspended bool
+	isWallClockStopped              bool
 	suspendedAt                     time.Duration
 	deferredTimers                  []*event
 	bufferedPackets                 []Packet
@@ -90,16 +94,28 @@ func (h *Host) SetReceiveDelay(delay time.Duration) { h.receiveDelay = delay }
 // GetReceiveDelay implements env.Env.
 func (h *Host) GetReceiveDelay() time.Duration { return h.receiveDelay }
 
-// Now implements env.Env.
-func (h *Host) Now() time.Duration {
+// SetClockRateError makes both clocks run fast by a fraction. It must precede the first use of h.
+func (h *Host) SetClockRateError(rateError float64) { h.rateError = rateError }
+
+// getUptime returns the reading of a monotonic clock without a rate error.
+func (h *Host) getUptime() time.Duration {
 	if h.isSuspended {
 		return h.suspendedAt + h.monotonicOffset
 	}
 	return h.network.now + h.monotonicOffset
 }
 
+func (h *Host) getDrift() time.Duration {
+	return time.Duration(h.rateError * float64(h.getUptime()-initialUptime))
+}
+
+// Now implements env.Env.
+func (h *Host) Now() time.Duration { return h.getUptime() + h.getDrift() }
+
 // WallTime implements env.Env.
-func (h *Host) WallTime() time.Time { return h.network.WallTime().Add(h.wallOffset) }
+func (h *Host) WallTime() time.Time {
+	return h.network.WallTime().Add(h.wallOffset + h.getDrift() - h.wallLag)
+}
 
 // Random implements env.Env with a seeded generator that is not cryptographically strong.
 func (h *Host) Random() *rand.Rand { return h.random }
@@ -109,7 +125,10 @@ func (h *Host) Logger() *slog.Logger { return h.logger }
 
 // After implements env.Env.
 func (h *Host) After(delay time.Duration, callback func()) env.Cancel {
-	return h.network.schedule(delay, &event{callback: callback, host: h, monotonicDeadline: h.Now() + delay})
+	if h.rateError != 0 && delay > 0 { // The microsecond keeps rounding from making a timer early.
+		delay = time.Duration(float64(delay)/(1+h.rateError)) + time.Microsecond
+	}
+	return h.network.schedule(delay, &event{callback: callback, host: h, monotonicDeadline: h.getUptime() + delay})
 }
 
 // Send implements env.Env. A host that is not running sends nothing.
@@ -156,12 +175,21 @@ func (h *Host) Suspend() {
 	}
 }
 
+// SuspendAllClocks is like Suspend, but the wall clock resumes where it stopped too.
+func (h *Host) SuspendAllClocks() {
+	h.Suspend()
+	h.isWallClockStopped = true
+}
+
 // Resume ends a pause or a suspension.
 func (h *Host) Resume() {
 	if h.isSuspended {
 		h.monotonicOffset -= h.network.now - h.suspendedAt
 	}
-	h.isPaused, h.isSuspended = false, false
+	if h.isWallClockStopped {
+		h.wallLag += h.network.now - h.suspendedAt
+	}
+	h.isPaused, h.isSuspended, h.isWallClockStopped = false, false, false
 	for _, timer := range h.deferredTimers {
 		h.network.queue.push(h.network.now, timer)
 	}
@@ -177,7 +205,7 @@ func (h *Host) admitTimer(timer *event) bool {
 	case h.isKilled:
 	case h.isPaused:
 		h.deferredTimers = append(h.deferredTimers, timer)
-	case timer.monotonicDeadline > h.Now():
+	case timer.monotonicDeadline > h.getUptime():
 		h.network.queue.push(timer.monotonicDeadline-h.monotonicOffset, timer)
 	default:
 		return true

@@ -8,7 +8,7 @@ type event struct {
 	callback func()
 	// host is nil for an event of the network itself.
 	host *Host
-	// monotonicDeadline is the reading of the host's monotonic clock at which a timer is due.
+	// monotonicDeadline is the uptime of the host at which a timer is due.
 	monotonicDeadline time.Duration
 }
 
