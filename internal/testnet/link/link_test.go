@@ -46,7 +46,10 @@ func TestUplinkSerializesAndOverflows(t *testing.T) {
 			assert.Equal(t, time.Duration(index+1)*100*time.Millisecond+oneWayDelay, packet.ArrivesAt)
 		}
 	}
-	assert.Equal(t, Stats{SentBytes: 5000, SentPackets: 5, QueueDrops: 2}, sender.Stats())
+	stats := sender.Stats()
+	assert.InDelta(t, 0.045, stats.BacklogIntegral, 1e-9, "the backlog falls from 0.3 s to 0 in 0.3 s")
+	stats.BacklogIntegral = 0
+	assert.Equal(t, Stats{SentBytes: 5000, SentPackets: 5, QueueDrops: 2}, stats)
 
 	sender.SetConditions(Conditions{Saturation: Saturation{Utilization: 0.5, Queue: time.Second}})
 	packet, _ := sender.Send(time.Minute, to, 1000-HeaderBytes)
@@ -162,12 +165,4 @@ func TestPartitionDirectionAndBridging(t *testing.T) {
 		assert.Equal(t, test.enters, isDelivered(0, outside, inside, inside.Address()), test)
 		assert.Equal(t, test.leaves, isDelivered(0, inside, outside, outside.Address()), test)
 	}
-}
-
-func TestBacklogIntegralMeasuresTheAddedDelay(t *testing.T) {
-	sender := New(NewTopology(1, nil, func(float64) time.Duration { return 0 }), Profile{UplinkRate: 1000}, 1)
-	for range 4 {
-		sender.Send(0, Site{Host: 1}.Address(0), 500-HeaderBytes)
-	}
-	assert.InDelta(t, 2, sender.Stats().BacklogIntegral, 1e-9, "the backlog falls from 2 s to 0 in 2 s")
 }
