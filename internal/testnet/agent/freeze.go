@@ -51,7 +51,7 @@ func (m *FreezeMeter) SetHandler(handler func(*rpc.Request)) {
 func (m *FreezeMeter) pollStatuses() {
 	statuses, previous := m.listStatuses(), m.open
 	hasSuccessor := func(ref ring.Ref, mustBeActive bool) bool {
-		return slices.ContainsFunc(statuses, func(s group.Status) bool { return s.Config.Ref.Supersedes(ref) && (s.Active || !mustBeActive) })
+		return slices.ContainsFunc(statuses, func(s group.Status) bool { return s.Config.Supersedes(ref) && (s.Active || !mustBeActive) })
 	}
 	m.open = nil
 	for _, f := range previous {

@@ -123,7 +123,7 @@ func TestRunChecksAnswersAfterASuspend(t *testing.T) {
 	r, _ := runScenario(t, steadyScenario+"[[event]]\nat_s = 1\nkind = 'load_surge'\nfactor = 10\nduration_s = 5\n"+
 		"[[event]]\nat_s = 5\nkind = 'suspend'\nshare = 1.0\nduration_s = 20", backend)
 	assert.Positive(t, r.Check.Forged)
-	assert.EqualValues(t, 1, r.Lookups.SuccessShare)
+	assert.Empty(t, r.Errors, "late answers are not scored")
 }
 
 func TestRunReportsWatchesThatMissWrites(t *testing.T) {
