@@ -4,12 +4,18 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"pollen.example/pollen/internal/lru"
 )
+
+// maxSourceCount limits the remote peers whose source address a socket remembers.
+const maxSourceCount = 8192
 
 // rawSocket makes its non-blocking system calls without telling the Go scheduler. An ordinary
 // call wakes the runtime's monitor thread, which costs a mostly idle process several context
@@ -22,34 +28,80 @@ type rawSocket struct {
 	read, write socketCall
 	receive     func(descriptor uintptr) bool
 	send        func(descriptor uintptr)
+	// arrivedAt is that of the datagram that was read last.
+	arrivedAt time.Time
+
+	// sources holds the local address to which each remote peer has sent. Its NAT drops a reply from
+	// any other address of a multihomed host.
+	sources     *lru.Cache[netip.AddrPort, netip.Addr]
+	sourceMutex sync.Mutex
 }
 
-// socketCall is one recvmsg or sendto.
+// socketCall is one recvmsg or sendmsg.
 type socketCall struct {
 	buffer  []byte
 	address socketAddress
 	size    uintptr
 	errno   syscall.Errno
-	// timestamp is the control message of SO_TIMESTAMP.
-	timestamp struct {
-		header    unix.Cmsghdr
-		arrivedAt unix.Timeval
-	}
+	// control holds controlSize bytes of control messages. Its type aligns them.
+	control     [16]uint64
+	controlSize int
+}
+
+func (c *socketCall) getControl() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&c.control)), c.controlSize)
+}
+
+func (c *socketCall) invoke(number, descriptor uintptr) {
+	vector := unix.Iovec{Base: unsafe.SliceData(c.buffer)}
+	vector.SetLen(len(c.buffer))
+	header := unix.Msghdr{Name: &c.address[0], Namelen: uint32(len(c.address)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&c.control))}
+	header.SetControllen(c.controlSize)
+	c.size, _, c.errno = unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(&header)), 0)
+	c.controlSize = int(header.Controllen)
 }
 
 func (c *socketCall) receive(descriptor uintptr) (isDone bool) {
-	vector := unix.Iovec{Base: unsafe.SliceData(c.buffer)}
-	vector.SetLen(len(c.buffer))
-	header := unix.Msghdr{Name: &c.address[0], Namelen: uint32(len(c.address)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&c.timestamp))}
-	header.SetControllen(int(unsafe.Sizeof(c.timestamp)))
-	c.timestamp.header.Type = 0
-	c.size, _, c.errno = unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&header)), 0)
+	c.controlSize = int(unsafe.Sizeof(c.control))
+	c.invoke(unix.SYS_RECVMSG, descriptor)
 	return c.errno != unix.EAGAIN
 }
 
 func (c *socketCall) send(descriptor uintptr) {
-	c.size, _, c.errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)),
-		0, uintptr(unsafe.Pointer(&c.address)), uintptr(len(c.address)))
+	if c.invoke(unix.SYS_SENDMSG, descriptor); c.errno != 0 && c.controlSize > 0 {
+		// The host may have lost the source address.
+		c.controlSize = 0
+		c.invoke(unix.SYS_SENDMSG, descriptor)
+	}
+}
+
+// parseControl returns the arrival time and the destination of a received datagram, or zero values.
+func (c *socketCall) parseControl() (arrivedAt time.Time, destination netip.Addr) {
+	for rest := c.getControl(); len(rest) >= unix.CmsgLen(0); {
+		header, data, remainder, err := unix.ParseOneSocketControlMessage(rest)
+		switch value := unsafe.Pointer(unsafe.SliceData(data)); {
+		case err != nil:
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMP:
+			arrivedAt = time.Unix((*unix.Timeval)(value).Unix())
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
+			destination = netip.AddrFrom4((*unix.Inet4Pktinfo)(value).Spec_dst)
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			destination = netip.AddrFrom16((*unix.Inet6Pktinfo)(value).Addr).Unmap()
+		}
+		rest = remainder
+	}
+	return arrivedAt, destination
+}
+
+func (c *socketCall) setSource(source netip.Addr) {
+	var control []byte
+	if source.Is4() {
+		control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})
+	} else {
+		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})
+	}
+	c.controlSize = len(control)
+	copy(c.getControl(), control)
 }
 
 // getResult returns the size, or else pollErr or the error of the system call.
@@ -65,15 +117,21 @@ func (c *socketCall) getResult(pollErr error) (int, error) {
 
 // NewSocket returns connection as a Socket for one read and one write at a time.
 func NewSocket(connection *net.UDPConn) (Socket, error) {
+	bound := connection.LocalAddr().(*net.UDPAddr).IP
 	raw, err := connection.SyscallConn()
-	if err == nil {
-		// Without timestamps the receive delay is zero.
-		err = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
-		})
+	if err != nil {
+		return nil, err
 	}
-	isIPv4 := connection.LocalAddr().(*net.UDPAddr).IP.To4() != nil
-	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: isIPv4}
+	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: bound.To4() != nil, sources: lru.New[netip.AddrPort, netip.Addr](maxSourceCount)}
+	err = raw.Control(func(descriptor uintptr) {
+		// Without these options the receive delay is zero, and the kernel chooses the source address.
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
+		if bound.IsUnspecified() && s.isIPv4 {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+		} else if bound.IsUnspecified() {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+		}
+	})
 	s.receive, s.send = s.read.receive, s.write.send
 	return s, err
 }
@@ -100,15 +158,22 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 	if s.isIPv4 {
 		address = netip.AddrFrom4([4]byte(from[ipv4Offset:]))
 	}
-	return size, netip.AddrPortFrom(address, binary.BigEndian.Uint16(from[portOffset:])), nil
+	remote := netip.AddrPortFrom(address.Unmap(), binary.BigEndian.Uint16(from[portOffset:]))
+	var local netip.Addr
+	if s.arrivedAt, local = s.read.parseControl(); local.IsValid() {
+		s.sourceMutex.Lock()
+		s.sources.Add(remote, local)
+		s.sourceMutex.Unlock()
+	}
+	return size, remote, nil
 }
 
 // GetReceiveDelay returns the time since the kernel received the datagram that was read last.
 func (s *rawSocket) GetReceiveDelay() time.Duration {
-	if s.read.timestamp.header.Type != unix.SCM_TIMESTAMP {
+	if s.arrivedAt.IsZero() {
 		return 0
 	}
-	return max(time.Since(time.Unix(s.read.timestamp.arrivedAt.Unix())), 0)
+	return max(time.Since(s.arrivedAt), 0)
 }
 
 // WriteToUDPAddrPort implements Socket. A full send buffer is an error, not a wait.
@@ -122,6 +187,11 @@ func (s *rawSocket) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 		binary.NativeEndian.PutUint16(address[:], unix.AF_INET6)
 		*(*[16]byte)(address[ipv6Offset:]) = ip.As16()
 	}
-	s.write = socketCall{buffer: datagram, address: address}
+	s.write.buffer, s.write.address, s.write.controlSize = datagram, address, 0
+	s.sourceMutex.Lock()
+	if source, isKnown := s.sources.Peek(to); isKnown {
+		s.write.setSource(source)
+	}
+	s.sourceMutex.Unlock()
 	return s.write.getResult(s.raw.Control(s.send))
 }

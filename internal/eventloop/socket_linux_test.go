@@ -1,0 +1,34 @@
+package eventloop
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplyLeavesFromTheAddressOfItsRequest(t *testing.T) {
+	for _, network := range []string{"udp4", "udp"} {
+		connection, err := net.ListenUDP(network, nil)
+		require.NoError(t, err)
+		socket, err := NewSocket(connection)
+		require.NoError(t, err)
+		defer socket.Close()
+		// Like a NAT, a connected socket drops datagrams from any other address.
+		client, err := net.DialUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: connection.LocalAddr().(*net.UDPAddr).Port})
+		require.NoError(t, err)
+		defer client.Close()
+		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+
+		buffer := []byte("datagram")
+		_, err = client.Write(buffer)
+		require.NoError(t, err)
+		_, from, err := socket.ReadFromUDPAddrPort(buffer)
+		require.NoError(t, err)
+		_, err = socket.WriteToUDPAddrPort(buffer, from)
+		require.NoError(t, err)
+		_, err = client.Read(buffer)
+		require.NoError(t, err, network)
+	}
+}
