@@ -15,8 +15,8 @@ const (
 	MaxBlockWeight = 1024
 	// MaxAddressEntries limits the entries of one IPv4 address or IPv6 /56.
 	MaxAddressEntries = 1024
-	// MaxBlockEntries limits the entries of one IPv4 /16 or IPv6 /32.
-	MaxBlockEntries = 16384
+	// maxBlockAddresses limits the addresses of one IPv4 /16 or IPv6 /32 in RegistryCounts.Population.
+	maxBlockAddresses = 16384
 )
 
 // address is the unit of sampling weight: one IPv4 address or one IPv6 /56.
@@ -31,8 +31,8 @@ type address struct {
 
 // usage counts what is registered inside one capped prefix.
 type usage struct {
-	prefix                   prefixKey
-	addressCount, entryCount int
+	prefix       prefixKey
+	addressCount int
 }
 
 // IsSameAddress reports whether a and b share one sampling weight.
@@ -114,9 +114,7 @@ func (r *Registry) countAddressEntries(ip netip.Addr) int {
 }
 
 func (r *Registry) hasCapacity(ip netip.Addr) bool {
-	block := r.usages[getBlockPrefix(ip)]
-	return r.entryCount < MaxEntries && r.countAddressEntries(ip) < MaxAddressEntries &&
-		(block == nil || block.entryCount < MaxBlockEntries)
+	return len(r.entries) < r.capacity && r.countAddressEntries(ip) < MaxAddressEntries
 }
 
 // removeUnordered moves the last element to index and shortens the slice.

@@ -17,18 +17,20 @@ type RegistryCounts struct {
 	LeaseCount int
 	// PeerCount is the number of those that have not failed a challenge since their last renewal.
 	PeerCount int
-	// Population is PeerCount with a cap per address, so that a minority of the addresses cannot
-	// inflate it with free identities. The ring is sized by it.
+	// Population is PeerCount with caps per address and block, so that free identities and
+	// IPv6 prefixes cannot inflate it. The ring is sized by it.
 	Population int
 }
 
 // EntryCount returns the number of entries, abandoned ones included.
-func (r *Registry) EntryCount() int { return r.entryCount }
+func (r *Registry) EntryCount() int { return len(r.entries) }
 
 // CountEntries counts the registry in linear time.
 func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
-	registryCounts := RegistryCounts{EntryCount: r.entryCount, AddressCount: len(r.addresses)}
+	registryCounts := RegistryCounts{EntryCount: len(r.entries), AddressCount: len(r.addresses)}
 	peerCounts := make([]int, 0, len(r.addresses))
+	// shares holds the number of addresses by their peer count, reduced for blocks over their cap.
+	shares := map[int]float64{}
 	for _, a := range r.addresses {
 		peerCount := 0
 		for _, entry := range a.entries {
@@ -41,20 +43,28 @@ func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
 		}
 		if peerCount > 0 {
 			peerCounts = append(peerCounts, peerCount)
+			registryCounts.PeerCount += peerCount
+			shares[peerCount] += a.computePopulationShare()
 		}
 	}
 	slices.Sort(peerCounts)
-	for _, peerCount := range peerCounts {
-		registryCounts.PeerCount += peerCount
-		registryCounts.Population += min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])
+	for peerCount, share := range shares {
+		registryCounts.Population += int(share * float64(min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])))
 	}
 	return registryCounts
+}
+
+func (a *address) computePopulationShare() float64 {
+	if a.block == nil {
+		return 1
+	}
+	return min(1, maxBlockAddresses/float64(a.block.addressCount))
 }
 
 // HasEligiblePeerOutside reports whether a responsive peer past probation is missing from
 // entries. It takes time linear in the size of the registry.
 func (r *Registry) HasEligiblePeerOutside(entries []*Entry, now time.Duration) bool {
-	for _, entry := range r.entriesByID {
+	for _, entry := range r.entries {
 		if entry.isEligible(now) && !entry.isSilent && !slices.Contains(entries, entry) {
 			return true
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -27,7 +28,7 @@ const (
 	demandWindow = 5 * time.Second
 )
 
-// Errors of Admit, besides ErrFull.
+// Errors of Admit.
 var (
 	ErrInvalidSolution = errors.New("puzzle is expired, foreign or unsolved")
 	ErrReplayed        = errors.New("puzzle was already used")
@@ -39,6 +40,9 @@ type Gate struct {
 	registry *Registry
 	secret   []byte
 	limiter  *rate.Limiter
+	random   *rand.Rand
+	// evicted holds the puzzleIssuedAt of evicted entries for at least PuzzleLifetime.
+	evicted *lru.Cache[identity.ID, uint64]
 	// demand is the exponential average of solved puzzles per second, at demandAt.
 	demand   float64
 	demandAt time.Duration
@@ -46,7 +50,8 @@ type Gate struct {
 
 // NewGate returns a gate whose puzzles no other gate accepts.
 func NewGate(registry *Registry, random *rand.Rand) *Gate {
-	g := &Gate{registry: registry, limiter: rate.NewLimiter(MaxRegistrationRate, MaxRegistrationRate)}
+	g := &Gate{registry: registry, random: random, limiter: rate.NewLimiter(MaxRegistrationRate, MaxRegistrationRate)}
+	g.evicted = lru.New[identity.ID, uint64](MaxRegistrationRate * int(1+PuzzleLifetime/time.Second))
 	for len(g.secret) < sha256.Size {
 		g.secret = binary.BigEndian.AppendUint64(g.secret, random.Uint64())
 	}
@@ -90,11 +95,18 @@ func (g *Gate) Admit(contact ring.Contact, source netip.AddrPort, puzzle *Puzzle
 	if !hmac.Equal(tag[:], puzzle.Tag[:]) || now-time.Duration(puzzle.IssuedAt) > PuzzleLifetime || !puzzle.IsSolvedBy(nonce) {
 		return ErrInvalidSolution
 	}
-	if latest := g.registry.Find(contact.ID); latest != nil && puzzle.IssuedAt <= latest.puzzleIssuedAt {
+	if g.isReplay(contact.ID, puzzle) {
 		return ErrReplayed
 	}
-	if g.registry.findAt(contact.ID, source.Addr()) == nil && !g.limiter.AllowN(time.Unix(0, int64(now)), 1) {
-		return ErrRateLimited
+	if g.registry.findAt(contact.ID, source.Addr()) == nil {
+		if !g.limiter.AllowN(time.Unix(0, int64(now)), 1) {
+			return ErrRateLimited
+		}
+		if evicted := g.registry.selectEviction(source.Addr(), g.random); evicted != nil {
+			previous, _ := g.evicted.Get(evicted.Contact.ID)
+			g.evicted.Add(evicted.Contact.ID, max(previous, evicted.puzzleIssuedAt))
+			g.registry.Remove(evicted)
+		}
 	}
 	entry, err := g.registry.Register(contact, source, now)
 	if err != nil {
@@ -103,4 +115,17 @@ func (g *Gate) Admit(contact ring.Contact, source netip.AddrPort, puzzle *Puzzle
 	entry.puzzleIssuedAt = puzzle.IssuedAt
 	g.demand, g.demandAt = g.EstimateDemand(now)+1/demandWindow.Seconds(), now
 	return nil
+}
+
+func (g *Gate) isReplay(id identity.ID, puzzle *Puzzle) bool {
+	latest := g.registry.Find(id)
+	evictedIssuedAt, wasEvicted := g.evicted.Get(id)
+	return latest != nil && puzzle.IssuedAt <= latest.puzzleIssuedAt || wasEvicted && puzzle.IssuedAt <= evictedIssuedAt
+}
+
+// Deregister ends the sampling of id if its latest registration solved the puzzle of puzzleIssuedAt.
+func (g *Gate) Deregister(id identity.ID, puzzleIssuedAt uint64) {
+	if entry := g.registry.Find(id); entry != nil && entry.puzzleIssuedAt == puzzleIssuedAt {
+		g.registry.Abandon(id)
+	}
 }

@@ -16,12 +16,12 @@ import (
 
 const (
 	// MaxEntries limits the entries of a Registry, abandoned ones included.
-	MaxEntries = 600_000
+	MaxEntries = 1_500_000
 	// answerLifetime lets lists that are built at about the same time share one challenge.
 	answerLifetime = 10 * time.Second
 )
 
-// ErrFull reports that the registry, the address or its block has reached its entry limit.
+// ErrFull reports that the registry or the address has reached its entry limit.
 var ErrFull = errors.New("entry limit reached")
 
 // Entry is the registration of one peer at one address.
@@ -32,8 +32,8 @@ type Entry struct {
 	Source netip.AddrPort
 
 	address *address
-	// index is the position in address.entries.
-	index                             int
+	// index and registryIndex are the positions in address.entries and Registry.entries.
+	index, registryIndex              int32
 	expiresAt, eligibleAt, answeredAt time.Duration
 	// puzzleIssuedAt identifies the latest puzzle that was paid for this entry.
 	puzzleIssuedAt uint64
@@ -59,13 +59,15 @@ type Registry struct {
 	addresses         []*address
 	addressesByPrefix map[prefixKey]*address
 	usages            map[prefixKey]*usage
-	entryCount        int
+	entries           []*Entry
+	capacity          int
 }
 
 // NewRegistry returns an empty registry that uses timing.Lease and timing.Probation.
 func NewRegistry(timing ring.Timing) *Registry {
 	return &Registry{
 		timing:            timing,
+		capacity:          MaxEntries,
 		entriesByID:       map[identity.ID]*Entry{},
 		addressesByPrefix: map[prefixKey]*address{},
 		usages:            map[prefixKey]*usage{},
@@ -105,17 +107,9 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 
 func (r *Registry) addEntry(ip netip.Addr) *Entry {
 	a := r.acquireAddress(ip)
-	entry := &Entry{address: a, index: len(a.entries)}
-	a.entries = append(a.entries, entry)
-	r.addEntryCount(a, 1)
+	entry := &Entry{address: a, index: int32(len(a.entries)), registryIndex: int32(len(r.entries))}
+	a.entries, r.entries = append(a.entries, entry), append(r.entries, entry)
 	return entry
-}
-
-func (r *Registry) addEntryCount(a *address, delta int) {
-	r.entryCount += delta
-	if a.block != nil {
-		a.block.entryCount += delta
-	}
 }
 
 // Abandon ends the sampling of id. Its entry counts against its address until its lease ends.
@@ -136,17 +130,19 @@ func (r *Registry) RecordChallenge(entry *Entry, isAnswered bool, now time.Durat
 
 // EndProbation makes every current entry eligible.
 func (r *Registry) EndProbation() {
-	for _, entry := range r.entriesByID {
+	for _, entry := range r.entries {
 		entry.eligibleAt = 0
 	}
 }
 
-// Remove deletes an entry whose lease has ended. It must be called once per entry.
+// Remove deletes an entry. It must be called once per entry.
 func (r *Registry) Remove(entry *Entry) {
 	a := entry.address
 	a.entries[len(a.entries)-1].index = entry.index
-	a.entries = removeUnordered(a.entries, entry.index)
-	r.addEntryCount(a, -1)
+	a.entries = removeUnordered(a.entries, int(entry.index))
+	r.entries[len(r.entries)-1].registryIndex = entry.registryIndex
+	r.entries = removeUnordered(r.entries, int(entry.registryIndex))
+	entry.isAbandoned = true
 	if len(a.entries) == 0 {
 		r.releaseAddress(a)
 	}

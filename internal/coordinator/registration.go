@@ -44,8 +44,6 @@ func (s *Supervisor) handleRegistration(request *rpc.Request, registration *mess
 	}
 }
 
-func (s *Supervisor) handleDeregistration(request *rpc.Request, _ *message.Deregistration) {
-	if entry := s.registry.Find(request.From); entry != nil && admission.IsSameAddress(request.Address.Addr(), entry.Source.Addr()) {
-		s.registry.Abandon(request.From)
-	}
+func (s *Supervisor) handleDeregistration(request *rpc.Request, deregistration *message.Deregistration) {
+	s.gate.Deregister(request.From, deregistration.PuzzleIssuedAt)
 }

@@ -68,9 +68,7 @@ func Listen[S interface{ Close() error }](address, directory, name string, bind 
 		return socket, err
 	}
 	_, port, _ = net.SplitHostPort(bound.String())
-	if err := fileio.ReplaceCache(path, []byte(port)); err != nil {
-		return socket, errors.Join(fmt.Errorf("save port: %w", err), socket.Close())
-	}
+	_ = fileio.ReplaceCache(path, []byte(port)) // On a full disk, the next start picks another port.
 	return socket, nil
 }
 

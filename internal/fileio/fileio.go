@@ -76,8 +76,11 @@ func Replace(path string, data []byte, mode os.FileMode) error {
 }
 
 // ReplaceCache is Replace for a private file that can be recomputed. It does not wait for the
-// disk, so a power loss may leave the file damaged.
+// disk, so a power loss may leave the file damaged. It needs no free space if nothing changes.
 func ReplaceCache(path string, data []byte) error {
+	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
+		return nil
+	}
 	return replaceFile(path, PrivateMode, func(file *os.File) error {
 		_, err := file.Write(data)
 		return errors.Join(err, file.Close())

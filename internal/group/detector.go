@@ -28,6 +28,11 @@ type detector struct {
 }
 
 type health struct {
+	// The peer was last watched in slot of config.
+	config *ring.Config
+	slot   int
+	// hasDeparted is set once the peer has announced a departure.
+	hasDeparted bool
 	// overdue is set while a probe that could start a suspicion takes longer than usual.
 	suspect, probing, overdue bool
 	cancelOverdue             env.Cancel
@@ -61,7 +66,7 @@ func (d *detector) watch(config *ring.Config, slot int, maxSilence time.Duration
 		// The watch starts, or resumes after the local process was suspended.
 		peer.watchedSince, peer.checkedAt = now, now-d.timing.heartbeat
 	}
-	peer.watchedAt = now
+	peer.config, peer.slot, peer.watchedAt = config, slot, now
 	lastReceived := d.transport.GetLink(id).LastReceived
 	sinceCheck := now - peer.checkedAt
 	hasReturned := peer.suspect && lastReceived > peer.checkedAt && sinceCheck > d.timing.debounce
@@ -121,11 +126,18 @@ func (d *detector) setSuspect(peer *health, suspect bool) {
 	}
 }
 
-// handleDeparture suspects the sender. A replayed departure is undone by the next probe.
+// handleDeparture probes the sender, which refutes a replay before it is reported. Only the first
+// departure is a suspicion by itself, or repeated replays would sustain one.
 func (d *detector) handleDeparture(request *rpc.Request, _ *message.Departure) {
-	if peer := d.peers[request.From]; peer != nil {
+	peer := d.peers[request.From]
+	if peer == nil {
+		return
+	}
+	if !peer.hasDeparted {
+		peer.hasDeparted = true
 		d.setSuspect(peer, true)
 	}
+	d.probe(peer.config.Contact(peer.slot))
 }
 
 // filterSlots returns the watched members of config that satisfy condition.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -67,10 +68,12 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 		return nil, fmt.Errorf("start API: %w", err)
 	}
 	endpoint := Endpoint{URL: "http://" + listener.Addr().String(), Token: token}
-	if err := fileio.ReplaceCache(filepath.Join(dataDirectory, URLFileName), []byte(endpoint.URL+"\n")); err != nil {
-		return nil, errors.Join(fmt.Errorf("save API URL: %w", err), listener.Close())
-	}
 	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))
+	urlPath := filepath.Join(dataDirectory, URLFileName)
+	if err := fileio.ReplaceCache(urlPath, []byte(endpoint.URL+"\n")); err != nil {
+		// An outdated URL would send the token to whichever program has that port now.
+		logger.Warn("API URL not saved", "api_url", endpoint.URL, "error", errors.Join(err, os.Remove(urlPath)))
+	}
 	requestContext, cancelRequests := context.WithCancel(context.Background())
 	server := &http.Server{
 		Handler: &router{routes: routes, token: token}, BaseContext: func(net.Listener) context.Context { return requestContext },

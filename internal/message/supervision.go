@@ -122,10 +122,13 @@ func (m *RegistrationReply) Code(c *wire.Codec) {
 }
 
 // Deregistration is a one-way message that announces the sender's exit.
-type Deregistration struct{}
+type Deregistration struct {
+	// PuzzleIssuedAt names the registration that ends, so that a replay cannot end a later one.
+	PuzzleIssuedAt uint64
+}
 
 // Code implements wire.Value.
-func (*Deregistration) Code(*wire.Codec) {}
+func (m *Deregistration) Code(c *wire.Codec) { wire.Uint(c, &m.PuzzleIssuedAt) }
 
 // Challenge asks a sampled peer behind NAT to open a mapping towards the supervisor, which then
 // pings it there. It does not name the group for which the peer was sampled.

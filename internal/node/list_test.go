@@ -20,6 +20,11 @@ func TestNewListWaitsForTheReplacementsOfTheCurrentOne(t *testing.T) {
 		_, isSummary := m.(*message.SummaryRequest)
 		return isSummary && len(peer.Groups.Proofs()) == 0
 	}
+	// At about the time of that timeout the current list is overdue, and a member may ask for the new one.
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		announcement, isAnnouncement := m.(*message.Announcement)
+		return isAnnouncement && announcement.Proof.Config().Ref == previous.Ref
+	}
 	members := n.listMembers(previous)
 	members[0].Leave()
 	members[1].Leave()

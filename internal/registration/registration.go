@@ -35,6 +35,8 @@ type Options struct {
 	Contact func() (ring.Contact, bool)
 	// Proofs returns the proofs from which a restored supervisor can relearn the ring.
 	Proofs func() []*ring.Proof
+	// IsResigning, if set, reports that the peer must not be sampled at present.
+	IsResigning func() bool
 }
 
 // Client registers one peer, renews its lease and answers challenges.
@@ -50,6 +52,9 @@ type Client struct {
 	hasLeft    bool
 	// isUnanswered tells that the latest puzzle request failed.
 	isUnanswered bool
+
+	// puzzleIssuedAt identifies the latest registration that was sent.
+	puzzleIssuedAt uint64
 
 	expiresAt time.Duration
 	source    netip.AddrPort
@@ -81,8 +86,10 @@ func (c *Client) Refresh() {
 func (c *Client) Leave() {
 	c.cancelStep.Stop()
 	c.hasLeft, c.expiresAt = true, 0
-	c.transport.Send(c.network.Supervisor, &message.Deregistration{})
+	c.transport.Send(c.network.Supervisor, &message.Deregistration{PuzzleIssuedAt: c.puzzleIssuedAt})
 }
+
+func (c *Client) isResigning() bool { return c.options.IsResigning != nil && c.options.IsResigning() }
 
 func (c *Client) scheduleAttempt(delay time.Duration) {
 	c.cancelStep.Stop()
@@ -122,7 +129,7 @@ func (c *Client) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) 
 		c.seedPeers = reply.SeedPeers
 	}
 	contact, isDetermined := c.options.Contact()
-	if !isDetermined {
+	if !isDetermined || c.isResigning() {
 		c.scheduleRetry()
 		return
 	}
@@ -149,6 +156,7 @@ func (c *Client) solvePuzzle(registration *message.Registration, firstNonce uint
 }
 
 func (c *Client) sendRegistration(registration *message.Registration) {
+	c.puzzleIssuedAt = registration.Puzzle.IssuedAt
 	sentAt, lease := c.env.Now(), c.network.Timing.Lease
 	options := rpc.CallOptions{Timeout: callTimeout}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, registration, options, func(reply *message.RegistrationReply, err error) {
@@ -163,7 +171,7 @@ func (c *Client) sendRegistration(registration *message.Registration) {
 
 // handleChallenge opens a NAT mapping towards the supervisor and replies with its address.
 func (c *Client) handleChallenge(request *rpc.Request, _ *message.Challenge) {
-	if request.From != c.network.Supervisor.ID || c.hasLeft {
+	if request.From != c.network.Supervisor.ID || c.hasLeft || c.isResigning() {
 		return
 	}
 	rpc.Call(c.transport, c.network.Supervisor, &message.Ping{}, rpc.CallOptions{Timeout: callTimeout}, func(pong *message.Pong, err error) {

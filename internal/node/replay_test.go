@@ -1,0 +1,223 @@
+package node_test
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// recorder is a network that keeps every datagram, and the type of every request.
+type recorder struct {
+	*testNetwork
+	packets      []virtual.Packet
+	requestTypes map[string]bool
+	stores       map[*testPeer]*store.Store
+	// firewalled holds the addresses of the peers that detect their reachability, and whether they are behind a firewall.
+	firewalled map[netip.AddrPort]bool
+}
+
+func (r *recorder) recordType(m message.Message) {
+	r.requestTypes[reflect.TypeOf(m).Elem().Name()] = true
+}
+
+// recordingTransport records the types that a peer receives and replies with.
+type recordingTransport struct {
+	rpc.Transport
+	recorder *recorder
+}
+
+func (t recordingTransport) SetHandler(handler func(*rpc.Request)) {
+	t.Transport.SetHandler(func(request *rpc.Request) {
+		t.recorder.recordType(request.Message)
+		// Some types are both replies and requests.
+		sendReply := request.Reply
+		request.Reply = func(m message.Message) {
+			t.recorder.recordType(m)
+			sendReply(m)
+		}
+		handler(request)
+	})
+}
+
+// restartPeer replaces the process of peer with a recorded one.
+func (r *recorder) restartPeer(peer *testPeer) {
+	crashPeers([]*testPeer{peer})
+	peer.host = r.AddHost(peer.host.Name(), peer.host.Address())
+	peer.disk.SetEnv(peer.host)
+	peerStore, err := store.Open(peer.disk)
+	require.NoError(r.t, err)
+	r.stores[peer] = peerStore
+	peer.key = node.LoadKey(peerStore, peer.host.Random())
+	options := node.Options{Env: peer.host, Network: r.parameters, Key: peer.key, Store: peerStore}
+	options.WrapTransport = func(t rpc.Transport) rpc.Transport { return recordingTransport{withholder{t, r.testNetwork, peer}, r} }
+	if _, isDetected := r.firewalled[peer.host.Address()]; !isDetected {
+		options.PublicAddress = peer.host.Address()
+	}
+	peer.Node, err = node.New(options)
+	require.NoError(r.t, err)
+	peer.host.SetReceiver(peer.Receive)
+}
+
+// startRecording also delivers a duplicate of each datagram, up to a minute later.
+func startRecording(n *testNetwork) *recorder {
+	r := &recorder{testNetwork: n, requestTypes: map[string]bool{}, stores: map[*testPeer]*store.Store{}, firewalled: map[netip.AddrPort]bool{}}
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		r.recordType(m)
+		return false
+	}
+	contacted := map[[2]netip.AddrPort]bool{}
+	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		contacted[[2]netip.AddrPort{packet.From, packet.To}] = true
+		if r.firewalled[packet.To] && !contacted[[2]netip.AddrPort{packet.To, packet.From}] {
+			return
+		}
+		r.packets = append(r.packets, packet)
+		n.Deliver(virtual.DefaultDelay, packet)
+		n.Deliver(time.Minute>>n.Random().IntN(12), packet)
+	})
+	for _, peer := range n.peers {
+		r.restartPeer(peer)
+	}
+	n.waitUntilHealthy(time.Minute)
+	return r
+}
+
+// listRequestTypes returns the message types for which the source of the product has a handler.
+func listRequestTypes(t *testing.T) (names []string) {
+	paths, err := filepath.Glob("../*/*.go")
+	require.NoError(t, err)
+	handlerPattern := regexp.MustCompile(`(?m)^func .*\*rpc\.Request, \w+ \*message\.(\w+)\) \{`)
+	for _, path := range paths {
+		if isTest, _ := filepath.Match("*_test.go", filepath.Base(path)); !isTest {
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			for _, match := range handlerPattern.FindAllSubmatch(source, -1) {
+				names = append(names, string(match[1]))
+			}
+		}
+	}
+	require.Contains(t, names, "Deregistration")
+	return names
+}
+
+// exerciseLookups watches a key, and reads it from enough new clients to make it hot.
+func (r *recorder) exerciseLookups() {
+	name, watchedValue := buildName(0), ""
+	defer r.peers[0].Client.Watch(deriveKey(name), func(result lookup.GetResult) {
+		if result.Record != nil {
+			watchedValue = string(result.Record.Value)
+		}
+	})()
+	r.serveFor(time.Second)
+	for index := range 600 {
+		host := r.AddHost("reader", r.makeAddress(20000+index))
+		reader, err := node.New(node.Options{
+			Env: host, Network: r.parameters, Key: identity.GenerateKey(host.Random()), Routes: r.client.Router.Routes()[index%4:],
+			WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, r.testNetwork, nil} },
+		})
+		require.NoError(r.t, err)
+		host.SetReceiver(reader.Receive)
+		reader.Client.Get(deriveKey(name), lookup.GetOptions{Timeout: 10 * time.Second}, func(result lookup.GetResult) {
+			require.NoError(r.t, result.Err)
+			require.Equal(r.t, r.saved[name], string(result.Record.Value))
+			host.Kill()
+		})
+		r.RunFor(time.Millisecond)
+	}
+	r.RunFor(10 * time.Second)
+	require.Equal(r.t, r.saved[name], watchedValue)
+}
+
+// exerciseDivergentHandoff gives each member another unsaved record just before a handoff.
+func (r *recorder) exerciseDivergentHandoff() {
+	config, recordSent := r.waitUntilHealthy(time.Minute)[0], r.isWithheld
+	r.isWithheld = func(peer *testPeer, m message.Message) bool {
+		if update, _ := m.(*message.Update); update != nil && len(update.Statements) == 1 && update.Statements[0].Kind == ring.ClaimPrevote {
+			for index := range 8 {
+				unsaved, err := record.Sign(record.Record{Name: fmt.Sprint(peer.index, "/", index), Sequence: 1}, r.parameters.ID, ownerKey)
+				require.NoError(r.t, err)
+				_, err = r.stores[peer].Put(unsaved)
+				require.NoError(r.t, err)
+			}
+		}
+		return recordSent(peer, m)
+	}
+	r.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
+	r.isWithheld = recordSent
+}
+
+// exerciseMembership has peers join behind firewalls, a group recover, and a member leave and return.
+func (r *recorder) exerciseMembership() {
+	for index := range 4 {
+		r.firewalled[r.makeAddress(2+len(r.peers))] = index > 0
+		r.addPeers(1)
+		r.restartPeer(r.peers[len(r.peers)-1])
+	}
+	r.RunFor(5 * time.Minute)
+	stalled := r.waitUntilHealthy(time.Minute)[1]
+	crashPeers(r.listMembers(stalled)[:stalled.FaultLimit()+1])
+	for range 200 {
+		r.supervisor.Recover(stalled.Prefix, 0, func(ring.Ref, error) {})
+		r.RunFor(250 * time.Millisecond)
+	}
+	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
+	returning.Leave()
+	r.RunFor(virtual.DefaultDelay / 2)
+	r.restartPeer(returning)
+	r.RunFor(5 * time.Minute)
+	r.serveFor(time.Second)
+}
+
+// describeState returns what no replay may change.
+func (r *recorder) describeState() (lines []string) {
+	for _, config := range r.waitUntilHealthy(time.Minute) {
+		lines = append(lines, config.String())
+	}
+	for _, peer := range r.peers {
+		status := peer.Status()
+		lines = append(lines, fmt.Sprint(peer.index, status.Contact.Address, status.Registered, status.Counters))
+	}
+	return append(lines, fmt.Sprint("leases: ", r.supervisor.Status().LeaseCount))
+}
+
+func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
+	r := startRecording(startNetwork(t, 40, 10, 2, func(timing *ring.Timing) {
+		timing.ListInterval, timing.ResizeDelay = 4*time.Minute, 24*time.Hour
+	}))
+	r.exerciseLookups()
+	r.exerciseDivergentHandoff()
+	r.exerciseMembership()
+	for _, name := range listRequestTypes(t) {
+		assert.True(t, r.requestTypes[name], "no %s was sent: extend an exercise method of this test so that one is", name)
+	}
+
+	r.parameters.Timing.ListInterval = 24 * time.Hour
+	r.RunFor(r.parameters.Timing.Lease)
+	expected := r.describeState()
+	for index, packet := range r.packets {
+		r.Deliver(time.Duration(index)*200*time.Microsecond, packet)
+	}
+	for range 30 + len(r.packets)/5000 {
+		r.RunFor(time.Second)
+		require.Equal(t, expected, r.describeState())
+	}
+	r.serveFor(time.Second)
+}
