@@ -155,6 +155,21 @@ func TestRunOnSeveralMachines(t *testing.T) {
 	assert.GreaterOrEqual(t, report.AuditedKeys, 3*peerCount)
 }
 
+func TestRunLoadsTheKeysOfAMachineLostBeforeGenesis(t *testing.T) {
+	t.Parallel()
+	const lostIndex, recordCount = 2, 128
+	r := newMachineRun(t, "testdata/early_loss.toml", 5, 21)
+	r.arguments = append(r.arguments, "--machine-timeout", "5s")
+	for _, index := range []int{1, 3, 4} {
+		startInBackground(t, r.buildCommand(index)...)
+	}
+	runAndExpect(t, 0, testnetPath, r.buildCommand(0)[1:]...)
+	report := r.readReport()
+	assert.Equal(t, []int{lostIndex}, report.Missing)
+	assert.Equal(t, recordCount, report.Setup.PreloadedVersions)
+	assert.Less(t, report.Check.Unverified, report.AuditedKeys, "only the answers for the lost machine's own keys")
+}
+
 func TestRunSurvivesAPauseAndARestartOfMachines(t *testing.T) {
 	t.Parallel()
 	r := newMachineRun(t, "testdata/machine_faults.toml", 3, 11)

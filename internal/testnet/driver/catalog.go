@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -101,7 +100,8 @@ func (d *driver) addPreloadedKey(kind int) {
 	rank := d.catalogs[kind].addRank(d.scenario.Load.ZipfExponent)
 	derived := d.derivePreloadedKey(kind, rank)
 	loaderIndex, _ := bits.Mul64(binary.BigEndian.Uint64(derived.position[:]), uint64(d.shard.WorkerCount())) //nolint:gosec // It is positive.
-	isLoaded := int(loaderIndex) == d.shard.WorkerIndex()                                                     //nolint:gosec // It is below WorkerCount.
+	distance := (d.shard.WorkerIndex() + d.shard.WorkerCount() - int(loaderIndex)) % d.shard.WorkerCount()    //nolint:gosec // It is below WorkerCount.
+	isLoaded := d.shard.WorkerIndex() >= 0 && distance <= maxStandbyRanges
 	if !isLoaded && derived.owner.home == nil {
 		return
 	}
@@ -109,7 +109,7 @@ func (d *driver) addPreloadedKey(kind int) {
 	d.catalogs[kind].keys[rank], d.keys = k, append(d.keys, k)
 	k.registerAtHome()
 	if isLoaded {
-		k.initialSize, d.loadedKeys = cmp.Or(k.initialSize, d.drawValueSize(k)), append(d.loadedKeys, k)
+		d.loadedKeys[distance] = append(d.loadedKeys[distance], k)
 	}
 }
 

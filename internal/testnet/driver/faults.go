@@ -129,7 +129,8 @@ func (d *driver) startLinkStall(event *scenario.Event) {
 }
 
 func (d *driver) startUplinkSaturation(event *scenario.Event) {
-	saturation := link.Saturation{Utilization: event.Utilization, Queue: cmp.Or(event.Queue, d.scenario.Network.UplinkQueue)}
+	queue := scaleDuration(time.Millisecond, cmp.Or(event.QueueMilliseconds, d.scenario.Network.UplinkQueueMilliseconds))
+	saturation := link.Saturation{Utilization: event.Utilization, Queue: queue}
 	for _, p := range d.selectPeers(event, d.getEnd(event)) {
 		d.applyConditions(event, p,
 			func(conditions *link.Conditions) { conditions.Saturation = saturation },

@@ -19,6 +19,8 @@ const (
 	minPeersPerWorker = 16
 	// genesisShare is the share of the peers that must register before the first groups are sampled.
 	genesisShare = 0.98
+	// minSurvivingShare limits how far the allowance for lost machines lowers that share.
+	minSurvivingShare = 0.75
 	// The initial peers start at intervals of startInterval, but all within maxStartDuration.
 	startInterval    = 5 * time.Millisecond
 	maxStartDuration = 150 * time.Second
@@ -81,6 +83,9 @@ func (d *driver) buildNetwork() *ring.Network {
 		network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: site.Address(0)})
 	}
 	connectedShare := 1 - d.scenario.Network.NAT[string(link.UDPBlocked)]
+	if d.shard.IsPartial() {
+		connectedShare *= max(minSurvivingShare, 1-float64(d.scenario.Expect.MaxMissingMachines)/float64(d.shard.WorkerCount()))
+	}
 	network.GenesisPeers = int(math.Ceil(genesisShare * connectedShare * float64(d.scenario.PeerCount())))
 	network.GenesisDepth = uint8(max(0, math.Round(math.Log2(float64(d.scenario.PeerCount())/float64(options.GroupSize)))))
 	if options.GenesisDepth != nil {

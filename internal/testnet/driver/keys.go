@@ -29,8 +29,6 @@ type key struct {
 	name     string
 	owner    *owner
 	kind     int
-	// initialSize is the size of the preloaded value, or of the blob.
-	initialSize int
 	// isSaved is set for preloaded keys and by an acknowledged write, and isWritten by a write after the preload.
 	isSaved, isWritten                bool
 	isTarget, isFlashCrowd, isPopular bool
@@ -53,12 +51,14 @@ func (k *key) registerAtHome() {
 
 // keyTable holds the keys that exist or that a write may have created.
 type keyTable struct {
-	// keys are those that this machine preloads or may write. loadedKeys are the former.
-	keys, loadedKeys []*key
-	targets          []*key
-	catalogs         []catalog
-	owners           map[int]*owner
-	nameCount        int
+	// keys are those that this machine preloads or may write.
+	keys []*key
+	// loadedKeys holds the keys that this worker preloads, and then those of the workers before it.
+	loadedKeys [1 + maxStandbyRanges][]*key
+	targets    []*key
+	catalogs   []catalog
+	owners     map[int]*owner
+	nameCount  int
 }
 
 // makeKey returns a key that was never used.
@@ -81,19 +81,22 @@ func (d *driver) getKind(k *key) *scenario.RecordKind {
 	return &d.scenario.Records.Kinds[k.kind]
 }
 
-// setPosition derives the position of k. The name of a blob determines its value on all machines.
+// deriveInitialSize depends only on the owner and the name, so that all machines build the same record.
+func (d *driver) deriveInitialSize(k *key) int {
+	return int(math.Round(d.getKind(k).SizeBytes.Draw(rand.New(rand.NewChaCha8(record.DeriveKey(k.owner.id, k.name))))))
+}
+
 func (d *driver) setPosition(k *key) {
 	k.position = record.DeriveKey(k.owner.id, k.name)
-	if kind := d.getKind(k); kind.IsBlob {
-		k.initialSize = max(minBlobSize, int(math.Round(kind.SizeBytes.Draw(rand.New(rand.NewChaCha8(k.position))))))
+	if d.getKind(k).IsBlob {
 		k.position = record.DeriveBlobKey(k.owner.id, sha256.Sum256(d.buildInitialDraft(k).BuildRecord(0).Value))
 	}
 }
 
 func (d *driver) buildInitialDraft(k *key) Draft {
-	draft := Draft{Owner: k.owner.index, Name: k.name, Key: k.position, ValueSize: k.initialSize}
+	draft := Draft{Owner: k.owner.index, Name: k.name, Key: k.position, ValueSize: d.deriveInitialSize(k)}
 	if d.getKind(k).IsBlob {
-		draft.Kind = record.KindBlob
+		draft.Kind, draft.ValueSize = record.KindBlob, max(minBlobSize, draft.ValueSize)
 	}
 	return draft
 }

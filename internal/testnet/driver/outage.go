@@ -11,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/testnet/report"
-	"pollen.example/pollen/internal/testnet/resultmerge"
 )
 
 const (
@@ -78,7 +77,7 @@ func (o *Options) detectRestart() (isRestarted bool, err error) {
 func (d *driver) rejoinRun() {
 	d.logProgress("rejoining the run after a restart")
 	d.measured.RestartedMachines = []int{d.shard.Index}
-	d.finishPhase(resultmerge.PhasePreload, func(at time.Duration) {
+	d.finishPreload(preloadPhases, nil, func(at time.Duration) {
 		d.outages = append(d.outages, outage{at, d.backend.Now()})
 		for _, p := range d.processes[SupervisorID+1:] {
 			d.startProcess(p)

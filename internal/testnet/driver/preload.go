@@ -19,6 +19,8 @@ const (
 	batchesPerLoader    = 2
 	preloadBatchTimeout = 3 * time.Minute
 	maxPreloadAttempts  = 4
+	// maxStandbyRanges is the number of consecutive lost workers whose keys the next worker can load.
+	maxStandbyRanges = 2
 )
 
 // runWorkers calls run for each index below taskCount, in order, with at most workerCount calls
@@ -39,18 +41,15 @@ func runWorkers(taskCount, workerCount int, run func(index int, next func()), on
 	}
 }
 
-// preloadRecords saves the initial records through the write path. Each loader is a client that
-// owns a contiguous range of keys, so its batches go to few groups.
+// preloadPhases each end with a barrier. One follows another only if a further machine was absent.
+var preloadPhases = []resultmerge.Phase{resultmerge.PhasePreload, resultmerge.PhaseReload, resultmerge.PhaseLastReload}
+
+// preloadRecords saves the initial records through the write path.
 func (d *driver) preloadRecords(onDone func(at time.Duration)) {
-	keys := slices.SortedFunc(slices.Values(d.loadedKeys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
-	loaderCount := max(1, min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)/d.shard.WorkerCount())
 	setup, start := &d.measured.Setup, d.backend.Now()
 	setup.IsEmulationBypassed = d.backend.SetPreloading(true)
-	d.logProgress("preloading %d records through %d clients", len(keys), loaderCount)
-	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
-		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], next)
-	}, func() {
-		d.finishPhase(resultmerge.PhasePreload, func(at time.Duration) {
+	d.loadKeys(d.loadedKeys[0], 1, func() {
+		d.finishPreload(preloadPhases, nil, func(at time.Duration) {
 			d.backend.SetPreloading(false)
 			setup.PreloadSeconds = (at - start).Seconds()
 			d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)
@@ -59,14 +58,53 @@ func (d *driver) preloadRecords(onDone func(at time.Duration)) {
 	})
 }
 
+// finishPreload waits for the other machines, and loads the keys of those that the scenario allows
+// to be lost. The keys of the machines in replaced have been loaded already.
+func (d *driver) finishPreload(phases []resultmerge.Phase, replaced []int, onDone func(at time.Duration)) {
+	d.finishPhase(phases[0], func(at time.Duration, absent []int) {
+		if len(phases) == 1 || d.scenario.Expect.MaxMissingMachines == 0 || len(absent) == 0 || slices.Equal(absent, replaced) {
+			onDone(at)
+			return
+		}
+		d.loadKeys(d.takeStandbyKeys(absent), d.scenario.Records.InitialVersions, func() { d.finishPreload(phases[1:], absent, onDone) })
+	})
+}
+
+// takeStandbyKeys returns, once, the keys of the absent workers that directly precede this one.
+func (d *driver) takeStandbyKeys(absent []int) (keys []*key) {
+	for distance := 1; distance <= maxStandbyRanges && !d.isRestarted; distance++ {
+		workerCount := d.shard.WorkerCount()
+		if !slices.Contains(absent, d.shard.SelectWorker((d.shard.WorkerIndex()+workerCount-distance)%workerCount).Index) {
+			break
+		}
+		keys, d.loadedKeys[distance] = append(keys, d.loadedKeys[distance]...), nil
+	}
+	return keys
+}
+
+// loadKeys saves the initial versions of keys from firstVersion on. Each loader is a client that
+// takes a contiguous range of keys, so its batches go to few groups.
+func (d *driver) loadKeys(keys []*key, firstVersion int, onDone func()) {
+	if len(keys) == 0 {
+		onDone()
+		return
+	}
+	keys = slices.SortedFunc(slices.Values(keys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
+	loaderCount := max(1, min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)/d.shard.WorkerCount())
+	d.logProgress("preloading %d records through %d clients", len(keys), loaderCount)
+	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
+		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], firstVersion, next)
+	}, onDone)
+}
+
 // runLoader saves each version of all keys before the next version.
-func (d *driver) runLoader(keys []*key, onDone func()) {
+func (d *driver) runLoader(keys []*key, firstVersion int, onDone func()) {
 	loader := d.addProcess(ProcessSpec{Kind: KindClient, UploadLimit: unlimitedUpload, Profile: link.Profile{Site: d.allocateSite("")}})
 	d.startProcess(loader)
 	batches := slices.Collect(slices.Chunk(keys, preloadBatchSize))
-	runWorkers(d.scenario.Records.InitialVersions, 1, func(version int, nextVersion func()) {
+	runWorkers(d.scenario.Records.InitialVersions-firstVersion+1, 1, func(offset int, nextVersion func()) {
 		runWorkers(len(batches), batchesPerLoader, func(index int, nextBatch func()) {
-			d.saveBatch(loader, batches[index], uint64(version)+1, maxPreloadAttempts, nextBatch)
+			d.saveBatch(loader, batches[index], uint64(firstVersion+offset), maxPreloadAttempts, nextBatch)
 		}, nextVersion)
 	}, func() {
 		d.stopProcess(loader, true)

@@ -51,7 +51,7 @@ func DrawHomeProfile(network *scenario.Network, random *rand.Rand) link.Profile 
 		Jitter:      scaleDuration(time.Millisecond, network.JitterMilliseconds.Draw(random)),
 		LossShare:   network.LossPercent.Draw(random) / 100,
 		UplinkRate:  network.UplinkKbit.Draw(random) * bytesPerKbit,
-		UplinkQueue: network.UplinkQueue,
+		UplinkQueue: scaleDuration(time.Millisecond, network.UplinkQueueMilliseconds),
 		NAT: link.NAT{
 			Type:    link.NATType(network.NAT.Choose(random.Float64())),
 			Timeout: scaleDuration(time.Second, network.NATTimeoutSeconds.Draw(random)), MaxMappings: network.NATMaxMappings,
@@ -108,7 +108,7 @@ func (d *driver) measureDistributions() {
 			produced.Samples.Add(map[string]float64{"rtt_ms": rtt.Seconds() * 1000})
 		}
 	}
-	for _, k := range d.loadedKeys {
-		produced.Samples.Add(map[string]float64{"size_bytes": float64(k.initialSize)})
+	for _, k := range d.loadedKeys[0] {
+		produced.Samples.Add(map[string]float64{"size_bytes": float64(d.deriveInitialSize(k))})
 	}
 }

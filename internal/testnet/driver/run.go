@@ -71,7 +71,7 @@ type driver struct {
 	measured report.Measurements
 	shard    shard.Shard
 	// waitForPhase blocks, so it runs on a goroutine of its own.
-	waitForPhase func(resultmerge.Phase) (time.Duration, error)
+	waitForPhase func(resultmerge.Phase) (resultmerge.Opening, error)
 	isRestarted  bool
 
 	// nextProgressAt and loggedCount are the time and the first operation of the next progress line.
@@ -142,7 +142,7 @@ func (d *driver) OnStart() {
 	}
 	d.startNetwork(func() {
 		d.seedTargetGroup(func() {
-			d.finishPhase(resultmerge.PhaseGenesis, func(at time.Duration) {
+			d.finishPhase(resultmerge.PhaseGenesis, func(at time.Duration, _ []int) {
 				d.measured.Setup.GenesisSeconds = at.Seconds()
 				d.preloadRecords(d.startWarmup)
 			})
@@ -176,7 +176,7 @@ func (d *driver) endMeasurement() {
 	d.phase = history.PhaseAudit
 	d.auditWatches()
 	d.backend.After(max(d.scenario.Load.LookupTimeout, writeTimeout, d.getPollInterval()), func() {
-		d.auditKeys(func() { d.finishPhase(resultmerge.PhaseAudit, func(time.Duration) { d.finish(nil) }) })
+		d.auditKeys(func() { d.finishPhase(resultmerge.PhaseAudit, func(time.Duration, []int) { d.finish(nil) }) })
 	})
 }
 

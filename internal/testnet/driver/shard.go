@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/report"
@@ -54,17 +55,16 @@ func runShard(ctx context.Context, s *scenario.Scenario, backend Backend, option
 	defer os.Remove(options.getRestartMarker())
 	d := newDriver(s, backend, options)
 	d.isRestarted = isRestarted
-	d.waitForPhase = func(phase resultmerge.Phase) (time.Duration, error) {
-		if phase == resultmerge.PhasePreload && !isRestarted {
+	d.waitForPhase = func(phase resultmerge.Phase) (resultmerge.Opening, error) {
+		if slices.Contains(preloadPhases, phase) && !isRestarted {
 			if err := machine.BackUpHistory(ctx); err != nil {
-				return 0, err
+				return resultmerge.Opening{}, err
 			}
 			if err := options.createRestartMarker(); err != nil {
-				return 0, err
+				return resultmerge.Opening{}, err
 			}
 		}
-		opensAt, err := machine.WaitForPhase(ctx, phase)
-		return opensAt.Sub(options.Shard.Start), err
+		return machine.WaitForPhase(ctx, phase)
 	}
 	if err := d.run(ctx, options.Directory); err != nil {
 		return nil, err
@@ -72,10 +72,11 @@ func runShard(ctx context.Context, s *scenario.Scenario, backend Backend, option
 	return machine.MergeResults(ctx, s, &d.measured)
 }
 
-// finishPhase calls onNext with the time at which all machines begin the phase after this one.
-func (d *driver) finishPhase(phase resultmerge.Phase, onNext func(at time.Duration)) {
+// finishPhase calls onNext with the time at which all machines begin the phase after this one,
+// and with the machines that have not finished it.
+func (d *driver) finishPhase(phase resultmerge.Phase, onNext func(at time.Duration, absent []int)) {
 	if !d.shard.IsPartial() {
-		onNext(d.backend.Now())
+		onNext(d.backend.Now(), nil)
 		return
 	}
 	if err := d.history.Flush(); err != nil {
@@ -85,12 +86,13 @@ func (d *driver) finishPhase(phase resultmerge.Phase, onNext func(at time.Durati
 	d.logProgress("waiting for the other machines after the %s", phase)
 	results := make(chan func(), 1)
 	go func() {
-		at, err := d.waitForPhase(phase)
+		opening, err := d.waitForPhase(phase)
+		at := opening.Time.Sub(d.shard.Start)
 		results <- func() {
 			if err != nil {
 				d.finish(err)
 			} else {
-				d.backend.After(max(0, at-d.backend.Now()), func() { onNext(at) })
+				d.backend.After(max(0, at-d.backend.Now()), func() { onNext(at, opening.Absent) })
 			}
 		}
 	}()

@@ -25,6 +25,12 @@ func (m *Machine) BackUpHistory(ctx context.Context) error {
 
 func (c *collector) serveBackup(w http.ResponseWriter, r *http.Request) {
 	if index, isValid := parseIndex(w, r, "machine", len(c.Hosts)); isValid {
+		if c.MaxMissing > 0 && c.backups.getMessage(index) == nil {
+			// The machine never finished its preload, so another one has sent and recorded the same records.
+			empty, _ := encodeMessage(historyPart{}) // It is always encodable.
+			_, _ = w.Write(empty)                    // The client retries.
+			return
+		}
 		var partitions [][]byte
 		if err := decodeMessage(c.backups.getMessage(index), &partitions); err != nil {
 			http.Error(w, fmt.Sprintf("machine %d has no backup: %v", index, err), http.StatusNotFound)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,11 +17,25 @@ type Phase string
 const (
 	PhaseGenesis Phase = "genesis"
 	PhasePreload Phase = "preload"
-	PhaseAudit   Phase = "audit"
+	// PhaseReload and PhaseLastReload load the keys of machines that were absent after the phase before.
+	PhaseReload     Phase = "reload"
+	PhaseLastReload Phase = "last_reload"
+	PhaseAudit      Phase = "audit"
 )
 
+var allPhases = []Phase{PhaseGenesis, PhasePreload, PhaseReload, PhaseLastReload, PhaseAudit}
+
+// Opening is the answer of a barrier.
+type Opening struct {
+	// Time is the start of the next phase.
+	Time time.Time
+	// Absent lists the machines that had not arrived.
+	Absent []int
+}
+
 const (
-	// A barrier opens when all machines have arrived, or Options.Timeout after arrivalShare of them.
+	// A barrier opens when all machines have arrived that were at the one before, or
+	// Options.Timeout after arrivalShare of them.
 	arrivalShare = 0.75
 	// barrierTimeout limits one machine's wait.
 	barrierTimeout = 20 * time.Minute
@@ -32,18 +47,20 @@ const (
 // late and repeated arrivals with the same time.
 type barrier struct {
 	options *Options
-	opening *announcement
-	open    func()
+	// previous is nil for the first barrier.
+	previous *barrier
+	opening  *announcement
+	open     func()
 
 	mutex      sync.Mutex
 	hasArrived map[int]bool
 	timer      *time.Timer
 }
 
-func newBarrier(options *Options) *barrier {
-	b := &barrier{options: options, opening: newAnnouncement(), hasArrived: map[int]bool{}}
+func newBarrier(options *Options, previous *barrier) *barrier {
+	b := &barrier{options: options, previous: previous, opening: newAnnouncement(), hasArrived: map[int]bool{}}
 	b.open = sync.OnceFunc(func() {
-		data, _ := encodeMessage(time.Now().Add(openingDelay)) // A time is always encodable.
+		data, _ := encodeMessage(Opening{time.Now().Add(openingDelay), b.listAbsent()}) // It is always encodable.
 		b.opening.publish(data)
 	})
 	return b
@@ -58,15 +75,28 @@ func (b *barrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (b *barrier) recordArrival(index int) {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	b.hasArrived[index] = true
 	machineCount := len(b.options.Hosts)
 	requiredCount := min(int(math.Ceil(arrivalShare*float64(machineCount))), machineCount-b.options.MaxMissing)
-	if len(b.hasArrived) == machineCount {
-		b.open()
-	} else if b.timer == nil && len(b.hasArrived) >= requiredCount {
+	if b.timer == nil && len(b.hasArrived) >= requiredCount {
 		b.timer = time.AfterFunc(b.options.Timeout, b.open)
 	}
+	b.mutex.Unlock()
+	if absent := b.listAbsent(); len(absent) == 0 || len(absent) <= b.options.MaxMissing && b.previous.lacksAll(absent) {
+		b.open()
+	}
+}
+
+// lacksAll reports whether none of machines has reached the last barrier, up to b, that the run used.
+func (b *barrier) lacksAll(machines []int) bool {
+	if b == nil {
+		return false
+	}
+	absent := b.listAbsent()
+	if len(absent) == len(b.options.Hosts) {
+		return b.previous.lacksAll(machines)
+	}
+	return !slices.ContainsFunc(machines, func(index int) bool { return !slices.Contains(absent, index) })
 }
 
 // listAbsent returns the machines that have not arrived.
@@ -81,11 +111,10 @@ func (b *barrier) listAbsent() (indexes []int) {
 	return indexes
 }
 
-// WaitForPhase reports that this machine has finished phase, and returns the time at which all
-// machines begin the next one.
-func (m *Machine) WaitForPhase(ctx context.Context, phase Phase) (opensAt time.Time, err error) {
-	if err := m.call(ctx, barrierTimeout, 0, fmt.Sprintf("/%s/%d", phase, m.Index), nil, &opensAt); err != nil {
-		return opensAt, fmt.Errorf("wait for the other machines after the %s: %w", phase, err)
+// WaitForPhase reports that this machine has finished phase, and waits for the others.
+func (m *Machine) WaitForPhase(ctx context.Context, phase Phase) (opening Opening, err error) {
+	if err := m.call(ctx, barrierTimeout, 0, fmt.Sprintf("/%s/%d", phase, m.Index), nil, &opening); err != nil {
+		return opening, fmt.Errorf("wait for the other machines after the %s: %w", phase, err)
 	}
-	return opensAt, nil
+	return opening, nil
 }

@@ -22,9 +22,9 @@ type inbox struct {
 	// messages has nil for a sender that has not delivered.
 	messages [][]byte
 	// awaited holds the senders that waitAndClose still waits for.
-	awaited  map[int]bool
-	isClosed bool
-	complete chan struct{}
+	awaited               map[int]bool
+	isClosed, keepsLatest bool
+	complete              chan struct{}
 }
 
 func newInbox(senderCount int) *inbox {
@@ -35,11 +35,11 @@ func newInbox(senderCount int) *inbox {
 	return b
 }
 
-// deliver ignores a repeated message.
+// deliver ignores a repeated message, unless keepsLatest is set.
 func (b *inbox) deliver(index int, data []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.messages[index] != nil {
+	if b.messages[index] != nil && !b.keepsLatest {
 		return nil
 	}
 	if b.isClosed {
@@ -154,8 +154,11 @@ func newCollector(m *Machine, routes *http.ServeMux) *collector {
 	}
 	// The local digest is the target of the merges, so an empty message stands for it.
 	_ = c.digests.deliver(0, []byte{})
-	for _, phase := range []Phase{PhaseGenesis, PhasePreload, PhaseAudit} {
-		c.barriers[phase] = newBarrier(&m.Options)
+	c.backups.keepsLatest = true
+	var previous *barrier
+	for _, phase := range allPhases {
+		previous = newBarrier(&m.Options, previous)
+		c.barriers[phase] = previous
 		routes.Handle(fmt.Sprintf("GET /%s/{index}", phase), c.barriers[phase])
 	}
 	routes.Handle("POST /backup/{index}", c.backups)

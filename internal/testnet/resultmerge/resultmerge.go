@@ -57,7 +57,7 @@ type Machine struct {
 // Start serves the other machines until Close.
 func Start(ctx context.Context, options Options) (*Machine, error) {
 	if options.Index < 0 || options.Index >= len(options.Hosts) || options.Timeout <= 0 {
-		return nil, fmt.Errorf("gather: index is %d and timeout is %v, expected an index below %d and a positive timeout",
+		return nil, fmt.Errorf("merge results: index is %d and timeout is %v, expected an index below %d and a positive timeout",
 			options.Index, options.Timeout, len(options.Hosts))
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", options.Hosts[options.Index].String())
@@ -92,7 +92,7 @@ func (m *Machine) Close(ctx context.Context) {
 func (m *Machine) MergeResults(ctx context.Context, s *scenario.Scenario, measured *report.Measurements) (*report.Report, error) {
 	partitions, err := m.splitHistory()
 	if err != nil {
-		return nil, fmt.Errorf("gather: %w", err)
+		return nil, fmt.Errorf("merge results: %w", err)
 	}
 	m.partitions.Store(&partitions)
 	digest := report.NewDigest(s, measured, m.Index)
@@ -100,7 +100,7 @@ func (m *Machine) MergeResults(ctx context.Context, s *scenario.Scenario, measur
 		return m.collector.collectReport(ctx, s, digest)
 	}
 	if err := m.contribute(ctx, digest); err != nil {
-		return nil, fmt.Errorf("gather: %w", err)
+		return nil, fmt.Errorf("merge results: %w", err)
 	}
 	return nil, nil //nolint:nilnil // Only index 0 has a report.
 }
@@ -127,6 +127,6 @@ func (m *Machine) contribute(ctx context.Context, digest *report.Digest) error {
 
 func (m *Machine) logProgress(format string, arguments ...any) {
 	if m.Progress != nil {
-		fmt.Fprintf(m.Progress, "gather: "+format+"\n", arguments...)
+		fmt.Fprintf(m.Progress, "merge results: "+format+"\n", arguments...)
 	}
 }

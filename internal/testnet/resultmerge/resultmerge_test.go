@@ -220,8 +220,8 @@ func TestBarrierGivesAllMachinesOneTime(t *testing.T) {
 			m := f.startMachine(index, timeout)
 			machines.Go(func() {
 				time.Sleep(time.Duration(index/(machineCount-1)) * lateness)
-				var err error
-				times[index], err = m.WaitForPhase(t.Context(), PhasePreload)
+				opening, err := m.WaitForPhase(t.Context(), PhasePreload)
+				times[index] = opening.Time
 				assert.NoError(t, err)
 			})
 		}

@@ -60,49 +60,49 @@ type Event struct {
 	At       time.Duration `key:"at_s"`
 	Duration time.Duration `key:"duration_s"`
 
-	Share  float64 `key:"share" limit:"share"`
-	Select string  `key:"select" values:"random region colluders longest_uptime group"`
+	Share  float64 `key:"share"`
+	Select string  `key:"select"`
 	Region string  `key:"region"`
 	// MemberCount replaces Share for SelectGroup. Colluders are selected first, unless
 	// SpareColluders is set.
 	MemberCount    int  `key:"member_count"`
 	SpareColluders bool `key:"spare_colluders"`
 
-	State    string        `key:"state" values:"intact backup key_only"`
+	State    string        `key:"state"`
 	StateAge time.Duration `key:"state_age_s"`
 
-	Direction       string        `key:"direction" values:"inbound outbound both"`
-	ColludersBridge bool          `key:"colluders_bridge"`
-	SupervisorSide  string        `key:"supervisor_side" values:"region rest"`
-	Stall           time.Duration `key:"stall_s" limit:"positive"`
-	Period          time.Duration `key:"period_s" limit:"positive"`
-	Utilization     float64       `key:"utilization" limit:"share"`
-	Queue           time.Duration `key:"queue_ms"`
+	Direction         string        `key:"direction"`
+	ColludersBridge   bool          `key:"colluders_bridge"`
+	SupervisorSide    string        `key:"supervisor_side"`
+	Stall             time.Duration `key:"stall_s"`
+	Period            time.Duration `key:"period_s"`
+	Utilization       float64       `key:"utilization"`
+	QueueMilliseconds float64       `key:"queue_ms"`
 
 	ChangeAddress       bool `key:"change_address"`
 	MonotonicClockStops bool `key:"monotonic_clock_stops"`
 	// AllClocksStop stops the wall clock too, as in a paused virtual machine.
 	AllClocksStop bool         `key:"all_clocks_stop"`
-	OffsetSeconds Distribution `key:"offset_s" limit:"signed"`
+	OffsetSeconds Distribution `key:"offset_s"`
 
-	WriteShare       float64 `key:"write_share" limit:"share"`
+	WriteShare       float64 `key:"write_share"`
 	TargetShare      float64 `key:"target_share"`
-	NewIdentityShare float64 `key:"new_identity_share" limit:"share"`
+	NewIdentityShare float64 `key:"new_identity_share"`
 
 	Keys        string        `key:"keys"`
-	KeyCount    int           `key:"key_count" limit:"positive"`
+	KeyCount    int           `key:"key_count"`
 	CreateAfter time.Duration `key:"create_after_s"`
 	LookupRate  float64       `key:"lookups_per_peer_s"`
 	WriteRate   float64       `key:"writes_per_key_s"`
 	// ColdClientShare is the share of a flash crowd's lookups that come from a new process.
-	ColdClientShare float64 `key:"cold_client_share" limit:"share"`
+	ColdClientShare float64 `key:"cold_client_share"`
 
 	ColluderLookupRate       float64 `key:"lookups_per_colluder_s"`
 	ColluderWriteRate        float64 `key:"writes_per_colluder_s"`
 	ColluderRegistrationRate float64 `key:"registrations_per_colluder_s"`
 
 	// Factor multiplies the background load during a load_surge.
-	Factor float64 `key:"factor" limit:"positive"`
+	Factor float64 `key:"factor"`
 }
 
 // End returns the time at which the event ends.

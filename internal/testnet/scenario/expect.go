@@ -11,10 +11,10 @@ type Expect struct {
 	MaxConflictingAcks int           `key:"max_conflicting_acks"`
 	MaxUnanswered      int           `key:"max_unanswered"`
 	MaxNonMonotonic    int           `key:"max_non_monotonic"`
-	AuditSampleShare   float64       `key:"audit_sample_share" limit:"share"`
-	AuditTimeout       time.Duration `key:"audit_timeout_s" limit:"positive"`
+	AuditSampleShare   float64       `key:"audit_sample_share"`
+	AuditTimeout       time.Duration `key:"audit_timeout_s"`
 	// MaxWatchDelay, if positive, is the age from which a saved write must have reached each watch.
-	MaxWatchDelay time.Duration `key:"max_watch_delay_s" limit:"positive"`
+	MaxWatchDelay time.Duration `key:"max_watch_delay_s"`
 	// MaxMissingMachines and MaxPausedMachines allow faults from outside the program, on several machines.
 	MaxMissingMachines int `key:"max_missing_machines"`
 	MaxPausedMachines  int `key:"max_paused_machines"`
@@ -73,17 +73,17 @@ const (
 type Window struct {
 	From    time.Duration `key:"from_s"`
 	To      time.Duration `key:"to_s"`
-	Basis   string        `key:"basis" values:"brief product"`
-	Clients string        `key:"clients" values:"cold affected unaffected symmetric_or_udp_blocked login watch"`
-	Keys    string        `key:"keys" values:"absent background flash_crowd attack_targets owner_offline target_group other_groups popular unpopular"`
+	Basis   string        `key:"basis"`
+	Clients string        `key:"clients"`
+	Keys    string        `key:"keys"`
 	// Every, if positive, applies the limits to each consecutive interval of this length.
-	Every time.Duration `key:"every_s" limit:"positive"`
+	Every time.Duration `key:"every_s"`
 
 	MaxLookupP99Milliseconds      *float64 `key:"max_lookup_p99_ms"`
-	MinLookupSuccessShare         *float64 `key:"min_lookup_success_share" limit:"share"`
-	MaxLookupSuccessShare         *float64 `key:"max_lookup_success_share" limit:"share"`
+	MinLookupSuccessShare         *float64 `key:"min_lookup_success_share"`
+	MaxLookupSuccessShare         *float64 `key:"max_lookup_success_share"`
 	MaxWriteP99Milliseconds       *float64 `key:"max_write_p99_ms"`
-	MinWriteSuccessShare          *float64 `key:"min_write_success_share" limit:"share"`
+	MinWriteSuccessShare          *float64 `key:"min_write_success_share"`
 	MaxJoinP99Seconds             *float64 `key:"max_join_p99_s"`
 	MaxUploadMean                 *float64 `key:"max_upload_mean_bytes_s"`
 	MaxUploadP99                  *float64 `key:"max_upload_p99_bytes_s"`
@@ -92,6 +92,6 @@ type Window struct {
 	MaxWriteFreezeP99Milliseconds *float64 `key:"max_write_freeze_p99_ms"`
 	// MinGoodputShare limits the rate of successful lookups, relative to the lesser of the offered rate
 	// and the highest rate of successful lookups in any interval of the window.
-	MinGoodputShare         *float64 `key:"min_goodput_share" limit:"share"`
+	MinGoodputShare         *float64 `key:"min_goodput_share"`
 	MaxUplinkUtilizationP99 *float64 `key:"max_uplink_utilization_p99"`
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"reflect"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -37,7 +36,7 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := newDefaultScenario()
-	if err := (node{value: table}).decode(reflect.ValueOf(s).Elem()); err != nil {
+	if err := decodeTable(table, s); err != nil {
 		return nil, err
 	}
 	if err := s.validate(); err != nil {

@@ -1,7 +1,6 @@
 // Package scenario parses and validates scenario files, which describe the world outside Pollen.
 //
-// The struct tags are the schema: `key` names the TOML key, `values` lists the supported strings,
-// and `limit` restricts a number (see numberLimits). Numbers are non-negative by default.
+// The `key` tags name the TOML keys, and schema.go restricts their values.
 package scenario
 
 import (
@@ -46,53 +45,53 @@ func (w Weights) Choose(uniform float64) (chosen string) {
 // Network describes the peers and their links.
 type Network struct {
 	// Peers lists population sizes. The first is the one that runs.
-	Peers                 []int         `key:"peers"`
-	Regions               Weights       `key:"regions"`
-	RTTMilliseconds       Distribution  `key:"rtt_ms"`
-	JitterMilliseconds    Distribution  `key:"jitter_ms"`
-	LossPercent           Distribution  `key:"loss_percent" limit:"percent"`
-	UplinkKbit            Distribution  `key:"uplink_kbit" limit:"positive"`
-	UplinkQueue           time.Duration `key:"uplink_queue_ms"`
-	NAT                   Weights       `key:"nat" values:"public full_cone port_restricted symmetric udp_blocked"`
-	NATTimeoutSeconds     Distribution  `key:"nat_timeout_s" limit:"positive"`
-	NATMaxMappings        int           `key:"nat_max_mappings"`
-	AddressChangesPerHour float64       `key:"address_changes_per_peer_h"`
-	ClockOffsetSeconds    Distribution  `key:"clock_offset_s" limit:"signed"`
-	ClockRateErrorPPM     Distribution  `key:"clock_rate_error_ppm" limit:"rate_error"`
-	DuplicatePercent      Distribution  `key:"duplicate_percent" limit:"percent"`
+	Peers                   []int        `key:"peers"`
+	Regions                 Weights      `key:"regions"`
+	RTTMilliseconds         Distribution `key:"rtt_ms"`
+	JitterMilliseconds      Distribution `key:"jitter_ms"`
+	LossPercent             Distribution `key:"loss_percent"`
+	UplinkKbit              Distribution `key:"uplink_kbit"`
+	UplinkQueueMilliseconds float64      `key:"uplink_queue_ms"`
+	NAT                     Weights      `key:"nat"`
+	NATTimeoutSeconds       Distribution `key:"nat_timeout_s"`
+	NATMaxMappings          int          `key:"nat_max_mappings"`
+	AddressChangesPerHour   float64      `key:"address_changes_per_peer_h"`
+	ClockOffsetSeconds      Distribution `key:"clock_offset_s"`
+	ClockRateErrorPPM       Distribution `key:"clock_rate_error_ppm"`
+	DuplicatePercent        Distribution `key:"duplicate_percent"`
 }
 
 // Pollen overrides parameters of the product. An omitted key has its production value.
 type Pollen struct {
-	GroupSize int `key:"group_size" limit:"positive"`
+	GroupSize int `key:"group_size"`
 	// GenesisDepth is nil for the depth that gives about one slot per peer.
 	GenesisDepth *int          `key:"genesis_depth"`
 	UploadLimit  int           `key:"upload_limit_bytes_s"`
-	ListInterval time.Duration `key:"list_interval_s" limit:"positive"`
-	Lease        time.Duration `key:"lease_s" limit:"positive"`
+	ListInterval time.Duration `key:"list_interval_s"`
+	Lease        time.Duration `key:"lease_s"`
 	Probation    time.Duration `key:"probation_s"`
-	ResizeDelay  time.Duration `key:"resize_delay_s" limit:"positive"`
-	Heartbeat    time.Duration `key:"heartbeat_s" limit:"positive"`
+	ResizeDelay  time.Duration `key:"resize_delay_s"`
+	Heartbeat    time.Duration `key:"heartbeat_s"`
 }
 
 // Records describes the preloaded records.
 type Records struct {
 	CountPerPeer    float64      `key:"count_per_peer"`
-	InitialVersions int          `key:"initial_versions" limit:"positive"`
+	InitialVersions int          `key:"initial_versions"`
 	Kinds           []RecordKind `key:"kind"`
 }
 
 // RecordKind is one class of records.
 type RecordKind struct {
 	Name        string       `key:"name"`
-	Share       float64      `key:"share" limit:"share"`
-	SizeBytes   Distribution `key:"size_bytes" limit:"value_size"`
-	LookupShare float64      `key:"lookup_share" limit:"share"`
-	WriteShare  float64      `key:"write_share" limit:"share"`
+	Share       float64      `key:"share"`
+	SizeBytes   Distribution `key:"size_bytes"`
+	LookupShare float64      `key:"lookup_share"`
+	WriteShare  float64      `key:"write_share"`
 	IsBlob      bool         `key:"blob"`
 	// DeleteShare and LifetimeSeconds apply to the writes after the preload.
-	DeleteShare     float64      `key:"delete_share" limit:"share"`
-	LifetimeSeconds Distribution `key:"lifetime_s" limit:"positive"`
+	DeleteShare     float64      `key:"delete_share"`
+	LifetimeSeconds Distribution `key:"lifetime_s"`
 	// WatchesPerPeer is the number of keys of this kind that each honest peer watches while it runs.
 	WatchesPerPeer int `key:"watches_per_peer"`
 }
@@ -105,26 +104,26 @@ type Workload struct {
 	LookupRate          float64       `key:"lookups_per_peer_s"`
 	WriteRate           float64       `key:"writes_per_peer_s"`
 	ZipfExponent        float64       `key:"zipf_exponent"`
-	AbsentKeyShare      float64       `key:"absent_key_share" limit:"share"`
-	CreateShare         float64       `key:"create_share" limit:"share"`
-	ReadAfterWriteShare float64       `key:"read_after_write_share" limit:"share"`
-	MultiDeviceShare    float64       `key:"multi_device_share" limit:"share"`
+	AbsentKeyShare      float64       `key:"absent_key_share"`
+	CreateShare         float64       `key:"create_share"`
+	ReadAfterWriteShare float64       `key:"read_after_write_share"`
+	MultiDeviceShare    float64       `key:"multi_device_share"`
 	LoginLookups        Distribution  `key:"login_lookups"`
-	ColdClientShare     float64       `key:"cold_client_share" limit:"share"`
-	ColdState           Weights       `key:"cold_state" values:"empty warmup_snapshot"`
-	LookupTimeout       time.Duration `key:"lookup_timeout_s" limit:"positive"`
+	ColdClientShare     float64       `key:"cold_client_share"`
+	ColdState           Weights       `key:"cold_state"`
+	LookupTimeout       time.Duration `key:"lookup_timeout_s"`
 	ApplicationRetries  int           `key:"application_retries"`
 }
 
 // Departure describes how peers leave and return.
 type Departure struct {
-	CrashShare      float64      `key:"crash_share" limit:"share"`
-	ReturnShare     float64      `key:"return_share" limit:"share"`
+	CrashShare      float64      `key:"crash_share"`
+	ReturnShare     float64      `key:"return_share"`
 	DowntimeSeconds Distribution `key:"downtime_s"`
-	DiskLossShare   float64      `key:"disk_loss_share" limit:"share"`
+	DiskLossShare   float64      `key:"disk_loss_share"`
 	// DiskCorruptShare and DiskFullShare are shares of the returning peers.
-	DiskCorruptShare float64 `key:"disk_corrupt_share" limit:"share"`
-	DiskFullShare    float64 `key:"disk_full_share" limit:"share"`
+	DiskCorruptShare float64 `key:"disk_corrupt_share"`
+	DiskFullShare    float64 `key:"disk_full_share"`
 }
 
 // The values of Churn.SessionDistribution.
@@ -137,8 +136,8 @@ const (
 type Churn struct {
 	Departure
 	HourlyLeavePercent  float64 `key:"hourly_leave_percent"`
-	SessionDistribution string  `key:"session_distribution" values:"weibull lognormal"`
-	SessionShape        float64 `key:"session_shape" limit:"positive"`
+	SessionDistribution string  `key:"session_distribution"`
+	SessionShape        float64 `key:"session_shape"`
 }
 
 // StrategyTargetedRejoin is the strategy that the driver performs itself, by restarting colluders.
@@ -152,14 +151,14 @@ const (
 
 // Attack describes the colluders.
 type Attack struct {
-	Share                float64       `key:"share" limit:"share"`
-	ShareBasis           string        `key:"share_basis" values:"online initial"`
+	Share                float64       `key:"share"`
+	ShareBasis           string        `key:"share_basis"`
 	Start                time.Duration `key:"start_s"`
 	Strategies           []string      `key:"strategies"`
 	DelayMilliseconds    Distribution  `key:"delay_ms"`
 	TargetKeyCount       int           `key:"target_key_count"`
 	RejoinsPerHour       float64       `key:"rejoins_per_identity_h"`
-	IdentitiesPerAddress int           `key:"identities_per_address" limit:"positive"`
+	IdentitiesPerAddress int           `key:"identities_per_address"`
 	// TargetGroupColluders, if positive, is the exact number of colluders that the group of the
 	// first target key has when the preload starts.
 	TargetGroupColluders int `key:"target_group_colluders"`

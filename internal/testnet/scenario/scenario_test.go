@@ -34,7 +34,7 @@ func TestLoadReadsUnitsListsAndTables(t *testing.T) {
 	s, err := Load(filepath.Join(scenarioDirectory, "reference.toml"))
 	require.NoError(t, err)
 	assert.Equal(t, 2000, s.PeerCount())
-	assert.Equal(t, 200*time.Millisecond, s.Network.UplinkQueue)
+	assert.InDelta(t, 200, s.Network.UplinkQueueMilliseconds, 0)
 	assert.Equal(t, 1050*time.Second, s.Events[1].End())
 	assert.InDelta(t, 0.7, s.Churn.CrashShare, 0)
 	assert.InDelta(t, 140, s.Network.RTTMilliseconds.Quantile(0.7), 1e-9)
@@ -62,6 +62,10 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		"nat = { carrier = 1.0 }":                                         `network.nat: unsupported value "carrier"`,
 		"nat = { public = 0.5 }":                                          "shares sum to 0.5",
 		"nat_max_mappings = 1.5":                                          "expected an integer",
+		"nat_max_mappings = 'many'":                                       "network.nat_max_mappings",
+		"regions = 1":                                                     "network.regions",
+		"[load]\nlookup_timeout_s = '5s'":                                 "load.lookup_timeout_s",
+		"[attack]\nshare_basis = 1":                                       "attack.share_basis",
 		"= 1":                                                             "line 4",
 		"[load]\nlookups_per_peer_s = 1":                                  "lookup_share sum to 0",
 		"[[records.kind]]\nsize_bytes = 5000":                             "records.kind[0].size_bytes: value is 5000",

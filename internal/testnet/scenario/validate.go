@@ -173,6 +173,10 @@ func (v *validator) validateWindow(path string, window *Window) {
 	v.require(window.From < window.To && window.To <= v.Duration,
 		"%s: from_s is %v and to_s is %v, expected from_s < to_s <= duration_s", path, window.From.Seconds(), window.To.Seconds())
 	v.require(window.Basis != "", "%s.basis: the key is required", path)
+	keyNames := []string{
+		KeysAbsent, KeysBackground, KeysFlashCrowd, KeysAttackTargets, KeysOwnerOffline, KeysTargetGroup, KeysOtherGroups, KeysPopular, KeysUnpopular,
+	}
+	v.require(window.Keys == "" || slices.Contains(keyNames, window.Keys), "%s.keys: unsupported value %q, expected one of %v", path, window.Keys, keyNames)
 	hasOperationLimit := cmp.Or(window.MaxLookupP99Milliseconds, window.MinLookupSuccessShare, window.MaxLookupSuccessShare,
 		window.MinGoodputShare, window.MaxWriteP99Milliseconds, window.MinWriteSuccessShare) != nil
 	uplinkLimit := cmp.Or(window.MaxUplinkUtilizationP99, window.MaxAddedDelayP99Milliseconds)
