@@ -67,7 +67,7 @@ func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
 	if network, random := m.scenario.Network, m.Random(); !isPerfect {
 		profile = link.Profile{
 			Jitter: time.Duration(network.JitterMilliseconds.Draw(random) * float64(time.Millisecond)), LossShare: network.LossPercent.Draw(random) / 100,
-			UplinkRate: network.UplinkKbit.Draw(random) * 125, UplinkQueue: network.UplinkQueue,
+			UplinkRate: network.UplinkKbit.Draw(random) * 125, UplinkQueue: time.Duration(network.UplinkQueueMilliseconds) * time.Millisecond,
 		}
 		if nat := link.NATType(network.NAT.Choose(random.Float64())); nat != "" && nat != link.Public && nat != link.FullCone {
 			profile.NAT.Type = link.PortRestricted
