@@ -7,13 +7,22 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/netfile"
+)
+
+const (
+	// deadlineDelay lets the default timeout of an operation, whose error has more detail, end it first.
+	deadlineDelay = 50 * time.Millisecond
+	// maxTimeout keeps a distant deadline from overflowing.
+	maxTimeout = 365 * 24 * time.Hour
 )
 
 // Options configure a Client. The zero value is ready to use.
 type Options struct {
 	// CacheDirectory keeps routes between runs, which saves hops and lets the client start
-	// without the bootstrap peers. Clients and networks may share it. Empty means no files.
+	// without the bootstrap peers, and the sequence numbers of failed writes. Clients and networks
+	// may share it. Empty means no files.
 	CacheDirectory string
 	// ListenAddress is the local UDP address. The default is a free port.
 	ListenAddress string
@@ -48,10 +57,12 @@ func (c *Client) Close() error { return c.getDaemon().Close() }
 
 func (c *Client) getDaemon() *daemon.Daemon { return (*daemon.Daemon)(c) }
 
-// computeTimeout returns the time until the deadline of ctx, or zero for the default.
-func computeTimeout(ctx context.Context) time.Duration {
+// limitContext returns ctx with a deadline, and the timeout for its operation.
+func limitContext(ctx context.Context) (context.Context, time.Duration, context.CancelFunc) {
+	timeout := lookup.DefaultTimeout
 	if deadline, ok := ctx.Deadline(); ok {
-		return max(time.Until(deadline), time.Nanosecond)
+		timeout = min(max(time.Until(deadline), time.Nanosecond), maxTimeout)
 	}
-	return 0
+	ctx, cancel := context.WithTimeout(ctx, timeout+deadlineDelay)
+	return ctx, timeout, cancel
 }

@@ -106,7 +106,7 @@ func TestPutOvertakesASequenceFromAFastClock(t *testing.T) {
 	require.ErrorIs(t, network.NewClient().Publish(t.Context(), future), pollen.ErrSuperseded)
 	next, err := network.NewClient().GetNextSequence(t.Context(), saved.Address())
 	require.NoError(t, err)
-	require.Equal(t, saved.Sequence+1, next)
+	require.Greater(t, next, saved.Sequence)
 }
 
 func TestConcurrentDevicesAgreeOnTheHighestVersion(t *testing.T) {

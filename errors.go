@@ -18,12 +18,16 @@ var (
 	ErrDeleted = fmt.Errorf("%w: deleted by its owner", ErrNotFound)
 	// ErrExpired means that the latest version has expired. It also matches ErrNotFound.
 	ErrExpired = fmt.Errorf("%w: expired", ErrNotFound)
-	// ErrUnavailable means that no quorum answered in time. A write may still take effect.
+	// ErrUnavailable means that no quorum answered in time.
 	ErrUnavailable = lookup.ErrUnavailable
+	// ErrOutcomeUnknown accompanies the error of a write that may be or become the latest version.
+	// The next write of this client outranks it.
+	ErrOutcomeUnknown = lookup.ErrOutcomeUnknown
 	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
 	// after it had lost its records. Reads succeed again once the owner has written.
 	ErrReopened = lookup.ErrReopened
-	// ErrSuperseded means that the network holds a newer version than the record to publish.
+	// ErrSuperseded means that the network holds a newer version than the record to publish, or
+	// with ErrOutcomeUnknown, one that competes with it.
 	ErrSuperseded = lookup.ErrSuperseded
 	// ErrQuota means that the group of the address is full, or that a watch
 	// exceeds MaxWatches.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,6 +62,14 @@ func (r Result) MarshalJSON() ([]byte, error) {
 	return json.Marshal(fields)
 }
 
+type quorumContextKey struct{}
+
+// WithQuorum returns a context whose reads ask a quorum of members. They cost more, but rely on no
+// clock, and also find writes that are stored and not yet saved. Use it for read-modify-write.
+func WithQuorum(ctx context.Context) context.Context {
+	return context.WithValue(ctx, quorumContextKey{}, true)
+}
+
 // Get returns the latest saved version at address, or a newer one whose write is in progress.
 // ErrNotFound is as reliable as a value: a quorum has confirmed it. With ErrDeleted and
 // ErrExpired, Get also returns the signed record.
@@ -73,8 +82,10 @@ func (c *Client) Get(ctx context.Context, address Address) (*Record, error) {
 }
 
 // GetBatch reads all addresses concurrently and returns their results in the same order. Each
-// succeeds or fails by itself.
+// succeeds or fails by itself, and the timeout applies to the whole batch.
 func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
+	ctx, _, cancel := limitContext(ctx)
+	defer cancel()
 	results := make([]Result, len(addresses))
 	var lookups errgroup.Group
 	lookups.SetLimit(maxBatchConcurrency)
@@ -96,12 +107,34 @@ func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Rec
 }
 
 func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
-	options := lookup.GetOptions{Timeout: computeTimeout(ctx), Trace: findTracer(ctx)}
+	ctx, timeout, cancel := limitContext(ctx)
+	defer cancel()
+	options := lookup.GetOptions{Timeout: timeout, Quorum: ctx.Value(quorumContextKey{}) != nil}
+	if trace := findTracer(ctx); trace != nil {
+		var disable func()
+		options.Trace, disable = makeRevocable(trace)
+		defer disable()
+	}
 	result, err := c.getDaemon().Get(ctx, key, options)
 	if err != nil {
 		return nil, err
 	}
 	return convertResult(result)
+}
+
+// makeRevocable returns a function that calls callback until disable has returned.
+func makeRevocable[T any](callback func(T)) (revocable func(T), disable func()) {
+	var mutex sync.Mutex
+	revocable = func(argument T) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		callback(argument)
+	}
+	return revocable, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		callback = func(T) {}
+	}
 }
 
 func convertResult(result lookup.GetResult) (*Record, error) {

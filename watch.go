@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
@@ -28,26 +29,27 @@ func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result
 			return nil, wrapError("watch", address, err)
 		}
 	}
-	d := c.getDaemon()
+	d, watched := c.getDaemon(), slices.Clone(addresses)
 	queue := &resultQueue{capacity: len(addresses) + maxWatchBacklog, changed: make(chan struct{}, 1)}
-	var cancels []env.Cancel
-	d.Do(func(n *node.Node) {
-		for _, address := range addresses {
+	running := daemon.Begin(ctx, d, func(n *node.Node, _ func(any, error)) env.Cancel {
+		var cancels []env.Cancel
+		for _, address := range watched {
 			cancels = append(cancels, n.Client.Watch(address.deriveKey(), func(result lookup.GetResult) {
 				found, err := convertResult(result)
 				queue.push(Result{address, found, wrapError("watch", address, err)})
 			}))
+		}
+		return func() {
+			for _, cancel := range cancels {
+				cancel.Stop()
+			}
 		}
 	})
 	results := make(chan Result)
 	go func() {
 		defer close(results)
 		queue.drain(ctx, d.Done(), results)
-		d.Do(func(*node.Node) {
-			for _, cancel := range cancels {
-				cancel.Stop()
-			}
-		})
+		_, _ = running.Wait(ctx) // It cancels the watches, and the receiver knows why.
 	}()
 	return results, nil
 }

@@ -1,6 +1,7 @@
 package pollen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,91 +9,128 @@ import (
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 )
 
-// PutOption sets an optional field of the record that [Client.Put] saves.
-type PutOption func(draft *Record)
+// PutOption sets an optional field of the record that [Client.Put] saves. The last expiry option applies.
+type PutOption func(*expiry)
 
-// WithExpiry makes reads report ErrExpired from expiresAt on. The zero time means never.
-func WithExpiry(expiresAt time.Time) PutOption {
-	return func(draft *Record) { draft.ExpiresAt = expiresAt }
+// expiry is an absolute time or a lifetime. The zero value means never.
+type expiry struct {
+	at       time.Time
+	lifetime time.Duration
 }
 
-// Put saves value under name and returns the signed record once a quorum has it on disk. It
-// picks a sequence number above the latest saved version, without local state or a correct
-// clock. After ErrUnavailable, ErrQuota or a context error the write may still take effect;
-// repeating it is safe.
+// WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
+// It needs no correct local clock. The minimum is one second, and zero means never.
+func WithLifetime(lifetime time.Duration) PutOption {
+	return func(e *expiry) { *e = expiry{lifetime: lifetime} }
+}
+
+// WithExpiry makes reads report ErrExpired from expiresAt on, by the network's time. The zero time
+// means never. If expiresAt has passed there but not by the local clock, the write fails with ErrInvalid.
+func WithExpiry(expiresAt time.Time) PutOption {
+	return func(e *expiry) { *e = expiry{at: expiresAt} }
+}
+
+// Put saves value under name and returns the signed record. It takes effect at most once. It
+// outranks every saved version, and every earlier write of this client, even a failed one.
+// After an error it can take effect only if the error matches ErrOutcomeUnknown.
 func (c *Client) Put(ctx context.Context, key *Key, name string, value []byte, options ...PutOption) (*Record, error) {
-	draft := Record{Name: name, Value: value}
-	for _, apply := range options {
-		apply(&draft)
-	}
-	saved, err := c.save(ctx, key, draft)
-	return saved, wrapError("put", Address{key.Owner(), name}, err)
+	return c.StartPut(ctx, key, name, value, options...).Saved()
 }
 
 // Delete saves a tombstone under name, like [Client.Put]. No older version can be served again.
 func (c *Client) Delete(ctx context.Context, key *Key, name string) (*Record, error) {
-	saved, err := c.save(ctx, key, Record{Kind: KindTombstone, Name: name})
-	return saved, wrapError("delete", Address{key.Owner(), name}, err)
+	return c.StartDelete(ctx, key, name).Saved()
 }
 
 // PutBlob saves an immutable value. Its address is the Owner and ValueHash of the result.
 func (c *Client) PutBlob(ctx context.Context, key *Key, value []byte) (*Record, error) {
-	saved, err := c.save(ctx, key, Record{Kind: KindBlob, Value: value})
-	return saved, wrapError("put blob of", key.Owner(), err)
-}
-
-func (c *Client) save(ctx context.Context, key *Key, draft Record) (*Record, error) {
-	internalDraft, options := draft.toInternal(), lookup.WriteOptions{Timeout: computeTimeout(ctx)}
-	saved, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(*record.Record, error)) env.Cancel {
-		return n.Client.Put((*identity.Key)(key), *internalDraft, options, finish)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return newRecord(saved), nil
+	return c.StartPutBlob(ctx, key, value).Saved()
 }
 
 // Publish saves records that were signed elsewhere, of any owners, and needs no key. It sends
-// nothing unless all of them are valid. After another error, some may be saved.
+// nothing unless all of them are valid. After ErrOutcomeUnknown, some may be saved.
 func (c *Client) Publish(ctx context.Context, records ...*Record) error {
+	_, err := c.StartPublish(ctx, records...).Saved()
+	return err
+}
+
+// StartPut begins a [Client.Put]. The puts and deletions of one address take effect in the order of their start.
+func (c *Client) StartPut(ctx context.Context, key *Key, name string, value []byte, options ...PutOption) *PendingWrite {
+	var chosen expiry
+	for _, apply := range options {
+		apply(&chosen)
+	}
+	address := Address{key.Owner(), name}
+	if chosen.lifetime != 0 && chosen.lifetime < time.Second {
+		return newFailedWrite(wrapError("put", address, fmt.Errorf("%w: lifetime is %s, minimum is 1s", ErrInvalid, chosen.lifetime)))
+	}
+	return c.startWrite(ctx, "put", address, newPut(key, Record{Name: name, Value: value, ExpiresAt: chosen.at}, chosen.lifetime))
+}
+
+// StartDelete begins a [Client.Delete].
+func (c *Client) StartDelete(ctx context.Context, key *Key, name string) *PendingWrite {
+	return c.startWrite(ctx, "delete", Address{key.Owner(), name}, newPut(key, Record{Kind: KindTombstone, Name: name}, 0))
+}
+
+// StartPutBlob begins a [Client.PutBlob].
+func (c *Client) StartPutBlob(ctx context.Context, key *Key, value []byte) *PendingWrite {
+	return c.startWrite(ctx, "put blob of", key.Owner(), newPut(key, Record{Kind: KindBlob, Value: value}, 0))
+}
+
+func newPut(key *Key, draft Record, lifetime time.Duration) writeStarter {
+	internalDraft := draft.toInternal()
+	return func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		options.Lifetime = lifetime
+		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
+	}
+}
+
+// StartPublish begins a [Client.Publish].
+func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingWrite {
 	signed := make([]*record.Record, len(records))
 	for index, r := range records {
 		signed[index] = r.toInternal()
-		if err := signed[index].Verify(c.getDaemon().Network().ID); err != nil {
-			return wrapError("publish", r.Address(), err)
+		if err := cmp.Or(signed[index].Verify(c.getDaemon().Network().ID), ctx.Err()); err != nil {
+			return newFailedWrite(wrapError("publish", r.Address(), err))
 		}
 	}
-	options := lookup.WriteOptions{Timeout: computeTimeout(ctx)}
-	_, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(any, error)) env.Cancel {
-		return n.Client.Write(signed, options, func(err error) { finish(nil, err) })
-	})
+	var subject any = fmt.Sprintf("%d records", len(records))
 	if len(records) == 1 {
-		return wrapError("publish", records[0].Address(), err)
+		subject = records[0].Address()
 	}
-	return wrapError("publish", fmt.Sprintf("%d records", len(records)), err)
+	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return client.Write(signed, options, onDone)
+	})
 }
 
-// GetNextSequence returns the lowest sequence number that the network accepts at address now,
-// for a record to be signed elsewhere. If another writer is faster, [Client.Publish] reports
-// ErrSuperseded: get a new number and sign again.
+// GetNextSequence returns the sequence number that [Client.Put] would choose, for a record to be
+// signed elsewhere. Each call returns a higher one.
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
-	current, err := c.Get(ctx, address)
-	if !isAnswered(err) {
-		return 0, err
+	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).ReserveSequence)
+}
+
+// GetNetworkTime returns the time by which a record at address expires, to within about a second:
+// the median of the clocks of a quorum.
+func (c *Client) GetNetworkTime(ctx context.Context, address Address) (time.Time, error) {
+	return queryGroup(ctx, c, "get network time for", address, (*lookup.Client).GetNetworkTime)
+}
+
+// groupQuery is a method of lookup.Client that asks the group of key.
+type groupQuery[T any] func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(T, error)) env.Cancel
+
+func queryGroup[T any](ctx context.Context, c *Client, operation string, address Address, query groupQuery[T]) (result T, err error) {
+	ctx, timeout, cancel := limitContext(ctx)
+	defer cancel()
+	if err = record.ValidateName(address.Name); err == nil {
+		result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
+			return query(n.Client, address.deriveKey(), timeout, finish)
+		})
 	}
-	var latest uint64
-	c.getDaemon().Do(func(n *node.Node) {
-		if route := n.Router.Find(address.deriveKey()); route != nil {
-			latest = uint64(route.Config().Era) << record.EraShift
-		}
-	})
-	if current != nil {
-		latest = max(latest, current.Sequence)
-	}
-	return latest + 1, nil
+	return result, wrapError(operation, address, err)
 }

@@ -22,7 +22,7 @@ func (s *Supervisor) buildRoutes() []httpapi.Route {
 		newPageRoute("/status.js", "status.js", "text/javascript"),
 		newPageRoute("/status.css", "status.css", "text/css"),
 		{Method: http.MethodGet, Path: "/v1/status", Handler: s.getStatus},
-		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Handler: s.postRecovery},
+		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Parameters: []string{"promises"}, Handler: s.postRecovery},
 		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/reopen", Handler: newActionHandler(s.ReopenRange)},
 		httpapi.NewHealthRoute("live", s.checkLiveness),
 		httpapi.NewHealthRoute("ready", s.checkReadiness),

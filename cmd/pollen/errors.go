@@ -50,7 +50,7 @@ func newUsageError(err error) error {
 var knownCauses = []commandError{
 	{pollen.ErrNotFound, exitNotFound, ""},
 	{pollen.ErrReopened, exitUnavailable, "the owner must write this record again"},
-	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered, and a write may still take effect; try again, or find the cause with "pollen status" and "pollen get --trace"`},
+	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered in time; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},
 	{pollen.ErrValueTooLarge, exitError, "split the value, or save a pointer to it"},
 	{pollen.ErrQuota, exitError, "the group of this record is full; try again later"},

@@ -81,7 +81,7 @@ type clientFlags struct {
 	timeoutFlag
 	jsonFlag
 
-	CacheDir string `help:"Directory of the route cache; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR"`
+	CacheDir string `help:"Directory for routes and the sequence numbers of failed writes; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR"`
 }
 
 func (f clientFlags) openClient() (*pollen.Client, error) {

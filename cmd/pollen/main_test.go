@@ -115,10 +115,13 @@ func TestRecordCommands(t *testing.T) {
 	}
 	require.Contains(t, s.runWithInput(exitError, strings.Repeat("x", pollen.MaxValueSize+1), "put", "a").stderr, "4096")
 
+	require.Contains(t, s.run(0, "put", "--wait=stored", "--json", "two\nlines").stdout, `"saved_in_ms":0`)
+	require.Regexp(t, `^"\w+/two\\nlines"\tok\t.*\n$`, s.run(0, "watch", "--count=1", owner+"/two\nlines").stdout)
+
 	s.writeFile("value", "from a file")
 	var receipt pollen.Receipt
 	require.NoError(t, json.Unmarshal([]byte(s.run(0, "put", "--json", "--expires-in=1h", "b", "value").stdout), &receipt))
-	traced := s.run(0, "get", "--trace", "--json", owner+"/b")
+	traced := s.run(0, "get", "--trace", "--quorum", "--json", owner+"/b")
 	require.Contains(t, traced.stdout, receipt.Hash.String())
 	require.Contains(t, traced.stderr, "quorum")
 	require.Equal(t, "from a file", s.run(0, "blob", "get", strings.TrimSpace(s.run(0, "blob", "put", "value").stdout)).stdout)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"pollen.example/pollen"
 )
@@ -13,11 +16,15 @@ import (
 type readFlags struct {
 	clientFlags
 
-	Trace bool `help:"Print each hop, timeout and rejected answer to standard error."`
+	Trace  bool `help:"Print each hop, timeout and rejected answer to standard error."`
+	Quorum bool `help:"Ask a quorum of members, which also finds writes that are stored but not yet saved."`
 }
 
 // printValue writes the value that get returns for address.
 func (f readFlags) printValue(ctx context.Context, address pollen.Address, get func(context.Context, *pollen.Client) (*pollen.Record, error)) error {
+	if f.Quorum {
+		ctx = pollen.WithQuorum(ctx)
+	}
 	if f.Trace {
 		ctx = pollen.WithTrace(ctx, func(event pollen.TraceEvent) {
 			printProgress("%8.1f ms  %-8s  %-8.8s  %s", float64(event.Elapsed)/float64(time.Millisecond), event.Kind, event.Peer, event.Detail)
@@ -97,7 +104,7 @@ func (c *watchCommand) Run(ctx context.Context) (err error) {
 
 // formatResult returns one line: address, outcome, sequence and quoted value, separated by tabs.
 func formatResult(result pollen.Result) string {
-	line := result.Address.String() + "\t" + result.Outcome()
+	line := formatAddress(result.Address) + "\t" + result.Outcome()
 	if result.Record != nil {
 		line += fmt.Sprintf("\t%d", result.Record.Sequence)
 	}
@@ -105,4 +112,12 @@ func formatResult(result pollen.Result) string {
 		line += fmt.Sprintf("\t%q", result.Record.Value)
 	}
 	return line + "\n"
+}
+
+// formatAddress quotes an address whose name would break a line or a column, or control the terminal.
+func formatAddress(address pollen.Address) string {
+	if strings.ContainsFunc(address.Name, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) }) {
+		return strconv.Quote(address.String())
+	}
+	return address.String()
 }

@@ -35,25 +35,57 @@ func (c *keygenCommand) Run() (err error) {
 type writeFlags struct {
 	clientFlags
 	keyFlag
+
+	Wait string `help:"Return when every read finds the write (saved), or earlier, when a quorum has it on disk (stored)." enum:"saved,stored" default:"saved"`
 }
 
-// saveRecord runs save with the owner's key and prints the address of its result.
-func (f writeFlags) saveRecord(ctx context.Context, save func(context.Context, *pollen.Client, *pollen.Key) (*pollen.Record, error)) error {
+// savedInField is the part of a JSON result that --wait stored adds.
+type savedInField struct {
+	SavedInMilliseconds *int64 `json:"saved_in_ms,omitzero"`
+}
+
+// writeStarter begins the write of a command.
+type writeStarter func(context.Context, *pollen.Client, *pollen.Key) *pollen.PendingWrite
+
+// saveRecord runs start with the owner's key and prints the address of its result.
+func (f writeFlags) saveRecord(ctx context.Context, start writeStarter) error {
 	key, err := loadKey(f.Key)
 	if err != nil {
 		return err
 	}
 	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		saved, err := save(ctx, client, key)
-		switch {
-		case err != nil:
+		pending := start(ctx, client, key)
+		written, err := pending.Stored()
+		if err != nil {
 			return err
-		case saved.Kind == pollen.KindBlob:
-			return f.printResult(map[string]any{"owner": saved.Owner, "value_hash": saved.ValueHash}, fmt.Sprintf("%s/%s\n", saved.Owner, saved.ValueHash))
-		default:
-			return f.printResult(saved.Receipt(), saved.Address().String()+"\n")
 		}
+		remaining := max(time.Until(pending.SavedAt())+time.Millisecond-1, 0).Milliseconds()
+		if remaining > 0 {
+			printProgress("stored; every read finds it in %d ms", remaining)
+		}
+		if f.Wait == "stored" {
+			return f.printReceipt(written, savedInField{&remaining})
+		}
+		if _, err := pending.Saved(); err != nil {
+			return err
+		}
+		return f.printReceipt(written, savedInField{})
 	})
+}
+
+func (f writeFlags) printReceipt(written *pollen.Record, savedIn savedInField) error {
+	if written.Kind != pollen.KindBlob {
+		return f.printResult(struct {
+			pollen.Receipt
+			savedInField
+		}{written.Receipt(), savedIn}, formatAddress(written.Address())+"\n")
+	}
+	return f.printResult(struct {
+		savedInField
+
+		Owner     pollen.Owner `json:"owner"`
+		ValueHash pollen.Hash  `json:"value_hash"`
+	}{savedIn, written.Owner, written.ValueHash}, fmt.Sprintf("%s/%s\n", written.Owner, written.ValueHash))
 }
 
 // readValue returns the content of path, or of standard input for "-". It ends early with ctx.
@@ -103,12 +135,8 @@ func (c *putCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var expiresAt time.Time
-	if c.ExpiresIn != 0 {
-		expiresAt = time.Now().Add(c.ExpiresIn)
-	}
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
-		return client.Put(ctx, key, string(c.Name), value, pollen.WithExpiry(expiresAt))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
+		return client.StartPut(ctx, key, string(c.Name), value, pollen.WithLifetime(c.ExpiresIn))
 	})
 }
 
@@ -119,8 +147,8 @@ type deleteCommand struct {
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
-		return client.Delete(ctx, key, string(c.Name))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
+		return client.StartDelete(ctx, key, string(c.Name))
 	})
 }
 
@@ -140,7 +168,7 @@ func (c *blobPutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
-		return client.PutBlob(ctx, key, value)
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
+		return client.StartPutBlob(ctx, key, value)
 	})
 }

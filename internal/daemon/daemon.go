@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
@@ -60,6 +59,8 @@ type Daemon struct {
 
 	network *ring.Network
 	node    *node.Node
+	// sequenceDirectory holds the files of SaveFailedSequence. It is empty without a data directory.
+	sequenceDirectory string
 }
 
 // Start starts a peer or a client.
@@ -93,6 +94,9 @@ func (d *Daemon) start(options Options) (err error) {
 	}
 	if d.node, err = node.New(nodeOptions); err != nil {
 		return err
+	}
+	if options.DataDirectory != "" {
+		d.loadFailedSequences(options.DataDirectory)
 	}
 	d.run(d.node.Receive)
 	if options.DataDirectory != "" {
@@ -142,9 +146,3 @@ func (d *Daemon) Network() *ring.Network { return d.network }
 
 // Do runs action on the event loop and waits for it. It does nothing if the daemon has stopped.
 func (d *Daemon) Do(action func(*node.Node)) { _ = d.loop.Do(func() { action(d.node) }) }
-
-// Await runs start on the event loop of d and waits until it passes a result to finish, which it
-// may do once. If ctx ends first, Await cancels the operation and returns the error of ctx.
-func Await[T any](ctx context.Context, d *Daemon, start func(n *node.Node, finish func(T, error)) env.Cancel) (T, error) {
-	return await(ctx, d.host, func(finish func(T, error)) env.Cancel { return start(d.node, finish) })
-}

@@ -31,6 +31,8 @@ type host struct {
 	store *store.Store
 	// address is the local address of the socket, or zero if the caller supplied the socket.
 	address netip.AddrPort
+	// operations holds the starts of the operations that wait for the event loop.
+	operations chan func()
 	// stopped is closed when the event loop has returned.
 	stopped chan struct{}
 	// releases run in reverse order when the daemon stops.
@@ -40,7 +42,7 @@ type host struct {
 }
 
 func newHost(logger *slog.Logger) *host {
-	return &host{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), stopped: make(chan struct{})}
+	return &host{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), operations: make(chan func(), maxQueuedOperations), stopped: make(chan struct{})}
 }
 
 func (h *host) addRelease(release func() error) { h.releases = append(h.releases, release) }
@@ -57,6 +59,7 @@ func (h *host) run(receive func(from netip.AddrPort, datagram []byte)) {
 			}
 		})
 	}
+	go h.runOperations()
 	go func() {
 		defer close(h.stopped)
 		runErr = h.loop.Run(ctx, receive)
@@ -88,30 +91,4 @@ func (h *host) StoreError() error {
 		return nil
 	}
 	return h.store.Err()
-}
-
-// await runs start on the event loop and waits until it passes a result to finish, which it may
-// do once. If ctx ends first, await cancels the operation.
-func await[T any](ctx context.Context, h *host, start func(finish func(T, error)) env.Cancel) (result T, err error) {
-	if err := ctx.Err(); err != nil {
-		return result, err
-	}
-	type outcome struct {
-		value T
-		err   error
-	}
-	outcomes := make(chan outcome, 1)
-	var cancel env.Cancel
-	if h.loop.Do(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) }) != nil {
-		return result, ErrClosed
-	}
-	select {
-	case finished := <-outcomes:
-		return finished.value, finished.err
-	case <-ctx.Done():
-		_ = h.loop.Do(cancel.Stop) // A stopped loop has nothing to cancel.
-		return result, ctx.Err()
-	case <-h.stopped:
-		return result, ErrClosed
-	}
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// maxBatchSize limits the addresses of one lookup or watch request.
 	maxBatchSize     = 1000
 	maxBatchBodySize = 2 << 20
+	// maxRunningAddresses limits the memory of all lookup requests, whose results wait for their clients.
+	maxRunningAddresses = 16 * maxBatchSize
 	// keepAliveInterval separates the comments that reveal a dead event stream.
 	keepAliveInterval = 15 * time.Second
 )
@@ -45,7 +48,31 @@ func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return WriteJSON(w, map[string][]pollen.Result{"results": a.client.GetBatch(r.Context(), addresses)})
+	if err := a.batchSlots.Acquire(r.Context(), int64(len(addresses))); err != nil {
+		return fmt.Errorf("wait for other batches, of %d addresses at most: %w", maxRunningAddresses, err)
+	}
+	defer a.batchSlots.Release(int64(len(addresses)))
+	results := a.client.GetBatch(r.Context(), addresses)
+	w.Header().Set("Content-Type", "application/json")
+	_ = writeResults(w, results) // An error means that the client has gone.
+	return nil
+}
+
+// writeResults encodes one result at a time, so that a slow client holds no second copy of them.
+func writeResults(w io.Writer, results []pollen.Result) error {
+	separator := `{"results":[`
+	for _, result := range results {
+		data, err := json.Marshal(result)
+		if err != nil {
+			return err
+		}
+		if _, err := fmt.Fprintf(w, "%s%s", separator, data); err != nil {
+			return err
+		}
+		separator = ","
+	}
+	_, err := io.WriteString(w, "]}\n")
+	return err
 }
 
 func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {

@@ -38,7 +38,7 @@ func (a *peerAPI) postOwnBlob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	saved, err := a.client.PutBlob(r.Context(), a.key, value)
+	saved, err := runWrite(w, r, func() *pollen.PendingWrite { return a.client.StartPutBlob(r.Context(), a.key, value) })
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (a *peerAPI) putSignedBlob(w http.ResponseWriter, r *http.Request) error {
 	if signed.Kind != pollen.KindBlob || address != (blobAddress{signed.Owner, signed.ValueHash}) {
 		return newBadRequest("the record is a %s of %s with value_hash %s, which is not the blob in the path", signed.Kind, signed.Owner, signed.ValueHash)
 	}
-	if err := a.client.Publish(r.Context(), &signed); err != nil {
+	if _, err := runWrite(w, r, func() *pollen.PendingWrite { return a.client.StartPublish(r.Context(), &signed) }); err != nil {
 		return err
 	}
 	return WriteJSON(w, address)

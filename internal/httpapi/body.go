@@ -1,10 +1,16 @@
 package httpapi
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"pollen.example/pollen"
 )
@@ -28,6 +34,10 @@ func WriteBody(w http.ResponseWriter, contentType string, body []byte) error {
 
 // readBody returns a request body of at most limit bytes.
 func readBody(r *http.Request, limit int) ([]byte, error) {
+	// Either would make the body something else than the whole value.
+	if r.Header.Get("Content-Range") != "" || !strings.EqualFold(cmp.Or(r.Header.Get("Content-Encoding"), "identity"), "identity") {
+		return nil, newBadRequest("the request has Content-Range or Content-Encoding, expected a complete and unencoded body")
+	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
 	if err != nil {
 		return nil, newBadRequest("read body: %v", err)
@@ -44,8 +54,24 @@ func ReadJSON(r *http.Request, limit int, target any) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(body, target); err != nil {
+	// The decoder would substitute U+FFFD, and so name another record.
+	if !utf8.Valid(body) || hasUnpairedSurrogate(body) {
+		return newBadRequest("body has invalid UTF-8 or an unpaired surrogate")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
 		return newBadRequest("body is not the expected JSON: %v", err)
 	}
+	if rest := bytes.TrimSpace(body[decoder.InputOffset():]); len(rest) > 0 {
+		return newBadRequest("body has %d bytes after its JSON value", len(rest))
+	}
 	return nil
+}
+
+// escapePattern matches the escapes of JSON strings. Its group matches an unpaired surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])|\\.`)
+
+func hasUnpairedSurrogate(body []byte) bool {
+	return slices.ContainsFunc(escapePattern.FindAllSubmatchIndex(body, -1), func(match []int) bool { return match[2] >= 0 })
 }

@@ -12,8 +12,12 @@ import (
 	"pollen.example/pollen"
 )
 
-// readinessTimeout limits the quorum read behind /health/ready.
-const readinessTimeout = 2 * time.Second
+const (
+	// defaultTimeout limits all steps of one read or write together.
+	defaultTimeout = 10 * time.Second
+	// readinessTimeout limits the quorum read behind /health/ready.
+	readinessTimeout = 2 * time.Second
+)
 
 //go:embed openapi.json
 var openAPIDocument []byte
@@ -22,8 +26,9 @@ var openAPIDocument []byte
 type peerAPI struct {
 	client *pollen.Client
 	// key signs the records of the owner "self".
-	key        *pollen.Key
-	watchSlots *semaphore.Weighted
+	key *pollen.Key
+	// watchSlots and batchSlots count the addresses of the requests in progress.
+	watchSlots, batchSlots *semaphore.Weighted
 }
 
 // PeerStatus is the body of a peer's /v1/status.
@@ -36,18 +41,18 @@ type PeerStatus struct {
 
 // NewPeerRoutes returns the API of a peer.
 func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
-	a := &peerAPI{client: client, key: key, watchSlots: semaphore.NewWeighted(pollen.MaxWatches)}
+	a := &peerAPI{client: client, key: key, watchSlots: semaphore.NewWeighted(pollen.MaxWatches), batchSlots: semaphore.NewWeighted(maxRunningAddresses)}
 	return AddMetrics(a.collectMetrics, []Route{
-		{Method: http.MethodPut, Path: "/v1/records/self/{name}", Handler: a.putOwnRecord},
-		{Method: http.MethodDelete, Path: "/v1/records/self/{name}", Handler: a.deleteOwnRecord},
-		{Method: http.MethodGet, Path: "/v1/records/{owner}/{name}", Handler: a.getRecord},
-		{Method: http.MethodPut, Path: "/v1/records/{owner}/{name}", Handler: a.putSignedRecord},
-		{Method: http.MethodGet, Path: "/v1/next-sequence/{owner}/{name}", Handler: a.getNextSequence},
-		{Method: http.MethodPost, Path: "/v1/blobs/self", Handler: a.postOwnBlob},
-		{Method: http.MethodGet, Path: "/v1/blobs/{owner}/{value_hash}", Handler: a.getBlob},
-		{Method: http.MethodPut, Path: "/v1/blobs/{owner}/{value_hash}", Handler: a.putSignedBlob},
-		{Method: http.MethodPost, Path: "/v1/lookup", Handler: a.lookUpBatch},
-		{Method: http.MethodGet, Path: "/v1/watch", Handler: a.watchRecords},
+		newWriteRoute(http.MethodPut, "/v1/records/self/{name}", a.putOwnRecord, "wait", "expires_in", "expires_at"),
+		newWriteRoute(http.MethodDelete, "/v1/records/self/{name}", a.deleteOwnRecord, "wait"),
+		newReadRoute(http.MethodGet, "/v1/records/{owner}/{name}", a.getRecord),
+		newWriteRoute(http.MethodPut, "/v1/records/{owner}/{name}", a.putSignedRecord, "wait"),
+		newWriteRoute(http.MethodGet, "/v1/next-sequence/{owner}/{name}", a.getNextSequence, "expires_in"),
+		newWriteRoute(http.MethodPost, "/v1/blobs/self", a.postOwnBlob, "wait"),
+		newReadRoute(http.MethodGet, "/v1/blobs/{owner}/{value_hash}", a.getBlob),
+		newWriteRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", a.putSignedBlob, "wait"),
+		newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch),
+		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address"}, Handler: a.watchRecords},
 		{Method: http.MethodPost, Path: "/v1/watch", Handler: a.watchRecords},
 		{Method: http.MethodGet, Path: "/v1/status", Handler: a.getStatus},
 		{Method: http.MethodGet, Path: "/v1/openapi.json", Handler: getOpenAPIDocument},

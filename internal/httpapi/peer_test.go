@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/url"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/stretchr/testify/require"
@@ -24,11 +26,16 @@ type apiTest struct {
 	network *pollentest.Network
 }
 
-func TestPeerAPI(t *testing.T) {
-	a := &apiTest{network: pollentest.New(t, pollentest.Options{})}
+func newAPITest(t *testing.T, options pollentest.Options) *apiTest {
+	t.Parallel()
+	a := &apiTest{network: pollentest.New(t, options)}
 	a.apiClient = apiClient{spec: loadSpecification(t), compiler: jsonschema.NewCompiler(), succeeded: map[string]bool{}}
 	a.URL, a.Token = a.network.Peers[0].API()
+	return a
+}
 
+func TestPeerAPI(t *testing.T) {
+	a := newAPITest(t, pollentest.Options{})
 	t.Run("access control", a.testAccessControl)
 	t.Run("record lifecycle", a.testRecordLifecycle)
 	t.Run("names", a.testNames)
@@ -130,10 +137,17 @@ func (a *apiTest) testInvalidInput(t *testing.T) {
 	for _, target := range []string{
 		"", "%ff", strings.Repeat("n", 256), "a?expires_in=0", "a?expires_in=1h", "a?expires_at=1800000000000",
 		"a?expires_in=1&expires_at=1", "a?timeout=5", "a?timeout=1h",
+		"a?expire_in=5", "a?expires_in=5;", "a?expires_in=5&expires_in=6", "a?wait=never", "a?quorum=true",
 	} {
 		a.expect(t, 400, newPut(target, "x"))
 	}
 	require.Contains(t, a.expect(t, 400, newGet("nobody/a")).body, "nobody")
+	a.expect(t, 400, newGet("self/a?quorum=yes"))
+	a.expect(t, 400, newPut("a", "x", "Content-Range", "bytes 1-1/2"))
+	for _, body := range []string{"{\"addresses\": [\"self/\xe9\"]}", `{"addresses": ["self/\ud83c"]}`, `{"addresses": ["self/a"], "quorum": true}`, `{"addresses": ["self/a"]}]`} {
+		a.expect(t, 400, call{"lookUpBatch", "/v1/lookup", body, nil})
+	}
+	require.Contains(t, a.expect(t, 200, call{"lookUpBatch", "/v1/lookup", `{"addresses": ["self/\ud83c\udf3c\\ud83c"]}`, nil}).body, "🌼")
 }
 
 func (a *apiTest) testConditionalRequests(t *testing.T) {
@@ -141,6 +155,7 @@ func (a *apiTest) testConditionalRequests(t *testing.T) {
 	first := a.expect(t, 200, newPut("conditional", "1", "If-None-Match", "*")).header.Get("ETag")
 	a.expect(t, 412, newPut("conditional", "2", "If-None-Match", "*"))
 	require.Empty(t, a.expect(t, 304, newGet("self/conditional", "If-None-Match", `"other", W/`+first)).body)
+	a.expect(t, 412, newPut("conditional", "3", "If-Match", "W/"+first))
 	a.expect(t, 200, newPut("conditional", "3", "If-Match", first))
 	a.expect(t, 412, call{"deleteOwnRecord", "/v1/records/self/conditional", "", []string{"If-Match", first}})
 	require.Equal(t, "3", a.expect(t, 200, newGet("self/conditional", "If-None-Match", first)).body)
@@ -154,9 +169,11 @@ func (a *apiTest) testSignedRecords(t *testing.T) {
 	a.expect(t, 200, publish(signed))
 	a.expect(t, 200, publish(strings.Replace(signed, `"5"`, "5", 1)))
 	require.Equal(t, "x", a.expect(t, 200, newGet(address)).body)
-	require.JSONEq(t, `{"sequence": "6"}`, a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address}).body)
+	next := a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address + "?expires_in=90"})
+	require.Regexp(t, `^{"sequence":"\d{15}","expires_at":"\d{10}"}`, next.body)
 
-	a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 4})))
+	require.NotContains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 4}))).body, "outcome_unknown")
+	require.Contains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 5}))).body, `"outcome_unknown":true`)
 	require.Contains(t, a.expect(t, 400, publish(strings.Replace(signed, `"5"`, `"6"`, 1))).body, "signature")
 	require.Contains(t, a.expect(t, 400, publish(a.signJSON(t, key, pollen.Record{Name: "other", Sequence: 9}))).body, "signed for")
 	require.Contains(t, a.expect(t, 400, publish("raw value")).body, "/v1/records/self/")
@@ -244,4 +261,31 @@ func (a *apiTest) testOutage(t *testing.T) {
 	require.Contains(t, a.expect(t, 200, call{"lookUpBatch", "/v1/lookup?timeout=200ms", encodeAddresses(t, "self/a"), nil}).body, `"unavailable"`)
 	a.expect(t, 503, call{operation: "checkReadiness", target: "/health/ready?timeout=200ms"})
 	a.expect(t, 200, call{operation: "checkLiveness", target: "/health/live"})
+}
+
+func TestWriteWaitsUntilSavedOrStored(t *testing.T) {
+	a := newAPITest(t, pollentest.Options{CommitWait: time.Second})
+	startedAt := time.Now()
+	savedIn := decodeJSON[time.Duration](t, a.expect(t, 200, newPut("a?wait=stored", "x")).header.Get("Pollen-Saved-In-Ms")) * time.Millisecond
+	require.Positive(t, savedIn)
+	require.Greater(t, time.Since(startedAt)+savedIn, time.Second)
+	startedAt = time.Now()
+	a.expect(t, 200, newPut("a", "y"))
+	require.Greater(t, time.Since(startedAt), time.Second)
+}
+
+func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {
+	a := newAPITest(t, pollentest.Options{})
+	a.expect(t, 200, newPut("large", strings.Repeat("x", pollen.MaxValueSize)))
+	body := encodeAddresses(t, slices.Repeat([]string{"self/large"}, 1000)...)
+	openStalledWatch := func() (isAccepted bool) {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(a.URL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		fmt.Fprintf(connection, "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", a.Token, len(body), body)
+		status, _ := bufio.NewReader(connection).ReadString('\n')
+		return strings.Contains(status, " 200 ")
+	}
+	require.True(t, openStalledWatch())
+	require.Eventually(t, openStalledWatch, time.Minute, 500*time.Millisecond)
 }

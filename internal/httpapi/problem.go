@@ -17,11 +17,13 @@ type ProblemError struct {
 	// Code is a stable name of the cause.
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	// OutcomeUnknown says that the failed write may still take effect.
+	OutcomeUnknown bool `json:"outcome_unknown,omitzero"`
 }
 
 // NewProblem returns a ProblemError whose detail is formatted like fmt.Sprintf.
 func NewProblem(status int, code, format string, arguments ...any) *ProblemError {
-	return &ProblemError{http.StatusText(status), status, code, fmt.Sprintf(format, arguments...)}
+	return &ProblemError{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 func (p *ProblemError) Error() string { return p.Detail }
@@ -55,7 +57,9 @@ func convertToProblem(err error) *ProblemError {
 	}
 	for _, cause := range problemCauses {
 		if errors.Is(err, cause.err) {
-			return NewProblem(cause.status, cause.code, "%v", err)
+			problem := NewProblem(cause.status, cause.code, "%v", err)
+			problem.OutcomeUnknown = errors.Is(err, pollen.ErrOutcomeUnknown)
+			return problem
 		}
 	}
 	return NewProblem(http.StatusInternalServerError, "internal", "%v", err)

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// maxRequestTimeout limits the timeout query parameter.
-const maxRequestTimeout = 10 * time.Minute
+// writeTimeout is the time after which a client that reads nothing of its response is disconnected.
+const writeTimeout = 5 * time.Second
 
 // Handler answers a request, or returns an error before it has written anything.
 type Handler func(w http.ResponseWriter, r *http.Request) error
@@ -23,6 +23,10 @@ type Route struct {
 	// path verbatim: unlike http.ServeMux, the router does not rewrite "//" or "..".
 	Path    string
 	Handler Handler
+	// Parameters names the query parameters that Handler reads, besides timeout.
+	Parameters []string
+	// DefaultTimeout, unless it is zero, applies without that parameter.
+	DefaultTimeout time.Duration
 	// IsPublic waives the token, for static files that reveal nothing.
 	IsPublic bool
 }
@@ -33,7 +37,25 @@ type router struct {
 	token  string
 }
 
-func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// timeoutWriter gives each write of a response writeTimeout.
+type timeoutWriter struct{ http.ResponseWriter }
+
+func (w timeoutWriter) Write(data []byte) (int, error) {
+	w.renewDeadline()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w timeoutWriter) renewDeadline() {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)) // The next write fails too.
+}
+
+// Unwrap serves http.ResponseController.
+func (w timeoutWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (rt *router) ServeHTTP(response http.ResponseWriter, r *http.Request) {
+	w := timeoutWriter{response}
+	// The server writes the end of the response after the handler has returned.
+	defer w.renewDeadline()
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if err := rt.dispatch(w, r); err != nil {
@@ -55,13 +77,18 @@ func (rt *router) dispatch(w http.ResponseWriter, r *http.Request) error {
 		return NewProblem(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected one of %v", r.Method, allowedMethods)
 	case route == nil:
 		return NewProblem(http.StatusNotFound, "unknown_path", "no operation has the path %.200q", r.URL.Path)
-	case !r.URL.Query().Has("timeout"):
+	case route.IsPublic:
 		return route.Handler(w, r)
 	}
-	text := r.URL.Query().Get("timeout")
-	timeout, err := time.ParseDuration(text)
-	if err != nil || timeout <= 0 || timeout > maxRequestTimeout {
-		return newBadRequest("timeout is %.40q, expected a duration such as 2s, up to %s", text, maxRequestTimeout)
+	if err := checkQuery(r.URL.RawQuery, route.Parameters); err != nil {
+		return err
+	}
+	timeout, err := parseTimeout(r, route.DefaultTimeout)
+	if err != nil {
+		return err
+	}
+	if timeout == 0 {
+		return route.Handler(w, r)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()

@@ -32,6 +32,10 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 			return
 		}
 		issued, _ := c.issuedSequences.Get(key)
+		if issued>>record.EraShift > uint64(seen.era) {
+			// Members refuse a future era, so following it would fail every write.
+			issued = 0
+		}
 		known := max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(key).Sequence, issued)
 		sequence := c.chooseSequence(known, seen.era)
 		if sequence == known {

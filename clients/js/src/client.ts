@@ -1,11 +1,9 @@
-import { randomInt } from "node:crypto";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type ApiRequest, Connection, type RequestOptions } from "./connection.js";
+import { type ApiRequest, type ApiResponse, Connection, type PeerLocation } from "./connection.js";
+import { Deadline, type RequestOptions } from "./deadline.js";
 import { type ErrorCode, PollenError } from "./error.js";
-import type { Draft, OwnerKey } from "./key.js";
+import type { OwnerKey } from "./key.js";
 import {
   type RecordJson,
   type SignedRecord,
@@ -17,19 +15,21 @@ import {
   verifyRecord,
 } from "./record.js";
 import type { PeerStatus } from "./status.js";
+import { type PendingWrite, type StoredWrite, WriteQueue, startWrite } from "./write.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
-/** A random step keeps two devices from choosing the same sequence number. */
-const MAX_SEQUENCE_STEP = 256;
-const MAX_SIGN_ATTEMPTS = 8;
 const RECONNECT_DELAY_MS = 500;
 
-/** A peer's data directory, or the URL and token of its API. */
-export type ConnectOptions = ({ dataDirectory: string } | { url: string; token: string }) & {
+export type ConnectOptions = PeerLocation & {
   /** If set, connect fails unless the peer is in this network. */
   networkId?: string;
 };
+
+export interface ReadOptions extends RequestOptions {
+  /** Asks a quorum of members, which also finds writes that are stored but not yet saved. */
+  quorum?: boolean;
+}
 
 export interface SignOptions extends RequestOptions {
   /** Signs in this process. By default the peer signs, as the owner PollenClient.owner. */
@@ -37,7 +37,15 @@ export interface SignOptions extends RequestOptions {
 }
 
 export interface PutOptions extends SignOptions {
+  /** The time until the value expires, rounded up to seconds. It needs no correct local clock. */
+  lifetimeMs?: number;
+  /** The network's time at which the value expires. */
   expiresAt?: Date;
+}
+
+export interface BlobAddress {
+  owner: string;
+  valueHash: string;
 }
 
 /** Identifies a saved version. */
@@ -62,6 +70,7 @@ export class PollenClient {
   /** The owner of the records that the peer signs. */
   readonly owner: string;
   readonly #connection: Connection;
+  readonly #writeQueue = new WriteQueue();
 
   private constructor(connection: Connection, status: PeerStatus) {
     this.#connection = connection;
@@ -70,21 +79,20 @@ export class PollenClient {
   }
 
   static async connect(options: ConnectOptions): Promise<PollenClient> {
-    const { url, token } = "dataDirectory" in options ? await readEndpoint(options.dataDirectory) : options;
-    const connection = new Connection(url, token);
-    const status = await connection.callJson<PeerStatus>({ method: "GET", path: "/v1/status" });
+    const connection = new Connection({ ...options });
+    const status = await connection.callJson<PeerStatus>({ method: "GET", path: "/v1/status" }, new Deadline());
     if (options.networkId !== undefined && options.networkId.toLowerCase() !== status.network_id) {
       throw new PollenError("invalid", `the peer is in network ${status.network_id}, expected ${options.networkId}`);
     }
     return new PollenClient(connection, status);
   }
 
-  getStatus(options?: RequestOptions): Promise<PeerStatus> {
-    return this.#connection.callJson({ ...options, method: "GET", path: "/v1/status" });
+  async getStatus(options?: RequestOptions): Promise<PeerStatus> {
+    return this.#connection.callJson({ method: "GET", path: "/v1/status" }, new Deadline(options));
   }
 
   /** Returns the latest saved version, or null if there is none or it is deleted or expired. */
-  async get(address: string, options?: RequestOptions): Promise<SignedRecord | null> {
+  async get(address: string, options?: ReadOptions): Promise<SignedRecord | null> {
     const [result] = await this.getBatch([address], options);
     if (result.outcome === "ok") return result.record;
     if (result.record || result.outcome === "not_found") return null;
@@ -92,69 +100,74 @@ export class PollenClient {
   }
 
   /** Returns one result for each address, in order. Each succeeds or fails by itself. */
-  async getBatch(addresses: string[], options?: RequestOptions): Promise<Result[]> {
+  async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
+    const deadline = new Deadline(options);
     const results: Result[] = [];
     for (let start = 0; start < addresses.length; start += MAX_BATCH_SIZE) {
       const batch = addresses.slice(start, start + MAX_BATCH_SIZE).map((address) => this.#normalizeAddress(address));
       const body = JSON.stringify({ addresses: batch });
-      const response = await this.#connection.callJson<{ results: ResultJson[] }>({
-        ...options,
-        method: "POST",
-        path: "/v1/lookup",
-        body,
-      });
+      const request: ApiRequest = { method: "POST", path: "/v1/lookup", query: encodeReadQuery(options), body };
+      const response = await this.#connection.callJson<{ results: ResultJson[] }>(request, deadline);
       results.push(...batch.map((address, index) => this.#verifyResult(address, response.results[index])));
     }
     return results;
   }
 
-  /** Saves value under name. It resolves once a quorum has the record on disk. */
-  async put(name: string, value: Uint8Array | string, { key, expiresAt, ...options }: PutOptions = {}): Promise<Receipt> {
-    const seconds = expiresAt && Math.max(Math.floor(expiresAt.getTime() / 1000), 1);
-    if (key) return this.#signAndPublish(key, { name, value, expiresAt: seconds }, options);
-    const query = seconds === undefined ? undefined : { expires_at: String(seconds) };
-    return this.#write({ ...options, method: "PUT", path: `/v1/records/${encodePath("self", name)}`, query, body: value });
+  /** Saves value under name. It takes effect at most once, and outranks the earlier calls of this client, even failed ones. */
+  put(name: string, value: Uint8Array | string, options?: PutOptions): Promise<Receipt> {
+    return this.startPut(name, value, options).saved;
   }
 
-  /** Saves a tombstone under name. */
-  async delete(name: string, { key, ...options }: SignOptions = {}): Promise<Receipt> {
-    if (key) return this.#signAndPublish(key, { kind: "tombstone", name }, options);
-    return this.#write({ ...options, method: "DELETE", path: `/v1/records/${encodePath("self", name)}` });
-  }
-
-  /** Saves a record of any owner and kind that was signed elsewhere. */
-  async publish(record: SignedRecord, options?: RequestOptions): Promise<void> {
-    const path =
-      record.kind === "blob"
-        ? `/v1/blobs/${encodePath(record.owner, record.valueHash)}`
-        : `/v1/records/${encodePath(record.owner, record.name)}`;
-    await this.#connection.call({ ...options, method: "PUT", path, body: JSON.stringify(encodeRecord(record)) });
-  }
-
-  /** Returns the lowest sequence number that the network accepts for a record to be signed elsewhere. */
-  async getNextSequence(owner: string, name: string, options?: RequestOptions): Promise<bigint> {
-    const path = `/v1/next-sequence/${encodePath(owner, name)}`;
-    return BigInt((await this.#connection.callJson<{ sequence: string }>({ ...options, method: "GET", path })).sequence);
+  /** Saves a tombstone under name, like put. */
+  delete(name: string, options?: SignOptions): Promise<Receipt> {
+    return this.startDelete(name, options).saved;
   }
 
   /** Saves an immutable value and returns its address for getBlob. */
-  async putBlob(
-    value: Uint8Array | string,
-    { key, ...options }: SignOptions = {},
-  ): Promise<{ owner: string; valueHash: string }> {
-    if (key) await this.publish(key.sign(this.networkId, { kind: "blob", sequence: 1n, value }), options);
-    else await this.#connection.call({ ...options, method: "POST", path: "/v1/blobs/self", body: value });
-    return { owner: key?.owner ?? this.owner, valueHash: computeHash(Buffer.from(value)) };
+  putBlob(value: Uint8Array | string, options?: SignOptions): Promise<BlobAddress> {
+    return this.startPutBlob(value, options).saved;
+  }
+
+  /** Saves a record of any owner and kind that was signed elsewhere. */
+  publish(record: SignedRecord, options?: RequestOptions): Promise<void> {
+    return this.startPublish(record, options).saved;
+  }
+
+  startPut(name: string, value: Uint8Array | string, options: PutOptions = {}): PendingWrite<Receipt> {
+    return startWrite(options, (deadline) =>
+      this.#storeNamed(options.key, name, { method: "PUT", query: encodeExpiry(options), body: Buffer.from(value) }, deadline),
+    );
+  }
+
+  startDelete(name: string, options: SignOptions = {}): PendingWrite<Receipt> {
+    return startWrite(options, (deadline) => this.#storeNamed(options.key, name, { method: "DELETE" }, deadline));
+  }
+
+  startPutBlob(value: Uint8Array | string, { key, ...options }: SignOptions = {}): PendingWrite<BlobAddress> {
+    return startWrite(options, (deadline) => {
+      const body = Buffer.from(value);
+      const request: ApiRequest = key
+        ? buildPublishRequest(key.sign(this.networkId, { kind: "blob", sequence: 1n, value: body }))
+        : { method: "POST", path: "/v1/blobs/self", body };
+      return this.#store(request, deadline, () => ({ owner: key?.owner ?? this.owner, valueHash: computeHash(body) }));
+    });
+  }
+
+  startPublish(record: SignedRecord, options?: RequestOptions): PendingWrite<void> {
+    return startWrite(options, (deadline) => this.#store(buildPublishRequest(record), deadline, () => {}));
+  }
+
+  /** Returns the sequence number that put would choose, for a record to be signed elsewhere. Each call returns a higher one. */
+  async getNextSequence(owner: string, name: string, options?: RequestOptions): Promise<bigint> {
+    return BigInt((await this.#reserveSequence(owner, name, new Deadline(options))).sequence);
   }
 
   /** Returns the value of a blob, checked against valueHash, or null. */
-  async getBlob(owner: string, valueHash: string, options?: RequestOptions): Promise<Buffer | null> {
+  async getBlob(owner: string, valueHash: string, options?: ReadOptions): Promise<Buffer | null> {
     try {
-      const { body } = await this.#connection.call({
-        ...options,
-        method: "GET",
-        path: `/v1/blobs/${encodePath(owner, valueHash)}`,
-      });
+      const path = `/v1/blobs/${encodePath(owner, valueHash)}`;
+      const request: ApiRequest = { method: "GET", path, query: encodeReadQuery(options) };
+      const { body } = await this.#connection.call(request, new Deadline(options));
       if (computeHash(body) !== valueHash.toLowerCase())
         throw new PollenError("invalid", `the blob does not match the hash ${valueHash}`);
       return body;
@@ -173,10 +186,12 @@ export class PollenClient {
     const delivered = new Map<string, string>();
     while (!signal?.aborted) {
       try {
-        for await (const json of this.#connection.streamEvents<ResultJson>({ method: "POST", path: "/v1/watch", body, signal })) {
+        for await (const json of this.#connection.streamEvents<ResultJson>({ method: "POST", path: "/v1/watch", body }, signal)) {
           const result = this.#verifyResult(json.address, json);
           const rank = rankResult(result);
-          if (rank > (delivered.get(result.address) ?? "")) {
+          if (!result.record && result.outcome !== "not_found") {
+            yield result;
+          } else if (rank > (delivered.get(result.address) ?? "")) {
             delivered.set(result.address, rank);
             yield result;
           }
@@ -188,28 +203,41 @@ export class PollenClient {
     }
   }
 
-  async #write(request: ApiRequest): Promise<Receipt> {
-    const { headers, body } = await this.#connection.call(request);
-    // The header keeps all 64 bits, unlike a JSON number.
-    return { ...JSON.parse(body.toString()), sequence: BigInt(String(headers["pollen-sequence"])) };
+  async #store<Value>(
+    request: ApiRequest,
+    deadline: Deadline,
+    decode: (response: ApiResponse) => Value,
+  ): Promise<StoredWrite<Value>> {
+    const response = await this.#connection.call({ ...request, query: { ...request.query, wait: "stored" } }, deadline);
+    return { value: decode(response), savedInMs: Number(response.headers["pollen-saved-in-ms"]) };
   }
 
-  async #signAndPublish(
-    key: OwnerKey,
-    draft: Omit<Draft, "sequence"> & { name: string },
-    options: RequestOptions,
-  ): Promise<Receipt> {
-    for (let attempt = 1; ; attempt++) {
-      const sequence = (await this.getNextSequence(key.owner, draft.name, options)) + BigInt(randomInt(MAX_SEQUENCE_STEP));
-      const record = key.sign(this.networkId, { ...draft, sequence });
-      try {
-        await this.publish(record, options);
-        return { owner: key.owner, name: draft.name, sequence, hash: hashRecord(record) };
-      } catch (error) {
-        if (!hasCode(error, "superseded") || attempt === MAX_SIGN_ATTEMPTS) throw error;
-      }
-      await sleep(randomInt(10 << attempt));
-    }
+  /** Sends the put or deletion for the peer to sign, or with key, the equivalent signed record. */
+  #storeNamed(
+    key: OwnerKey | undefined,
+    name: string,
+    change: Omit<ApiRequest, "path">,
+    deadline: Deadline,
+  ): Promise<StoredWrite<Receipt>> {
+    const path = `/v1/records/${encodePath("self", name)}`;
+    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${name}`, deadline, async () => {
+      if (!key) return this.#store({ ...change, path }, deadline, decodeReceipt);
+      const { expires_at, ...lifetime } = change.query ?? {};
+      const next = await this.#reserveSequence(key.owner, name, deadline, lifetime);
+      const record = key.sign(this.networkId, {
+        kind: change.method === "DELETE" ? "tombstone" : "value",
+        name,
+        value: change.body,
+        sequence: BigInt(next.sequence),
+        expiresAt: Number(next.expires_at ?? expires_at ?? 0),
+      });
+      return this.#store(buildPublishRequest(record), deadline, decodeReceipt);
+    });
+  }
+
+  #reserveSequence(owner: string, name: string, deadline: Deadline, query?: ApiRequest["query"]) {
+    const path = `/v1/next-sequence/${encodePath(owner, name)}`;
+    return this.#connection.callJson<{ sequence: string; expires_at?: string }>({ method: "GET", path, query }, deadline);
   }
 
   #normalizeAddress(address: string): string {
@@ -219,25 +247,43 @@ export class PollenClient {
     return `${owner.toLowerCase() === "self" ? this.owner : owner.toLowerCase()}/${name}`;
   }
 
+  /** Returns json, or the outcome "invalid" if its record is not an authentic one of address. */
   #verifyResult(address: string, json: ResultJson): Result {
-    const record = json.record && decodeRecord(json.record);
-    if (record) {
+    if (!json.record) return json as Result;
+    try {
+      const record = decodeRecord(json.record);
       verifyRecord(this.networkId, record);
       const isIntact = json.outcome !== "ok" || (record.kind === "value" && computeHash(record.value) === record.valueHash);
-      if (`${record.owner}/${record.name}` !== address || !isIntact)
-        throw new PollenError("invalid", `the peer returned another record for ${address}`);
+      if (`${record.owner}/${record.name}` === address && isIntact) return { ...json, record } as Result;
+      return { address, outcome: "invalid", detail: `the peer returned another record for ${address}` };
+    } catch (error) {
+      return { address, outcome: "invalid", detail: `the peer returned an invalid record for ${address}: ${error}` };
     }
-    return { ...json, record } as Result;
   }
 }
 
-async function readEndpoint(dataDirectory: string): Promise<{ url: string; token: string }> {
-  const readLine = async (name: string) => (await readFile(join(dataDirectory, name), "utf8")).trim();
-  try {
-    return { url: await readLine("api-url"), token: await readLine("api-token") };
-  } catch (error) {
-    throw new PollenError("connection", `no peer has started in ${dataDirectory}: ${error}`, { cause: error });
-  }
+function encodeReadQuery({ quorum }: ReadOptions = {}): ApiRequest["query"] {
+  return quorum ? { quorum: "true" } : undefined;
+}
+
+function encodeExpiry({ lifetimeMs, expiresAt }: PutOptions): ApiRequest["query"] {
+  if (lifetimeMs === undefined) return expiresAt && { expires_at: String(Math.max(Math.floor(expiresAt.getTime() / 1000), 1)) };
+  if (expiresAt) throw new PollenError("invalid", "lifetimeMs and expiresAt are both set, expected at most one");
+  if (!(lifetimeMs >= 1000)) throw new PollenError("invalid", `lifetimeMs is ${lifetimeMs}, minimum is 1000`);
+  return { expires_in: String(Math.ceil(lifetimeMs / 1000)) };
+}
+
+function buildPublishRequest(record: SignedRecord): ApiRequest {
+  const path =
+    record.kind === "blob"
+      ? `/v1/blobs/${encodePath(record.owner, record.valueHash)}`
+      : `/v1/records/${encodePath(record.owner, record.name)}`;
+  return { method: "PUT", path, body: JSON.stringify(encodeRecord(record)) };
+}
+
+function decodeReceipt({ headers, body }: ApiResponse): Receipt {
+  // The header keeps all 64 bits, unlike a JSON number.
+  return { ...JSON.parse(body.toString()), sequence: BigInt(String(headers["pollen-sequence"])) };
 }
 
 function encodePath(owner: string, name: string): string {

@@ -16,15 +16,17 @@ export type ErrorCode =
   | "internal"
   | "connection";
 
-/** After "unavailable", "quota" or "connection", a write may still take effect. Repeating it is safe. */
 export class PollenError extends Error {
   override readonly name = "PollenError";
+  /** Whether the failed write may still take effect. The next write of this client outranks it. */
+  readonly outcomeUnknown: boolean;
 
   constructor(
     readonly code: ErrorCode,
     message: string,
-    options?: ErrorOptions,
+    options?: ErrorOptions & { outcomeUnknown?: boolean },
   ) {
     super(message, options);
+    this.outcomeUnknown = options?.outcomeUnknown ?? false;
   }
 }

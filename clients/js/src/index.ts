@@ -1,6 +1,6 @@
 export { PollenClient } from "./client.js";
-export type { ConnectOptions, PutOptions, Receipt, Result, SignOptions } from "./client.js";
-export type { RequestOptions } from "./connection.js";
+export type { BlobAddress, ConnectOptions, PutOptions, ReadOptions, Receipt, Result, SignOptions } from "./client.js";
+export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
 export { OwnerKey } from "./key.js";
@@ -8,3 +8,4 @@ export type { Draft } from "./key.js";
 export { MAX_NAME_SIZE, MAX_VALUE_SIZE, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "./record.js";
 export type { Kind, RecordJson, SignedRecord } from "./record.js";
 export type { PeerStatus } from "./status.js";
+export type { PendingWrite } from "./write.js";

@@ -1,9 +1,10 @@
 import { type KeyObject, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
-import { readFile, writeFile } from "node:fs/promises";
+import { writeFile } from "node:fs/promises";
 
 import { PollenError } from "./error.js";
 import { encodeOwner } from "./owner.js";
 import { type Kind, type SignedRecord, buildSignedMessage, computeHash, validateFields } from "./record.js";
+import { readLine } from "./text.js";
 
 const SEED_SIZE = 32;
 /** The PKCS #8 encoding of an Ed25519 key is this prefix and the seed (RFC 8410). */
@@ -36,7 +37,7 @@ export class OwnerKey {
 
   /** Reads a file that save or `pollen keygen` wrote. */
   static async load(path: string): Promise<OwnerKey> {
-    const match = KEY_FILE_PATTERN.exec((await readFile(path, "utf8")).trim().toLowerCase());
+    const match = KEY_FILE_PATTERN.exec((await readLine(path)).toLowerCase());
     if (!match) throw new PollenError("invalid", `${path} is not a Pollen key: expected the single line pollen-key-v1:ID:SEED`);
     const key = new OwnerKey(Buffer.from(match[2], "hex"));
     if (key.owner !== match[1]) throw new PollenError("invalid", `${path} is corrupt: the seed does not match the id`);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -59,6 +59,22 @@ for (const key of [undefined, new OwnerKey()]) {
     assert.equal(await reader.getBlob(owner, "0".repeat(64)), null);
     await writer.put("expiring", "x", { key, expiresAt: new Date(4e12) });
     assert.equal((await reader.get(`${owner}/expiring`))?.expiresAt, 4e9);
+    await writer.put("expiring", "x", { key, lifetimeMs: 3_600_000 });
+    const record = await reader.get(`${owner}/expiring`, { quorum: true });
+    assert.ok(record && Math.abs(record.expiresAt - Date.now() / 1000 - 3600) < 60);
+  });
+
+  test(`applies overlapping writes in the order of their calls with ${signer}`, async () => {
+    const receipts = await Promise.all(
+      Array.from({ length: 30 }, (_, index) =>
+        index % 2 ? writer.put("order", `${index}`, { key }) : writer.delete("order", { key }),
+      ),
+    );
+    assert.deepEqual(
+      receipts,
+      [...receipts].sort((a, b) => Number(a.sequence - b.sequence)),
+    );
+    assert.equal(String((await reader.get(`${owner}/order`))?.value), "29");
   });
 }
 
@@ -74,6 +90,7 @@ test("keeps the order of a batch beyond the request limit", async () => {
 test("shares a key with the command line and with a second device", async () => {
   const keyFile = join(directory, "shared.key");
   const owner = runProgram("pollen", "keygen", "--key", keyFile).trim();
+  writeFileSync(keyFile, Buffer.from(`\ufeff${readFileSync(keyFile)}`, "utf16le").swap16());
   const key = await OwnerKey.load(keyFile);
   const [first, second] = await Promise.all([writer.put("shared", "0", { key }), reader.put("shared", "1", { key })]);
   assert.equal(runProgram("pollen", "get", ...networkFlags, `${owner}/shared`), first.sequence > second.sequence ? "0" : "1");
@@ -90,23 +107,55 @@ test("reports the cause of a failure", async () => {
   await assert.rejects(PollenClient.connect({ dataDirectory: peers[0].data_dir, networkId: "00" }), { code: "invalid" });
 });
 
-test("rejects a forged or substituted record from its peer", async (t) => {
-  const key = new OwnerKey();
-  const genuine = key.sign(writer.networkId, { name: "a", sequence: 1n, value: "x" });
-  let record = { ...genuine, sequence: 2n };
-  const server = createServer((_, response) => {
-    response.end(JSON.stringify({ network_id: writer.networkId, results: [{ outcome: "ok", record: encodeRecord(record) }] }));
-  }).listen(0, "127.0.0.1");
-  t.after(() => server.close());
+/** @param {import("node:test").TestContext} t @param {import("node:http").RequestListener} respond */
+async function connectToFakePeer(t, respond) {
+  const server = createServer((request, response) =>
+    request.url?.startsWith("/v1/status")
+      ? response.end(JSON.stringify({ network_id: writer.networkId }))
+      : respond(request, response),
+  ).listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  const client = await PollenClient.connect({ url: `http://127.0.0.1:${port}`, token: "unused" });
+  return PollenClient.connect({ url: `http://127.0.0.1:${port}`, token: "unused" });
+}
+
+test("fails only the address of a forged or substituted record", async (t) => {
+  const key = new OwnerKey();
+  const genuine = key.sign(writer.networkId, { name: "a", sequence: 1n, value: "x" });
+  const results = [{ ...genuine, sequence: 2n }, genuine, genuine].map((record) => ({
+    outcome: "ok",
+    record: encodeRecord(record),
+  }));
+  const client = await connectToFakePeer(t, (_, response) => response.end(JSON.stringify({ results })));
   await assert.rejects(client.get(`${key.owner}/a`), /signature/);
-  record = genuine;
-  await assert.rejects(client.get(`${key.owner}/b`), /another record/);
+  const batch = await client.getBatch(["a", "b", "a"].map((name) => `${key.owner}/${name}`));
+  assert.deepEqual(
+    batch.map(({ outcome }) => outcome),
+    ["invalid", "invalid", "ok"],
+  );
 });
 
-test("watches across a restart of its peer", { timeout: 60_000 }, async (t) => {
+test("reports a write as saved only after its commit wait", async (t) => {
+  const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "300" };
+  const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end("{}"));
+  const startMs = performance.now();
+  assert.equal((await client.put("a", "x")).sequence, 1n);
+  assert.ok(performance.now() - startMs >= 300);
+  const { stored, saved } = client.startPut("a", "x", { timeoutMs: 200 });
+  assert.equal((await stored).sequence, 1n);
+  await assert.rejects(saved, { code: "unavailable", outcomeUnknown: true });
+});
+
+test("says whether a write to an unresponsive peer may take effect", async (t) => {
+  const client = await connectToFakePeer(t, () => {});
+  await Promise.all([
+    assert.rejects(client.put("a", "sent", { timeoutMs: 10 }), { code: "connection", outcomeUnknown: true }),
+    assert.rejects(client.put("a", "queued", { timeoutMs: 10 }), { code: "unavailable", outcomeUnknown: false }),
+  ]);
+});
+
+test("watches across a restart of its peer on another port", { timeout: 60_000 }, async (t) => {
   const dataDirectory = join(directory, "watcher");
   const startPeer = () =>
     spawn(join(binDirectory, "pollen"), ["peer", ...networkFlags, "--data-dir", dataDirectory], { stdio: "ignore" });
@@ -123,6 +172,7 @@ test("watches across a restart of its peer", { timeout: 60_000 }, async (t) => {
   await writer.put("presence", "online");
   assert.equal(String((await results.next()).value?.record?.value), "online");
   await stopPeer();
+  for (const name of ["api-port", "api-token"]) rmSync(join(dataDirectory, name));
   peer = startPeer();
   await writer.put("presence", "away");
   assert.equal(String((await results.next()).value?.record?.value), "away");

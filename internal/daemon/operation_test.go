@@ -9,14 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 )
 
-func TestGetReturnsAtItsDeadlineWhileTheEventLoopIsBlocked(t *testing.T) {
+func TestAwaitReturnsAtItsDeadlineWhileTheEventLoopIsBlocked(t *testing.T) {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer socket.Close()
@@ -27,14 +26,17 @@ func TestGetReturnsAtItsDeadlineWhileTheEventLoopIsBlocked(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	getErrors := make(chan error, 1)
+	awaitErrors := make(chan error, 1)
 	d.Do(func(*node.Node) {
 		go func() {
-			_, getErr := d.Get(ctx, keyspace.Key{}, lookup.GetOptions{})
-			getErrors <- getErr
+			_, awaitErr := Await(ctx, d, func(*node.Node, func(any, error)) env.Cancel {
+				t.Error("the operation started after its deadline")
+				return nil
+			})
+			awaitErrors <- awaitErr
 		}()
 		select {
-		case err = <-getErrors:
+		case err = <-awaitErrors:
 		case <-time.After(time.Minute):
 		}
 	})

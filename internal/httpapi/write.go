@@ -1,0 +1,153 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/record"
+)
+
+const (
+	// maxSignedRecordSize limits the JSON of one record: base64 value, escaped name and white space.
+	maxSignedRecordSize = 16 << 10
+	// maxLifetimeSeconds is the range of a time.Duration, about 292 years.
+	maxLifetimeSeconds = math.MaxInt64 / int64(time.Second)
+)
+
+func newWriteRoute(method, path string, handler Handler, parameters ...string) Route {
+	return Route{Method: method, Path: path, Handler: handler, Parameters: parameters, DefaultTimeout: defaultTimeout}
+}
+
+// runWrite starts the write of r, and waits until it is saved or, with wait=stored, stored.
+func runWrite(w http.ResponseWriter, r *http.Request, start func() *pollen.PendingWrite) (*pollen.Record, error) {
+	stage, err := parseChoice(r, "wait", "saved", "stored")
+	if err != nil {
+		return nil, err
+	}
+	pending := start()
+	if stage == "saved" {
+		return pending.Saved()
+	}
+	stored, err := pending.Stored()
+	if err == nil {
+		remaining := max(time.Until(pending.SavedAt())+time.Millisecond-1, 0)
+		w.Header().Set("Pollen-Saved-In-Ms", fmt.Sprint(remaining.Milliseconds()))
+	}
+	return stored, err
+}
+
+// writeRecord answers a request in which start writes to address.
+func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address pollen.Address, start func() *pollen.PendingWrite) error {
+	if err := a.checkPreconditions(r, address); err != nil {
+		return err
+	}
+	written, err := runWrite(w, r, start)
+	if err != nil {
+		return err
+	}
+	setVersionHeaders(w, written)
+	return WriteJSON(w, written.Receipt())
+}
+
+// checkPreconditions evaluates the conditional headers of a write with a quorum read. The read
+// and the write are not atomic.
+func (a *peerAPI) checkPreconditions(r *http.Request, address pollen.Address) error {
+	required, excluded := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
+	if len(required) == 0 && len(excluded) == 0 {
+		return nil
+	}
+	current, err := a.client.Get(pollen.WithQuorum(r.Context()), address)
+	if err != nil && !errors.Is(err, pollen.ErrNotFound) {
+		return err
+	}
+	exists := err == nil
+	if len(required) > 0 && (!exists || !matchETag(required, current, "")) {
+		return NewProblem(http.StatusPreconditionFailed, "precondition_failed", "If-Match does not name the current version of %s", address)
+	}
+	if exists && matchETag(excluded, current, weakPrefix) {
+		return NewProblem(http.StatusPreconditionFailed, "precondition_failed", "If-None-Match names the current version of %s", address)
+	}
+	return nil
+}
+
+func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
+	expiry, err := parseExpiry(r)
+	if err != nil {
+		return err
+	}
+	value, err := readBody(r, pollen.MaxValueSize)
+	if err != nil {
+		return err
+	}
+	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
+	return a.writeRecord(w, r, address, func() *pollen.PendingWrite {
+		return a.client.StartPut(r.Context(), a.key, address.Name, value, expiry)
+	})
+}
+
+func (a *peerAPI) deleteOwnRecord(w http.ResponseWriter, r *http.Request) error {
+	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
+	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartDelete(r.Context(), a.key, address.Name) })
+}
+
+func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error {
+	address, err := a.parsePathAddress(r)
+	if err != nil {
+		return err
+	}
+	var signed pollen.Record
+	if err := ReadJSON(r, maxSignedRecordSize, &signed); err != nil {
+		problem := convertToProblem(err)
+		problem.Detail += " (this path takes a signed record; send a raw value to /v1/records/self/{name})"
+		return problem
+	}
+	if signed.Address() != address {
+		return newBadRequest("the record is signed for %s, but the path names %s", signed.Address(), address)
+	}
+	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartPublish(r.Context(), &signed) })
+}
+
+// nextSequence holds the fields that an application needs to sign a record itself.
+type nextSequence struct {
+	Sequence  uint64 `json:"sequence,string"`
+	ExpiresAt int64  `json:"expires_at,string,omitzero"`
+}
+
+func (a *peerAPI) getNextSequence(w http.ResponseWriter, r *http.Request) error {
+	address, err := a.parsePathAddress(r)
+	if err != nil {
+		return err
+	}
+	lifetime, err := parseSeconds(r, "expires_in", maxLifetimeSeconds)
+	if err != nil {
+		return err
+	}
+	var next nextSequence
+	if next.Sequence, err = a.client.GetNextSequence(r.Context(), address); err != nil {
+		return err
+	}
+	if lifetime > 0 {
+		now, err := a.client.GetNetworkTime(r.Context(), address)
+		if err != nil {
+			return err
+		}
+		next.ExpiresAt = now.Unix() + lifetime
+	}
+	return WriteJSON(w, next)
+}
+
+// parseExpiry returns the option that the query parameter expires_at or expires_in selects.
+func parseExpiry(r *http.Request) (pollen.PutOption, error) {
+	if query := r.URL.Query(); !query.Has("expires_at") {
+		seconds, err := parseSeconds(r, "expires_in", maxLifetimeSeconds)
+		return pollen.WithLifetime(time.Duration(seconds) * time.Second), err
+	} else if query.Has("expires_in") {
+		return nil, newBadRequest("expires_at and expires_in are both set, expected at most one")
+	}
+	seconds, err := parseSeconds(r, "expires_at", record.MaxExpiresAt)
+	return pollen.WithExpiry(time.Unix(seconds, 0)), err
+}

@@ -1,0 +1,122 @@
+package pollen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+)
+
+// maxSavedSequences limits the files that one failed write leaves in the data or cache directory.
+const maxSavedSequences = 64
+
+// PendingWrite is a write in progress. It is first stored: a quorum has it on disk. After the commit
+// wait of its group, which lasts a few seconds at most, it is saved: every read finds it.
+// The methods are safe for concurrent use, and return when the context of the write ends.
+type PendingWrite struct {
+	stored, finished chan struct{}
+	// savedAt is set before stored is closed, and err before finished is closed.
+	savedAt time.Time
+	err     error
+
+	mutex sync.Mutex
+	sent  []*record.Record
+}
+
+// Stored waits until a quorum has the write on disk, and returns its record, or the first one sent.
+// The write then becomes saved even if the process exits, and a write that depends on it may start.
+func (w *PendingWrite) Stored() (*Record, error) {
+	select {
+	case <-w.stored:
+	case <-w.finished:
+	}
+	if !w.isStored() {
+		return nil, w.err
+	}
+	return w.getRecord(), nil
+}
+
+// Saved waits until every read finds the write or a newer version, and returns the record of Stored.
+func (w *PendingWrite) Saved() (*Record, error) {
+	if <-w.finished; w.err != nil {
+		return nil, w.err
+	}
+	return w.getRecord(), nil
+}
+
+// SavedAt returns when the write is saved. Call it only after Stored has succeeded.
+func (w *PendingWrite) SavedAt() time.Time { return w.savedAt }
+
+func (w *PendingWrite) isStored() bool {
+	select {
+	case <-w.stored:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *PendingWrite) listSent() []*record.Record {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.sent
+}
+
+func (w *PendingWrite) getRecord() *Record {
+	if sent := w.listSent(); len(sent) > 0 {
+		return newRecord(sent[0])
+	}
+	return nil
+}
+
+func (w *PendingWrite) addSent(r *record.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sent = append(w.sent, r)
+}
+
+func (w *PendingWrite) markStored(commitWait time.Duration) {
+	w.savedAt = time.Now().Add(commitWait)
+	close(w.stored)
+}
+
+func newFailedWrite(err error) *PendingWrite {
+	w := &PendingWrite{finished: make(chan struct{}), err: err}
+	close(w.finished)
+	return w
+}
+
+// writeStarter starts a write on the event loop.
+type writeStarter func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel
+
+// startWrite runs start after that of every earlier call. operation and subject describe an error.
+func (c *Client) startWrite(ctx context.Context, operation string, subject any, start writeStarter) *PendingWrite {
+	w := &PendingWrite{stored: make(chan struct{}), finished: make(chan struct{})}
+	ctx, timeout, cancel := limitContext(ctx)
+	running := daemon.Begin(ctx, c.getDaemon(), func(n *node.Node, finish func(hasFinished bool, err error)) env.Cancel {
+		return start(n.Client, lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, OnStored: w.markStored}, func(err error) { finish(true, err) })
+	})
+	go func() {
+		defer close(w.finished)
+		defer cancel()
+		hasFinished, err := running.Wait(ctx)
+		sent := w.listSent()
+		if !hasFinished && (len(sent) > 0 || running.MayBeRunning) {
+			err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
+		}
+		if errors.Is(err, ErrOutcomeUnknown) && !w.isStored() {
+			for _, r := range sent[:min(len(sent), maxSavedSequences)] {
+				c.getDaemon().SaveFailedSequence(r)
+			}
+		}
+		w.err = wrapError(operation, subject, err)
+	}()
+	return w
+}

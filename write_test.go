@@ -1,0 +1,73 @@
+package pollen_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/peer"
+	"pollen.example/pollen/pollentest"
+)
+
+func TestWriteIsStoredBeforeItIsSaved(t *testing.T) {
+	t.Parallel()
+	network, key := pollentest.New(t, pollentest.Options{CommitWait: time.Second}), pollen.GenerateKey()
+	writer, startedAt := network.NewClient(), time.Now()
+	var last *pollen.PendingWrite
+	for index := range 20 {
+		last = writer.StartPut(t.Context(), key, "outbox", fmt.Append(nil, index))
+	}
+	stored, err := last.Stored()
+	require.NoError(t, err, "20 commit waits fit into the timeout only if they overlap")
+	require.Greater(t, last.SavedAt().Sub(startedAt), time.Second)
+	found, err := network.NewClient().Get(pollen.WithQuorum(t.Context()), stored.Address())
+	require.NoError(t, err)
+	require.Equal(t, "19", string(found.Value))
+	saved, err := last.Saved()
+	require.NoError(t, err)
+	require.Equal(t, stored, saved)
+	require.False(t, time.Now().Before(last.SavedAt()))
+}
+
+func TestFailedWriteIsOutrankedAfterRestart(t *testing.T) {
+	t.Parallel()
+	network, key := pollentest.New(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
+	options := pollen.Options{CacheDirectory: t.TempDir()}
+	client, err := pollen.Open(network.Network, options)
+	require.NoError(t, err)
+	require.NoError(t, client.Ping(t.Context()))
+	require.NoError(t, network.Peers[0].Close())
+	failed := signDraft(t, network.Network, key, pollen.Record{Name: "a", Sequence: 1 << 51})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.ErrorIs(t, client.Publish(ctx, failed), pollen.ErrOutcomeUnknown)
+	require.NoError(t, client.Close())
+
+	member, err := peer.Start(network.Network, peer.Options{DataDirectory: filepath.Join(filepath.Dir(network.File), "peer0")})
+	require.NoError(t, err)
+	defer member.Close()
+	client, err = pollen.Open(network.Network, options)
+	require.NoError(t, err)
+	defer client.Close()
+	require.Greater(t, putValue(t, client, key, "a", "later").Sequence, failed.Sequence)
+}
+
+func TestRefusedFutureEraDoesNotBlockLaterWrites(t *testing.T) {
+	client, key := sharedNetwork().NewClient(), pollen.GenerateKey()
+	refused := signDraft(t, sharedNetwork().Network, key, pollen.Record{Name: "a", Sequence: 1 << 60})
+	require.ErrorIs(t, client.Publish(t.Context(), refused), pollen.ErrInvalid)
+	putValue(t, client, key, "a", "later")
+}
+
+func TestUnsentWriteHasAKnownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := sharedNetwork().NewClient().Put(ctx, pollen.GenerateKey(), "a", nil)
+	require.ErrorIs(t, err, context.Canceled)
+	require.NotErrorIs(t, err, pollen.ErrOutcomeUnknown)
+}
