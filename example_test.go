@@ -27,7 +27,7 @@ func Example() {
 	defer client.Close()
 
 	key := pollen.GenerateKey()
-	saved, err := client.Put(ctx, key, "presence", []byte("online"), pollen.WithExpiry(time.Now().Add(time.Hour)))
+	saved, err := client.Put(ctx, key, "presence", []byte("online"), pollen.WithLifetime(time.Hour))
 	if err != nil {
 		log.Panic(err)
 	}
@@ -104,6 +104,6 @@ func ExampleClient_Publish() {
 	if err != nil {
 		log.Panic(err)
 	}
-	fmt.Println(signed.Sequence, client.Publish(ctx, signed))
-	// Output: 1 <nil>
+	fmt.Println(client.Publish(ctx, signed))
+	// Output: <nil>
 }

@@ -93,6 +93,16 @@ func newPut(key *Key, draft Record, lifetime time.Duration) writeStarter {
 
 // StartPublish begins a [Client.Publish].
 func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingWrite {
+	return c.startPublish(ctx, records, false)
+}
+
+// StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
+// [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent write has a higher sequence.
+func (c *Client) StartPutSigned(ctx context.Context, signed *Record) *PendingWrite {
+	return c.startPublish(ctx, []*Record{signed}, true)
+}
+
+func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved bool) *PendingWrite {
 	signed := make([]*record.Record, len(records))
 	for index, r := range records {
 		signed[index] = r.toInternal()
@@ -105,6 +115,7 @@ func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingW
 		subject = records[0].Address()
 	}
 	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		options.IsReserved = isReserved
 		return client.Write(signed, options, onDone)
 	})
 }

@@ -30,7 +30,7 @@ type manifest struct {
 }
 
 func (u user) publishPresence(ctx context.Context, state string) error {
-	_, err := u.client.Put(ctx, u.key, "presence", []byte(state), pollen.WithExpiry(time.Now().Add(presenceLifetime)))
+	_, err := u.client.Put(ctx, u.key, "presence", []byte(state), pollen.WithLifetime(presenceLifetime))
 	return err
 }
 

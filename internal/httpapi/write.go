@@ -99,6 +99,10 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	ifNewer, err := parseChoice(r, "if_newer", "fail", "succeed")
+	if err != nil {
+		return err
+	}
 	var signed pollen.Record
 	if err := ReadJSON(r, maxSignedRecordSize, &signed); err != nil {
 		problem := convertToProblem(err)
@@ -108,7 +112,12 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	if signed.Address() != address {
 		return newBadRequest("the record is signed for %s, but the path names %s", signed.Address(), address)
 	}
-	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartPublish(r.Context(), &signed) })
+	return a.writeRecord(w, r, address, func() *pollen.PendingWrite {
+		if ifNewer == "succeed" {
+			return a.client.StartPutSigned(r.Context(), &signed)
+		}
+		return a.client.StartPublish(r.Context(), &signed)
+	})
 }
 
 // nextSequence holds the fields that an application needs to sign a record itself.

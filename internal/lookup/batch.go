@@ -195,7 +195,7 @@ func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
 	b.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
 	b.job.savedAt = max(b.job.savedAt, b.env.Now()+config.CommitWait())
-	if outcome == quorum.WriteSaved || b.job.isPut {
+	if outcome == quorum.WriteSaved || b.job.options.IsReserved {
 		b.finish()
 		return
 	}

@@ -100,6 +100,7 @@ func (p *put) signAndWrite() {
 		return
 	}
 	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, onDone: func(err error) { p.finish(signed, err) }}
+	job.options.IsReserved = true
 	job.options.OnStored = func(commitWait time.Duration) {
 		p.leaveQueues(true)
 		if p.options.OnStored != nil {

@@ -18,6 +18,9 @@ type WriteOptions struct {
 	Timeout time.Duration
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration
+	// IsReserved says that ReserveSequence chose the sequence. A higher one is then that of a
+	// concurrent write, which replaces this one without an error.
+	IsReserved bool
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
 	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,
@@ -37,7 +40,7 @@ type writeJob struct {
 	client   *Client
 	options  WriteOptions
 	deadline time.Duration
-	// isPut says that the sequence follows a quorum read, so a newer version is that of a concurrent write.
+	// isPut says that the caller holds the write window.
 	isPut  bool
 	onDone func(error)
 

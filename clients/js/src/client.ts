@@ -231,7 +231,7 @@ export class PollenClient {
         sequence: BigInt(next.sequence),
         expiresAt: Number(next.expires_at ?? expires_at ?? 0),
       });
-      return this.#store(buildPublishRequest(record), deadline, decodeReceipt);
+      return this.#store({ ...buildPublishRequest(record), query: { if_newer: "succeed" } }, deadline, decodeReceipt);
     });
   }
 

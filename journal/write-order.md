@@ -1,0 +1,43 @@
+# The order of writes
+
+## Problem
+
+The promises order versions, not calls. With several devices, a study on real processes found:
+
+- A put that signed again after a conflict brought a deleted value back in 66 of 3,000 trials.
+- A timed-out put outranked the same client's later deletion in up to 19 of 20 trials: Go used the clock, JavaScript a counter.
+- A watcher that was pushed a failed write missed later saved ones, and then could not read the key.
+
+## Signing once
+
+| Option, all but the last on paper | Why not |
+|---|---|
+| Sign again only after a quorum says "superseded" | One member can serve the first record before the others hear of it, so the conflict may be its own deletion |
+| Report a conflict as success | Loses the update if another device's clock is ahead |
+| Members report the age of the conflicting version | A concurrent write is younger than the round trip, so exactly those cases stay undecided |
+| **Read first, as in ABD** | Chosen. It costs a quorum read for each put |
+
+## Ties and restarts
+
+My first version let members order equal sequences by hash, so that one of two tied writers always succeeded. Then both can
+be reported as saved, which the checker rejects and which loses the updates of applications that publish at "read + 1". Members
+keep the first record of a sequence again, and the random step has 18 bits instead of 8, so that puts almost never tie.
+
+I also tried a rule without state for a writer that restarts while the stored sequence is ahead of its clock: a step that
+grows as the lead shrinks. It passed its test, but has no random bits. Both together need steps of about 2^28, which
+exhaust an era after 8 million writes. A file for each such failed write is simpler.
+
+## Watches
+
+A client must never return an older version than before, and must not miss a saved one. Both hold only if it never delivers a
+version that a later writer can overlook. Writing the pushed version back would make everyone agree, but on the failed write.
+So a push only starts a quorum read, and the watch delivers a version once the members without it are no quorum.
+That costs a read for each update, and it replaced the clock bounds for pushed expiry times.
+
+Ranking the holder of an unconfirmed version last did not work: as the nearest member it stayed the source of the value, and
+the watch delivered nothing. The third read now ignores that version.
+
+## Queue
+
+Dropping writes by their running time alone saved 0 writes a second at 100 offered (simulated, 10 members, 4 KiB values,
+4 s commit wait): each started just too late for its wait. With the wait in the estimate it saves 12.5.
