@@ -157,7 +157,7 @@ func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 	assert.Zero(t, c.countListings(movedID))
 }
 
-// In a group of 8, the supervisor needs 4 promises and the operator 3.
+// In a group of 8, the supervisor needs 5 promises and the operator 3.
 func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	c := startRing(t, 13)
 	recoverFrom := func(prefix keyspace.Prefix, promiseCount int) (ring.Ref, error) {

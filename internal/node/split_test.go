@@ -1,22 +1,22 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
-func TestOutdatedOrderForTheParentDoesNotWidenTheRecoveryOfAHalf(t *testing.T) {
-	n := startNetwork(t, 14, 7, 1, shortenLists)
+// splitRange runs until a range has split, stops the supervisor, and returns a request that the parent
+// could have signed during the handoff.
+func (n *testNetwork) splitRange() (request *message.OrderRequest, halves []*ring.Config) {
 	n.addPeers(40)
 	var parent *ring.Config
-	var halves []*ring.Config
-	require.True(t, n.RunUntil(20*time.Minute, func() bool {
+	require.True(n.t, n.RunUntil(20*time.Minute, func() bool {
 		for _, peer := range n.peers {
 			parent, halves = nil, nil
 			for _, status := range peer.Groups.Statuses() {
@@ -35,25 +35,67 @@ func TestOutdatedOrderForTheParentDoesNotWidenTheRecoveryOfAHalf(t *testing.T) {
 	}))
 	n.supervisorHost.Kill()
 	n.RunFor(time.Second)
+	plan := buildRecovery(parent, halves[0], halves[1])
+	reports := buildCertificate(n.signAsMembers(parent, ring.Claim{Kind: ring.ClaimStall, Subject: plan.Config.Hash()}))
+	return &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: ring.Countersign(supervisorKey, parent), Reports: reports}}, halves
+}
 
-	successor := *parent
-	successor.Origin, successor.Generation, successor.Epoch = ring.OriginRecovery, parent.Generation+1, halves[0].Epoch+1
-	successor.Predecessors = []ring.Hash{parent.Hash(), halves[0].Hash(), halves[1].Hash()}
-	n.sendToRange(parent.Prefix.FirstKey(), &message.Description{
-		Succession: ring.Succession{Config: &successor, Predecessors: []*ring.Config{parent, halves[0], halves[1]}},
-		Order:      ring.SignOrder(supervisorKey, &successor, 0),
+// buildRecovery returns a plan with the range and the members of the first of predecessors.
+func buildRecovery(predecessors ...*ring.Config) ring.Succession {
+	successor, last := *predecessors[0], predecessors[len(predecessors)-1]
+	successor.Origin, successor.Generation, successor.Epoch, successor.Predecessors = ring.OriginRecovery, last.Generation+1, last.Epoch+1, nil
+	for _, predecessor := range predecessors {
+		successor.Predecessors = append(successor.Predecessors, predecessor.Hash())
+	}
+	return ring.Succession{Config: &successor, Predecessors: predecessors}
+}
+
+func (n *testNetwork) stopPeers(peers []*testPeer) {
+	for _, peer := range peers {
+		peer.Leave()
+	}
+	n.RunFor(time.Millisecond)
+	crashPeers(peers)
+}
+
+func (n *testNetwork) sendOrder(plan ring.Succession) {
+	n.sendToRange(plan.Config.Prefix.FirstKey(), &message.Description{Succession: plan, Order: ring.SignOrder(supervisorKey, plan.Config, 0)})
+}
+
+func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) {
+	n := startNetwork(t, 20, 7, 1, shortenLists)
+	request, halves := n.splitRange()
+	n.sendToRange(request.Config.Prefix.NextKey(), request)
+	n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool {
+		return slices.ContainsFunc(configs, func(config *ring.Config) bool { return config.Order != nil })
+	})
+	crashPeers(n.listMembers(halves[0])[:3])
+	n.sendOrder(request.Succession)
+	n.waitUntilHealthy(2 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestHalfThatPromisedToAVoidOrderIsRecoveredAlone(t *testing.T) {
+	n := startNetwork(t, 20, 7, 1, shortenLists)
+	request, halves := n.splitRange()
+	// One half decides a successor just before an order for both arrives, to which the other promises.
+	next := *halves[0]
+	next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{halves[0].Hash()}
+	precommits := buildCertificate(n.signAsMembers(halves[0], ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
+	n.sendToRange(next.Prefix.FirstKey(), &message.Description{
+		Succession: ring.Succession{Config: &next, Predecessors: halves[:1]},
+		Proof:      ring.Countersign(supervisorKey, halves[0]).Extend(ring.Step{Config: &next, Certificate: precommits}),
 	})
 	n.RunFor(time.Second)
+	plan := buildRecovery(halves[0], halves[1], request.Config)
+	plan.Config.Prefix, plan.Config.SplitEpochs = request.Config.Prefix, request.Config.SplitEpochs
+	n.sendOrder(plan)
+	n.RunFor(time.Second)
+	require.False(t, slices.ContainsFunc(n.listHealthyGroups(), func(config *ring.Config) bool { return config.Prefix == halves[1].Prefix }))
+	n.waitUntilHealthy(time.Minute)
 
-	requested := map[keyspace.Prefix]bool{}
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
-		if request, isRequest := m.(*message.OrderRequest); isRequest {
-			requested[request.Config.Prefix] = true
-		}
-		return false
-	}
-	crashPeers(n.listMembers(parent)[:parent.FaultLimit()+1])
-	n.RunFor(2 * time.Minute)
-	require.True(t, requested[halves[0].Prefix] || requested[halves[1].Prefix])
-	require.False(t, requested[parent.Prefix])
+	// The half that moved on ranks below the void orders, and must still be able to change members.
+	n.stopPeers(n.listMembers(&next)[:1])
+	n.waitUntilHealthy(2 * time.Minute)
+	n.serveFor(time.Second)
 }
