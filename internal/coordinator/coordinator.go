@@ -110,6 +110,7 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleDeregistration)
 	rpc.Handle(mux, s.handleAnnouncement)
 	rpc.Handle(mux, s.handleOrderRequest)
+	rpc.Handle(mux, s.handleAddressRequest)
 	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
 	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,13 @@ func (s *Supervisor) findContact(config *ring.Config, slot int) ring.Contact {
 		return entry.Contact
 	}
 	return config.Contact(slot)
+}
+
+func (s *Supervisor) handleAddressRequest(request *rpc.Request, addressRequest *message.AddressRequest) {
+	if g := s.groups.find(addressRequest.Ref.Prefix); g != nil && g.config().FindSlot(request.From) >= 0 {
+		findAddress := func(slot int) netip.AddrPort { return s.findContact(g.config(), slot).Address }
+		request.Reply(&message.AddressReply{Moved: g.config().ListMoved(findAddress)})
+	}
 }
 
 // callMember sends request to one slot of config, under the limit on pending deliveries.

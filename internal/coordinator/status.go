@@ -22,7 +22,8 @@ const (
 	HealthOK = "ok"
 	// HealthListExhausted means that the group refuses writes until it has a new list.
 	HealthListExhausted = "list_exhausted"
-	// HealthSilent means that the group has not been heard from for three list intervals.
+	// HealthSilent means that the group has not been heard from for three list intervals, or that
+	// fewer than a quorum of its members hold a lease.
 	HealthSilent = "silent"
 )
 
@@ -101,7 +102,7 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 		Resize:      resizeNames[g.order],
 		RecordCount: estimate.recordCount, ByteCount: estimate.byteCount,
 	}
-	if s.isSilent(g) {
+	if s.isSilent(g) || !s.refill.isActive && status.RegisteredCount < config.Quorum() {
 		status.Health = HealthSilent
 	} else if config.IsListExhausted() {
 		status.Health = HealthListExhausted

@@ -18,7 +18,8 @@ func (m *membership) contactSupervisor() {
 	if number := getListNumber(list); number != m.seenListNumber || m.listSeenAt == 0 {
 		m.seenListNumber, m.listSeenAt = number, m.env.Now()
 	}
-	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2
+	// The recipients of a list may defer it while learners copy.
+	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2+m.timing.batch
 	isUrgent, interval := len(m.proof.Steps) > 0 || m.config.IsListExhausted() || m.lacksCandidates, m.timing.tick*3/4
 	if !isUrgent {
 		// The supervisor pushes a list as soon as it has one.

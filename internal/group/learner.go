@@ -132,7 +132,6 @@ func (l *learner) tick() {
 		l.cancelTick()
 		l.cancelCopy.Stop()
 		l.learners = slices.DeleteFunc(l.learners, func(other *learner) bool { return other == l })
-		l.markReleased(prefix)
 		return
 	}
 	if l.cancelCopy != nil {

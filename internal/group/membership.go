@@ -60,7 +60,6 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 	}
 	m.markDropped(dropped)
 	m.store.SetState(m.buildStateName(), nil)
-	m.markReleased(m.config.Prefix)
 	m.log("membership dropped")
 }
 

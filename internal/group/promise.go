@@ -114,6 +114,7 @@ func buildRecoveryProof(successor *view) *ring.RecoveryProof {
 
 // pullRecoveryFacts spreads the orders and collects the promises to them.
 func (m *membership) pullRecoveryFacts() {
+	m.announceProgress()
 	for _, successor := range m.listUnprovenRecoveries() {
 		m.checkOtherHalves(successor)
 		for _, predecessor := range successor.predecessors {

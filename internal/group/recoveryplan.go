@@ -39,7 +39,8 @@ func (m *membership) listRecoveryPredecessors() []*view {
 		}
 		chain = append(chain, v)
 		for _, predecessor := range v.predecessors {
-			if !m.isVoid(v) || predecessor.config.Prefix.Overlaps(m.config.Prefix) {
+			// A promise to a void order may have replaced one to an earlier order.
+			if !m.isVoid(v) || predecessor.config.Origin == ring.OriginRecovery && predecessor.config.Prefix.Overlaps(m.config.Prefix) {
 				chain = append(chain, predecessor)
 			}
 		}

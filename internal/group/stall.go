@@ -40,22 +40,27 @@ func (m *membership) detectStall() bool {
 	isDepleted := 2*vacantCount > m.config.FaultLimit() && !m.load.isOverloaded()
 	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
 	m.trackCondition(&m.isolatedAt, m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit())
+	if slices.ContainsFunc(m.listReplacements(), m.isProgressing) {
+		m.progressedAt = now
+	}
 	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > m.load.scaleTimeout(timeout) }
 	switch {
 	case m.promised != nil && m.promised.proof == nil:
+		// The takeover starts with the proof.
+		m.progressedAt = now
 		return hasLasted(max(m.orderedAt, m.createdAt), max(m.timing.stall/4, 4*roundTimeout))
 	case m.promised != nil:
-		// The successor's new members may still be copying.
-		return hasLasted(max(m.orderedAt, m.createdAt), time.Duration(1+len(m.promised.predecessors))*m.timing.batch)
+		// Each further plan adds a predecessor, and their number is limited.
+		return hasLasted(max(m.orderedAt, m.createdAt, m.progressedAt), time.Duration(len(m.promised.predecessors))*m.timing.stall)
 	case m.awaitsMerge():
 		// A group that has yielded is recovered together with its sibling.
 		return false
 	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
-		return hasLasted(max(m.frozenAt, m.createdAt), max(m.timing.tick, callTimeout))
+		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
 	case len(m.successors) > 0:
-		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall)
+		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), m.timing.stall)
 	case isDepleted:
 		return hasLasted(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
 	default:

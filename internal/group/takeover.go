@@ -76,12 +76,18 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 			return m.checkpoints.TakeOver(predecessor.config, m.config, onDone)
 		})
 	}
+	// It waits a while for all members but those that the plan has evicted.
+	threshold, keptCount := m.order.Threshold(predecessor.config), m.config.Size()-listNewcomers(predecessor.config, m.config).Count()
+	var compared ring.Slots
 	merge := statesync.Merge{
 		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
-		Threshold: predecessor.config.Majority(), SpareCount: predecessor.config.Size(), IsUnlimited: true,
-	}
-	if m.order != nil {
-		merge.Threshold = m.order.Threshold(predecessor.config)
+		Threshold: threshold, SpareCount: max(0, keptCount-threshold), IsUnlimited: true,
+		OnCompared: func(slot int, _ statesync.Difference) {
+			if !compared.Has(slot) {
+				compared = compared.With(slot)
+				m.recordTakeoverProgress()
+			}
+		},
 	}
 	if merge.Prefix.Covers(predecessor.config.Prefix) {
 		merge.Prefix = predecessor.config.Prefix

@@ -13,6 +13,11 @@ func init() {
 	register[RecoveryStatus](83, "recovery_status", PriorityMembership)
 	register[FailureNotice](84, "alarm", PriorityMembership)
 	register[CaughtUp](85, "caught_up", PriorityMembership)
+	register[TakeoverProgress](86, "takeover_progress", PriorityMembership)
+	register[AddressRequest](87, "address_request", PriorityMembership)
+	register[AddressReply](88, "address_reply", PriorityMembership)
+	register[HealthRequest](89, "health_request", PriorityMembership)
+	register[HealthReply](90, "health_reply", PriorityMembership)
 }
 
 // FailureNotice tells the other members of a configuration, one-way, that many may have failed at once.
@@ -63,3 +68,34 @@ type RecoveryStatus struct {
 
 // Code implements wire.Value.
 func (m *RecoveryStatus) Code(c *wire.Codec) { wire.Optional(c, &m.Request) }
+
+// TakeoverProgress tells the members of the predecessors, one-way, that the sender is not yet ready in
+// the configuration Tag, and that its state transfer advances.
+type TakeoverProgress struct{ Tag Tag }
+
+// Code implements wire.Value.
+func (m *TakeoverProgress) Code(c *wire.Codec) { m.Tag.Code(c) }
+
+// AddressRequest asks another member, or the supervisor, where the members of a configuration are now.
+type AddressRequest struct{ Ref ring.Ref }
+
+// Code implements wire.Value.
+func (m *AddressRequest) Code(c *wire.Codec) { m.Ref.Code(c) }
+
+// AddressReply answers AddressRequest with the members that have left their address in the configuration.
+type AddressReply struct{ Moved []ring.Member }
+
+// Code implements wire.Value.
+func (m *AddressReply) Code(c *wire.Codec) { wire.Slice(c, &m.Moved, ring.MaxGroupSize) }
+
+// HealthRequest asks a member whether its group still serves in the configuration Tag.
+type HealthRequest struct{ Tag Tag }
+
+// Code implements wire.Value.
+func (m *HealthRequest) Code(c *wire.Codec) { m.Tag.Code(c) }
+
+// HealthReply answers HealthRequest.
+type HealthReply struct{ IsServing bool }
+
+// Code implements wire.Value.
+func (m *HealthReply) Code(c *wire.Codec) { c.Flags(&m.IsServing) }

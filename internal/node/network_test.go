@@ -48,6 +48,8 @@ type testNetwork struct {
 	isWithheld func(*testPeer, message.Message) bool
 	// isCallDropped, if set, selects requests by their receiver. They get no reply.
 	isCallDropped func(*testPeer, ring.Contact, message.Message) bool
+	// getCallDelay, if set, returns the time for which a peer holds a request back.
+	getCallDelay func(*testPeer, message.Message) time.Duration
 }
 
 type testPeer struct {
@@ -118,7 +120,7 @@ func (n *testNetwork) startPeer(peer *testPeer) {
 	peer.Node, err = node.New(node.Options{
 		Env: peer.host, Network: n.parameters, Key: peer.key, Store: peerStore,
 		PublicAddress: peer.host.Address(),
-		WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, n, peer} },
+		WrapTransport: func(t rpc.Transport) rpc.Transport { return callDelayer{withholder{t, n, peer}} },
 	})
 	require.NoError(n.t, err)
 	peer.host.SetReceiver(peer.Receive)

@@ -158,6 +158,10 @@ func (r *recorder) exerciseDivergentHandoff() {
 				require.NoError(r.t, err)
 			}
 		}
+		if findStatement(m, ring.ClaimReady) != nil {
+			// A slower takeover would have announced its progress.
+			peer.Transport.Send(config.Contact(0), &message.TakeoverProgress{Tag: m.(*message.Update).Tag})
+		}
 		return recordSent(peer, m)
 	}
 	r.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })

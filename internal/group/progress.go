@@ -1,0 +1,81 @@
+package group
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// maxProgressHeartbeats limits the time for which progress postpones a stall, to 30 minutes. A faulty
+// source could supply new records for ever.
+const maxProgressHeartbeats = 90
+
+// handoffProgress tells a slow handoff from one that cannot complete. A recovery would need the same
+// transfers, and stops reads until they end.
+type handoffProgress struct {
+	// A member that is not ready samples the digest of its range. advancedAt is its latest progress.
+	sampledDigest               store.Digest
+	digestSampledAt, advancedAt time.Duration
+
+	// A member of a predecessor holds the time of the latest TakeoverProgress from each sender.
+	// progressedAt is when the handoff was last seen to advance.
+	progressReports map[identity.ID]time.Duration
+	progressedAt    time.Duration
+}
+
+func (m *membership) recordTakeoverProgress() { m.advancedAt = m.env.Now() }
+
+// announceProgress tells the predecessors of a member that is not ready that its takeover advances.
+// One that takes the usual few round trips sends nothing.
+func (m *membership) announceProgress() {
+	previousAt := m.digestSampledAt
+	if m.ready || m.isActive() || !m.tryStartInterval(&m.digestSampledAt, m.timing.tick/2) {
+		return
+	}
+	if digest := m.store.Digest(m.config.Prefix); digest != m.sampledDigest {
+		m.sampledDigest = digest
+		m.recordTakeoverProgress()
+	}
+	if previousAt != 0 && m.advancedAt > previousAt {
+		m.sendToMembers(listConfigs(m.predecessors), &message.TakeoverProgress{Tag: m.tag})
+		m.recordProgressReport(m.view, m.key.ID())
+	}
+}
+
+func (g *Manager) handleTakeoverProgress(request *rpc.Request, progress *message.TakeoverProgress) {
+	if v := g.views[progress.Tag]; v != nil && v.config.FindSlot(request.From) >= 0 {
+		g.recordProgressReport(v, request.From)
+	}
+}
+
+func (g *Manager) recordProgressReport(successor *view, from identity.ID) {
+	for _, predecessor := range successor.predecessors {
+		if m := predecessor.member; m != nil {
+			if m.progressReports == nil {
+				m.progressReports = map[identity.ID]time.Duration{}
+			}
+			m.progressReports[from] = g.env.Now()
+		}
+	}
+}
+
+// isProgressing reports whether successor lacks a ready quorum while an honest member's takeover
+// advances. Colluders can claim that for ever, so it takes more claims than a recovery tolerates.
+func (m *membership) isProgressing(successor *view) bool {
+	config, now := successor.config, m.env.Now()
+	if successor.certifyReady() != nil || now-max(m.frozenAt, m.orderedAt, m.createdAt) > maxProgressHeartbeats*m.timing.heartbeat {
+		return false
+	}
+	hasClaimed := func(id identity.ID) bool { return env.IsRecent(m.progressReports[id], now, m.timing.stall/2) }
+	claimCount := 0
+	for _, member := range config.Members {
+		if hasClaimed(member.ID) {
+			claimCount++
+		}
+	}
+	return hasClaimed(m.key.ID()) || claimCount > config.Majority()-config.MinPromises()
+}

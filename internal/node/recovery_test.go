@@ -1,0 +1,136 @@
+package node_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// A group of 16 has a quorum of 11 and a majority of 9. The supervisor recovers it from 8 promises.
+
+func disableResizes(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour }
+
+func countRunning(peers []*testPeer) (runningCount int) {
+	for _, peer := range peers {
+		if peer.host.IsRunning() {
+			runningCount++
+		}
+	}
+	return runningCount
+}
+
+func (n *testNetwork) findMaxGeneration() (generation uint32) {
+	for _, peer := range n.peers {
+		for _, status := range peer.Groups.Statuses() {
+			generation = max(generation, status.Config.Generation)
+		}
+	}
+	return generation
+}
+
+func TestSupervisorRecoversARingInWhichEveryGroupIsStalled(t *testing.T) {
+	n := startNetwork(t, 60, 16, 2, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	for _, peer := range n.peers {
+		isNeeded := func(config *ring.Config) bool {
+			return config.FindSlot(peer.key.ID()) >= 0 && countRunning(n.listMembers(config)) == config.Majority()
+		}
+		if len(peer.Groups.Proofs()) > 0 && !slices.ContainsFunc(configs, isNeeded) {
+			crashPeers([]*testPeer{peer})
+		}
+	}
+	for _, config := range configs {
+		require.Less(t, countRunning(n.listMembers(config)), config.Quorum())
+	}
+	n.waitUntilHealthy(time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestArbiterDoesNotTakePastDeparturesForAPartition(t *testing.T) {
+	n := startNetwork(t, 100, 16, 1, disableResizes)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	for leavers := range slices.Chunk(n.listMembers(n.waitUntilHealthy(time.Second)[0]), 4) {
+		n.stopPeers(leavers)
+		n.waitUntilHealthy(2 * time.Minute)
+	}
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7])
+	require.EqualValues(t, 1, n.waitUntilHealthy(time.Minute)[0].Generation)
+	n.serveFor(time.Second)
+}
+
+func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
+	for name, movedCount := range map[string]int{"most, without the supervisor": 12, "all": 16} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 24, 16, 0)
+			n.RunFor(time.Minute)
+			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+			if movedCount < len(members) {
+				n.supervisorHost.Kill()
+			}
+			crashPeers(members[:movedCount])
+			n.makeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
+			n.restartPeers(members[:movedCount])
+			n.RunFor(time.Minute)
+			n.serveFor(time.Second)
+			require.Zero(t, n.findMaxGeneration())
+		})
+	}
+}
+
+func TestSupervisorRecoversFromFewerThanAMajorityOnceTheLeasesEnd(t *testing.T) {
+	for name, crashCount := range map[string]int{"too few sign": 8, "a signer never promises": 7} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 48, 16, 1, disableResizes)
+			n.RunFor(time.Minute)
+			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+			crashPeers(members[:crashCount])
+			n.isWithheld = func(peer *testPeer, m message.Message) bool {
+				if peer == members[7] && findStatement(m, ring.ClaimPromise) != nil {
+					peer.host.Kill()
+				}
+				return !peer.host.IsRunning()
+			}
+			n.RunFor(5 * time.Minute)
+			require.Zero(t, n.findMaxGeneration(), "the missing members still hold leases")
+			require.EqualValues(t, 1, n.waitUntilHealthy(10 * time.Minute)[0].Generation)
+			n.serveFor(time.Second)
+		})
+	}
+}
+
+func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
+	for name, insideCount := range map[string]int{"majority": 9, "half": 8} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 60, 16, 2, disableResizes, func(timing *ring.Timing) { timing.Lease = time.Minute })
+			n.RunFor(time.Minute)
+			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:insideCount]
+			isInside := map[netip.AddrPort]bool{n.supervisorHost.Address(): true}
+			for _, peer := range n.peers {
+				isInside[peer.host.Address()] = slices.Contains(members, peer) || len(peer.Groups.Proofs()) == 0 && peer.index%2 == 0
+			}
+			n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+				if isInside[sender.Address()] == isInside[packet.To] {
+					n.Deliver(virtual.DefaultDelay, packet)
+				}
+			})
+			hasRequested := false
+			n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+				_, isRequest := m.(*message.OrderRequest)
+				hasRequested = hasRequested || isRequest && to.ID == supervisorKey.ID() && isInside[peer.host.Address()]
+				return false
+			}
+			n.RunFor(3 * time.Minute)
+			require.True(t, hasRequested)
+			require.Zero(t, n.supervisor.Proofs()[0].Config().Generation)
+		})
+	}
+}
