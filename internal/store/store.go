@@ -27,6 +27,8 @@ var (
 type Store struct {
 	disk  Disk
 	index node
+	// beforePut is set by SetWriteObserver.
+	beforePut func()
 	// earliestExpiry is a lower bound of the expiry times of the unpruned records.
 	earliestExpiry uint64
 	stateTable
@@ -80,6 +82,9 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 			return false, nil
 		}
 		s.scheduleErasure(MaxErasureDelay)
+	}
+	if s.beforePut != nil {
+		s.beforePut()
 	}
 	s.indexRecord(entry, s.appendChange(frameRecord, r))
 	return true, nil
