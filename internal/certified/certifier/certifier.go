@@ -1,0 +1,170 @@
+// Package certifier is the member's side of certified reads. Every member signs the state of its
+// range. One monitor collects the signatures, the others stand by, and all of them serve reads.
+// docs/certified-reads.md gives the rules.
+package certifier
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"pollen.example/pollen/internal/certified/bls"
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// reviewInterval is how soon an idle peer notices a new membership.
+	reviewInterval = 2 * time.Second
+	// groupRetention bridges a handoff in which the member is ready late.
+	groupRetention = time.Minute
+	callTimeout    = 2 * time.Second
+	// smallRequestCost is the budget that a certificate or a record takes; see admitRequest.
+	smallRequestCost = 100 * time.Millisecond
+)
+
+// Options are the dependencies of a Certifier.
+type Options struct {
+	Env       env.Env
+	Transport rpc.Transport
+	Mux       *rpc.Mux
+	Network   *ring.Network
+	Key       *identity.Key
+	Store     *store.Store
+	Sync      *statesync.Service
+	Time      *timesync.Service
+	// ListConfigs returns the configurations in which the local peer may answer reads now.
+	ListConfigs func() []*ring.Config
+}
+
+// Certifier signs, collects and serves the certificates of one peer's ranges.
+type Certifier struct {
+	Options
+	secretKey       *bls.SecretKey
+	getCredential   func() *certificate.Credential
+	checkpoints     checkpointLog
+	groups          []*group
+	excludedSigners *lru.Cache[identity.ID, struct{}]
+	auditFailures   *lru.Cache[identity.ID, ratelimit.Bucket]
+}
+
+// group is the state for one prefix. It outlives the epochs.
+type group struct {
+	// config is the oldest configuration in which the peer answered reads at confirmedAt.
+	config      *ring.Config
+	confirmedAt time.Duration
+	states      stateHistory
+	// afterComparison holds what waits for the running comparison with each collector.
+	afterComparison map[identity.ID]func()
+	// requestBuckets limit the work that the holder of each slot can cause.
+	requestBuckets [ring.MaxGroupSize]ratelimit.Bucket
+
+	// The other fields are used by monitors only.
+	keys     keyState
+	schedule schedule
+	records  recordState
+	// current is the certificate that expires last, and served the last one whose state the peer
+	// holds. Either may be nil.
+	current, served *heldCertificate
+}
+
+// New starts a Certifier.
+func New(options Options) *Certifier {
+	c := &Certifier{Options: options, secretKey: bls.DeriveKey(options.Key.Seed()), excludedSigners: lru.New[identity.ID, struct{}](maxExcludedSigners)}
+	c.auditFailures = lru.New[identity.ID, ratelimit.Bucket](maxExcludedSigners)
+	c.getCredential = sync.OnceValue(func() *certificate.Credential { return certificate.NewCredential(c.Key, c.secretKey) })
+	c.Store.SetWriteObserver(func() { c.checkpoints.add(c.Env.Now(), c.takeCheckpoint) })
+	rpc.Handle(c.Mux, c.handleProposal)
+	rpc.Handle(c.Mux, c.handleRecordRequest)
+	rpc.Handle(c.Mux, c.handleCertificate)
+	rpc.Handle(c.Mux, c.handleCredentialRequest)
+	rpc.Handle(c.Mux, c.handleStepRequest)
+	rpc.Handle(c.Mux, c.handleKeyTableRequest)
+	rpc.Handle(c.Mux, c.handleRead)
+	env.Repeat(c.Env, reviewInterval, func() { c.reviewGroups() })
+	return c
+}
+
+// reviewGroups matches the groups with the memberships, and returns the configurations in which the
+// peer may sign, the newest first.
+func (c *Certifier) reviewGroups() []*ring.Config {
+	now := c.Env.Now()
+	configs := slices.DeleteFunc(c.ListConfigs(), func(config *ring.Config) bool { return config.CertificateLifetime() == 0 })
+	slices.SortStableFunc(configs, func(a, b *ring.Config) int { return b.Compare(a.Ref) })
+	for _, config := range configs {
+		g := c.findGroup(config.Prefix)
+		if g == nil {
+			g = c.addGroup(config)
+		}
+		g.config, g.confirmedAt = config, now
+	}
+	c.groups = slices.DeleteFunc(c.groups, func(g *group) bool {
+		isOver := now-g.confirmedAt > groupRetention
+		if isOver {
+			g.states.truncate(0)
+		}
+		return isOver
+	})
+	for _, g := range c.groups {
+		if g.confirmedAt == now && !g.schedule.isRunning {
+			c.startSchedule(g)
+		}
+	}
+	return configs
+}
+
+func (c *Certifier) addGroup(config *ring.Config) *group {
+	g := &group{
+		config: config, afterComparison: map[identity.ID]func(){},
+		keys: keyState{tables: []*certificate.KeyTable{emptyKeyTable}, credentials: map[identity.ID]*certificate.Credential{}},
+	}
+	// The halves of a split continue with the signers and the state of their parent.
+	for _, parent := range c.groups {
+		if parent.config.Prefix.Covers(config.Prefix) {
+			g.keys.tables = slices.Clone(parent.keys.tables)
+			g.states.add(config.Prefix, parent.states.mergeStore(c.Store.Snapshot(), config.Prefix))
+		}
+	}
+	c.groups = append(c.groups, g)
+	return g
+}
+
+func (c *Certifier) findGroup(prefix keyspace.Prefix) *group {
+	for _, g := range c.groups {
+		if g.config.Prefix == prefix {
+			return g
+		}
+	}
+	return nil
+}
+
+// findConfig returns the configuration ref if the peer may sign in it now, or else nil.
+func (c *Certifier) findConfig(ref ring.Ref) *ring.Config {
+	for _, config := range c.reviewGroups() {
+		if config.Ref == ref {
+			return config
+		}
+	}
+	return nil
+}
+
+// admitRequest reports whether sender holds one of slots in config, and has not exceeded its budget. cost
+// is the time in which the budget recovers from this request.
+func (c *Certifier) admitRequest(g *group, config *ring.Config, slots ring.Slots, sender identity.ID, cost time.Duration) bool {
+	const maxBacklog = 8 * time.Second
+	slot := config.FindSlot(sender)
+	if !slots.Has(slot) || g.requestBuckets[slot].GetBacklog(c.Env.Now()) > maxBacklog {
+		return false
+	}
+	g.requestBuckets[slot].Charge(c.Env.Now(), cost)
+	return true
+}

@@ -1,0 +1,112 @@
+package certifier
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// minRemainingLifetime is about the width of a reader's bounds. It would reject an older certificate.
+	minRemainingLifetime = 300 * time.Millisecond
+	// proofSize is the typical size of a CertifiedReply without its record, in bytes.
+	proofSize = 1800
+)
+
+// heldCertificate is a verified certificate with what a monitor needs to serve it.
+type heldCertificate struct {
+	*certificate.Certificate
+	chain     *certificate.Chain
+	headerTag certificate.HeaderTag
+	state     store.Index
+	collector identity.ID
+	// expiresAt is on the local monotonic clock. Safety does not depend on it.
+	expiresAt time.Duration
+}
+
+func (h *heldCertificate) isServable(now time.Duration) bool {
+	return h != nil && h.expiresAt-now > minRemainingLifetime
+}
+
+func (c *Certifier) handleCertificate(request *rpc.Request, m *message.StateCertificate) {
+	request.Reply(&message.Ack{})
+	config := c.findConfig(m.Statement.Ref)
+	g := c.findGroup(m.Statement.Ref.Prefix)
+	if g == nil {
+		return
+	}
+	if config == nil {
+		config = g.config
+	}
+	if !c.admitRequest(g, config, config.AllSlots(), request.From, smallRequestCost) || c.hasFailedAudits(request.From) {
+		return
+	}
+	c.resolveKeyTable(g, config.Contact(config.FindSlot(request.From)), m.Header, func(table *certificate.KeyTable) {
+		received := &certificate.Certificate{Statement: m.Statement, Signature: table.BuildMultisignature(m.Signers, m.Signature)}
+		if received.Verify(c.Network.ID, table.GetHeader()) == nil {
+			c.acceptCertificate(g, request.From, received, table)
+		}
+	})
+}
+
+// acceptCertificate makes verified the current certificate of g, if it expires last.
+func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified *certificate.Certificate, table *certificate.KeyTable) {
+	bounds, found := c.Time.FindBounds(verified.Origin)
+	held := &heldCertificate{
+		Certificate: verified, collector: collector, chain: table.Chain, headerTag: table.GetHeader().ComputeTag(),
+		expiresAt: c.Env.Now() + min(verified.ExpiresAt-bounds.Earliest, verified.Lifetime),
+	}
+	if !found || g.current != nil && (held.expiresAt <= g.current.expiresAt || held.Claim == g.current.Claim) {
+		return
+	}
+	g.current = held
+	if held.state, found = g.states.find(verified.Root); found {
+		g.served = held
+	}
+	c.followCollector(g, collector)
+}
+
+// findServingGroup returns the group whose certificate for key expires last, or nil.
+func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
+	for _, g := range c.groups {
+		if g.current != g.served {
+			// The state may have been reconstructed after its certificate arrived.
+			if state, found := g.states.find(g.current.Root); found {
+				g.current.state, g.served = state, g.current
+			}
+		}
+		if g.config.Prefix.Contains(key) && g.served.isServable(c.Env.Now()) && (best == nil || g.served.expiresAt > best.served.expiresAt) {
+			best = g
+		}
+	}
+	return best
+}
+
+func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
+	g := c.findServingGroup(m.Key)
+	stored, _ := c.Store.Lookup(m.Key)
+	if g == nil || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: proofSize + int(stored.Size)}) {
+		request.Reply(&message.Ack{})
+		return
+	}
+	held := g.served
+	reply := &message.CertifiedReply{Path: held.state.Prove(g.config.Prefix, m.Key), Certificate: *held.Certificate}
+	if m.KnownHeader == nil || *m.KnownHeader != held.headerTag {
+		reply.Chain = held.chain
+	}
+	if certified, _ := held.state.Lookup(m.Key); certified.Version.Compare(m.Known) > 0 || stored.Version.Compare(m.Known) > 0 {
+		entry := message.EntrySummary{Key: m.Key, Version: certified.Version}
+		if reply.Record = c.loadRecord(g, entry); reply.Record == nil {
+			c.auditEntry(g, held.collector, entry)
+			request.Reply(&message.Ack{})
+			return
+		}
+	}
+	request.Reply(reply)
+}

@@ -1,0 +1,67 @@
+package certifier
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// proposalsPerPeriod is the sustained rate at which a member answers one monitor.
+	proposalsPerPeriod = 3
+	// stepRequestCost is the budget that a StepRequest takes for each credential; see admitRequest.
+	stepRequestCost = 250 * time.Millisecond
+)
+
+func (c *Certifier) handleProposal(request *rpc.Request, proposal *message.StateProposal) {
+	claim := &proposal.Claim
+	config := c.findConfig(claim.Ref)
+	g := c.findGroup(claim.Ref.Prefix)
+	if config == nil || !c.admitRequest(g, config, config.Monitors(), request.From, c.getPeriod(config)/proposalsPerPeriod) {
+		request.Reply(&message.StateVote{})
+		return
+	}
+	c.Time.FindBounds(claim.Origin)
+	c.reconstructState(g, config.Contact(config.FindSlot(request.From)), proposal, func() { request.Reply(c.voteOnClaim(g, claim)) })
+}
+
+// voteOnClaim signs claim if the signing rule allows it.
+func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.StateVote {
+	vote, config := new(message.StateVote), c.findConfig(claim.Ref)
+	state, found := g.states.find(claim.Root)
+	if config == nil || !found || errors.Is(c.Store.Err(), store.ErrCorrupt) {
+		return vote
+	}
+	if !claim.MatchesWallTime(c.Time.GetWallTime()) {
+		c.Time.SuggestSurvey()
+		return vote
+	}
+	checkpoints := append(slices.Clip(c.checkpoints), c.takeCheckpoint())
+	missing, isTimely := checkpoints.listMissing(claim, config, state)
+	vote.Missing = missing
+	if isTimely && len(missing) == 0 {
+		statement := certificate.NewStatement(*claim, config)
+		vote.Share = new(c.secretKey.Sign(statement.BuildSignedMessage(c.Network.ID)))
+	}
+	return vote
+}
+
+func (c *Certifier) handleStepRequest(request *rpc.Request, m *message.StepRequest) {
+	vote, config := new(message.StateVote), c.findConfig(m.Ref)
+	cost := time.Duration(1+len(m.Update.Credentials)) * stepRequestCost
+	if config != nil && c.admitRequest(c.findGroup(config.Prefix), config, config.Monitors(), request.From, cost) {
+		if next, err := m.Update.Apply(&m.Previous, config); err == nil {
+			vote.Share = new(c.secretKey.Sign(certificate.BuildStepMessage(c.Network.ID, &m.Previous, next)))
+		}
+	}
+	request.Reply(vote)
+}
+
+func (c *Certifier) handleCredentialRequest(request *rpc.Request, _ *message.CredentialRequest) {
+	request.Reply(&message.CredentialReply{Credential: *c.getCredential()})
+}

@@ -1,0 +1,122 @@
+package certified_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/certified/bls"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+)
+
+func (f *fixture) fetchReply() *message.CertifiedReply {
+	return callProcess[*message.CertifiedReply](f, f.client, f.members[groupSize-1], &message.CertifiedRead{})
+}
+
+func (f *fixture) replaceMembers(slots ...int) {
+	for _, slot := range slots {
+		f.members[slot].Kill()
+		f.members[slot] = f.startMember()
+	}
+	f.startEpoch()
+}
+
+func TestStandbysReplaceFailedCollectorsWithoutAGap(t *testing.T) {
+	f := newFixture(t)
+	f.members[0].Kill()
+	f.members[1].Kill()
+	f.requireSequence("a", 0, 2*lifetime)
+	proposalCount := 0
+	rewriteReplies(f.members[6:], func(vote *message.StateVote) *message.StateVote { proposalCount++; return vote })
+	f.RunFor(2 * lifetime)
+	require.Equal(t, 5, proposalCount, "one proposal in each period")
+}
+
+func TestCollectorExcludesInvalidShares(t *testing.T) {
+	f := newFixture(t)
+	rewriteReplies(f.members[3:4], func(*message.StateVote) *message.StateVote { return &message.StateVote{Share: &bls.Share{1}} })
+	wrongShare := bls.DeriveKey([32]byte{}).Sign(nil)
+	rewriteReplies(f.members[4:5], func(*message.StateVote) *message.StateVote { return &message.StateVote{Share: &wrongShare} })
+	f.requireSequence("a", 0, 2*lifetime)
+}
+
+func TestWritesToSingleMembersDoNotStopCertificates(t *testing.T) {
+	f := newFixture(t)
+	writeCount := 0
+	env.Repeat(f.client, 100*time.Millisecond, func() {
+		writeCount++
+		f.storeRecord(strconv.Itoa(writeCount), 1, f.members[writeCount%groupSize])
+	})
+	f.requireSequence("a", 0, 2*lifetime)
+	f.members[0].Kill()
+	f.requireSequence("a", 0, 2*lifetime)
+}
+
+func TestStoresThatDifferFromTheStartAreCertified(t *testing.T) {
+	f := newIdleFixture(t)
+	for index := range 300 {
+		f.storeRecord(strconv.Itoa(index), 1, f.members...)
+	}
+	for index, member := range f.members {
+		f.storeRecord(strconv.Itoa(index), 2, member)
+	}
+	f.storeRecord("saved", 1, f.members[2:]...)
+	f.startEpoch()
+	f.RunFor(2 * lifetime)
+	f.requireSequence("saved", 1, lifetime)
+}
+
+func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
+	f := newFixture(t)
+	f.storeRecord("a", 1, f.members...)
+	invented := f.storeRecord("a", 2)
+	invented.Signature[0]++
+	_, err := f.members[0].store.Put(invented)
+	require.NoError(t, err)
+	f.RunFor(lifetime)
+	f.requireNoAnswer("a", "invented version")
+	for range 20 {
+		_, _ = f.readSequence("a")
+		f.RunFor(2 * time.Second)
+	}
+	f.requireSequence("a", 1, 2*lifetime)
+}
+
+func TestBurstOfWritesIsCertified(t *testing.T) {
+	f := newFixture(t)
+	for index := range 3 * message.MaxStateChanges {
+		f.storeRecord(strconv.Itoa(index), 1, f.members...)
+	}
+	f.requireSequence("7", 1, 2*lifetime)
+}
+
+func TestMembersWithWrongWallClocksSign(t *testing.T) {
+	f := newIdleFixture(t)
+	for index, member := range f.members[:3] {
+		member.SetClockOffset(time.Duration(1+index) * time.Hour)
+	}
+	f.startEpoch()
+	f.RunFor(4 * lifetime)
+	reply := f.fetchReply()
+	require.Zero(t, reply.Certificate.Signature.Absent.Slots)
+	require.InDelta(t, f.WallTime().Unix(), reply.Certificate.WallTime, 5)
+}
+
+func TestHeadersFollowTheMembersWithAndWithoutTheSupervisor(t *testing.T) {
+	f := newFixture(t)
+	f.supervisor.Suspend()
+	for slot := range 4 {
+		f.replaceMembers(slot)
+		f.requireSequence("a", 0, 2*lifetime)
+	}
+	require.NotEmpty(t, f.fetchReply().Chain.Steps)
+	f.supervisor.Resume()
+	f.replaceMembers(4, 5)
+	f.requireSequence("a", 0, 2*lifetime)
+	reply := f.fetchReply()
+	require.Empty(t, reply.Chain.Steps)
+	require.Zero(t, reply.Certificate.Signature.Absent.Slots)
+}

@@ -1,0 +1,109 @@
+// Package reader makes certified reads: it fetches a record and its proof from one untrusted peer,
+// and checks the certificate's expiry time. docs/certified-reads.md gives the rules.
+package reader
+
+import (
+	"container/list"
+	"errors"
+	"time"
+
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// The reasons for which a read has no answer.
+var (
+	ErrDisabled = errors.New("the group does not certify its state")
+	ErrNoAnswer = errors.New("no server has a valid certificate")
+	ErrNoBounds = errors.New("the age of the certificate's origin is unknown")
+	ErrTimeout  = errors.New("no certified answer before the timeout")
+)
+
+const (
+	// maxRunningReads limits the reads in flight. The others wait until their timeout.
+	maxRunningReads = 128
+	maxServers      = 2048
+	maxRanges       = 1024
+)
+
+// Request describes one read.
+type Request struct {
+	Key keyspace.Key
+	// Known is a verified record of Key, which the server need not send, or nil.
+	Known   *record.Record
+	Timeout time.Duration
+	// OnReply, if set, receives the outcome of each request to a server.
+	OnReply func(server identity.ID, err error)
+}
+
+// Answer is a version that is no older than any write that was saved before the read began.
+type Answer struct {
+	// Record is nil for an absent key.
+	Record *record.Record
+	// Statement tells the era of the range and bounds the wall clocks of its members.
+	Statement *certificate.Statement
+}
+
+// Reader makes the certified reads of one client.
+type Reader struct {
+	env       env.Env
+	transport rpc.Transport
+	network   *ring.Network
+	router    timesync.Router
+	time      *timesync.Service
+
+	runningCount int
+	// waiting holds the reads that have not started.
+	waiting list.List
+	servers *lru.Cache[identity.ID, serverStats]
+	ranges  *lru.Cache[keyspace.Prefix, *rangeState]
+}
+
+// rangeState is what a Reader remembers of one group.
+type rangeState struct {
+	// header is the last verified one, or nil.
+	header *certificate.Header
+	// failedAt is when no server last had a certificate.
+	failedAt, refreshedAt time.Duration
+}
+
+// New returns a Reader.
+func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, timeService *timesync.Service) *Reader {
+	return &Reader{
+		env: e, transport: t, network: network, router: router, time: timeService,
+		servers: lru.New[identity.ID, serverStats](maxServers), ranges: lru.New[keyspace.Prefix, *rangeState](maxRanges),
+	}
+}
+
+// Read passes an Answer or one of this package's errors to onDone, never from inside the call.
+func (r *Reader) Read(request Request, onDone func(Answer, error)) env.Cancel {
+	d := &read{reader: r, request: request, onDone: onDone}
+	d.queued = r.waiting.PushBack(d)
+	d.cancelTimeout = r.env.After(request.Timeout, func() { d.finish(Answer{}, ErrTimeout) })
+	r.startWaitingReads()
+	return d.stop
+}
+
+func (r *Reader) startWaitingReads() {
+	for r.runningCount < maxRunningReads && r.waiting.Len() > 0 {
+		d := r.waiting.Remove(r.waiting.Front()).(*read)
+		r.runningCount++
+		d.queued, d.cancelStep = nil, r.env.After(0, d.findRoute)
+	}
+}
+
+func (r *Reader) getRangeState(prefix keyspace.Prefix) *rangeState {
+	state, found := r.ranges.Get(prefix)
+	if !found {
+		state = new(rangeState)
+		r.ranges.Add(prefix, state)
+	}
+	return state
+}

@@ -1,0 +1,205 @@
+package timesync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/certified/timebound"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// spareWitnessCount is the number of witnesses that are asked at first, beyond the margin.
+	spareWitnessCount = 1
+	// minCheckInterval makes the reads of a burst share their checks.
+	minCheckInterval = 40 * time.Millisecond
+	// assumedReplyTime is that of an unmeasured witness. Most are behind a relay.
+	assumedReplyTime = 2 * rpc.AssumedRTT
+)
+
+// Check is one round of questions to the witnesses. It protects a reader whose clocks have all
+// stopped for a while, so that its own bounds are too low.
+type Check struct {
+	service *Service
+	dueAt   time.Duration
+	// hasStarted is set before the nonce is drawn. No read may join after that.
+	hasStarted  bool
+	request     *message.ClockRequest
+	margin      int
+	unasked     []*witness
+	queries     []*witnessQuery
+	waiters     []*checkWaiter
+	cancelTimer env.Cancel
+}
+
+type witnessQuery struct {
+	witness *witness
+	dueAt   time.Duration
+	// reply is nil until a valid one has arrived.
+	reply    *message.ClockReply
+	hasEnded bool
+}
+
+type checkWaiter struct {
+	origin    timebound.OriginID
+	expiresAt time.Duration
+	onDone    func(isConfirmed bool)
+}
+
+func (w *checkWaiter) isConfirmedBy(reply *message.ClockReply) bool {
+	bounds, _ := reply.Reading.Find(w.origin)
+	return bounds.Latest < w.expiresAt
+}
+
+// StartCheck returns a Check whose nonce is drawn after this call.
+func (s *Service) StartCheck() *Check {
+	previous, now := s.latestCheck, s.env.Now()
+	if previous != nil && !previous.hasStarted {
+		return previous
+	}
+	c := &Check{service: s, dueAt: now, margin: maxMargin}
+	if previous != nil {
+		c.dueAt = max(now, previous.dueAt+minCheckInterval)
+	}
+	s.latestCheck = c
+	s.env.After(c.dueAt-now, func() { s.resolveWitnesses(c.sendFirstQueries) })
+	return c
+}
+
+// AwaitVerdict tells onDone, possibly at once, whether the witnesses confirm that origin was younger
+// than expiresAt when c started.
+func (c *Check) AwaitVerdict(origin timebound.OriginID, expiresAt time.Duration, onDone func(isConfirmed bool)) {
+	c.waiters = append(c.waiters, &checkWaiter{origin, expiresAt, onDone})
+	c.reviewWaiters()
+}
+
+func (c *Check) sendFirstQueries(isResolved bool) {
+	s := c.service
+	if c.hasStarted = true; isResolved {
+		c.request = &message.ClockRequest{Nonce: s.drawNonce()}
+		c.margin, c.unasked = s.witnesses.getMargin(), s.witnesses.rankWitnesses()
+		if count := len(c.unasked); count > 0 && c.unasked[max(0, count-maxFailedWitnesses)].penalty > 0 {
+			s.refreshWitnessRoute()
+		}
+		// Unmeasured witnesses rank first, and are asked in addition.
+		unmeasuredCount := slices.IndexFunc(c.unasked, func(w *witness) bool { return w.replyTime != 0 || w.penalty != 0 })
+		if unmeasuredCount < 0 {
+			unmeasuredCount = len(c.unasked)
+		}
+		c.askWitnesses(unmeasuredCount + c.margin + spareWitnessCount)
+	}
+	c.reviewWaiters()
+}
+
+func (c *Check) askWitnesses(count int) {
+	for ; count > 0 && len(c.unasked) > 0; count-- {
+		c.askWitness(c.unasked[0])
+		c.unasked = c.unasked[1:]
+	}
+}
+
+func (c *Check) askWitness(w *witness) {
+	s, sentAt := c.service, c.service.env.Now()
+	timeout := overload.ExtendTimeout(s.transport, rpc.AddTimeoutMargin(cmp.Or(w.replyTime, assumedReplyTime)), overload.Reply)
+	query := &witnessQuery{witness: w, dueAt: sentAt + timeout}
+	c.queries = append(c.queries, query)
+	rpc.Call(s.transport, w.contact, c.request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ClockReply, err error) {
+		if query.hasEnded = true; err == nil && reply.Nonce == c.request.Nonce {
+			query.reply = reply
+			w.addReplyTime(s.env.Now() - sentAt)
+		} else {
+			w.penalty++
+		}
+		c.reviewWaiters()
+	})
+}
+
+// countVotes returns the confirmations of w minus the objections.
+func (c *Check) countVotes(w *checkWaiter) (balance int) {
+	for _, query := range c.queries {
+		switch {
+		case query.reply == nil:
+		case w.isConfirmedBy(query.reply):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance
+}
+
+// countPending returns the number of unanswered queries, that of those which are not overdue, and when
+// the next of the latter is due.
+func (c *Check) countPending() (pendingCount, timelyCount int, nextDueAt time.Duration) {
+	for _, query := range c.queries {
+		if query.hasEnded {
+			continue
+		}
+		if pendingCount++; query.dueAt > c.service.env.Now() {
+			timelyCount, nextDueAt = timelyCount+1, min(cmp.Or(nextDueAt, query.dueAt), query.dueAt)
+		}
+	}
+	return pendingCount, timelyCount, nextDueAt
+}
+
+// reviewWaiters passes the verdicts that the replies allow, and asks as many witnesses as the others need.
+func (c *Check) reviewWaiters() {
+	if !c.hasStarted || len(c.waiters) == 0 {
+		return
+	}
+	pendingCount, timelyCount, _ := c.countPending()
+	var verdicts []func()
+	missingCount := 0
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *checkWaiter) bool {
+		balance := c.countVotes(w)
+		isConfirmed := balance >= c.margin
+		if !isConfirmed && balance+pendingCount+len(c.unasked) >= c.margin {
+			missingCount = max(missingCount, c.margin-balance-timelyCount)
+			return false
+		}
+		if isConfirmed {
+			c.reviewWitnesses(w)
+		}
+		verdicts = append(verdicts, func() { w.onDone(isConfirmed) })
+		return true
+	})
+	if missingCount > 0 {
+		c.askWitnesses(missingCount + spareWitnessCount)
+	}
+	c.cancelTimer.Stop()
+	if _, _, nextDueAt := c.countPending(); len(c.waiters) > 0 && nextDueAt != 0 {
+		c.cancelTimer = c.service.env.After(nextDueAt-c.service.env.Now(), c.reviewWaiters)
+	}
+	for _, passVerdict := range verdicts {
+		passVerdict()
+	}
+}
+
+// reviewWitnesses lowers the rank of the witnesses that were outvoted on confirmed. If enough of them
+// know an origin that the local process lacks, it obtains that origin before certificates use it.
+func (c *Check) reviewWitnesses(confirmed *checkWaiter) {
+	var readings []timebound.Reading
+	for _, query := range c.queries {
+		switch {
+		case query.reply == nil:
+		case confirmed.isConfirmedBy(query.reply):
+			query.witness.penalty = 0
+			readings = append(readings, query.reply.Reading)
+		default:
+			query.witness.penalty++
+		}
+	}
+	if c.service.isPeer {
+		return
+	}
+	for _, common := range timebound.Combine(readings, c.margin) {
+		own, _ := c.service.Clock.Read().Find(common.Origin)
+		if common.Latest < getOriginInterval(c.service.network) && own.Latest >= timebound.Unbounded {
+			c.service.SuggestSurvey()
+		}
+	}
+}

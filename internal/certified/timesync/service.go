@@ -1,0 +1,141 @@
+// Package timesync obtains a process's time bounds, from the supervisor or from a majority of a
+// group, and has witnesses confirm that a certificate has not expired. docs/certified-reads.md gives the rules.
+package timesync
+
+import (
+	"encoding/binary"
+	"time"
+
+	"pollen.example/pollen/internal/certified/timebound"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	callTimeout = 3 * time.Second
+	// pollsPerLease makes the longest jittered poll interval shorter than the origin interval.
+	pollsPerLease = 3
+	maxNonces     = 4
+)
+
+// Router finds the configuration of a key.
+type Router interface {
+	Find(key keyspace.Key) *ring.Proof
+	Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel
+}
+
+// Service holds the time bounds and the witnesses of one peer or client.
+type Service struct {
+	// Clock holds the bounds.
+	Clock *timebound.Clock
+
+	env       env.Env
+	transport rpc.Transport
+	network   *ring.Network
+	router    Router
+
+	isPeer     bool
+	nonces     []drawnNonce
+	pollBucket ratelimit.Bucket
+
+	witnesses witnessSet
+	surveys   surveyState
+	// latestCheck is the newest Check, or nil.
+	latestCheck *Check
+}
+
+type drawnNonce struct {
+	nonce   timebound.Nonce
+	drawnAt time.Duration
+}
+
+// New returns the Service of a client.
+func New(e env.Env, t rpc.Transport, network *ring.Network, router Router) *Service {
+	return &Service{Clock: timebound.NewClock(e), env: e, transport: t, network: network, router: router}
+}
+
+// ServePeers makes s the Service of a peer, which polls the supervisor and is a witness for others.
+func (s *Service) ServePeers(mux *rpc.Mux) {
+	s.isPeer = true
+	rpc.Handle(mux, func(request *rpc.Request, m *message.ClockRequest) {
+		request.Reply(&message.ClockReply{Nonce: m.Nonce, Reading: s.Clock.Read(), WallTime: uint32(s.env.WallTime().Unix())})
+	})
+	s.env.After(0, s.pollSupervisor)
+	env.Repeat(s.env, s.network.Timing.Lease/pollsPerLease, s.pollSupervisor)
+}
+
+// ChooseOrigin returns the origin for a new certificate: the youngest that all peers know, whose
+// bounds are the narrowest, or else the oldest.
+func (s *Service) ChooseOrigin() (chosen timebound.Bounds, found bool) {
+	for _, chosen = range s.Clock.Read() {
+		if found = true; chosen.Earliest >= getOriginInterval(s.network) {
+			break
+		}
+	}
+	return chosen, found
+}
+
+// FindBounds returns the current bounds of origin. If they are incomplete, it starts to obtain them.
+func (s *Service) FindBounds(origin timebound.OriginID) (timebound.Bounds, bool) {
+	bounds, found := s.Clock.Read().Find(origin)
+	if !found {
+		s.RefreshOrigins()
+	} else if bounds.Latest >= timebound.Unbounded {
+		s.SuggestSurvey()
+	}
+	return bounds, found
+}
+
+// PrepareBounds starts a survey if the process has no upper bound for the origin that certificates probably use.
+func (s *Service) PrepareBounds() {
+	if bounds, found := s.ChooseOrigin(); !found || bounds.Latest >= timebound.Unbounded {
+		s.SuggestSurvey()
+	}
+}
+
+// RefreshOrigins looks for unknown origins, at a limited rate.
+func (s *Service) RefreshOrigins() {
+	now := s.env.Now()
+	switch {
+	case len(s.nonces) > 0 && now-s.nonces[len(s.nonces)-1].drawnAt < time.Second:
+	case s.isPeer && s.pollBucket.Take(now, ratelimit.Rate{Interval: s.network.Timing.Lease, Burst: 2}):
+		s.pollSupervisor()
+	default:
+		s.SuggestSurvey()
+	}
+}
+
+func (s *Service) drawNonce() (nonce timebound.Nonce) {
+	binary.LittleEndian.PutUint64(nonce[:], s.env.Random().Uint64())
+	binary.LittleEndian.PutUint32(nonce[8:], s.env.Random().Uint32())
+	return nonce
+}
+
+func (s *Service) pollSupervisor() {
+	// A pause before this point must not invalidate the new nonce.
+	s.Clock.Read()
+	drawn := drawnNonce{drawnAt: s.env.Now(), nonce: s.drawNonce()}
+	s.nonces = append(s.nonces[max(0, len(s.nonces)+1-maxNonces):], drawn)
+	request, options := &message.OriginRequest{Nonce: drawn.nonce}, rpc.CallOptions{Timeout: callTimeout}
+	rpc.Call(s.transport, s.network.Supervisor, request, options, func(reply *message.OriginReply, err error) {
+		if err == nil {
+			s.applyReports(reply.Reports)
+		}
+	})
+}
+
+func (s *Service) applyReports(reports []timebound.Report) {
+	for _, report := range reports {
+		now, nonceAges := s.env.Now(), map[timebound.Nonce]time.Duration{}
+		for _, drawn := range s.nonces {
+			if !s.Clock.HasPausedSince(drawn.drawnAt) {
+				nonceAges[drawn.nonce] = now - drawn.drawnAt
+			}
+		}
+		s.Clock.Narrow(report.ComputeBounds(nonceAges), now)
+	}
+}

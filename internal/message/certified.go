@@ -1,0 +1,92 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/timebound"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[CertifiedRead](192, "certified_read", PriorityControl)
+	register[CertifiedReply](193, "certified_reply", PriorityNormal)
+	register[ClockRequest](194, "clock_request", PriorityControl)
+	register[ClockReply](195, "clock_reply", PriorityControl)
+	register[OriginRequest](196, "origin_request", PriorityMembership)
+	register[OriginReply](197, "origin_reply", PriorityMembership)
+}
+
+// CertifiedRead asks one peer for a record and the proof that it is fresh. The reply is a
+// CertifiedReply, or Ack if the peer has no certificate.
+type CertifiedRead struct {
+	Key keyspace.Key
+	// Known and KnownHeader are what the reader holds already.
+	Known       record.Version
+	KnownHeader *certificate.HeaderTag
+}
+
+// Code implements wire.Value.
+func (m *CertifiedRead) Code(c *wire.Codec) {
+	m.Key.Code(c)
+	m.Known.Code(c)
+	wire.Optional(c, &m.KnownHeader)
+}
+
+// CertifiedReply answers CertifiedRead.
+type CertifiedReply struct {
+	// Record is at least as new as the version in Path. It is nil unless it is newer than CertifiedRead.Known.
+	Record      *record.Record
+	Path        store.Proof
+	Certificate certificate.Certificate
+	// Chain is nil if it ends in CertifiedRead.KnownHeader.
+	Chain *certificate.Chain
+}
+
+// Code implements wire.Value.
+func (m *CertifiedReply) Code(c *wire.Codec) {
+	wire.Optional(c, &m.Record)
+	m.Path.Code(c)
+	m.Certificate.Code(c)
+	wire.Optional(c, &m.Chain)
+}
+
+// ClockRequest asks a peer for its time bounds. The reply is a ClockReply.
+type ClockRequest struct {
+	Nonce timebound.Nonce
+}
+
+// Code implements wire.Value.
+func (m *ClockRequest) Code(c *wire.Codec) { m.Nonce.Code(c) }
+
+// ClockReply answers ClockRequest.
+type ClockReply struct {
+	Nonce   timebound.Nonce
+	Reading timebound.Reading
+	// WallTime is the peer's own wall clock, in Unix seconds.
+	WallTime uint32
+}
+
+// Code implements wire.Value.
+func (m *ClockReply) Code(c *wire.Codec) {
+	m.Nonce.Code(c)
+	m.Reading.Code(c)
+	wire.Uint(c, &m.WallTime)
+}
+
+// OriginRequest gives the supervisor a nonce for its next origin. The reply is an OriginReply.
+type OriginRequest struct {
+	Nonce timebound.Nonce
+}
+
+// Code implements wire.Value.
+func (m *OriginRequest) Code(c *wire.Codec) { m.Nonce.Code(c) }
+
+// OriginReply answers OriginRequest.
+type OriginReply struct {
+	Reports []timebound.Report
+}
+
+// Code implements wire.Value.
+func (m *OriginReply) Code(c *wire.Codec) { wire.Slice(c, &m.Reports, timebound.MaxOrigins) }
