@@ -77,7 +77,7 @@ func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
 	_, err := f.members[0].store.Put(invented)
 	require.NoError(t, err)
 	f.RunFor(lifetime)
-	f.requireNoAnswer("a", "invented version")
+	f.requireNoAnswer("invented version")
 	for range 20 {
 		_, _ = f.readSequence("a")
 		f.RunFor(2 * time.Second)

@@ -171,9 +171,9 @@ func (f *fixture) requireSequence(name string, expected uint64, duration time.Du
 	}
 }
 
-func (f *fixture) requireNoAnswer(name, reason string) {
+func (f *fixture) requireNoAnswer(reason string) {
 	f.t.Helper()
-	_, err := f.readSequence(name)
+	_, err := f.readSequence("a")
 	require.Error(f.t, err, "accepted: %s", reason)
 }
 

@@ -32,7 +32,7 @@ func TestReaderRejectsEveryAlteredPart(t *testing.T) {
 	} {
 		rewriteReplies(f.members, func(r *message.CertifiedReply) *message.CertifiedReply { alterReply(r); return r })
 		f.client = f.startProcess()
-		f.requireNoAnswer("a", name)
+		f.requireNoAnswer(name)
 	}
 	for _, member := range f.members[2:] {
 		member.filterRequest = nil
@@ -63,11 +63,11 @@ func reportAge(witnesses []*process, age time.Duration) {
 	})
 }
 
-// stopClientClocks pauses the client for duration, so that none of its clocks advances.
-func (f *fixture) stopClientClocks(duration time.Duration) {
+// stopClientClocks pauses the client for one lifetime, so that none of its clocks advances.
+func (f *fixture) stopClientClocks() {
 	f.client.Suspend()
-	f.RunFor(duration)
-	f.client.SetClockOffset(-duration)
+	f.RunFor(lifetime)
+	f.client.SetClockOffset(-lifetime)
 	f.client.Resume()
 }
 
@@ -76,7 +76,7 @@ func TestOwnBoundsRejectAnExpiredCertificate(t *testing.T) {
 	f.replayCurrentReply()
 	reportAge(f.members, 0)
 	f.RunFor(lifetime)
-	f.requireNoAnswer("a", "expired certificate")
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestSuspendedReaderDiscardsItsBounds(t *testing.T) {
@@ -88,15 +88,15 @@ func TestSuspendedReaderDiscardsItsBounds(t *testing.T) {
 	f.client.Suspend()
 	f.RunFor(lifetime)
 	f.client.Resume()
-	f.requireNoAnswer("a", "expired certificate")
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestWitnessesProtectAReaderWhoseClocksStopped(t *testing.T) {
 	f := newFixture(t)
 	f.replayCurrentReply()
 	reportAge(f.members[:2], 0)
-	f.stopClientClocks(lifetime)
-	f.requireNoAnswer("a", "expired certificate")
+	f.stopClientClocks()
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestColludingWitnessesAloneCannotConfirm(t *testing.T) {
@@ -104,8 +104,8 @@ func TestColludingWitnessesAloneCannotConfirm(t *testing.T) {
 	f.replayCurrentReply()
 	reportAge(f.members[:2], 0)
 	dropRequests[*message.ClockRequest](f.members[2:]...)
-	f.stopClientClocks(lifetime)
-	f.requireNoAnswer("a", "expired certificate")
+	f.stopClientClocks()
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestObjectionsOutweighConfirmations(t *testing.T) {
@@ -118,8 +118,8 @@ func TestObjectionsOutweighConfirmations(t *testing.T) {
 			f.After(time.Second, func() { request.Reply(&message.ClockReply{Nonce: m.Nonce, Reading: reading}) })
 		})
 	}
-	f.stopClientClocks(lifetime)
-	f.requireNoAnswer("a", "expired certificate")
+	f.stopClientClocks()
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestReplayedWitnessRepliesDoNotCount(t *testing.T) {
@@ -128,8 +128,8 @@ func TestReplayedWitnessRepliesDoNotCount(t *testing.T) {
 	rewriteReplies(f.members, func(r *message.ClockReply) *message.ClockReply { recorded = r; return r })
 	f.replayCurrentReply()
 	rewriteReplies(f.members, func(*message.ClockReply) *message.ClockReply { return recorded })
-	f.stopClientClocks(lifetime)
-	f.requireNoAnswer("a", "expired certificate")
+	f.stopClientClocks()
+	f.requireNoAnswer("expired certificate")
 }
 
 func TestSurveyEnclosesTheAgeDespiteColludersAndDelay(t *testing.T) {
