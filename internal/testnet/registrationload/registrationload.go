@@ -1,199 +1,147 @@
-// Package registrationload loads one supervisor with many registering peers on virtual time. The
-// supervisor, the transport and the enrollment are production code. The peers run no groups, and
-// the measured time excludes system calls, because no datagram reaches a socket.
+// Package registrationload loads a real supervisor process with many emulated peers and groups, over
+// loopback UDP and in real time. It needs Linux, where all of 127.0.0.0/8 is local.
 package registrationload
 
 import (
-	"encoding/binary"
+	"context"
+	"errors"
 	"fmt"
 	"math/bits"
+	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/registration"
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/testnet/report"
-	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/transport"
 )
 
 const (
-	// peersPerReachable makes two thirds of the peers register with relays.
-	peersPerReachable = 3
-	// joinDuration is the time over which the peers start.
-	joinDuration = 200 * time.Second
-	// sampleInterval is the window of Phase.PeakCoreShare.
-	sampleInterval = 10 * time.Second
-	// listDuration is the length of the phase in which lists are built and leases renewed.
-	listDuration = 2 * time.Minute
-	maxPhaseTime = time.Hour
+	hourlyChurn = 0.15
+	// stormShare of the peers are replaced within one lease, from the moment of the supervisor's crash.
+	stormShare = 0.2
+	// outagesPerLease makes the outage last a minute.
+	outagesPerLease = 10
+	// overdueListIntervals is the time between two lists after which a group asks for one.
+	overdueListIntervals = 1.5
+	maxSpeedup           = 200
+	// setupInterval is the virtual time between two peers before the run, in which idle endpoints are released.
+	setupInterval = 10 * time.Millisecond
 )
+
+// ErrLateList is wrapped by the error of a complete run in which a list was overdue.
+var ErrLateList = errors.New("candidate list is late")
+
+// Options configure Run.
+type Options struct {
+	// Executable is the pollen program, and Directory an empty data directory for it.
+	Executable, Directory string
+	PeerCount, ShardCount int
+	// Speedup divides the production intervals.
+	Speedup    int
+	Seed       uint64
+	OnProgress func(Phase)
+}
 
 // Report holds the measurements of one run.
 type Report struct {
 	PeerCount  int     `json:"peer_count"`
 	GroupCount int     `json:"group_count"`
+	Speedup    int     `json:"speedup"`
 	Phases     []Phase `json:"phases"`
-	// HeapBytes is the supervisor's live heap at the end, without its disk.
-	HeapBytes int64 `json:"heap_bytes"`
-}
-
-// Phase holds the supervisor's load during one phase. Rates are per second of virtual time.
-type Phase struct {
-	Name    string  `json:"name"`
-	Seconds float64 `json:"seconds"`
-	// MeanCoreShare and PeakCoreShare are the real time in callbacks per virtual time.
-	MeanCoreShare     float64 `json:"mean_core_share"`
-	PeakCoreShare     float64 `json:"peak_core_share"`
-	LongestCallbackMS int64   `json:"longest_callback_ms"`
-	// DatagramRate counts both directions.
-	DatagramRate float64 `json:"datagram_rate"`
-	UploadRate   float64 `json:"upload_bytes_rate"`
-	MaxWork      uint32  `json:"max_work"`
-	// Counters are cumulative since the supervisor started.
-	Counters coordinator.Counters `json:"counters"`
 }
 
 type generator struct {
-	*virtual.Network
+	options    Options
 	network    *ring.Network
-	contacts   []ring.Contact
-	meter      *meter
-	disk       *store.MemoryDisk
-	supervisor *coordinator.Supervisor
+	groupCount int
+	shards     []*shard
 }
 
-// Run registers peerCount peers and creates the ring. It then restarts the supervisor after an
-// outage that outlasts every lease, and runs until it signs lists again. onPhase reports progress.
-func Run(peerCount int, seed uint64, onPhase func(Phase)) (*Report, error) {
-	if peerCount < 2*ring.MaxGroupSize {
-		return nil, fmt.Errorf("peer count is %d, minimum is %d", peerCount, 2*ring.MaxGroupSize)
+// Run starts a supervisor from its key alone, and waits until every group has a list. It then
+// restarts the supervisor during a storm, and fails if the next list of any group is overdue.
+func Run(ctx context.Context, options Options) (Report, error) {
+	minPeerCount := 2 * ring.MaxGroupSize * options.ShardCount
+	if options.ShardCount < 1 || options.PeerCount < minPeerCount || options.PeerCount > admission.MaxEntries || options.Speedup < 1 || options.Speedup > maxSpeedup {
+		return Report{}, fmt.Errorf("got %d shards, %d peers and speedup %d, expected at least 1, %d to %d, and 1 to %d",
+			options.ShardCount, options.PeerCount, options.Speedup, minPeerCount, admission.MaxEntries, maxSpeedup)
 	}
-	g := &generator{Network: virtual.New(seed), network: &ring.Network{
-		Supervisor: ring.Contact{ID: makeKey(0).ID(), Address: virtual.MakeAddress(0)}, Timing: ring.DefaultTiming(),
-		GroupSize: ring.MaxGroupSize, GenesisPeers: peerCount, GenesisDepth: uint8(bits.Len(uint(peerCount/ring.MaxGroupSize)) - 1),
-	}}
-	result := &Report{PeerCount: peerCount, GroupCount: 1 << g.network.GenesisDepth}
-	g.schedulePeers(peerCount)
-	isRunning := func(status coordinator.Status, _ time.Duration) bool {
-		return status.State == coordinator.StateRunning && status.LeaseCount == peerCount
+	g := &generator{options: options, network: buildNetwork(options), groupCount: 1 << (bits.Len(uint(options.PeerCount*6/5/ring.MaxGroupSize)) - 1)}
+	key := keyfile.Generate()
+	if err := createNetwork(options.Directory, g.network, key); err != nil {
+		return Report{}, err
 	}
-	for _, step := range []struct {
-		name    string
-		prepare func() error
-		isDone  func(coordinator.Status, time.Duration) bool
-	}{
-		{"join", g.startSupervisor, isRunning},
-		{"reconnect", g.restartAfterOutage, isRunning},
-		{"lists", func() error { return nil }, func(_ coordinator.Status, elapsed time.Duration) bool { return elapsed >= listDuration }},
-	} {
-		if err := step.prepare(); err != nil {
-			return nil, err
-		}
-		phase, err := g.runPhase(step.name, step.isDone)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for index := range options.ShardCount {
+		s, err := newShard(g.network, options.Seed, index, options.ShardCount)
 		if err != nil {
-			return nil, err
+			return Report{}, err
 		}
-		result.Phases = append(result.Phases, phase)
-		onPhase(phase)
+		context.AfterFunc(ctx, func() { _ = s.socket.Close() }) // Nothing is buffered.
+		g.shards = append(g.shards, s)
+		workers.Go(func() { g.populateShard(s, index, key) })
 	}
-	result.HeapBytes = report.MeasureLiveHeap()
-	g.stopSupervisor()
-	result.HeapBytes -= report.MeasureLiveHeap()
-	// The peers must stay referenced until the second measurement is done.
-	g.RunFor(0)
-	return result, nil
+	workers.Wait()
+	for _, s := range g.shards {
+		workers.Go(func() { s.run(ctx) })
+	}
+	return g.runPhases(ctx)
 }
 
-func makeKey(index int) *identity.Key {
-	var seed identity.Seed
-	binary.BigEndian.PutUint64(seed[:], uint64(index))
-	return identity.NewKey(seed)
+func buildNetwork(options Options) *ring.Network {
+	network := &ring.Network{ID: [32]byte{1}, GroupSize: ring.MaxGroupSize, GenesisPeers: ring.MaxGroupSize, Timing: ring.DefaultTiming()}
+	timing := &network.Timing
+	for _, interval := range []*time.Duration{&timing.ListInterval, &timing.Lease, &timing.Probation, &timing.ResizeDelay, &timing.Heartbeat} {
+		*interval /= time.Duration(options.Speedup)
+	}
+	return network
 }
 
-func (g *generator) startSupervisor() error {
-	g.meter = &meter{Host: g.AddHost("supervisor", g.network.Supervisor.Address), usage: &usage{}, timers: map[uint64]func(){}}
-	isNew := g.disk == nil
-	if isNew {
-		g.disk = store.NewMemoryDisk(g.meter)
+func (g *generator) populateShard(s *shard, shardIndex int, supervisorKey *identity.Key) {
+	s.addRelays()
+	for index := shardIndex; index < g.options.PeerCount; index += s.stride {
+		s.online = append(s.online, s.joinPeer())
+		s.clock.RunFor(setupInterval)
 	}
-	g.disk.SetEnv(g.meter)
-	s, err := store.Open(g.disk)
+	for _, p := range s.online {
+		p.After(s.drawDelay(g.network.Timing.Lease/3), p.startRegistration)
+	}
+	for index := shardIndex; index < g.groupCount; index += s.stride {
+		s.addGroup(keyspace.Prefix{}.Extend(uint64(index), uint8(bits.TrailingZeros(uint(g.groupCount)))), supervisorKey)
+	}
+	env.Repeat(s.host, time.Duration(float64(time.Hour)/hourlyChurn)/time.Duration(len(s.online)*g.options.Speedup), s.replacePeer)
+}
+
+func (g *generator) visitShards(visit func(*shard)) {
+	for _, s := range g.shards {
+		s.mutex.Lock()
+		visit(s)
+		s.mutex.Unlock()
+	}
+}
+
+func (g *generator) runPhases(ctx context.Context) (Report, error) {
+	timing := g.network.Timing
+	phase, err := g.runPhase(ctx, "restore_from_key")
+	report := Report{PeerCount: g.options.PeerCount, GroupCount: g.groupCount, Speedup: g.options.Speedup, Phases: []Phase{phase}}
 	if err != nil {
-		return err
+		return report, err
 	}
-	if isNew {
-		coordinator.AllowGenesis(s)
-	}
-	if g.supervisor, err = coordinator.New(coordinator.Options{Env: g.meter, Network: g.network, Key: makeKey(0), Store: s}); err != nil {
-		return err
-	}
-	g.meter.setReceiver(g.supervisor.Receive)
-	return nil
-}
-
-func (g *generator) stopSupervisor() {
-	g.meter.release()
-	g.disk.Crash()
-	g.supervisor = nil
-}
-
-func (g *generator) restartAfterOutage() error {
-	g.stopSupervisor()
-	g.RunFor(g.network.Timing.Lease * 3 / 2)
-	return g.startSupervisor()
-}
-
-func (g *generator) schedulePeers(peerCount int) {
-	for index := range peerCount {
-		g.After(joinDuration*time.Duration(index)/time.Duration(peerCount), func() { g.startPeer(1 + index) })
-	}
-}
-
-func (g *generator) startPeer(index int) {
-	host, key, mux := g.AddHost("peer", virtual.MakeAddress(index)), makeKey(index), new(rpc.Mux)
-	endpoint := transport.New(host, key, g.network.ID, transport.Options{})
-	endpoint.SetHandler(mux.Dispatch)
-	host.SetReceiver(endpoint.Receive)
-	rpc.Handle(mux, func(request *rpc.Request, _ *message.Assignment) { request.Reply(&message.Ack{}) })
-	contact := ring.Contact{ID: key.ID()}
-	if index%peersPerReachable == 0 || len(g.contacts) < ring.MaxRelays {
-		contact.Address = host.Address()
-		g.contacts = append(g.contacts, contact)
-	} else {
-		contact.Relays = g.contacts[len(g.contacts)-ring.MaxRelays:]
-	}
-	for _, relay := range contact.Relays {
-		// The second request verifies the address. No NAT is emulated, so no keepalive is needed.
-		options := rpc.CallOptions{Timeout: time.Second}
-		endpoint.Call(relay, &message.Ping{}, options, func(message.Message, error) {
-			endpoint.Call(relay, &message.Ping{}, options, func(message.Message, error) {})
-		})
-	}
-	registration.New(host, endpoint, mux, g.network, registration.Options{
-		Contact: func() (ring.Contact, bool) { return contact, true }, Proofs: func() []*ring.Proof { return nil },
-	})
-}
-
-func (g *generator) runPhase(name string, isDone func(coordinator.Status, time.Duration) bool) (Phase, error) {
-	phase, used := Phase{Name: name}, &usage{}
-	g.meter.usage = used
-	for elapsed := sampleInterval; elapsed <= maxPhaseTime; elapsed += sampleInterval {
-		previousBusyTime := used.busyTime
-		g.RunFor(sampleInterval)
-		status := g.supervisor.Status()
-		phase.PeakCoreShare = max(phase.PeakCoreShare, float64(used.busyTime-previousBusyTime)/float64(sampleInterval))
-		phase.MaxWork = max(phase.MaxWork, status.Work)
-		if isDone(status, elapsed) {
-			phase.Seconds, phase.Counters, phase.LongestCallbackMS = elapsed.Seconds(), status.Counters, used.longestCallback.Milliseconds()
-			phase.MeanCoreShare = used.busyTime.Seconds() / phase.Seconds
-			phase.DatagramRate, phase.UploadRate = float64(used.datagramCount)/phase.Seconds, float64(used.sentBytes)/phase.Seconds
-			return phase, nil
+	g.visitShards(func(s *shard) {
+		for range int(stormShare * float64(len(s.online))) {
+			s.clock.After(s.drawDelay(timing.Lease), s.replacePeer)
 		}
+	})
+	time.Sleep(timing.Lease / outagesPerLease)
+	phase, err = g.runPhase(ctx, "restart_in_storm")
+	report.Phases = append(report.Phases, phase)
+	if limit := overdueListIntervals * timing.ListInterval.Seconds(); err == nil && phase.MaxListGapSeconds > limit {
+		err = fmt.Errorf("%w: a group waited %.0f s, limit is %.0f s", ErrLateList, phase.MaxListGapSeconds, limit)
 	}
-	return phase, fmt.Errorf("phase %q did not end within %s", name, maxPhaseTime)
+	return report, err
 }

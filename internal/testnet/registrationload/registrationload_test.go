@@ -1,19 +1,34 @@
 package registrationload
 
 import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"runtime"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestAllPeersReconnectAndAnswerChallenges(t *testing.T) {
-	report, err := Run(600, 1, func(Phase) {})
-	require.NoError(t, err)
-	require.Len(t, report.Phases, 3)
-	reconnect, lists := report.Phases[1].Counters, report.Phases[2].Counters
-	assert.GreaterOrEqual(t, reconnect.Registrations, uint64(600))
-	assert.GreaterOrEqual(t, lists.Lists, uint64(report.GroupCount))
-	assert.Zero(t, lists.FailedChallenges+lists.RefusedRegistrations)
-	assert.Greater(t, report.HeapBytes, int64(600*200))
+func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the peers need all of 127.0.0.0/8")
+	}
+	executable := filepath.Join(t.TempDir(), "pollen")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "pollen.example/pollen/cmd/pollen").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	report, err := Run(t.Context(), Options{
+		Executable: executable, Directory: t.TempDir(), PeerCount: 600, ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
+	})
+	// The timeouts of challenges do not shrink with the intervals.
+	if !errors.Is(err, ErrLateList) {
+		require.NoError(t, err)
+	}
+	require.Len(t, report.Phases, 2)
+	for _, phase := range report.Phases {
+		require.Equal(t, 8, phase.ListedCount)
+		require.GreaterOrEqual(t, phase.CountersignatureCount, uint64(8))
+		require.Positive(t, phase.MaxResidentBytes)
+	}
+	require.Positive(t, report.Phases[1].MaxListGapSeconds)
 }

@@ -1,0 +1,108 @@
+package registrationload
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	announcerCount      = 2
+	announcementTimeout = 2 * time.Second
+	// heartbeatsPerEpoch is the time in which a group detects and batches failures.
+	heartbeatsPerEpoch = 3
+)
+
+// group emulates what the supervisor sees of a group: certified epochs and their announcements.
+type group struct {
+	shard   *shard
+	proof   *ring.Proof
+	members []*peer
+	// listedAt is when the list with listNumber arrived.
+	listNumber uint64
+	listedAt   time.Time
+}
+
+func (s *shard) addGroup(prefix keyspace.Prefix, supervisorKey *identity.Key) {
+	g := &group{shard: s, members: make([]*peer, ring.MaxGroupSize)}
+	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 2}, NetworkID: s.network.ID, Origin: ring.OriginChange, Predecessors: []ring.Hash{{}}}
+	for slot := range g.members {
+		config.Members = append(config.Members, g.fillSlot(slot))
+	}
+	g.proof, s.groups[prefix.Bits] = ring.Countersign(supervisorKey, config), g
+	interval := heartbeatsPerEpoch * s.network.Timing.Heartbeat
+	s.host.After(s.drawDelay(interval), func() { env.Repeat(s.host, interval, g.review) })
+}
+
+func (s *shard) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(s.host.Random().Int64N(int64(limit)))
+}
+
+func (g *group) fillSlot(slot int) ring.Member {
+	for {
+		if p := g.shard.online[g.shard.host.Random().IntN(len(g.shard.online))]; !slices.Contains(g.members, p) {
+			g.members[slot], p.groups = p, append(p.groups, g)
+			return p.getContact().ToMember()
+		}
+	}
+}
+
+func (g *group) review() {
+	if g.listNumber > g.proof.Config().ListNumber || slices.ContainsFunc(g.members, func(p *peer) bool { return p.hasCrashed }) {
+		g.changeEpoch()
+	}
+	if len(g.proof.Steps) == 0 {
+		return
+	}
+	announcement, options := &message.Announcement{Proof: g.proof, ListNumber: g.listNumber}, rpc.CallOptions{Timeout: announcementTimeout}
+	for range announcerCount {
+		endpoint := g.members[g.shard.host.Random().IntN(len(g.members))].openEndpoint()
+		rpc.Call(endpoint, g.shard.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
+			if err == nil {
+				g.shard.acceptAssignment(assignment)
+			}
+		})
+	}
+}
+
+// changeEpoch certifies a configuration with the latest list and without the crashed members.
+func (g *group) changeEpoch() {
+	previous, signers := g.proof.Config(), slices.Clone(g.members)
+	config, previousHash := *previous, previous.Hash()
+	config.Epoch, config.Predecessors, config.Members = previous.Epoch+1, []ring.Hash{previousHash}, slices.Clone(previous.Members)
+	if g.listNumber > config.ListNumber {
+		config.ListNumber, config.ReplacementCount = g.listNumber, 0
+	}
+	for slot, p := range signers {
+		if p.hasCrashed {
+			config.Members[slot] = g.fillSlot(slot)
+			config.ReplacementCount++
+		}
+	}
+	certificate := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: config.Hash()}}
+	for slot, p := range signers[:previous.Quorum()] {
+		certificate.Signers = certificate.Signers.With(slot)
+		certificate.Signatures = append(certificate.Signatures, ring.SignStatement(p.key, previousHash, slot, certificate.Claim).Signature)
+	}
+	g.proof = g.proof.Extend(ring.Step{Config: &config, Certificate: certificate})
+}
+
+func (s *shard) acceptAssignment(assignment *message.Assignment) {
+	g := s.groups[assignment.Proof.Base.Prefix.Bits]
+	if assignment.Proof.Base.Ref == g.proof.Config().Ref {
+		g.proof = assignment.Proof
+	}
+	if assignment.List == nil || assignment.List.Number <= g.listNumber {
+		return
+	}
+	if !g.listedAt.IsZero() {
+		s.traffic.maxListGap = max(s.traffic.maxListGap, time.Since(g.listedAt))
+	}
+	g.listNumber, g.listedAt = assignment.List.Number, time.Now()
+}

@@ -1,0 +1,164 @@
+package registrationload
+
+import (
+	"bytes"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/registration"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+const (
+	relayedShare   = 0.75
+	relaysPerShard = 64
+	// Round trips are log-normal, with a p99 of 350 ms.
+	medianRoundTripTime = 80 * time.Millisecond
+	roundTripSigma      = 0.634
+	// endpointIdleTimeout exceeds the timeout of every call.
+	endpointIdleTimeout = 10 * time.Second
+)
+
+var relayOptions = transport.Options{UploadLimit: 10 << 20, MaxLinks: 1 << 16}
+
+// peer is the env.Env of the product's registration and transport.
+// An endpoint takes over 10 kB, so a peer has one only while it is in use.
+type peer struct {
+	*virtual.Host
+	shard         *shard
+	key           *identity.Key
+	address       netip.AddrPort
+	roundTripTime time.Duration
+	// relay is nil for a reachable peer.
+	relay               *peer
+	isRelay, hasCrashed bool
+	groups              []*group
+
+	mux      rpc.Mux
+	endpoint *transport.Endpoint
+	usedAt   time.Duration
+}
+
+func (s *shard) addPeer() *peer {
+	random := s.host.Random()
+	p := &peer{
+		Host: s.host, shard: s, key: identity.GenerateKey(random), address: s.addPort(virtual.MakeAddress(s.nextIndex).Addr()),
+		roundTripTime: time.Duration(float64(medianRoundTripTime) * math.Exp(roundTripSigma*random.NormFloat64())),
+	}
+	s.nextIndex += s.stride
+	s.peersByAddress[p.address] = p
+	return p
+}
+
+func (s *shard) addRelays() {
+	for range relaysPerShard {
+		relay := s.addPeer()
+		relay.isRelay, s.relays = true, append(s.relays, relay)
+	}
+}
+
+// joinPeer returns a new peer that has not started to register.
+func (s *shard) joinPeer() *peer {
+	p := s.addPeer()
+	if p.Random().Float64() < relayedShare {
+		// The second request verifies the address. No NAT is emulated, so no keepalive is needed.
+		p.relay = s.relays[p.Random().IntN(len(s.relays))]
+		p.pingRelay(func() { p.pingRelay(func() {}) })
+	}
+	rpc.Handle(&p.mux, func(request *rpc.Request, assignment *message.Assignment) {
+		s.acceptAssignment(assignment)
+		request.Reply(&message.Ack{})
+	})
+	return p
+}
+
+func (p *peer) startRegistration() {
+	registration.New(p, lazyTransport{peer: p}, &p.mux, p.shard.network, registration.Options{
+		Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
+	})
+}
+
+// replacePeer crashes a random peer, and starts a new one.
+func (s *shard) replacePeer() {
+	index := s.host.Random().IntN(len(s.online))
+	s.online[index].hasCrashed = true
+	delete(s.peersByAddress, s.online[index].address)
+	s.online[index] = s.joinPeer()
+	s.online[index].startRegistration()
+}
+
+func (p *peer) pingRelay(onDone func()) {
+	p.openEndpoint().Call(p.relay.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) { onDone() })
+}
+
+// getContact repeats one relay, which gives the contact its usual size.
+func (p *peer) getContact() ring.Contact {
+	if p.relay == nil {
+		return ring.Contact{ID: p.key.ID(), Address: p.address}
+	}
+	return ring.Contact{ID: p.key.ID(), Relays: slices.Repeat([]ring.Contact{p.relay.getContact()}, ring.MaxRelays)}
+}
+
+func (p *peer) listProofs() (proofs []*ring.Proof) {
+	for _, g := range p.groups {
+		proofs = append(proofs, g.proof)
+	}
+	return proofs
+}
+
+// After implements env.Env.
+func (p *peer) After(delay time.Duration, callback func()) env.Cancel {
+	return p.Host.After(delay, func() {
+		if !p.hasCrashed {
+			callback()
+		}
+	})
+}
+
+// Send implements env.Env.
+func (p *peer) Send(to netip.AddrPort, datagram []byte) {
+	p.shard.send(virtual.Packet{From: p.address, To: to, Payload: bytes.Clone(datagram)}, p.roundTripTime)
+}
+
+func (p *peer) openEndpoint() *transport.Endpoint {
+	if p.usedAt = p.Now(); p.endpoint == nil {
+		options := relayOptions
+		if !p.isRelay {
+			options = transport.Options{}
+			p.After(endpointIdleTimeout, p.closeIdleEndpoint)
+		}
+		p.endpoint = transport.New(p, p.key, p.shard.network.ID, options)
+		p.endpoint.SetHandler(p.mux.Dispatch)
+	}
+	return p.endpoint
+}
+
+func (p *peer) closeIdleEndpoint() {
+	if remaining := p.usedAt + endpointIdleTimeout - p.Now(); remaining > 0 {
+		p.After(remaining, p.closeIdleEndpoint)
+	} else {
+		p.endpoint = nil
+	}
+}
+
+// lazyTransport implements the two methods of rpc.Transport that a registration uses.
+type lazyTransport struct {
+	rpc.Transport
+	peer *peer
+}
+
+// Send implements rpc.Transport.
+func (t lazyTransport) Send(to ring.Contact, m message.Message) { t.peer.openEndpoint().Send(to, m) }
+
+// Call implements rpc.Transport.
+func (t lazyTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	return t.peer.openEndpoint().Call(to, m, options, onReply)
+}

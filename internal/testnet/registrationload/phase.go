@@ -1,0 +1,105 @@
+package registrationload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/supervisor"
+)
+
+const (
+	samplesPerLease = 60
+	// maxPhaseLists is the timeout of a phase, in list intervals.
+	maxPhaseLists = 3
+	// minRegisteredShare of the online peers must hold a lease when a phase ends.
+	minRegisteredShare = 0.99
+)
+
+// Phase holds the supervisor's load from its start until every group has a list from it. Rates are per second.
+type Phase struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"seconds"`
+	// ListedCount is the number of groups that have received a list in this phase.
+	ListedCount int `json:"listed_count"`
+	// MaxListGapSeconds is the longest time between two lists of one group.
+	MaxListGapSeconds float64 `json:"max_list_gap_seconds"`
+	// PeakCores is the highest CPU usage in a sixtieth of a lease.
+	MeanCores        float64 `json:"mean_cores"`
+	PeakCores        float64 `json:"peak_cores"`
+	MaxResidentBytes uint64  `json:"max_resident_bytes"`
+	MaxStatusMS      int64   `json:"max_status_ms"`
+	// PeakDatagramRate counts both directions.
+	PeakDatagramRate      float64              `json:"peak_datagram_rate"`
+	PeakUploadRate        float64              `json:"peak_upload_bytes_rate"`
+	Admission             supervisor.Admission `json:"admission"`
+	CountersignatureCount uint64               `json:"countersignature_count"`
+	// MaxGeneratorLagMS shows whether the emulated peers were short of CPU time themselves.
+	MaxGeneratorLagMS int64 `json:"max_generator_lag_ms"`
+
+	startedAt  time.Time
+	cpuSeconds float64
+}
+
+// runPhase starts a supervisor, and kills it once every group has a new list and the peers hold leases.
+func (g *generator) runPhase(ctx context.Context, name string) (Phase, error) {
+	phase, timing := Phase{Name: name, startedAt: time.Now()}, g.network.Timing
+	child, err := startSupervisor(ctx, g.options.Executable, g.options.Directory)
+	if err != nil {
+		return phase, err
+	}
+	defer child.kill()
+	timeout := max(maxPhaseLists*timing.ListInterval, time.Minute)
+	for time.Since(phase.startedAt) < timeout && ctx.Err() == nil {
+		time.Sleep(timing.Lease / samplesPerLease)
+		if err = g.samplePhase(ctx, &phase, child); err != nil {
+			continue // The supervisor may still be starting.
+		}
+		g.options.OnProgress(phase)
+		if phase.ListedCount == g.groupCount && float64(phase.Admission.PeerCount) >= minRegisteredShare*float64(g.options.PeerCount) {
+			return phase, nil
+		}
+	}
+	return phase, errors.Join(fmt.Errorf("phase %q did not end within %s: %d of %d groups have a list, %d peers are registered",
+		name, timeout, phase.ListedCount, g.groupCount, phase.Admission.PeerCount), err)
+}
+
+func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *supervisorProcess) error {
+	requestedAt := time.Now()
+	status, err := child.getStatus(ctx)
+	if phase.MaxStatusMS = max(phase.MaxStatusMS, time.Since(requestedAt).Milliseconds()); err != nil {
+		return err
+	}
+	cpuSeconds, residentBytes, err := child.measureUsage()
+	if err != nil {
+		return err
+	}
+	datagramCount, uploadBytes := g.sampleShards(phase)
+	interval := time.Since(phase.startedAt).Seconds() - phase.Seconds
+	phase.Seconds += interval
+	phase.PeakCores = max(phase.PeakCores, (cpuSeconds-phase.cpuSeconds)/interval)
+	phase.cpuSeconds, phase.MeanCores = cpuSeconds, cpuSeconds/phase.Seconds
+	phase.MaxResidentBytes = max(phase.MaxResidentBytes, residentBytes)
+	phase.PeakDatagramRate = max(phase.PeakDatagramRate, float64(datagramCount)/interval)
+	phase.PeakUploadRate = max(phase.PeakUploadRate, float64(uploadBytes)/interval)
+	phase.Admission, phase.CountersignatureCount = status.Admission, status.CountersignatureCount
+	return nil
+}
+
+// sampleShards updates what the shards know of phase, and returns the traffic since the last call.
+func (g *generator) sampleShards(phase *Phase) (datagramCount, uploadBytes int) {
+	phase.ListedCount = 0
+	g.visitShards(func(s *shard) {
+		for _, emulated := range s.groups {
+			if emulated.listedAt.After(phase.startedAt) {
+				phase.ListedCount++
+			}
+		}
+		phase.MaxListGapSeconds = max(phase.MaxListGapSeconds, s.traffic.maxListGap.Seconds())
+		phase.MaxGeneratorLagMS = max(phase.MaxGeneratorLagMS, s.traffic.maxLag.Milliseconds())
+		datagramCount, uploadBytes = datagramCount+s.traffic.datagramCount, uploadBytes+s.traffic.receivedBytes
+		s.traffic = traffic{}
+	})
+	return datagramCount, uploadBytes
+}
