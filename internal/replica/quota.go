@@ -47,10 +47,11 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// rateAccount names the volume of one owner in a range, or with a zero owner that of the range.
+// rateAccount names the volume of one owner in a range, or that of the whole range.
 type rateAccount struct {
-	prefix keyspace.Prefix
-	owner  identity.ID
+	prefix       keyspace.Prefix
+	owner        identity.ID
+	isWholeRange bool
 }
 
 // quota holds a token bucket for each account that was charged recently.
@@ -67,9 +68,9 @@ func (c change) isRefusedAt(fill float64) bool {
 // computeWorkBits returns the proof of work that planned needs: for the bytes that it adds to a range
 // above freeFill, or for all its bytes if the range or one of its owners has used up the free burst.
 func (q *quota) computeWorkBits(now time.Duration, prefix keyspace.Prefix, fill float64, planned change) uint8 {
-	burstCount, cost := q.countUsedBursts(now, rateAccount{prefix: prefix}), 0
+	burstCount, cost := q.countUsedBursts(now, rateAccount{prefix: prefix, isWholeRange: true}), 0
 	for _, r := range planned.records {
-		burstCount = max(burstCount, q.countUsedBursts(now, rateAccount{prefix, r.Owner}))
+		burstCount = max(burstCount, q.countUsedBursts(now, rateAccount{prefix: prefix, owner: r.Owner}))
 		cost += computeCost(r)
 	}
 	return max(convertToWorkBits(burstCount-1, cost), convertToWorkBits((min(fill, 1)-freeFill)/(1-freeFill), planned.growth))
@@ -91,9 +92,9 @@ func computeCost(r *record.Record) int { return len(r.Value) + recordCost }
 // the range, so it raises no other owner's work.
 func (q *quota) charge(now time.Duration, prefix keyspace.Prefix, records []*record.Record) {
 	for _, r := range records {
-		owner, cost := rateAccount{prefix, r.Owner}, float64(computeCost(r))
+		owner, cost := rateAccount{prefix: prefix, owner: r.Owner}, float64(computeCost(r))
 		if q.countUsedBursts(now, owner) <= 1 {
-			q.addBacklog(now, rateAccount{prefix: prefix}, cost)
+			q.addBacklog(now, rateAccount{prefix: prefix, isWholeRange: true}, cost)
 		}
 		q.addBacklog(now, owner, cost/ownerShare)
 	}

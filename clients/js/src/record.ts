@@ -1,5 +1,7 @@
 import { createHash, createPublicKey, verify } from "node:crypto";
 
+import * as ed25519 from "@noble/ed25519";
+
 import { PollenError } from "./error.js";
 import { decodeOwner } from "./owner.js";
 
@@ -8,10 +10,13 @@ export const MAX_VALUE_SIZE = 4096;
 export const MAX_NAME_SIZE = 255;
 
 const FORMAT_VERSION = 1;
+const SIGNATURE_SIZE = 64;
 const SIGNATURE_DOMAIN = Buffer.from("pollen record v1\0");
 const MAX_EXPIRES_AT = 253402300799;
 /** In the order of their codes. */
 const KINDS = ["value", "tombstone", "blob"] as const;
+
+ed25519.hashes.sha512 ??= (message) => createHash("sha512").update(message).digest();
 
 export type Kind = (typeof KINDS)[number];
 
@@ -119,14 +124,17 @@ export function hashRecord(record: SignedRecord): string {
 /** Throws a PollenError unless record is valid and its owner signed it for this network. */
 export function verifyRecord(networkId: string, record: SignedRecord): void {
   validateFields(record);
-  const key = createPublicKey({
-    format: "jwk",
-    key: { kty: "OKP", crv: "Ed25519", x: decodeOwner(record.owner).toString("base64url") },
-  });
   requireValid(
-    verify(null, buildSignedMessage(networkId, record), key, record.signature),
+    isSignatureValid(decodeOwner(record.owner), buildSignedMessage(networkId, record), record.signature),
     `signature does not match owner ${record.owner} in this network`,
   );
+}
+
+/** Applies the rules of ZIP 215, as peers do. OpenSSL is much faster, but accepts only a subset of those signatures. */
+function isSignatureValid(publicKey: Buffer, message: Buffer, signature: Buffer): boolean {
+  if (signature.length !== SIGNATURE_SIZE) return false;
+  const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: publicKey.toString("base64url") } });
+  return verify(null, message, key, signature) || ed25519.verify(signature, message, publicKey, { zip215: true });
 }
 
 /** Returns the form of record that JSON.stringify accepts. */

@@ -24,6 +24,13 @@ for (const vector of vectors.invalid) {
   });
 }
 
+test("accepts a signature that is valid only with the cofactor, as peers do", () => {
+  for (let sequence = 1n; sequence <= 16n; sequence++) {
+    const record = key.sign(vectors.network_id, { name: "a", sequence });
+    verifyRecord(vectors.network_id, { ...record, owner: "a".repeat(52), signature: Buffer.alloc(64) });
+  }
+});
+
 test("refuses to sign invalid drafts", () => {
   const draft = { name: "a", sequence: 1n };
   assert.throws(() => key.sign(vectors.network_id, { ...draft, value: Buffer.alloc(4097) }), { code: "too_large" });
