@@ -4,6 +4,7 @@ package agent
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
@@ -106,6 +107,7 @@ func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
 	options := lookup.WriteOptions{Timeout: request.Timeout, OnAttempt: func(r *record.Record) {
 		reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(r)})
 	}}
+	options.OnStored = func(time.Duration) { reply(driver.Reply{Outcome: driver.OutcomeStored}) }
 	a.node.Client.Put(owner, draft, options, func(saved *record.Record, err error) { reply(describeResult(err, saved)) })
 }
 

@@ -42,6 +42,7 @@ type operation struct {
 	phase            string
 	attempts         [][]Version
 	isClosed, isLate bool
+	storedLatency    time.Duration
 	cancelTimer      env.Cancel
 }
 
@@ -82,6 +83,8 @@ func (d *driver) OnReply(_ ProcessID, reply Reply) {
 	case o == nil:
 	case o.onDelivery != nil:
 		o.onDelivery(&reply)
+	case reply.Outcome == OutcomeStored:
+		o.storedLatency = d.backend.Now() - o.start
 	case reply.Outcome != OutcomeAttempt:
 		delete(d.operations, o.id)
 		if o.isClosed {
@@ -178,7 +181,7 @@ func (d *driver) isSuccess(o *operation, reply *Reply) bool {
 
 func (d *driver) scoreOperation(o *operation, reply *Reply) {
 	sample := report.Operation{Start: o.start - d.origin, Latency: d.backend.Now() - o.start, IsWrite: o.isWrite, Tags: o.tags}
-	sample.Succeeded = d.isSuccess(o, reply)
+	sample.Succeeded, sample.StoredLatency = d.isSuccess(o, reply), o.storedLatency
 	d.measured.Operations = append(d.measured.Operations, sample)
 	if !sample.Succeeded {
 		d.measured.CountError(o.isWrite, reply.describeFailure())

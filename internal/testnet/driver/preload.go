@@ -14,7 +14,10 @@ const (
 	// unlimitedUpload is the upload limit of loaders and colluders, in bytes per second.
 	unlimitedUpload = 1 << 30
 	// There is one loader for each group, up to one for each peersPerLoader peers.
-	peersPerLoader      = 64
+	peersPerLoader = 64
+	// Round trips limit a loader, so a small network gets more, until they would saturate a large machine.
+	maxLoadersPerGroup, saturatingLoaderCount = 3, 16
+
 	preloadBatchSize    = 256
 	batchesPerLoader    = 2
 	preloadBatchTimeout = 3 * time.Minute
@@ -90,11 +93,19 @@ func (d *driver) loadKeys(keys []*key, firstVersion int, onDone func()) {
 		return
 	}
 	keys = slices.SortedFunc(slices.Values(keys), func(a, b *key) int { return bytes.Compare(a.position[:], b.position[:]) })
-	loaderCount := max(1, min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)/d.shard.WorkerCount())
+	loaderCount := min(d.countLoaders(), 1+len(keys)/preloadBatchSize)
 	d.logProgress("preloading %d records through %d clients", len(keys), loaderCount)
 	runWorkers(loaderCount, loaderCount, func(index int, next func()) {
 		d.runLoader(keys[index*len(keys)/loaderCount:(index+1)*len(keys)/loaderCount], firstVersion, next)
 	}, onDone)
+}
+
+func (d *driver) countLoaders() int {
+	groupCount := min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)
+	if d.shard.IsPartial() {
+		return max(1, groupCount/d.shard.WorkerCount())
+	}
+	return max(groupCount, min(maxLoadersPerGroup*groupCount, saturatingLoaderCount))
 }
 
 // runLoader saves each version of all keys before the next version.

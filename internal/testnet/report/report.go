@@ -50,6 +50,7 @@ type Report struct {
 	ColdLookups      Latency `json:"cold_lookups"`
 	WatchUpdates     Latency `json:"watch_updates"`
 	Writes           Latency `json:"writes"`
+	StoredWrites     Latency `json:"stored_writes"`
 	Joins            Latency `json:"joins"`
 	// WriteFreezes has one sample for each handoff and honest member that kept its slot.
 	WriteFreezes Latency        `json:"write_freezes"`
@@ -126,7 +127,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
-		WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors, AuditedKeys: d.AuditedKeys,
+		StoredWrites: NewLatency(run.StoredWrites), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors, AuditedKeys: d.AuditedKeys,
 		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
 		Groups: summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),

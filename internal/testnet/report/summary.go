@@ -17,11 +17,22 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "%-15s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	printLine("Scenario", "%s, %d peers, seed %d (%s)", r.Scenario, r.Peers, r.Seed, r.Backend)
-	labels := []string{"Lookups", "Popular keys", "Unpopular keys", "Absent lookups", "Cold lookups", "Watch updates", "Writes", "Joins", "Write freezes"}
-	for index, latency := range []Latency{r.Lookups, r.PopularLookups, r.UnpopularLookups, r.AbsentLookups, r.ColdLookups, r.WatchUpdates, r.Writes, r.Joins, r.WriteFreezes} {
+	printLatency := func(label string, latency Latency) {
 		if latency.Count > 0 {
-			printLine(labels[index], "%v", latency)
+			printLine(label, "%v", latency)
 		}
+	}
+	printLatency("Lookups", r.Lookups)
+	printLatency("Popular keys", r.PopularLookups)
+	printLatency("Unpopular keys", r.UnpopularLookups)
+	printLatency("Absent lookups", r.AbsentLookups)
+	printLatency("Cold lookups", r.ColdLookups)
+	printLatency("Watch updates", r.WatchUpdates)
+	printLatency("Writes", r.Writes)
+	printLatency("Writes, stored", r.StoredWrites)
+	printLatency("Joins", r.Joins)
+	if freezes := r.WriteFreezes; freezes.Count > 0 {
+		printLine("Write freezes", "p50 %.0f ms, p99 %.0f ms", freezes.Milliseconds.P50, freezes.Milliseconds.P99)
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		printLine("Errors", "%d x %s", r.Errors[cause], cause)

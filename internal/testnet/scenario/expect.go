@@ -83,6 +83,7 @@ type Window struct {
 	MinLookupSuccessShare         *float64 `key:"min_lookup_success_share"`
 	MaxLookupSuccessShare         *float64 `key:"max_lookup_success_share"`
 	MaxWriteP99Milliseconds       *float64 `key:"max_write_p99_ms"`
+	MaxStoredP99Milliseconds      *float64 `key:"max_write_stored_p99_ms"`
 	MinWriteSuccessShare          *float64 `key:"min_write_success_share"`
 	MaxJoinP99Seconds             *float64 `key:"max_join_p99_s"`
 	MaxUploadMean                 *float64 `key:"max_upload_mean_bytes_s"`

@@ -180,7 +180,7 @@ func (v *validator) validateWindow(path string, window *Window) {
 	}
 	v.require(window.Keys == "" || slices.Contains(keyNames, window.Keys), "%s.keys: unsupported value %q, expected one of %v", path, window.Keys, keyNames)
 	hasOperationLimit := cmp.Or(window.MaxLookupP99Milliseconds, window.MinLookupSuccessShare, window.MaxLookupSuccessShare,
-		window.MinGoodputShare, window.MaxWriteP99Milliseconds, window.MinWriteSuccessShare) != nil
+		window.MinGoodputShare, window.MaxWriteP99Milliseconds, window.MaxStoredP99Milliseconds, window.MinWriteSuccessShare) != nil
 	uplinkLimit := cmp.Or(window.MaxUplinkUtilizationP99, window.MaxAddedDelayP99Milliseconds)
 	hasPeerLimit := cmp.Or(window.MaxJoinP99Seconds, window.MaxWriteFreezeP99Milliseconds,
 		window.MaxUploadMean, window.MaxUploadP99, window.MaxUploadPeak, uplinkLimit) != nil
