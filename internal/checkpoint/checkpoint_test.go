@@ -32,6 +32,7 @@ type fixture struct {
 	newcomer               *syncgroup.Peer
 	services               map[*syncgroup.Peer]*Service
 	predecessor, successor *ring.Config
+	forbidsDiscarding      bool
 }
 
 func newFixture(t *testing.T, seed uint64, size int, records ...*record.Record) *fixture {
@@ -47,7 +48,7 @@ func newFixture(t *testing.T, seed uint64, size int, records ...*record.Record) 
 
 func (f *fixture) freezeMembers(members []*syncgroup.Peer) (cancels []env.Cancel) {
 	for _, p := range members {
-		cancels = append(cancels, f.services[p].Offer(f.predecessor, f.successor))
+		cancels = append(cancels, f.services[p].Offer(f.predecessor, f.successor, func() bool { return !f.forbidsDiscarding }))
 	}
 	return cancels
 }

@@ -10,13 +10,19 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
 )
 
-// maxProposalInterval limits the backoff between two proposals of one member.
-const maxProposalInterval = 8 * callTimeout
+const (
+	// proposalDuration is the time that a proposer gives the proposal of each other member.
+	proposalDuration = 2 * stepDelay
+	// The backoff between two merges of one proposer.
+	minProposalInterval = 2 * callTimeout
+	maxProposalInterval = 16 * callTimeout
+)
 
 // proposer merges the frozen states and proposes the result, until the local peer has stored a checkpoint.
 type proposer struct {
@@ -24,6 +30,8 @@ type proposer struct {
 	signer       *signer
 	startDelay   time.Duration
 	attemptCount int
+	// awaited are the members whose proposals have postponed a merge.
+	awaited ring.Slots
 	// cancels holds the running timer, merge or calls.
 	cancels []env.Cancel
 }
@@ -56,9 +64,20 @@ func (p *proposer) scheduleMerge(delay time.Duration) {
 
 func (p *proposer) startMerge() {
 	h, age := p.handoff, p.signer.getAge()
-	if p.stop(); h.stored != nil {
+	if h.stored != nil {
+		p.stop()
 		return
 	}
+	for slot, other := range p.signer.proposals {
+		if other.receivedAt != 0 && !p.awaited.Has(slot) {
+			p.awaited = p.awaited.With(slot)
+			p.scheduleMerge(proposalDuration)
+			return
+		}
+	}
+	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
+	p.stop()
+	p.scheduleMerge(p.startDelay + ratelimit.ComputeBackoff(minProposalInterval, maxProposalInterval, p.attemptCount))
 	h.log("checkpoint merge started")
 	p.attemptCount++
 	base := h.sync.Store.Snapshot()
@@ -66,10 +85,10 @@ func (p *proposer) startMerge() {
 	p.cancels = append(p.cancels, h.sync.Merge(statesync.Merge{
 		Sources: h.predecessor, BuildScope: func() statesync.Scope { return h.scope }, Prefix: h.predecessor.Prefix,
 		// Colluders may count as sources and then not sign. Later merges wait longer for more sources.
-		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/3 + 2*int(age/stepDelay),
-		Grace: min(stepDelay/2+age/8, callTimeout), Age: age,
+		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/2 + 2*int(age/stepDelay),
+		Grace: min(stepDelay+age/8, callTimeout), Age: age, MaxRecordCount: p.signer.computeMissingLimit(),
 		OnCompared: func(slot int, difference statesync.Difference) {
-			if len(difference.Changes) <= message.MaxSummaryEntries {
+			if len(difference.Changes) <= message.MaxHintCount {
 				differences[slot] = difference.Changes
 			}
 		},
@@ -89,11 +108,14 @@ func buildHints(merged store.Index, own []statesync.Entry, differences [][]state
 			isHinted[held.Key], hints = true, append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
 		}
 	}
-	return hints[:min(len(hints), message.MaxSummaryEntries)]
+	return hints[:min(len(hints), message.MaxHintCount)]
 }
 
 func (p *proposer) propose(index store.Index, hints []statesync.Entry) {
 	h, g := p.handoff, p.signer
+	if h.stored != nil {
+		return
+	}
 	h.log("checkpoint proposed", "hint_count", len(hints))
 	name := message.CheckpointRoot{Scope: h.scope, Root: h.publishRoot(index, hints, h.predecessor.Contact(g.slot)).digest}
 	// The collectors come first, and pass the hints on.
@@ -109,7 +131,6 @@ func (p *proposer) propose(index store.Index, hints []statesync.Entry) {
 				}
 			}))
 	}
-	p.scheduleMerge(p.startDelay + ratelimit.ComputeBackoff(callTimeout, maxProposalInterval, p.attemptCount-1))
 }
 
 func (p *proposer) stop() {

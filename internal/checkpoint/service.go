@@ -53,6 +53,7 @@ func New(options Options) *Service {
 	rpc.Handle(options.Sync.Mux, s.handleSignature)
 	rpc.Handle(options.Sync.Mux, s.handleRequest)
 	rpc.Handle(options.Sync.Mux, s.handleCheckpoint)
+	rpc.Handle(options.Sync.Mux, s.handleFilterRequest)
 	return s
 }
 
@@ -116,5 +117,14 @@ func (s *Service) handleRequest(request *rpc.Request, m *message.CheckpointReque
 func (s *Service) handleCheckpoint(request *rpc.Request, m *message.Checkpoint) {
 	if h := s.handoffs[m.Scope]; h != nil && h.predecessor.FindSlot(request.From) >= 0 {
 		h.acceptCheckpoint(m, h.predecessor.Contact(h.predecessor.FindSlot(request.From)))
+	}
+}
+
+// handleFilterRequest answers only for a running member, because one that has not caught up may lack saved keys.
+func (s *Service) handleFilterRequest(request *rpc.Request, m *message.KeyFilterRequest) {
+	if signer, _ := s.findSigner(m.Scope, request.From); signer != nil && signer.updateFrozenState() && signer.sourceState == statesync.SourceRunning {
+		request.Reply(&message.KeyFilter{Bits: buildKeyFilter(signer.frozen, m.Prefix, m.Salt).bits})
+	} else {
+		request.Reply(&message.Ack{})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -32,27 +33,32 @@ type signer struct {
 	frozenAt    time.Duration
 	ranking     []int
 	collector   *collector
+	mayDiscard  func() bool
 	// proposals holds the latest proposal of each slot.
 	proposals                        []proposal
 	cancelOwnRoot, cancelPublication env.Cancel
 }
 
 type proposal struct {
+	root       ring.Hash
 	receivedAt time.Duration
-	cancel     env.Cancel
+	// reply is nil until the member has obtained the index.
+	reply  message.Message
+	cancel env.Cancel
 }
 
 // Offer signs, collects and proposes checkpoints until it is cancelled. The local peer must be a
-// member of predecessor, and durably frozen for successor.
-func (s *Service) Offer(predecessor, successor *ring.Config) env.Cancel {
+// member of predecessor, and durably frozen for successor. mayDiscard reports whether no later
+// configuration relies on the local store yet.
+func (s *Service) Offer(predecessor, successor *ring.Config, mayDiscard func() bool) env.Cancel {
 	h, release := s.acquireHandoff(predecessor, successor)
 	g := &signer{
-		handoff: h, slot: predecessor.FindSlot(h.transport.Self()), frozenAt: h.env.Now(),
+		handoff: h, slot: predecessor.FindSlot(h.transport.Self()), frozenAt: h.env.Now(), mayDiscard: mayDiscard,
 		ranking: RankMembers(predecessor, successor), proposals: make([]proposal, predecessor.Size()),
 	}
 	g.collector, h.signer = newCollector(h, g.ranking), g
-	p := startProposer(g)
-	g.collector.onDisagreement = p.skipFirstStep
+	proposer, pruner := startProposer(g), startPruner(g)
+	g.collector.onDisagreement = proposer.skipFirstStep
 	g.cancelOwnRoot = h.env.After(0, func() {
 		g.signOwnRoot(0)
 		for slot, member := range predecessor.Members {
@@ -67,7 +73,8 @@ func (s *Service) Offer(predecessor, successor *ring.Config) env.Cancel {
 		}
 		h.signer = nil
 		g.cancelOwnRoot()
-		p.stop()
+		proposer.stop()
+		pruner.stop()
 		g.cancelPublication.Stop()
 		release()
 	})
@@ -81,30 +88,49 @@ func (g *signer) updateFrozenState() bool {
 	h := g.handoff
 	sourceState := h.sync.GetSourceState(nil, h.scope, h.predecessor.Prefix)
 	if sourceState != g.sourceState {
-		g.frozen, g.sourceState = h.sync.Store.Snapshot(), sourceState
-		// Proposers merge the snapshot, so what a failed proposer has fetched is no burden to the next one.
-		g.cancelPublication = h.sync.Publish(message.CheckpointRoot{Scope: h.scope}, g.frozen, nil)
+		g.sourceState = sourceState
+		g.setFrozenState(h.sync.Store.Snapshot())
 	}
 	return sourceState == statesync.SourceRunning ||
 		sourceState == statesync.SourceRestarted && g.getAge() >= overload.ExtendTimeout(h.transport, h.options.RestartDelay, overload.Fallback)
 }
 
+// setFrozenState also makes index what proposers merge, so that the records that a failed proposer
+// has fetched are no burden to the next one.
+func (g *signer) setFrozenState(index store.Index) {
+	g.frozen, g.cancelPublication = index, g.handoff.sync.Publish(message.CheckpointRoot{Scope: g.handoff.scope}, index, nil)
+}
+
+// discardKeys removes keys that were never saved.
+func (g *signer) discardKeys(keys []keyspace.Key) {
+	for _, key := range keys {
+		if g.setFrozenState(g.frozen.Without(key)); g.mayDiscard() {
+			g.handoff.sync.Store.Discard(key)
+		}
+	}
+}
+
+// computeMissingLimit returns the number of entries that a root may have beyond the local store.
+func (g *signer) computeMissingLimit() int {
+	return minMissingLimit + int(g.getAge().Seconds()*missingLimitRate)
+}
+
 func (g *signer) signOwnRoot(failureCount int) {
 	if g.updateFrozenState() {
-		g.sign(g.frozen, nil, g.slot)
+		g.sign(g.frozen)
 	} else {
 		g.cancelOwnRoot = g.handoff.sync.StartRetryTimer(failureCount, func() { g.signOwnRoot(failureCount + 1) })
 	}
 }
 
-// sign sends the collectors a signature on the root of index, and returns it. It returns nil unless
+// sign sends the collectors a signature on the root of index, and returns it. It returns a refusal unless
 // index covers the frozen state.
-func (g *signer) sign(index store.Index, hints []statesync.Entry, source int) *message.CheckpointSignature {
+func (g *signer) sign(index store.Index) message.Message {
 	h := g.handoff
 	if !g.updateFrozenState() || len(statesync.ListNewer(statesync.ListChanges(index, g.frozen, h.predecessor.Prefix), index)) > 0 {
-		return nil
+		return &message.Ack{}
 	}
-	digest := h.publishRoot(index, hints, h.predecessor.Contact(source)).digest
+	digest := h.publishRoot(index, nil, h.predecessor.Contact(g.slot)).digest
 	statement := ring.SignStatement(h.options.Key, h.predecessorHash, g.slot, BuildClaim(h.successorHash, digest))
 	signature := &message.CheckpointSignature{CheckpointRoot: message.CheckpointRoot{Scope: h.scope, Root: digest}, Signature: statement.Signature}
 	for _, slot := range g.collector.slots {
@@ -117,26 +143,35 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 	h, latest := g.handoff, &g.proposals[proposer]
 	// The member may have frozen later than the proposer.
 	isDue := computeStartDelay(slices.Index(g.ranking, proposer)) <= g.getAge()+2*stepDelay
-	if !isDue || env.IsRecent(latest.receivedAt, h.env.Now(), callTimeout/2) {
+	isRecent := env.IsRecent(latest.receivedAt, h.env.Now(), callTimeout)
+	switch {
+	case !isDue || isRecent && latest.root != m.Root:
 		reply(&message.Ack{})
-		return
+	case !isRecent:
+		latest.cancel.Stop()
+		*latest = proposal{root: m.Root, receivedAt: h.env.Now()}
+		g.resolveProposal(proposer, m, func(index store.Index, hints []statesync.Entry, source int) {
+			// Other members fetch the index from their collector, even if that cannot sign it.
+			if r := h.publishRoot(index, hints, h.predecessor.Contact(source)); h.takeover != nil {
+				h.takeover.prefetchRecords(r)
+			}
+			latest.reply = g.sign(index)
+			reply(latest.reply)
+		})
+	case latest.reply != nil:
+		reply(latest.reply)
 	}
-	latest.cancel.Stop()
-	latest.receivedAt = h.env.Now()
-	answer := func(index store.Index, hints []statesync.Entry, source int) {
-		// Other members fetch the index from their collector, even if that cannot sign it.
-		h.publishRoot(index, hints, h.predecessor.Contact(source))
-		if signature := g.sign(index, hints, source); signature != nil {
-			reply(signature)
-		} else {
-			reply(&message.Ack{})
-		}
-	}
+}
+
+// resolveProposal passes answer the index of the proposed root, its hints, and the slot that they came from.
+func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal, answer func(store.Index, []statesync.Entry, int)) {
+	h := g.handoff
 	current := h.sync.Store.Snapshot()
-	hinted := statesync.ApplyChanges(current, statesync.ListNewer(m.Hints, current))
+	missing := statesync.ListNewer(m.Hints, current)
+	hinted := statesync.ApplyChanges(current, missing)
 	if r := h.findRoot(m.Root); r != nil && r.cancelPublication != nil {
 		answer(r.index, nil, proposer)
-	} else if ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root {
+	} else if len(missing) <= g.computeMissingLimit() && ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root {
 		answer(hinted, m.Hints, proposer)
 	} else {
 		g.fetchProposal(proposer, m.Root, []int{g.collector.findCollector(g.slot), g.collector.findCollector(g.slot + 1), proposer}, answer)
@@ -150,7 +185,7 @@ func (g *signer) fetchProposal(proposer int, digest ring.Hash, sources []int, on
 	g.proposals[proposer].cancel = hedge(h, len(sources), func(attempt int, onResult func(bool)) env.Cancel {
 		comparison := statesync.Comparison{
 			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 1 + int(g.getAge()/(2*callTimeout)),
-			MaxNewerCount: minMissingLimit + int(g.getAge().Seconds()*missingLimitRate),
+			MaxNewerCount: g.computeMissingLimit(),
 		}
 		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
 			if onResult(err == nil); err == nil {

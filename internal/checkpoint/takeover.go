@@ -15,15 +15,18 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
+// maxPrefetchCount limits what a colluding proposer can make one member store without a checkpoint.
+const maxPrefetchCount = 64
+
 // takeover is the role of a member of the successor. It downloads all known checkpoints at once,
 // because that of a colluding proposer may name records that nobody supplies.
 type takeover struct {
 	handoff     *handoff
 	subscribers []*func()
 	// pickers choose among the members of the predecessor and of the successor.
-	pickers    [2]*statesync.Picker
-	cancelPoll env.Cancel
-	cancels    []env.Cancel
+	pickers                    [2]*statesync.Picker
+	cancelPoll, cancelPrefetch env.Cancel
+	cancels                    []env.Cancel
 }
 
 // TakeOver calls onDone once the store holds a checkpoint of the handoff from predecessor to
@@ -96,9 +99,22 @@ func (t *takeover) startDownload(r *root) {
 	}))
 }
 
+func (t *takeover) listMissing(r *root) []statesync.Entry {
+	current := t.handoff.sync.Store.Snapshot()
+	return statesync.ListNewer(statesync.ListChanges(current, r.index, t.handoff.predecessor.Prefix), current)
+}
+
+// prefetchRecords fetches the records of the first proposal while its signatures are collected.
+func (t *takeover) prefetchRecords(r *root) {
+	if h, missing := t.handoff, t.listMissing(r); t.cancelPrefetch == nil && len(t.cancels) == 0 && len(missing) <= maxPrefetchCount {
+		t.cancelPrefetch = h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {})
+	}
+}
+
 func (t *takeover) fetchRecords(r *root) {
 	h := t.handoff
-	missing := statesync.ListNewer(statesync.ListChanges(h.sync.Store.Snapshot(), r.index, h.predecessor.Prefix), h.sync.Store)
+	missing := t.listMissing(r)
+	t.cancelPrefetch.Stop()
 	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {
 		h.log("checkpoint stored", "record_count", len(missing))
 		for h.stored = r; len(t.subscribers) > 0; {
@@ -109,6 +125,7 @@ func (t *takeover) fetchRecords(r *root) {
 
 func (t *takeover) stop() {
 	t.cancelPoll()
+	t.cancelPrefetch.Stop()
 	for _, cancel := range t.cancels {
 		cancel()
 	}

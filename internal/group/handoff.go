@@ -26,8 +26,8 @@ type handoff struct {
 
 	repairer statesync.Repairer
 
-	createdAt, frozenAt, overtakenAt, replacedAt                   time.Duration
-	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer env.Cancel
+	createdAt, frozenAt, overtakenAt, replacedAt                                 time.Duration
+	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
 }
 
 // freeze stops writes in this configuration, because successor is decided.
@@ -81,9 +81,17 @@ func (m *membership) updateCheckpointOffer() {
 		// One signature serves both halves of a split, so the member must have stored both.
 		isComplete := successor.config.Origin != ring.OriginSplit || len(m.served) > 1
 		if m.cancelOffer == nil && isComplete && successor.config.Origin != ring.OriginMergeRelease {
-			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config)
+			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config, m.mayDiscardUnsavedRecords)
 		}
 	}
+}
+
+// mayDiscardUnsavedRecords reports whether the store holds nothing on behalf of a later configuration,
+// in which a record that this one never saved may have been saved.
+func (m *membership) mayDiscardUnsavedRecords() bool {
+	return !slices.ContainsFunc(m.memberships, func(other *membership) bool {
+		return other.config.Supersedes(m.config.Ref) && (other.ready || !slices.Contains(m.successors, other.view))
+	})
 }
 
 // listReplacements returns the proven configurations that take the range over from this member.
@@ -181,7 +189,21 @@ func (m *membership) notifyUnreadyMember(v *view) {
 
 // repair runs anti-entropy with a random member.
 func (m *membership) repair() {
-	if m.caughtUp && m.promised == nil && m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, m.timing.repair, overload.Fallback)) {
-		m.runRepair(&m.repairer, m.view)
+	if m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, m.timing.repair, overload.Fallback)) {
+		m.startRepairSession()
 	}
+}
+
+// startRepairSession repeats itself quickly while a handoff is near and stores differ, because writes
+// would wait for the transfer of whatever still differs at the freeze.
+func (m *membership) startRepairSession() {
+	if m.dropped || !m.caughtUp || m.promised != nil || m.retired {
+		return
+	}
+	m.runRepair(&m.repairer, m.view, func() {
+		if m.isOpen() && m.pendingSince != 0 {
+			m.cancelRepair.Stop()
+			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), overload.Fallback, m.startRepairSession)
+		}
+	})
 }

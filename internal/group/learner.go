@@ -138,7 +138,7 @@ func (l *learner) tick() {
 		l.detector.sendHeartbeats(l.source.config)
 	}
 	if l.copied {
-		l.runRepair(&l.repairer, l.source)
+		l.runRepair(&l.repairer, l.source, nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package message
 
 import (
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -11,7 +12,12 @@ func init() {
 	register[CheckpointSignature](129, "checkpoint_signature", PriorityMembership)
 	register[CheckpointRequest](130, "checkpoint_request", PriorityMembership)
 	register[Checkpoint](131, "checkpoint", PriorityMembership)
+	register[KeyFilterRequest](132, "key_filter_request", PriorityReconcile)
+	register[KeyFilter](133, "key_filter", PriorityReconcile)
 }
+
+// MaxKeyFilterSize limits KeyFilter.Bits, in bytes.
+const MaxKeyFilterSize = 16 << 10
 
 // CheckpointRoot names one candidate for the state that a handoff passes on.
 type CheckpointRoot struct {
@@ -36,7 +42,7 @@ type CheckpointProposal struct {
 // Code implements wire.Value.
 func (m *CheckpointProposal) Code(c *wire.Codec) {
 	m.CheckpointRoot.Code(c)
-	wire.Slice(c, &m.Hints, MaxSummaryEntries)
+	wire.Slice(c, &m.Hints, MaxHintCount)
 }
 
 // CheckpointSignature is the ring.ClaimCheckpoint of its sender.
@@ -69,4 +75,29 @@ type Checkpoint struct {
 func (m *Checkpoint) Code(c *wire.Codec) {
 	m.CheckpointRoot.Code(c)
 	m.Certificate.Code(c)
+}
+
+// KeyFilterRequest asks a frozen member which keys it holds in Prefix. A refusal is an Ack.
+type KeyFilterRequest struct {
+	Scope  Scope
+	Prefix keyspace.Prefix
+	Salt   uint64
+}
+
+// Code implements wire.Value.
+func (m *KeyFilterRequest) Code(c *wire.Codec) {
+	m.Scope.Code(c)
+	m.Prefix.Code(c)
+	wire.Uint(c, &m.Salt)
+}
+
+// KeyFilter answers KeyFilterRequest with a Bloom filter.
+type KeyFilter struct {
+	Bits []byte
+}
+
+// Code implements wire.Value.
+func (m *KeyFilter) Code(c *wire.Codec) {
+	c.Bytes(&m.Bits, MaxKeyFilterSize)
+	c.Require(len(m.Bits) > 0, "empty key filter")
 }

@@ -20,8 +20,10 @@ const (
 	MaxSubtreeCount = 128
 	// MaxChildBits limits the length of the children of a SubtreeSummary above that of its prefix.
 	MaxChildBits = 7
-	// MaxSummaryEntries limits each list of EntrySummary.
+	// MaxSummaryEntries limits the entries of a SubtreeSummary.
 	MaxSummaryEntries = 256
+	// MaxHintCount limits the hints of a message.
+	MaxHintCount = 1024
 	// MaxKeyCount limits the keys of a RecordBatchRequest.
 	MaxKeyCount = 16
 )
@@ -86,7 +88,7 @@ type Summary struct {
 func (m *Summary) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SourceState)
 	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
-	wire.Slice(c, &m.Hints, MaxSummaryEntries)
+	wire.Slice(c, &m.Hints, MaxHintCount)
 }
 
 // SubtreeSummary describes a prefix by its children or, without any, by all of its entries.

@@ -146,12 +146,12 @@ func (r *recorder) exerciseLookups() {
 	require.Equal(r.t, r.saved[name], watchedValue)
 }
 
-// exerciseDivergentHandoff gives each member another unsaved record just before a handoff.
+// exerciseDivergentHandoff gives each member other unsaved records just before a handoff, enough to be pruned.
 func (r *recorder) exerciseDivergentHandoff() {
 	config, recordSent := r.waitUntilHealthy(time.Minute)[0], r.isWithheld
 	r.isWithheld = func(peer *testPeer, m message.Message) bool {
 		if update, _ := m.(*message.Update); update != nil && len(update.Statements) == 1 && update.Statements[0].Kind == ring.ClaimPrevote {
-			for index := range 8 {
+			for index := range 300 {
 				unsaved, err := record.Sign(record.Record{Name: fmt.Sprint(peer.index, "/", index), Sequence: 1}, r.parameters.ID, ownerKey)
 				require.NoError(r.t, err)
 				_, err = r.stores[peer].Put(unsaved)

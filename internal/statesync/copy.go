@@ -91,7 +91,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 			picker.MarkFailed(lister)
 		}
 		// An incomplete list is progress too.
-		c.parts[index] = s.fetchConfirmed(difference.Changes, picker, lister, true, func(err error) {
+		c.parts[index] = s.fetchConfirmed(difference.Changes, picker, ring.Slots(0).With(lister), true, func(err error) {
 			isUnconfirmed := errors.Is(err, ErrNotSupplied)
 			if isUnconfirmed {
 				picker.MarkFailed(lister)

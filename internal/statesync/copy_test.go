@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/testnet/syncgroup"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func runCopy(g *syncgroup.Group, learner *syncgroup.Peer, sources peers) time.Duration {
@@ -35,4 +36,23 @@ func TestCopyStoresOnlyWhatTwoMembersHold(t *testing.T) {
 	sources, learner := append(g.AddPeers(3, records[:100]...), g.AddPeer(records...)), g.AddPeer()
 	runCopy(g, learner, sources)
 	require.Equal(t, sources[0].Store.Digest(wholeRing), learner.Store.Digest(wholeRing))
+}
+
+func TestCopyEndsBehindASlowDownlink(t *testing.T) {
+	const bytesPerSecond = 20_000
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 250, 1, 4000)
+	sources, learner := g.AddPeers(groupSize, records...), g.AddPeer()
+	var idleAt time.Duration
+	g.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		delay := syncgroup.RoundTrip / 2
+		if packet.To == learner.Contact.Address {
+			idleAt = max(idleAt, g.Now()) + time.Duration(len(packet.Payload))*time.Second/bytesPerSecond
+			delay += idleAt - g.Now()
+		}
+		g.Deliver(delay, packet)
+	})
+	duration := runCopy(g, learner, sources)
+	learner.RequireHolds(records...)
+	_, storedBytes := learner.Store.Usage(wholeRing)
+	require.Less(t, duration.Seconds(), 2*float64(storedBytes)/bytesPerSecond)
 }

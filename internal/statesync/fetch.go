@@ -9,7 +9,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -35,7 +34,7 @@ type fetch struct {
 	// handleMiss decides on the entries that slot did not supply; err is nil if it lacks them. It
 	// returns whether to request them again, or the error that ends the fetch.
 	handleMiss func(missingCount int, err error) (shouldRetry bool, result error)
-	// minTimeout is that of a request until most members have failed.
+	// minTimeout is that of a request on a link that is not slow.
 	minTimeout time.Duration
 	isBulk     bool
 	onDone     func(error)
@@ -50,7 +49,7 @@ type fetch struct {
 // attempt goes to holder, a slot that probably has them all; more would exceed its upload limit.
 func (s *Service) FetchAll(entries []Entry, picker *Picker, holder int, onDone func()) env.Cancel {
 	return s.startFetch(entries, &fetch{
-		picker: picker, minTimeout: minTimeout / 2, onDone: func(error) { onDone() },
+		picker: picker, minTimeout: minTimeout / 4, onDone: func(error) { onDone() },
 		chooseSlot: func(missCount int) int {
 			if missCount%attemptsPerBackoff == attemptsPerBackoff-1 && holder >= 0 && !picker.failed.Has(holder) {
 				return holder
@@ -64,19 +63,19 @@ func (s *Service) FetchAll(entries []Entry, picker *Picker, holder int, onDone f
 // fetchFrom stores entries from the member that has advertised them, and fails at its first miss.
 func (s *Service) fetchFrom(entries []Entry, config *ring.Config, slot, failureCount int, onDone func(error)) env.Cancel {
 	return s.startFetch(entries, &fetch{
-		picker: &Picker{Config: config, service: s, resetCount: failureCount}, onDone: onDone,
+		picker: &Picker{Config: config, service: s, window: window{level: failureCount}}, onDone: onDone,
 		chooseSlot: func(int) int { return slot },
 		handleMiss: func(_ int, err error) (bool, error) { return false, cmp.Or(err, ErrNotSupplied) },
 	})
 }
 
-// fetchConfirmed stores those entries that a random member other than lister holds too, so that one
+// fetchConfirmed stores those entries that a random member outside listers holds too, so that one
 // colluder cannot inject records.
-func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, lister int, isBulk bool, onDone func(error)) env.Cancel {
+func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, listers ring.Slots, isBulk bool, onDone func(error)) env.Cancel {
 	unconfirmedCount, resetCount := 0, picker.resetCount
 	return s.startFetch(entries, &fetch{
 		picker: picker, isBulk: isBulk, onDone: onDone,
-		chooseSlot: func(int) int { return picker.PickSlot(ring.Slots(0).With(lister)) },
+		chooseSlot: func(int) int { return picker.PickSlot(listers) },
 		handleMiss: func(missingCount int, err error) (bool, error) {
 			if err != nil && picker.resetCount == resetCount {
 				return true, nil
@@ -138,6 +137,10 @@ func (f *fetch) takeBatch(keyCount int) (batch []Entry) {
 
 // requestBatch reports whether there was something to request.
 func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
+	if len(f.queue) > 0 && f.picker.window.isFull() {
+		f.workers[worker] = f.service.StartRetryTimer(1, func() { f.resumeWorker(worker, missCount) })
+		return true
+	}
 	batch := f.takeBatch(1)
 	if len(batch) == 0 {
 		return false
@@ -151,8 +154,8 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 	for _, entry := range batch {
 		request.Keys = append(request.Keys, entry.Key)
 	}
-	options := rpc.CallOptions{Timeout: ratelimit.ComputeBackoff(cmp.Or(f.minTimeout, minTimeout), maxTimeout, f.picker.resetCount), Bulk: f.isBulk}
-	f.workers[worker] = f.service.Transport.Call(f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
+	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: f.isBulk}
+	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
 		answeredCount := len(batch)
 		if err == nil {
 			answeredCount, err = f.service.storeBatch(batch, reply)

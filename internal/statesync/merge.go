@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -36,6 +35,9 @@ type Merge struct {
 	IsUnlimited bool
 	// Age is the time that earlier merges for the same purpose have taken. It raises the allowance.
 	Age time.Duration
+	// MaxRecordCount, if set, makes the merge fetch nothing while it lacks more records than that from
+	// the nearest Threshold sources together.
+	MaxRecordCount int
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
 }
@@ -81,7 +83,7 @@ func (j *merge) compareSource(slot int) {
 	source := &j.sources[slot]
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
-		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
+		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix, MaxNewerCount: j.MaxRecordCount,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
 	}
@@ -154,30 +156,43 @@ func (j *merge) computeThreshold() int {
 	return j.Threshold
 }
 
-func (j *merge) computeAllowance() int {
+// selectSources returns the compared sources whose missing records are worth fetching now.
+func (j *merge) selectSources() (selected ring.Slots) {
 	if j.IsUnlimited {
-		return math.MaxInt
+		return j.compared
 	}
-	var missingCounts []int
-	for slot := range j.compared.All() {
-		missingCounts = append(missingCounts, len(j.sources[slot].missing))
-	}
-	slices.Sort(missingCounts)
+	slots := slices.SortedStableFunc(j.compared.All(), func(a, b int) int { return len(j.sources[a].missing) - len(j.sources[b].missing) })
 	elapsed := j.service.Env.Now() - j.startedAt - overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply)
-	return max(2*missingCounts[(len(missingCounts)-1)/2], int(elapsed.Seconds()*allowanceRate))
+	allowance := max(2*len(j.sources[slots[(len(slots)-1)/2]].missing), int(elapsed.Seconds()*allowanceRate))
+	keys := map[keyspace.Key]bool{}
+	for _, slot := range slots {
+		if len(j.sources[slot].missing) > allowance {
+			break
+		}
+		if j.MaxRecordCount > 0 {
+			for _, entry := range j.sources[slot].missing {
+				keys[entry.Key] = true
+			}
+		}
+		if len(keys) <= j.MaxRecordCount {
+			selected = selected.With(slot)
+		} else if selected.Count() < j.Threshold {
+			return 0
+		}
+	}
+	return selected
 }
 
 func (j *merge) startFetches(idle ring.Slots) {
-	allowance := j.computeAllowance()
-	for slot := range idle.All() {
-		if len(j.sources[slot].missing) <= allowance {
-			j.fetchSource(slot)
-		} else if j.cancelAllowanceTimer == nil {
-			j.cancelAllowanceTimer = j.service.Env.After(allowanceDelay, func() {
-				j.cancelAllowanceTimer = nil
-				j.advance()
-			})
-		}
+	selected := j.selectSources()
+	for slot := range (idle & selected).All() {
+		j.fetchSource(slot)
+	}
+	if idle&^selected != 0 && j.cancelAllowanceTimer == nil {
+		j.cancelAllowanceTimer = j.service.Env.After(max(allowanceDelay, (j.service.Env.Now()-j.startedAt)/8), func() {
+			j.cancelAllowanceTimer = nil
+			j.advance()
+		})
 	}
 }
 

@@ -20,9 +20,10 @@ const (
 type Picker struct {
 	Config  *ring.Config
 	service *Service
-	// failed is cleared when it holds most members, which resetCount counts: the local link is then the slow one.
+	// failed is cleared when it holds most members, which resetCount counts.
 	failed     ring.Slots
 	resetCount int
+	window     window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
 }

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"slices"
 
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// maxRepairCount limits the records that one session fetches, and so what two colluders can inject.
-	maxRepairCount = 64
+	// maxRepairCount limits the records that one session fetches, and so what three colluders can inject.
+	maxRepairCount = 128
 	// maxRepairDepth limits the bits by which a session narrows the range.
 	maxRepairDepth = 10
 	// pushBatchSize is small, because a member refuses a write as a whole.
@@ -21,22 +21,17 @@ const (
 
 // Repairer runs anti-entropy for one range. The zero Repairer is ready for use.
 //
-// A session fetches only what two members hold. What only the local store holds it sends as an
-// ordinary write, under the partner's quota. So a write that reached few members is completed
-// instead of staying a difference, and no member can add more than any client could.
+// A session fetches only what three members hold: its partner, that of the previous session, and the
+// supplier. What the partner lacks it sends as an ordinary write, under the partner's quota. So a
+// write that reached few members is completed, and a member can add no more than any client could.
 type Repairer struct {
 	isRunning bool
-	// depth narrows the next session to a random part of the range, while the difference is too large for one.
+	// depth and part narrow the sessions to a part of the range, while the difference is too large for one.
 	depth uint8
-	// excessCounts are the numbers of local records that the latest partners lacked, in the whole range.
-	excessCounts [5]int
-}
-
-// EstimateUnsettledCount returns about how many local records most members lack.
-func (r *Repairer) EstimateUnsettledCount() int {
-	counts := r.excessCounts
-	slices.Sort(counts[:])
-	return counts[len(counts)/2]
+	part  uint64
+	// candidates are the newer entries of the previous partner.
+	candidates      []Entry
+	previousPartner identity.ID
 }
 
 // Repair describes one anti-entropy session with a random member of Config.
@@ -44,6 +39,8 @@ type Repair struct {
 	Config            *ring.Config
 	Scope             Scope
 	MayFetch, MayPush bool
+	// OnDifference, if set, runs if the partner's store differs from the local one.
+	OnDifference func()
 }
 
 // Start runs a session, unless one is running.
@@ -52,38 +49,58 @@ func (r *Repairer) Start(s *Service, options Repair) {
 		return
 	}
 	r.isRunning = true
-	picker, prefix := s.NewPicker(options.Config), options.Config.Prefix
-	partner, depth := picker.PickSlot(0), min(r.depth, keyspace.MaxPrefixLength-prefix.Length)
+	config, picker, listers := options.Config, s.NewPicker(options.Config), ring.Slots(0)
+	if slot := config.FindSlot(r.previousPartner); slot >= 0 {
+		listers = listers.With(slot)
+	}
+	partner := picker.PickSlot(listers)
 	comparison := Comparison{
-		Source: options.Config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(),
-		Prefix: prefix.Extend(s.Env.Random().Uint64(), depth), MaxNewerCount: maxRepairCount, FailureCount: 1,
+		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(),
+		Prefix: config.Prefix.Extend(r.part, r.depth), MaxNewerCount: maxRepairCount,
 	}
 	s.Compare(comparison, func(difference Difference, err error) {
+		r.isRunning = false
+		if errors.Is(err, ErrWorkLimit) {
+			r.depth = min(r.depth+1, maxRepairDepth)
+		}
+		if len(difference.Changes) > 0 && options.OnDifference != nil {
+			options.OnDifference()
+		}
+		if err != nil {
+			return
+		}
 		excess := slices.DeleteFunc(slices.Clone(difference.Changes), func(entry Entry) bool { return compareVersion(entry, comparison.Base) >= 0 })
-		switch {
-		case errors.Is(err, ErrWorkLimit) || len(excess) > 2*maxRepairCount:
-			r.depth = min(depth+1, maxRepairDepth)
-		case err == nil && len(difference.Changes) < maxRepairCount/2:
-			r.depth = max(depth, 1) - 1
+		// A partner that lacks more catches up by itself, or the next handoff prunes those records.
+		if options.MayPush && len(excess)<<r.depth <= maxRepairCount {
+			s.pushRecords(comparison.Source, config, excess)
 		}
-		if err == nil || len(excess) > 0 {
-			copy(r.excessCounts[1:], r.excessCounts[:])
-			r.excessCounts[0] = len(excess) << depth
-		}
-		if options.MayPush {
-			s.pushRecords(comparison.Source, options.Config, excess)
-		}
-		newer := ListNewer(difference.Changes, s.Store)
-		if r.isRunning = options.MayFetch && len(newer) > 0; r.isRunning {
-			s.fetchConfirmed(newer[:min(len(newer), maxRepairCount)], picker, partner, false, func(error) { r.isRunning = false })
+		confirmed := r.confirmEntries(ListNewer(difference.Changes, s.Store), comparison.Source.ID)
+		if r.isRunning = options.MayFetch && len(confirmed) > 0; r.isRunning {
+			s.fetchConfirmed(confirmed, picker, listers.With(partner), false, func(error) { r.isRunning = false })
 		}
 	})
+}
+
+// confirmEntries returns those of newer that the previous partner held too, and selects the part for
+// the next session.
+func (r *Repairer) confirmEntries(newer []Entry, partner identity.ID) []Entry {
+	confirmed := slices.DeleteFunc(slices.Clone(newer), func(entry Entry) bool {
+		return !slices.ContainsFunc(r.candidates, func(candidate Entry) bool { return candidate.Key == entry.Key })
+	})
+	if r.depth > 0 && (len(newer) == 0 || len(r.candidates) > 0) {
+		if r.part++; len(newer) < maxRepairCount/4 {
+			r.depth--
+		}
+		newer = nil
+	}
+	r.candidates, r.previousPartner = newer, partner
+	return confirmed
 }
 
 // pushRecords writes a bounded random sample of excess to partner, which may only pretend to lack them.
 func (s *Service) pushRecords(partner ring.Contact, config *ring.Config, excess []Entry) {
 	s.Env.Random().Shuffle(len(excess), func(a, b int) { excess[a], excess[b] = excess[b], excess[a] })
-	for entries := range slices.Chunk(excess[:min(len(excess), maxRepairCount/2)], pushBatchSize) {
+	for entries := range slices.Chunk(excess[:min(len(excess), maxRepairCount/4)], pushBatchSize) {
 		write := &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref}}
 		for _, entry := range entries {
 			if r, _ := s.Store.Get(entry.Key); r != nil && !r.Pruned {
