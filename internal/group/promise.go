@@ -17,8 +17,11 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 	for _, predecessor := range successor.predecessors {
 		m := g.join(predecessor)
+		if m == nil || successor == m.promised || successor == m.ordered || m.isVoid(successor) {
+			continue
+		}
 		// An equally new order is the supervisor's rival to the arbiter's. The next plan must cover both.
-		if m == nil || successor == m.promised || successor == m.ordered || m.ordered != nil && m.ordered.config.Compare(successor.config.Ref) > 0 {
+		if m.ordered != nil && !m.isVoid(m.ordered) && m.ordered.config.Compare(successor.config.Ref) > 0 {
 			continue
 		}
 		m.ordered, m.orderedAt = successor, g.env.Now()
@@ -73,8 +76,11 @@ func (m *membership) promise(successor *view) {
 	m.startServing()
 }
 
+// buildPromiseClaim returns a claim whose round follows the rank of successor, so that a later promise
+// replaces an earlier one in every pool.
 func buildPromiseClaim(successor *view) ring.Claim {
-	return ring.Claim{Kind: ring.ClaimPromise, Round: uint64(successor.config.Generation), Subject: successor.hash}
+	round := uint64(successor.config.Generation)<<32 | successor.config.Epoch
+	return ring.Claim{Kind: ring.ClaimPromise, Round: round, Subject: successor.hash}
 }
 
 // listUnprovenRecoveries returns the ordered successors that still lack promises. There are two

@@ -75,10 +75,10 @@ func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) 
 	n.serveFor(time.Second)
 }
 
-func TestHalfThatPromisedToAVoidOrderIsRecoveredAlone(t *testing.T) {
-	n := startNetwork(t, 20, 7, 1, shortenLists)
+// promiseToVoidOrder lets one half decide a successor just before an order for both arrives, to which
+// the other promises.
+func (n *testNetwork) promiseToVoidOrder() (movedOn, promised, ordered *ring.Config) {
 	request, halves := n.splitRange()
-	// One half decides a successor just before an order for both arrives, to which the other promises.
 	next := *halves[0]
 	next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{halves[0].Hash()}
 	precommits := buildCertificate(n.signAsMembers(halves[0], ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
@@ -91,11 +91,32 @@ func TestHalfThatPromisedToAVoidOrderIsRecoveredAlone(t *testing.T) {
 	plan.Config.Prefix, plan.Config.SplitEpochs = request.Config.Prefix, request.Config.SplitEpochs
 	n.sendOrder(plan)
 	n.RunFor(time.Second)
-	require.False(t, slices.ContainsFunc(n.listHealthyGroups(), func(config *ring.Config) bool { return config.Prefix == halves[1].Prefix }))
+	require.False(n.t, slices.ContainsFunc(n.listHealthyGroups(), func(config *ring.Config) bool { return config.Prefix == halves[1].Prefix }))
+	return &next, halves[1], plan.Config
+}
+
+func TestPromiseToAVoidOrderIsReplacedByOneOfTheSameGeneration(t *testing.T) {
+	n := startNetwork(t, 20, 7, 1, shortenLists)
+	_, promised, ordered := n.promiseToVoidOrder()
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isRequest := m.(*message.OrderRequest)
+		return isRequest
+	}
+	n.RunFor(20 * time.Second)
+	plan := buildRecovery(promised)
+	plan.Config.Generation, plan.Config.Epoch = ordered.Generation, ordered.Epoch+1
+	n.sendOrder(plan)
+	n.waitUntilHealthy(time.Minute)
+	n.requireAllSaved()
+}
+
+func TestHalfThatPromisedToAVoidOrderIsRecoveredAlone(t *testing.T) {
+	n := startNetwork(t, 20, 7, 1, shortenLists)
+	movedOn, _, _ := n.promiseToVoidOrder()
 	n.waitUntilHealthy(time.Minute)
 
 	// The half that moved on ranks below the void orders, and must still be able to change members.
-	n.stopPeers(n.listMembers(&next)[:1])
+	n.stopPeers(n.listMembers(movedOn)[:1])
 	n.waitUntilHealthy(2 * time.Minute)
 	n.serveFor(time.Second)
 }
