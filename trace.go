@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/tracing"
 )
 
 // TraceEvent is one step of a lookup.
@@ -28,12 +28,12 @@ func WithTrace(ctx context.Context, trace func(TraceEvent)) context.Context {
 }
 
 // findTracer returns the adapted trace function of ctx, or nil.
-func findTracer(ctx context.Context) func(lookup.TraceEvent) {
+func findTracer(ctx context.Context) func(tracing.Event) {
 	trace, _ := ctx.Value(traceContextKey{}).(func(TraceEvent))
 	if trace == nil {
 		return nil
 	}
-	return func(step lookup.TraceEvent) {
+	return func(step tracing.Event) {
 		event := TraceEvent{Elapsed: step.Elapsed, Kind: string(step.Kind), Detail: step.Detail}
 		if step.Peer != (identity.ID{}) {
 			event.Peer = step.Peer.String()

@@ -13,10 +13,10 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/nat"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/transport"
@@ -59,7 +59,7 @@ type Supervisor struct {
 	network *ring.Network
 	key     *identity.Key
 	store   *store.Store
-	router  *lookup.Router
+	router  *routing.Router
 	tunnel  *tunnel.Tunnel
 
 	registry       *admission.Registry
@@ -100,7 +100,7 @@ func New(options Options) (*Supervisor, error) {
 	s.invalidProofs = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)
 	mux := new(rpc.Mux)
 	s.Transport.SetHandler(mux.Dispatch)
-	s.router = lookup.NewRouter(e, s.Transport, mux, network, lookup.RouterOptions{MaxRoutes: maxRoutes, OnLearn: s.learn})
+	s.router = routing.New(e, s.Transport, mux, network, routing.Options{MaxRoutes: maxRoutes, OnLearn: s.learn})
 	if err := s.restore(); err != nil {
 		return nil, err
 	}

@@ -51,7 +51,11 @@ func makeKey(index int) *identity.Key {
 
 // newCluster starts the supervisor of a brand-new network with groups of 8.
 func newCluster(t *testing.T, genesisPeers int, genesisDepth uint8) *cluster {
-	c := &cluster{Network: virtual.New(1), t: t, key: makeKey(0), makeAddress: virtual.MakeAddress, lists: map[uint64]*ring.CandidateList{}}
+	return newSeededCluster(t, 1, genesisPeers, genesisDepth)
+}
+
+func newSeededCluster(t *testing.T, seed uint64, genesisPeers int, genesisDepth uint8) *cluster {
+	c := &cluster{Network: virtual.New(seed), t: t, key: makeKey(0), makeAddress: virtual.MakeAddress, lists: map[uint64]*ring.CandidateList{}}
 	c.network = &ring.Network{
 		ID: [32]byte{1}, Supervisor: ring.Contact{ID: c.key.ID(), Address: virtual.MakeAddress(0)},
 		GroupSize: 8, GenesisPeers: genesisPeers, GenesisDepth: genesisDepth,

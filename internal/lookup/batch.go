@@ -12,19 +12,15 @@ import (
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/transport"
 )
 
 const (
 	// recordOverhead bounds the encoded size of a record without its name and value.
 	recordOverhead = 128
-	// writeFanout is the number of members for each forwarder. The writer uploads 8 copies to a
-	// full group, and two forwarders can fail without a retry.
-	writeFanout = 8
 	// writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
 	writeBackoffStep = 2
-	// writeBudgetCopies is the byte budget of a batch, in copies of its query.
-	writeBudgetCopies = 192
 	// minWriteLatency covers a member's fsync.
 	minWriteLatency = 30 * time.Millisecond
 	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
@@ -35,7 +31,8 @@ const (
 
 // batch is the operation that writes records of one range.
 type batch struct {
-	call
+	client  *Client
+	call    *call
 	job     *writeJob
 	entries []entry
 	// write holds the records once a route has shown that they fit into one query.
@@ -50,32 +47,32 @@ type batch struct {
 
 func (j *writeJob) startBatch(entries []entry) {
 	c := j.client
-	b := &batch{job: j, entries: entries, releaseWindow: func(bool) {}}
-	b.call = call{Client: c, operation: b, key: entries[0].key}
+	b := &batch{client: c, job: j, entries: entries, releaseWindow: func(bool) {}}
+	b.call = c.newCall(b, entries[0].key, j.deadline)
 	j.batches = append(j.batches, b)
-	b.addCleanup(c.env.After(j.deadline-c.env.Now(), func() { b.abort("timeout") }))
+	b.call.failAtDeadline(b.fail)
 	if j.isPut {
 		// A Put has held its part of the window since before its read.
-		b.startUnqueued()
+		b.call.start(nil)
 		return
 	}
 	var prefix keyspace.Prefix
-	if cached := c.router.findRoute(b.key); cached != nil {
-		prefix = cached.config.Prefix
+	if cached := c.router.FindRoute(b.call.key); cached != nil {
+		prefix = cached.Config.Prefix
 	}
 	_, size := countFitting(entries, prefix)
 	b.releaseWindow = c.writes.enqueue(entries[0], size, j.deadline, func(err error) {
 		if err != nil {
 			b.fail(err)
 		} else {
-			b.startUnqueued()
+			b.call.start(nil)
 		}
 	})
 }
 
 // cancel ends the call and the read of b, and frees its part of the window.
 func (b *batch) cancel() {
-	b.stop()
+	b.call.stop()
 	b.cancelRead.Stop()
 	b.releaseWindow(false)
 }
@@ -94,26 +91,20 @@ func countFitting(entries []entry, prefix keyspace.Prefix) (count, size int) {
 	return count, size
 }
 
-func (b *batch) awaitTurn(_ *route, onReady func()) { onReady() }
-
-func (b *batch) acceptRoute(target *route) {
-	count, size := countFitting(b.entries, target.config.Prefix)
+func (b *batch) acceptRoute(target *routing.Route) {
+	count, size := countFitting(b.entries, target.Config.Prefix)
 	if count < len(b.entries) {
 		b.job.replaceBatch(b, nil, b.entries[:count], b.entries[count:])
 		return
 	}
 	for index, e := range b.entries {
-		if e.record.Kind != record.KindBlob && e.record.Era() < target.config.Era {
+		if e.record.Kind != record.KindBlob && e.record.Era() < target.Config.Era {
 			b.dropEntry(index, fmt.Errorf("%w: range %s was reopened, so record %q needs a sequence of at least %d",
-				ErrSuperseded, target.config.Prefix, e.record.Name, uint64(target.config.Era)<<record.EraShift))
+				ErrSuperseded, target.Config.Prefix, e.record.Name, uint64(target.Config.Era)<<record.EraShift))
 			return
 		}
 	}
-	b.policy = policy{
-		querySize: readQuerySize + size, byteBudget: writeBudgetCopies * (readQuerySize + size),
-		isBroadcast: true, savesUpload: true, fanout: writeFanout, maxBackoffStep: writeBackoffStep,
-		latency: b.estimateLatency(size),
-	}
+	b.call.policy = policy{isBroadcast: true, maxBackoffStep: writeBackoffStep, latency: b.estimateLatency(size)}
 	b.write.Records = nil
 	for index := range b.entries {
 		e := &b.entries[index]
@@ -132,7 +123,7 @@ func (b *batch) acceptRoute(target *route) {
 // estimateLatency returns the time that a member needs for a query of size bytes, besides the round trip.
 func (b *batch) estimateLatency(size int) time.Duration {
 	factor := minLatencyFactor + (maxLatencyFactor-minLatencyFactor)*float64(size)/message.MaxBatchSize
-	return minWriteLatency + time.Duration(size*writeFanout)*time.Second/transport.DefaultUploadLimit + time.Duration(factor*float64(b.writeLatency))
+	return minWriteLatency + time.Duration(size*forwarderFanout)*time.Second/transport.DefaultUploadLimit + time.Duration(factor*float64(b.client.writeLatency))
 }
 
 // dropEntry fails one record with err and writes the others in a new batch.
@@ -140,18 +131,18 @@ func (b *batch) dropEntry(index int, err error) {
 	b.job.replaceBatch(b, err, slices.Concat(b.entries[:index], b.entries[index+1:]))
 }
 
-func (b *batch) buildQuery(header message.QueryHeader, _ time.Duration) message.Query {
+func (b *batch) buildQuery(header message.QueryHeader, _ bool) message.Query {
 	return b.write.CopyWithHeader(header)
 }
 
 // addRecord believes a conflict only with the owner's record as proof. A member refuses a whole
 // query for one such record, so that record continues in a batch of its own.
-func (b *batch) addRecord(_ identity.ID, _ message.Query, stored *record.Record) {
+func (b *batch) addRecord(_ identity.ID, stored *record.Record) {
 	if stored == nil || b.hasNewerVersion {
 		return
 	}
 	switch index := b.write.FindSuperseded(stored); {
-	case index < 0 || stored.Verify(b.network.ID) != nil:
+	case index < 0 || stored.Verify(b.client.network.ID) != nil:
 	case stored.Sequence == b.entries[index].record.Sequence:
 		// At most one record of a sequence is saved, although the other may win by its hash.
 		b.dropEntry(index, fmt.Errorf("%w: record %q has another version with sequence %d", ErrSuperseded, stored.Name, stored.Sequence))
@@ -162,23 +153,23 @@ func (b *batch) addRecord(_ identity.ID, _ message.Query, stored *record.Record)
 	}
 }
 
-func (b *batch) evaluate() time.Duration {
-	for _, t := range b.tallies {
+func (b *batch) evaluate() bool {
+	for _, t := range b.call.tallies {
 		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
-			b.succeed(t)
-			b.handleQuorum(t.config, outcome)
-			return 0
+			b.call.succeed(t)
+			b.handleQuorum(t.Config(), outcome)
+			return false
 		}
 	}
-	switch t := b.target; t.DecideWrite() {
+	switch t := b.call.target; t.DecideWrite() {
 	case quorum.WriteFull:
-		b.fail(fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.config.Prefix))
+		b.fail(fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.Config().Prefix))
 	case quorum.WriteInvalid:
-		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.config.Ref, t.config.Era))
+		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.Config().Ref, t.Config().Era))
 	default:
 		b.reviewWork()
 	}
-	return 0
+	return false
 }
 
 func (b *batch) listUseful(t *tally) ring.Slots {
@@ -193,15 +184,15 @@ func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 // handleQuorum runs when a quorum of config holds the records of b, or newer versions.
 func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
-	b.writeLatency += (b.env.Now() - b.startedAt - b.writeLatency) / 4
-	b.job.savedAt = max(b.job.savedAt, b.env.Now()+config.CommitWait())
+	b.client.writeLatency += (b.client.env.Now() - b.call.startedAt - b.client.writeLatency) / 4
+	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+config.CommitWait())
 	if outcome == quorum.WriteSaved || b.job.options.IsReserved {
 		b.finish()
 		return
 	}
 	// The newer version may have been saved before this write began, or be a failed write at one member.
 	sent := b.entries[0].record
-	b.cancelRead = b.readQuorum(b.key, GetOptions{Timeout: b.getRemainingTime(b.job.deadline)}, func(seen observation) {
+	b.cancelRead = b.client.readQuorum(b.call.key, GetOptions{Timeout: b.client.getRemainingTime(b.job.deadline)}, func(seen observation) {
 		switch {
 		case seen.Err != nil:
 			b.fail(seen.Err)
@@ -218,7 +209,7 @@ func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {
 
 func (b *batch) finish() {
 	for _, e := range b.entries {
-		b.markStored(e)
+		b.client.markStored(e)
 	}
 	b.job.replaceBatch(b, nil)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/aggregation"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 )
@@ -18,7 +19,6 @@ const (
 // waiter is one Get that waits for the result of a read.
 type waiter struct {
 	onDone        func(observation)
-	deadline      time.Duration
 	cancelTimeout env.Cancel
 }
 
@@ -30,16 +30,19 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 	if latest != nil && !latest.hasAsked() && len(latest.waiters) < maxReadWaiters {
 		return latest
 	}
-	r := c.startRead(key, nil)
+	r := c.newRead(key, timeout, nil)
 	if latest != nil && latest.hasAsked() {
 		wait := maxPreviousWait
-		if c.isHot(key) {
-			wait = hotReadInterval
+		if c.aggregation.IsHot(key) {
+			wait = aggregation.ReadInterval
 		}
-		r.previous, r.previousDueAt = &latest.call, min(latest.startedAt+wait, c.env.Now()+timeout/2)
+		r.startAfter(max(min(latest.startedAt+wait-c.env.Now(), timeout/2), 0))
+		latest.call.addCleanup(func() { r.startAfter(0) })
+	} else {
+		r.startAfter(0)
 	}
 	c.latestReads[key] = r
-	r.addCleanup(func() {
+	r.call.addCleanup(func() {
 		if c.latestReads[key] == r {
 			delete(c.latestReads, key)
 		}
@@ -48,14 +51,17 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 }
 
 // hasAsked reports whether r may have sent a query to a member or an aggregator.
-func (r *read) hasAsked() bool { return r.hasBegun() || r.hot != nil }
+func (r *read) hasAsked() bool {
+	return r.call.target != nil || len(r.call.exchanges) > 0 || r.hot != nil && r.hot.HasAsked()
+}
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
 func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Cancel {
-	w := &waiter{onDone: onDone, deadline: r.env.Now() + timeout}
-	w.cancelTimeout = r.env.After(timeout, func() {
+	w := &waiter{onDone: onDone}
+	r.call.deadline = max(r.call.deadline, r.client.env.Now()+timeout)
+	w.cancelTimeout = r.client.env.After(timeout, func() {
 		r.removeWaiter(w)
-		onDone(observation{GetResult: GetResult{Err: r.buildError("timeout")}})
+		onDone(observation{GetResult: GetResult{Err: r.call.buildTimeoutError()}})
 	})
 	r.waiters = append(r.waiters, w)
 	return func() { r.removeWaiter(w) }
@@ -65,7 +71,7 @@ func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Ca
 func (r *read) removeWaiter(w *waiter) {
 	w.cancelTimeout.Stop()
 	if r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w }); len(r.waiters) == 0 {
-		r.stop()
+		r.call.stop()
 	}
 }
 
@@ -77,36 +83,4 @@ func (r *read) notifyWaiters(result observation) {
 		w.cancelTimeout.Stop()
 		w.onDone(result)
 	}
-}
-
-// awaitTurn waits for the previous read of the same key, and then for the turn in a burst.
-func (r *read) awaitTurn(target *route, onReady func()) {
-	previous := r.previous
-	r.previous = nil
-	if previous == nil || previous.isDone {
-		r.awaitMemberTurn(target, onReady)
-		return
-	}
-	r.resume = r.awaitCall(previous, r.previousDueAt, func() { r.awaitMemberTurn(target, onReady) })
-}
-
-// awaitCall runs onResume once, after other has ended or at dueAt. It returns a function that
-// ends the wait at once.
-func (r *read) awaitCall(other *call, dueAt time.Duration, onResume func()) (resume func()) {
-	hasResumed := false
-	resumeAfter := func(delay time.Duration) {
-		if r.isDone {
-			return
-		}
-		r.addCleanup(r.env.After(delay, func() {
-			if !hasResumed {
-				hasResumed = true
-				onResume()
-			}
-		}))
-	}
-	resumeAfter(max(dueAt-r.env.Now(), 0))
-	resume = func() { resumeAfter(0) }
-	other.addCleanup(resume)
-	return resume
 }

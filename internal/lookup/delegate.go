@@ -5,198 +5,167 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 const (
-	// A delegation uses at most maxDelegates forwarders, one after the other, and sends probes at
-	// most maxProbeAttempts times.
-	maxDelegates     = 3
-	maxProbeAttempts = 4
-	// With at least minComparedProbes probes, a forwarder must have voted like another monitor.
-	minComparedProbes = 4
-	// progressTimeout is the time from a forwarder's own vote to its first batch, and
-	// completionTimeout that from there to its final batch.
-	progressTimeout   = 110 * time.Millisecond
-	completionTimeout = 200 * time.Millisecond
-	// A single read prefers probes to a tested forwarder that is further away than maxTestedRTT.
-	maxTestedRTT = 100 * time.Millisecond
+	// maxProbeCount is the policy.probeCount of a single read. A delegation sends probes at most
+	// maxProbeAttempts times.
+	maxProbeCount    = 6
+	maxProbeAttempts = 3
+	// A delegation ends when maxDelegates forwarders have failed, or maxRefusals have been busy.
+	maxDelegates = 4
+	maxRefusals  = 8
+	// levelStep is what each further forwarder subtracts from the level of a delegation. That needs only
+	// one member to admit it, and so looks for a short queue first.
+	levelStep = 32
 )
 
-// response is the direct vote of a monitor.
-type response struct {
-	slot int
-	vote message.Vote
-}
+// hedgeRate limits the forwarders beyond the first two of each read, for each range.
+var hedgeRate = ratelimit.Rate{Interval: time.Second, Burst: 8}
 
-// delegation is the first phase of a read that leaves the choice of members to one forwarder,
-// which knows the nearest reliable ones. Probes, which are direct queries to a few monitors, find
-// a near forwarder and verify the client's address to it. The zero delegation is inactive.
+// delegation summarizes the exchanges of a call in state callDelegating. One forwarder, which knows
+// the nearest reliable members, collects the votes. Probes, which are direct queries to a few monitors,
+// find a near forwarder and verify the client's address to it.
 type delegation struct {
-	// probeCount is the number of probes in one attempt. It is zero once the phase is over.
-	probeCount, attemptCount int
-	probed, delegates        ring.Slots
-	// busyCount is the number of forwarders that were busy, and resumeAt the end of the backoff after the latest.
-	busyCount int
-	resumeAt  time.Duration
-	// responses are in order of arrival.
-	responses []response
-	// probesDueAt is when the latest probes are overdue.
-	probesDueAt time.Duration
-	// current is the exchange with the latest forwarder, or nil.
-	current *exchange
-	// early is the query that was sent during the search for the route, or nil.
-	early *earlyQuery
+	// probed and used hold the monitors that have received a probe and a delegated query.
+	probed, used ring.Slots
+	// responsive holds the members that have voted, and confirmed those that have voted like another one.
+	responsive, confirmed ring.Slots
+	// delegateCount counts the forwarders that were not busy, and probeAttempt is that of the latest probes.
+	delegateCount, refusalCount, probeAttempt int
+	isProbing, isCollecting                   bool
 }
 
-func (d *delegation) isActive() bool { return d.probeCount > 0 }
-
-func (d *delegation) addResponse(slot int, vote message.Vote) {
-	if d.isActive() && vote.Status != message.VoteAbstain && !slices.Contains(d.responses, response{slot, vote}) {
-		d.responses = append(d.responses, response{slot, vote})
-	}
+// prefersDelegation is false for a group that is hardly larger than its probes. It is also false if the
+// client can reach a quorum itself, unless a burst has to spare its uplink and its NAT table.
+func (c *call) prefersDelegation(target *routing.Route) bool {
+	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (2*c.policy.probeCount > maxProbeCount || c.client.hasFailedRecently(target))
+	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > maxProbeCount && !isOpen
 }
 
-// findEarlyForwarder returns the slot of the receiver of the early query if that is yet to be used, or -1.
-func (d *delegation) findEarlyForwarder(config *ring.Config) int {
-	if d.early == nil || d.current != nil {
-		return -1
-	}
-	return config.FindSlot(d.early.receiver)
-}
-
-// forgetProbes starts again in another configuration, unless a probe has found a member.
-func (d *delegation) forgetProbes() {
-	if len(d.responses) == 0 {
-		d.probed, d.probesDueAt, d.attemptCount = 0, 0, 0
-	}
-}
-
-// countEqual returns the number of responses with the same vote as r.
-func (d *delegation) countEqual(r response) (count int) {
-	for _, other := range d.responses {
-		if other.vote == r.vote {
-			count++
+func (c *call) summarizeDelegation() (d delegation) {
+	for _, x := range c.exchanges {
+		slot := c.target.Config().FindSlot(x.receiver.ID)
+		switch {
+		case slot < 0:
+			continue
+		case x.voteCount == 0:
+			d.probed, d.isProbing = d.probed.With(slot), d.isProbing || x.request.IsPending()
+			d.probeAttempt = max(d.probeAttempt, x.probeAttempt)
+		case x.isRefused:
+			d.used, d.refusalCount = d.used.With(slot), d.refusalCount+1
+		default:
+			d.used, d.delegateCount = d.used.With(slot), d.delegateCount+1
+			d.isCollecting = d.isCollecting || x.request.IsPending()
+		}
+		if x.vote.Status != message.VoteAbstain {
+			d.responsive = d.responsive.With(slot)
+		}
+		if d.responsive.Has(slot) && slices.ContainsFunc(c.exchanges, func(other *exchange) bool { return other != x && other.vote == x.vote }) {
+			d.confirmed = d.confirmed.With(slot)
 		}
 	}
-	return count
+	return d
 }
 
-// advanceDelegation takes the next step of the delegation, and reports whether that is still
-// active. isLocating tells that votes may wait for a configuration.
-func (c *call) advanceDelegation(isLocating bool) bool {
-	d := &c.delegation
+// delegate sends the query to another forwarder, or probes for one, unless one is collecting votes.
+func (c *call) delegate(useful ring.Slots) {
+	t, d := c.target, c.summarizeDelegation()
+	if d.isCollecting || t.IsQuorum(useful) || !t.IsQuorum(useful|t.listUnanswered()) || d.refusalCount >= maxRefusals {
+		return
+	}
+	if d.used != 0 {
+		d.confirmed |= useful
+	}
+	if !d.isProbing || 2*c.policy.probeCount <= maxProbeCount {
+		d.confirmed |= d.responsive
+	}
+	ready := d.confirmed
+	if !d.isProbing {
+		ready |= c.listKnownForwarders() &^ d.probed
+	}
+	monitors := c.rankForwarders(t.route.Monitors&^d.used&^(d.probed&^ready), func(slot int) time.Duration {
+		switch {
+		case c.round > 0:
+			return t.computeReusePenalty(slot)
+		case d.confirmed.Has(slot) && d.responsive.Has(slot):
+			return 0
+		case ready.Has(slot):
+			return rpc.TimeoutMargin
+		}
+		return fanout.Penalty
+	})
 	switch {
-	case !d.isActive():
-	case d.resumeAt > c.env.Now():
-		c.scheduleWake(d.resumeAt)
-	case d.current != nil && c.extendDueTime(d.current.dueAt) > c.env.Now():
-		c.scheduleWake(c.extendDueTime(d.current.dueAt))
-	case d.current != nil && d.current.isFinal && isLocating:
-	case c.round > 0 || c.target.IsQuorum(c.operation.listUseful(c.target)) || !c.canDelegateAgain() || !c.findDelegate():
-		d.probeCount = 0
-	}
-	return d.isActive()
-}
-
-// canDelegateAgain reports whether the limits on hedges allow another forwarder. The last one is
-// only for the case that the others delivered little, because otherwise the members are missing.
-func (c *call) canDelegateAgain() bool {
-	count, limit := c.delegation.delegates.Count(), maxDelegates
-	if c.target.IncludesHonestMember(c.target.Voted()) {
-		limit--
-	}
-	return count == 0 || count < limit && c.window > 0 && (!c.isRetryCharged() || c.hasRetryBudget())
-}
-
-// findDelegate sends the query to a forwarder, or else waits for probes. It reports whether it can do either.
-func (c *call) findDelegate() bool {
-	d, t, now := &c.delegation, c.target, c.env.Now()
-	unused := t.monitors &^ d.delegates
-	if slot := d.findEarlyForwarder(t.config); slot >= 0 {
-		forward := t.config.AllSlots().Without(slot)
-		d.delegates, d.current = d.delegates.With(slot), c.send(assignment{slot, forward, max(t.config.Quorum()-1, 1), d.early})
-		c.scheduleWake(d.current.dueAt)
-		return true
-	}
-	if x := d.current; x != nil && !x.isFinal {
-		x.wasOverdue, x.requested.stats[x.slot].hasForwarded = true, false
-	}
-	isOverdue := now >= d.probesDueAt || len(d.responses) > 0 && !c.isAnyPending(d.probed)
-	for _, r := range d.responses {
-		if equalCount := d.countEqual(r); unused.Has(r.slot) && (equalCount > 1 || d.probeCount < minComparedProbes || isOverdue) {
-			return c.delegate(r.slot, equalCount)
+	case len(monitors) == 0:
+	case ready.Has(monitors[0]) || d.refusalCount+c.round > 0 || d.probeAttempt == maxProbeAttempts && d.responsive != 0:
+		c.askForwarders(monitors, useful, d)
+	case !d.isProbing && d.probeAttempt < maxProbeAttempts:
+		monitors = monitors[:min(len(monitors), max(c.policy.probeCount, d.probeAttempt+1))]
+		c.trace.Emit(tracing.Query, identity.ID{}, "probe %d monitors", len(monitors))
+		for _, slot := range monitors {
+			c.askSlot(slot, assignment{probeAttempt: d.probeAttempt + 1})
 		}
 	}
-	if !isOverdue {
-		c.scheduleWake(d.probesDueAt)
-		return true
-	}
-	monitors := c.rankForwarders(unused &^ d.probed)
-	if len(monitors) == 0 || d.busyCount == 0 && (d.attemptCount == maxProbeAttempts || c.window <= 0) {
-		return false
-	}
-	if d.busyCount > 0 || !c.needsProbe(monitors[0]) {
-		return c.delegate(monitors[0], 1)
-	}
-	c.sendProbes(monitors[:min(len(monitors), max(d.probeCount, d.attemptCount+1))])
-	return true
 }
 
-// needsProbe reports whether probes are likely to find a better forwarder than the monitor in slot.
-func (c *call) needsProbe(slot int) bool {
-	t := c.target
-	lastReceived := c.transport.GetLink(t.config.Members[slot].ID).LastReceived
-	if env.IsRecent(lastReceived, c.env.Now(), recentSuccessAge) && t.stats[slot].failureCount == 0 {
-		return false
-	}
-	return !t.stats[slot].hasForwarded || t.failedAt != 0 || c.router.getRTT(t.route, slot) > maxTestedRTT && !c.policy.savesUpload
-}
-
-func (c *call) isAnyPending(slots ring.Slots) bool {
-	return slices.ContainsFunc(slices.Collect((slots & c.target.config.AllSlots()).All()), func(slot int) bool { return c.members[slot].dueAt > c.env.Now() })
-}
-
-func (c *call) sendProbes(monitors []int) {
-	d := &c.delegation
-	d.attemptCount++
-	c.trace.emit(TraceQuery, identity.ID{}, "probe %d monitors", len(monitors))
-	for _, slot := range monitors {
-		d.probed, d.probesDueAt = d.probed.With(slot), max(d.probesDueAt, c.send(assignment{slot: slot}).dueAt)
-	}
-	if c.fastestReply == 0 {
-		d.probesDueAt += time.Duration(d.attemptCount-1) * unknownTimeout
-	}
-	c.scheduleWake(d.probesDueAt)
-}
-
-// delegate asks the monitor in slot for the votes that a quorum lacks. equalCount members, itself
-// included, are known to vote like it. It reports whether anybody is left to ask.
-func (c *call) delegate(slot, equalCount int) bool {
-	d, t := &c.delegation, c.target
-	useful := c.operation.listUseful(t)
-	a := assignment{slot: slot, forward: t.config.AllSlots().Without(slot) &^ useful}
-	for other := range a.forward.All() {
-		if c.members[other].hasAnswered || d.current == nil && d.probed.Has(other) {
-			a.forward = a.forward.Without(other)
+// listKnownForwarders returns the monitors that need no probe: those that have delivered votes
+// before, or have just answered a search or another call.
+func (c *call) listKnownForwarders() (known ring.Slots) {
+	for slot := range c.target.route.Monitors.All() {
+		id := c.target.Config().Members[slot].ID
+		if c.client.ranker.HasForwarded(id) || env.IsRecent(c.client.transport.GetLink(id).LastReceived, c.client.env.Now(), time.Second) {
+			known = known.With(slot)
 		}
 	}
-	a.voteCount = min(t.config.Quorum()-max(useful.With(slot).Count(), equalCount), a.forward.Count())
-	if a.voteCount <= 0 {
-		return false
+	return known
+}
+
+// askForwarders asks the first of monitors for the votes that a quorum lacks. A sixth of all monitors
+// may collude, so two failures in a row would decide the p99: the first hedge goes to two of them.
+func (c *call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
+	t, width, limit := c.target, 1, maxDelegates
+	if t.IncludesHonestMember(useful) {
+		// The forwarders work, so the members are missing.
+		limit /= 2
 	}
-	if d.delegates != 0 {
-		c.trace.emit(TraceTimeout, d.current.requested.config.Members[d.current.slot].ID, "%d votes so far", t.Voted().Count())
-		if c.isRetryCharged() {
-			c.chargeRetries(a.voteCount)
+	if d.delegateCount == 1 && c.client.transport.GetLoadDelay() < rpc.TimeoutMargin {
+		width = 2
+	}
+	if d.delegateCount > 0 && d.delegateCount < limit {
+		c.trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far", t.Voted().Count())
+	}
+	for index, slot := range monitors[:min(width, len(monitors))] {
+		count := d.delegateCount + index
+		if count >= limit || count >= 2 && !c.client.openRange(t.route).hedges.Take(c.client.env.Now(), hedgeRate) {
+			return
 		}
-	} else if env.IsRecent(t.failedAt, c.env.Now(), failureMemory) {
-		c.window = 0
+		a := assignment{forward: t.listUnanswered().Without(slot), needsValue: true, level: uint8(max(overload.MaxLevel-(d.used.Count()+c.round*maxRefusals)*levelStep, 0))}
+		expected := useful.With(slot)
+		if d.used == 0 {
+			// The votes of the probes may be waiting for their configuration.
+			a.forward, expected = a.forward&^d.responsive, expected|d.confirmed
+		}
+		if a.voteCount = min(max(t.Config().Quorum()-expected.Count(), 1), a.forward.Count()); a.voteCount == 0 {
+			return
+		}
+		c.trace.Emit(tracing.Query, t.Config().Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
+		t.askCounts[slot]++
+		c.send(t.Config().Contact(slot), a)
 	}
-	c.trace.emit(TraceQuery, t.config.Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
-	d.delegates, d.current = d.delegates.With(slot), c.send(a)
-	c.scheduleWake(d.current.dueAt)
-	return true
+}
+
+// delegateToSource implements routing.SourceFunc. The query travels together with the request for the
+// route, and its votes wait until that is proven.
+func (c *call) delegateToSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
+	c.trace.Emit(tracing.Query, source.ID, "collect a quorum of votes")
+	c.send(source, assignment{forward: message.AllOtherSlots, voteCount: ring.MaxGroupSize, needsValue: true, level: overload.MaxLevel}).onFirstReply = onFirstReply
 }

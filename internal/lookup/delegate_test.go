@@ -52,14 +52,14 @@ func TestForwarderAvoidsFailedMembers(t *testing.T) {
 	faulty, reader := members[54:], c.addReader(proof)
 	corrupt(faulty, claimRecord(nil))
 	query := &message.Read{QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize}, Key: saved.Key()}
-	var askedCounts []uint64
 	for range 4 {
 		reader.endpoint.Call(proof.Config().Contact(0), query, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
-		askedCounts = append(askedCounts, countSent(faulty, "vote_reply"))
 	}
-	require.NotZero(t, askedCounts[0])
-	require.Equal(t, askedCounts[2], askedCounts[3])
+	require.NotZero(t, countSent(faulty, "vote_reply"))
+	for index := range faulty {
+		require.LessOrEqual(t, countSent(faulty[index:index+1], "vote_reply"), uint64(1))
+	}
 }
 
 func TestReadReplacesForwardersThatWithholdVotes(t *testing.T) {

@@ -1,202 +1,142 @@
 package lookup
 
 import (
-	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 const (
-	// The probabilities with which a member is assumed to vote in time. A call asks members
-	// until they add up to more than a quorum.
-	measuredConfidence   = 0.9
-	unmeasuredConfidence = 0.8
-	forwardedConfidence  = 0.72
-	// firstRoundAttempts is the number of queries to one member in the first round. Later
-	// rounds send one.
+	// The first round may name each member firstRoundAttempts times on average.
 	firstRoundAttempts = 2
-	// A later round starts with probeCount members, or with windowStep if at most probeCount votes
-	// are missing. Each useful vote lets it ask windowStep more.
-	probeCount = 3
-	windowStep = 8
-	// failureMemory is how long a failed round keeps other calls to that group from hedging.
-	failureMemory = 30 * time.Second
-	// maxDirectCopies is the largest set of reachable members that is never left to forwarders.
-	maxDirectCopies = 4
-	// reusePenalty makes a hedge prefer other members, and forwarders that have voted.
-	reusePenalty = 150 * time.Millisecond
-	// declinePenalty applies to a member whose answer was of no use.
-	declinePenalty = time.Second
+	// A later round starts with roundProbeCount members, or with windowStep if no more votes are
+	// missing than that. Each useful vote lets it ask windowStep more.
+	roundProbeCount = 3
+	windowStep      = 8
+	// For failureMemory after a failed round, a new read of that range starts with such probes too.
+	failureMemory = 5 * time.Second
+	// forwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
+	// full group, and two forwarders can fail without a hedge.
+	forwarderFanout = 8
 )
 
-// policy holds what differs between the dispatch of reads and of writes.
-type policy struct {
-	// querySize is the approximate size of one query on the wire, and byteBudget limits their sum.
-	querySize, byteBudget int
-	// isBroadcast asks all members instead of a quorum and some spares.
-	isBroadcast bool
-	// savesUpload sends queries through forwarders even to members that have an address.
-	savesUpload bool
-	// fanout is the number of members for each forwarder.
-	fanout int
-	// After maxBackoffStep doublings, the delay between rounds doubles only in every third round.
-	maxBackoffStep int
-	// latency is the time that a member needs besides the round trip.
-	latency time.Duration
-}
-
-// askMissingMembers keeps enough queries outstanding for a quorum, and schedules the next round
-// when the current one cannot succeed. isWaiting tells that another step may yet decide the call.
-func (c *call) askMissingMembers(isWaiting bool) {
-	useful, quorum := c.operation.listUseful(c.target), c.target.config.Quorum()
-	isSilent := c.isMostlySilent()
-	if isSilent && c.delegation.delegates == 0 && !c.policy.isBroadcast {
-		c.noteOverload()
+// dispatch names the missing members, as far as the window allows, if too few votes are pending for a quorum.
+func (c *call) dispatch(useful ring.Slots) {
+	t, quorumSize := c.target, c.target.Config().Quorum()
+	if gainedCount := useful.Count() - t.usefulCount; gainedCount > 0 && t.isProbing {
+		t.window = min(t.window+gainedCount*windowStep, t.Config().Size())
+		c.backoffCount = 0
+		c.setState(callDispatching)
 	}
-	pending, askable := c.classifyMembers(useful)
-	c.creditProgress(useful.Count())
-	isShort := (useful|pending).Count() <= quorum && useful.Count() < quorum
-	if isShort && c.sentBytes > 0 && (c.fastestReply == 0 || c.congestionDelay > 0 && isSilent) {
-		// If nobody answers, the cause is not the choice of members.
-		c.window = min(c.window, probeCount)
+	t.usefulCount = max(t.usefulCount, useful.Count())
+	var pending ring.Slots
+	for _, x := range c.exchanges {
+		pending |= x.listPending(t)
 	}
-	if askable != 0 && c.window > 0 && (isShort || c.isRoundStart) && c.sentBytes < c.policy.byteBudget {
-		if c.isRetryCharged() && !c.hasRetryBudget() {
-			c.scheduleWake(c.startBackoff(c.round + 1))
-			return
+	isShort := useful.Count() < quorumSize && (useful|pending).Count() <= quorumSize
+	unanswered := t.listUnanswered()
+	if silentCount := (t.named & unanswered &^ pending).Count(); silentCount >= windowStep && silentCount > 2*(t.named&^unanswered).Count() {
+		// The cause is not the choice of members, and more queries would prolong an overload.
+		t.window, t.isProbing = min(t.window, roundProbeCount), true
+		c.noteFailure()
+	}
+	askable := unanswered &^ pending
+	if t.isProbing {
+		askable &^= t.named
+	}
+	if c.state != callDispatching || askable == 0 || t.window <= 0 || !isShort && (c.round == 0 || pending != 0) {
+		return
+	}
+	chosen, count := ring.Slots(0), min(askable.Count(), t.window)
+	if len(c.exchanges) == 0 && !c.policy.isBroadcast {
+		count = min(count, countFirstMembers(t.Config()))
+	}
+	for _, slot := range c.client.ranker.Rank(t.Config(), askable, func(slot int) time.Duration {
+		if !t.route.Frontends.Has(slot) {
+			return t.computeReusePenalty(slot) + rpc.AssumedRTT
 		}
-		c.dispatch(c.chooseMembers(askable))
-		pending, askable = c.classifyMembers(useful)
+		return t.computeReusePenalty(slot)
+	})[:count] {
+		chosen = chosen.With(slot)
 	}
-	spareCount := (useful | pending).Count() - quorum
-	switch {
-	case pending == 0 && !isWaiting && c.sentBytes >= c.policy.byteBudget:
-		c.abort("byte budget exhausted")
-	case c.nextRoundAt == 0 && !isWaiting && (pending == 0 || spareCount < 0 && (askable == 0 || c.window <= 0)):
-		c.nextRoundAt = c.startBackoff(min(c.round, max(c.policy.maxBackoffStep, c.round/3)))
-	case pending != 0:
-		c.scheduleWake(c.findDueTime(pending, spareCount))
+	t.window, t.named = t.window-count, t.named|chosen
+	if len(c.exchanges) > 0 {
+		c.trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", t.Voted().Count(), c.round)
 	}
+	c.trace.Emit(tracing.Query, identity.ID{}, "ask %d members", chosen.Count())
+	c.askMembers(chosen, useful)
 }
 
-// creditProgress widens the window of a later round for each new useful vote, and refunds its query.
-func (c *call) creditProgress(usefulCount int) {
-	gainedCount := max(usefulCount-c.usefulCount, 0)
-	c.usefulCount += gainedCount
-	c.window += windowStep * gainedCount * min(c.round, 1)
-	c.chargeRetries(-min(gainedCount, c.retryCount))
+// countFirstMembers returns the number of members that a read names at first: a quorum and some spares.
+func countFirstMembers(config *ring.Config) int { return min(config.Quorum()*6/5+1, config.Size()) }
+
+// computeReusePenalty makes hedges and retries prefer the members that the call has asked least.
+func (t *tally) computeReusePenalty(slot int) time.Duration {
+	return time.Duration(t.askCounts[slot]) * fanout.Penalty
 }
 
-// resetWindow limits a new round to its probes.
-func (c *call) resetWindow() {
-	c.window, c.usefulCount = probeCount, c.target.Voted().Count()
-	if c.target.config.Quorum()-c.usefulCount <= probeCount {
-		c.window = windowStep
+// askMembers sends the query to each of chosen, directly or through one forwarder.
+func (c *call) askMembers(chosen, useful ring.Slots) {
+	t, fanoutSize := c.target, forwarderFanout
+	indirect := chosen &^ t.route.Frontends
+	if chosen.Count() <= roundProbeCount && c.round > 0 {
+		// Probes test forwarders as well as members.
+		fanoutSize = 1
+	} else if c.policy.isBroadcast && 2*chosen.Count() > forwarderFanout {
+		indirect = chosen
 	}
-}
-
-// classifyMembers returns the members whose reply is not yet overdue, and those that may be asked.
-func (c *call) classifyMembers(useful ring.Slots) (pending, askable ring.Slots) {
-	now, attemptLimit := c.env.Now(), uint8(1)
-	if c.round == 0 {
-		attemptLimit = firstRoundAttempts
-	}
-	for slot := range (c.target.config.AllSlots() &^ useful).All() {
-		switch member := &c.members[slot]; {
-		case member.hasAnswered:
-		case c.extendDueTime(member.dueAt) > now:
-			pending = pending.With(slot)
-		case member.roundAttemptCount < attemptLimit:
-			askable = askable.With(slot)
+	forwarders := c.rankForwarders(t.Config().Monitors(), func(slot int) (penalty time.Duration) {
+		if !c.client.ranker.HasForwarded(t.Config().Members[slot].ID) {
+			penalty = fanout.Penalty + t.computeReusePenalty(slot)
 		}
-	}
-	return pending, askable
-}
-
-// findDueTime returns the time at which spareCount of the pending members, or one, are overdue.
-func (c *call) findDueTime(pending ring.Slots, spareCount int) time.Duration {
-	dueTimes := make([]time.Duration, 0, ring.MaxGroupSize)
-	for slot := range pending.All() {
-		dueTimes = append(dueTimes, c.extendDueTime(c.members[slot].dueAt))
-	}
-	slices.Sort(dueTimes)
-	return dueTimes[min(max(spareCount, 1), len(dueTimes))-1]
-}
-
-// chooseMembers returns the best of askable that are expected to form a quorum. Hedges are rare
-// and decide the tail latency, so they go to as many members as the window allows.
-func (c *call) chooseMembers(askable ring.Slots) (chosen []int) {
-	t, voteCount := c.target, float64(c.target.config.Quorum()+1)
-	ranked := c.router.rankMembers(t.route, askable, func(slot int) time.Duration {
-		// A member that gave a useless answer is more likely to repeat it than a silent one.
-		return time.Duration(c.members[slot].attemptCount)*reusePenalty + time.Duration(c.members[slot].answerCount)*declinePenalty
+		if !useful.Has(slot) {
+			penalty += fanout.Penalty / 2
+		}
+		return penalty
 	})
-	if c.sentBytes > 0 || c.round > 0 || c.policy.isBroadcast {
-		return ranked[:min(len(ranked), c.window)]
+	forwarders = forwarders[:min(len(forwarders), (indirect.Count()+fanoutSize-1)/fanoutSize)]
+	assignments := make([]assignment, len(forwarders))
+	for _, slot := range forwarders {
+		// A forwarder casts its own vote too.
+		chosen = chosen.Without(slot)
 	}
-	for _, slot := range ranked {
-		confidence := unmeasuredConfidence
-		if !t.reachable.Has(slot) {
-			confidence = forwardedConfidence
-		} else if t.stats[slot].rttMillis != 0 {
-			confidence = measuredConfidence
+	forwardedCount := 0
+	for slot := range chosen.All() {
+		if !indirect.Has(slot) || len(forwarders) == 0 {
+			c.askSlot(slot, assignment{needsValue: len(c.exchanges) == 0})
+			continue
 		}
-		chosen = append(chosen, slot)
-		if voteCount -= confidence / float64(1+t.stats[slot].failureCount); voteCount <= 0 {
-			break
-		}
+		a := &assignments[forwardedCount%len(forwarders)]
+		a.forward = a.forward.With(slot)
+		t.askCounts[slot]++
+		forwardedCount++
 	}
-	return chosen
-}
-
-// dispatch sends the query to the chosen members, each directly or through one forwarder.
-func (c *call) dispatch(chosen []int) {
-	isRetry := c.sentBytes > 0
-	var indirect ring.Slots
-	for _, slot := range chosen {
-		if !c.target.reachable.Has(slot) || c.policy.savesUpload && len(chosen) > maxDirectCopies {
-			indirect = indirect.With(slot)
-		}
-	}
-	c.isRoundStart = false
-	c.chargeWindow(len(chosen), isRetry)
-	if c.target.monitors == 0 {
-		indirect = 0
-	}
-	assignments := c.assignForwarders(indirect)
-	covered := indirect
-	for _, a := range assignments {
-		covered = covered.With(a.slot)
-	}
-	for _, slot := range chosen {
-		if !covered.Has(slot) {
-			assignments = append(assignments, assignment{slot: slot})
-		}
-	}
-	if isRetry {
-		c.trace.emit(TraceTimeout, identity.ID{}, "%d votes so far in round %d", c.target.Voted().Count(), c.round)
-	}
-	c.trace.emit(TraceQuery, identity.ID{}, "ask %d members, %d of them through forwarders", len(chosen), indirect.Count())
-	for _, a := range assignments {
-		c.send(a)
+	for index, slot := range forwarders {
+		c.askSlot(slot, assignments[index])
 	}
 }
 
-// isRetryCharged reports whether the next queries need the retry budget. The hedges of the first
-// round do not while other calls succeed, or else a burst of reads would exhaust the budget.
-func (c *call) isRetryCharged() bool {
-	return c.sentBytes > 0 && (c.round > 0 || !env.IsRecent(c.retryBudget.succeededAt, c.env.Now(), recentSuccessAge))
+// rankForwarders returns monitors of the target, the best first. Those that are no frontends come last.
+func (c *call) rankForwarders(monitors ring.Slots, computePenalty func(slot int) time.Duration) []int {
+	return c.client.ranker.RankForwarders(c.target.Config(), monitors, func(slot int) time.Duration {
+		if !c.target.route.Frontends.Has(slot) {
+			return computePenalty(slot) + 2*fanout.Penalty
+		}
+		return computePenalty(slot)
+	})
 }
 
-// chargeWindow accounts for asking memberCount members.
-func (c *call) chargeWindow(memberCount int, isRetry bool) {
-	c.window -= memberCount
-	if c.isRetryCharged() {
-		c.chargeRetries(memberCount)
-	} else if !isRetry && env.IsRecent(c.target.failedAt, c.env.Now(), failureMemory) {
-		c.window = 0
-	}
+// askSlot sends a query with the random level of the call to a member of the target.
+func (c *call) askSlot(slot int, a assignment) {
+	a.level = c.getLevel()
+	c.target.askCounts[slot]++
+	c.send(c.target.Config().Contact(slot), a)
 }
+
+// getLevel returns the random overload.Work.Level of the call. All overloaded members refuse the same calls.
+func (c *call) getLevel() uint8 { return c.nonce[0] % (overload.MaxLevel + 1) }

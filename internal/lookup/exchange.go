@@ -8,239 +8,251 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 const (
-	// forwardDelay is the time that a forwarder needs to collect and return most of
-	// readFanout votes. Each further member adds its query and its vote, at forwardCost each.
-	forwardDelay = 240 * time.Millisecond
-	// minExchangeTimeout is how long replies are accepted, even overdue ones.
-	minExchangeTimeout = 6 * time.Second
-	// maxTimeoutDoublings limits the growth of a member's timeout within one call.
-	maxTimeoutDoublings = 3
-	// maxAttemptCount keeps the counters of memberState from overflowing.
-	maxAttemptCount = 100
+	// exchangeTimeout is how long replies are accepted, even overdue ones.
+	exchangeTimeout = 6 * time.Second
 	// Expected reply sizes in bytes: a record, and the votes of a forwarder and of one member.
 	recordReplySize  = 1400
 	forwardReplySize = 250
 	voteReplySize    = 10
 )
 
+// assignment is what one query asks of its receiver.
+type assignment struct {
+	// forward holds the members to which the receiver passes the query.
+	forward ring.Slots
+	// voteCount, if positive, delegates the query: the receiver collects that many votes from forward.
+	voteCount int
+	// probeAttempt, if positive, numbers the probes of a delegation.
+	probeAttempt int
+	level        uint8
+	needsValue   bool
+}
+
+// forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
+type forwardedVote struct {
+	vote message.Vote
+	slot int
+	mac  message.VoteMAC
+}
+
 // exchange is one query and its replies.
 type exchange struct {
-	*call
 	assignment
-	requested *route
-	query     message.Query
-	// missing holds the members, the receiver among them, whose vote has not arrived, and
-	// forged those whose forwarded vote was not authentic.
-	missing, forged ring.Slots
-	sentAt, dueAt   time.Duration
-	cancel          env.Cancel
-	// isFinal is set once the forwarder has sent its final batch, and wasOverdue once the call has
-	// looked for another one.
-	isFinal, wasOverdue bool
+	call     *call
+	receiver ring.Contact
+	// requested is nil if the query was sent before the route was known.
+	requested    *tally
+	request      *fanout.Request
+	cancel       env.Cancel
+	onFirstReply func(isRedirected bool)
+
+	// vote is the receiver's own, which is valid once hasVoted is set.
+	vote     message.Vote
+	hasVoted bool
+	// reported holds the members of forward for which the receiver has sent a vote, authentic or not.
+	reported ring.Slots
+	// unverified holds those votes whose configuration is not known yet.
+	unverified []forwardedVote
+	// provenCount counts the authentic ones, of which the latest arrived at provenAt.
+	provenCount                           int
+	sentAt, provenAt                      time.Duration
+	isFinal, isRefused, isRated, isClosed bool
 }
 
 // send starts an exchange.
-func (c *call) send(a assignment) *exchange {
-	receiver, stats := &c.members[a.slot], &c.target.stats[a.slot]
-	timeout := (c.router.estimateTimeout(c.target.route, a.slot) + c.policy.latency) << min(receiver.attemptCount, maxTimeoutDoublings)
-	timeout += stats.getBacklog()
-	x := &exchange{call: c, assignment: a, requested: c.target.route, missing: a.forward.With(a.slot), sentAt: c.env.Now(), dueAt: c.env.Now() + timeout}
-	header := message.QueryHeader{Ref: c.target.config.Ref, Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: c.chooseShedLevel(a)}
-	options := rpc.CallOptions{Timeout: max(minExchangeTimeout, 4*timeout), Once: true}
+func (c *call) send(receiver ring.Contact, a assignment) *exchange {
+	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, sentAt: c.client.env.Now()}
+	timeout := x.estimateTimeout()
+	x.request, c.exchanges = c.hedger.Add(timeout), append(c.exchanges, x)
+	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: a.level}
+	if c.target != nil {
+		header.Ref = c.target.Config().Ref
+	}
+	options := rpc.CallOptions{Timeout: max(exchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
-		receiver.forwardCount++
-		stats.forwardingCount += uint16(a.forward.Count())
+		c.client.ranker.AddBacklog(receiver.ID, a.forward.Count())
 	}
-	x.query = c.operation.buildQuery(header, x.dueAt)
-	if c.digest == (ring.Hash{}) {
-		c.digest = x.query.Digest()
-	}
-	if read, isRead := x.query.(*message.Read); isRead && read.NeedsValue {
+	if a.needsValue && !c.policy.isBroadcast {
 		options.ReplySize += recordReplySize
 	}
-	for slot := range x.missing.All() {
-		member := &c.members[slot]
-		member.dueAt, member.attemptCount, member.roundAttemptCount = x.dueAt, min(member.attemptCount+1, maxAttemptCount), member.roundAttemptCount+1
+	query := c.operation.buildQuery(header, a.needsValue)
+	if c.digest == (ring.Hash{}) {
+		c.digest = query.Digest()
 	}
-	c.sentBytes += c.policy.querySize
-	if a.early != nil {
-		x.cancel = a.early.attach(x.handleReply)
-	} else {
-		x.cancel = c.transport.Call(c.target.config.Contact(a.slot), x.query, c.router.limitPadding(options), x.handleReply)
-	}
+	x.cancel = c.client.transport.Call(receiver, query, fanout.LimitPadding(c.client.transport, options), x.handleReply)
 	return x
 }
 
+// listPending returns the members of t whose votes the exchange is expected to supply. A member
+// almost always keeps its slot, and answers a query about an earlier configuration in t.
+func (x *exchange) listPending(t *tally) ring.Slots {
+	if !x.request.IsPending() {
+		return 0
+	}
+	slot, pending := t.Config().FindSlot(x.receiver.ID), x.forward&^x.reported&t.Config().AllSlots()
+	switch {
+	case slot < 0:
+		return 0
+	case x.hasVoted:
+		return pending
+	}
+	return pending.With(slot)
+}
+
 func (x *exchange) handleReply(reply message.Message, err error) {
-	if hint, isHot := reply.(*message.KeyHot); isHot {
-		x.handleHint(hint)
-		return
+	c := x.call
+	switch reply := reply.(type) {
+	case *message.VoteReply:
+		x.addOwnVote(reply.Vote, nil)
+	case *message.RecordVoteReply:
+		x.addOwnVote(reply.Vote, reply.Record)
+	case *message.VoteBatch:
+		x.addBatch(reply)
+	case *message.KeyHot:
+		// The request stays pending, which gives the aggregators a head start over the next forwarder.
+		if x.isRefused = true; c.onHint != nil && !c.isDone() {
+			c.onHint(x.receiver, reply, x.voteCount > 0)
+		}
+	case *message.Busy:
+		x.isRefused, x.isClosed = true, true
+	default:
+		if errors.Is(err, rpc.ErrTimeout) && !x.hasVoted && !x.isRefused {
+			c.client.ranker.AddOutcome(x.receiver.ID, false)
+		}
+		x.isClosed = true
 	}
-	if busy, isBusy := reply.(*message.Busy); isBusy {
-		x.handleBusy(busy)
-		return
+	if x.isClosed = x.isClosed || x.hasVoted && (x.forward == x.reported || c.isDone()); x.isClosed {
+		x.cancel()
+		x.request.End()
+		x.rateForwarder()
 	}
-	if batch, isBatch := reply.(*message.VoteBatch); isBatch && len(batch.Sets) > 0 {
-		x.addBatch(batch)
-	} else if !x.addVoteReply(reply) {
-		x.close(err)
-		x.advance()
-		return
+	if onFirstReply := x.onFirstReply; onFirstReply != nil {
+		hint, isHint := reply.(*message.KeyHot)
+		x.onFirstReply = nil
+		onFirstReply(isHint && len(hint.Aggregators) > 0)
 	}
-	if x.missing == 0 || x.isFinal && !x.missing.Has(x.slot) {
-		x.close(nil)
-	}
-	x.advance()
+	c.advance()
 }
 
-// addVoteReply handles the receiver's own vote, and reports whether reply is one.
-func (x *exchange) addVoteReply(reply message.Message) bool {
-	voteReply, attachment := message.UnpackVoteReply(reply)
-	if voteReply == nil || !x.missing.Has(x.slot) {
-		return voteReply != nil
+func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
+	if x.hasVoted {
+		return
 	}
-	x.missing = x.missing.Without(x.slot)
-	countOutcome(&x.requested.stats[x.slot].failureCount, voteReply.Status != message.VoteAbstain)
-	x.router.saveRTT(x.requested, x.slot)
-	replyTime := max(x.env.Now()-x.sentAt, 1)
-	x.fastestReply = min(cmp.Or(x.fastestReply, replyTime), replyTime)
-	if !x.isDone {
-		x.setDueTime(max(x.dueAt, x.env.Now()+x.estimateBatchDelay()))
-		x.delegation.addResponse(x.slot, voteReply.Vote)
-		x.addVote(x.requested, x.slot, voteReply.Vote)
-		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, attachment)
+	x.vote, x.hasVoted = vote, true
+	if replyTime := x.call.client.env.Now() - x.sentAt; x.forward == 0 {
+		x.call.fastestReply = min(cmp.Or(x.call.fastestReply, replyTime), replyTime)
 	}
-	return true
+	x.call.client.ranker.AddOutcome(x.receiver.ID, vote.Status != message.VoteAbstain)
+	if x.call.isDone() {
+		return
+	}
+	if x.voteCount == 0 {
+		x.call.hedger.Shorten(x.request, x.estimateCollectionTimeout()+x.call.policy.latency)
+	}
+	if !x.countVote(x.receiver.ID, vote) {
+		x.call.locator.addUnresolved(x.receiver, vote)
+	}
+	x.call.operation.addRecord(x.receiver.ID, attachment)
 }
 
-// estimateBatchDelay returns how long after its own vote a forwarder has sent its first batch.
-func (x *exchange) estimateBatchDelay() time.Duration {
-	if x.voteCount > 0 {
-		return progressTimeout
+// countVote adds an authenticated vote to its tally, and reports whether there is one.
+func (x *exchange) countVote(voter identity.ID, vote message.Vote) bool {
+	var t *tally
+	if vote.Status != message.VoteAbstain {
+		t = x.call.findTally(vote.Ref)
 	}
-	return forwardDelay + x.policy.latency + 2*time.Duration(max(x.forward.Count()-readFanout, 0))*forwardCost
+	if asked := x.requested; asked != nil && asked != t {
+		if slot := asked.Config().FindSlot(voter); slot >= 0 {
+			asked.declined = asked.declined.With(slot)
+		}
+	}
+	if t != nil {
+		t.Add(voter, vote)
+	}
+	return t != nil
 }
 
 // addBatch handles forwarded votes. Each member is heard once, so a forwarder cannot cause
 // unbounded work.
 func (x *exchange) addBatch(batch *message.VoteBatch) {
-	missingBefore := x.missing
+	if x.call.isDone() {
+		return
+	}
+	reportedBefore := x.reported
 	for _, set := range batch.Sets {
 		for index, slot := range slices.Collect(set.Voters.All()) {
-			if x.forward.Has(slot) && x.missing.Has(slot) {
-				x.missing = x.missing.Without(slot)
-				x.addForwardedVote(slot, set.Vote, set.MACs[index])
+			if x.forward.Has(slot) && !x.reported.Has(slot) {
+				x.reported, x.unverified = x.reported.With(slot), append(x.unverified, forwardedVote{set.Vote, slot, set.MACs[index]})
 			}
 		}
 	}
-	switch {
-	case x.voteCount > 0 && 2*x.forged.Count() > (x.forward&^x.missing).Count():
-		x.setDueTime(0)
-	case batch.IsFinal && !x.isFinal:
-		// The forwarder's own vote, with a large value, may still be on its way.
+	x.verifyVotes()
+	if batch.IsFinal && !x.isFinal {
+		// The receiver's own vote with a large value, or a spare vote, may still be on its way.
 		x.isFinal = true
-		x.setDueTime(x.env.Now() + progressTimeout)
-	case x.voteCount > 0 && missingBefore&x.forward == x.forward:
-		x.setDueTime(x.env.Now() + completionTimeout)
+		x.call.hedger.Shorten(x.request, progressTimeout)
 	}
-	if x.slot < len(x.members) && x.hasForwarded() {
-		// A forwarder that works is the best choice for a hedge, and for other calls.
-		x.members[x.slot].forwardCount, x.requested.stats[x.slot].hasForwarded = 0, true
-	}
-	if batch.Record != nil && x.missing != missingBefore && !x.isDone {
-		x.operation.addRecord(x.requested.config.Members[x.slot].ID, x.query, batch.Record)
+	if batch.Record != nil && x.reported != reportedBefore {
+		x.call.operation.addRecord(x.receiver.ID, batch.Record)
 	}
 }
 
-func (x *exchange) addForwardedVote(slot int, vote message.Vote, mac message.VoteMAC) {
-	countOutcome(&x.requested.stats[slot].failureCount, vote.Status != message.VoteAbstain)
-	if x.isDone {
+// verifyVotes counts the authentic votes among unverified, and discards the forged ones.
+func (x *exchange) verifyVotes() {
+	x.unverified = slices.DeleteFunc(x.unverified, func(forwarded forwardedVote) bool {
+		// The voter holds the slot in the requested configuration, in the forwarder's or in its own.
+		c, vote := x.call, forwarded.vote
+		own := c.findTally(vote.Ref)
+		for _, holder := range slices.Compact([]*tally{x.requested, own, c.findTally(x.vote.Ref)}) {
+			if holder == nil || forwarded.slot >= holder.Config().Size() {
+				continue
+			}
+			if voter := holder.Config().Members[forwarded.slot].ID; voter != x.receiver.ID && c.isAuthentic(voter, forwarded) {
+				if x.noteProvenVote(); !x.countVote(voter, vote) {
+					c.locator.addUnresolved(holder.Config().Contact(forwarded.slot), vote)
+				}
+				return true
+			}
+		}
+		if own != nil {
+			// Either the member or the forwarder is faulty.
+			c.trace.Emit(tracing.Rejected, x.receiver.ID, "forwarded vote of slot %d in %s has an invalid MAC", forwarded.slot, vote.Ref)
+		}
+		return own != nil || vote.Status == message.VoteAbstain
+	})
+}
+
+func (c *call) isAuthentic(voter identity.ID, forwarded forwardedVote) bool {
+	voteKey, hasKey := c.client.transport.DeriveVoteKey(voter)
+	expected := forwarded.vote.ComputeMAC(voteKey, voter, c.nonce, c.digest)
+	return hasKey && subtle.ConstantTimeCompare(expected[:], forwarded.mac[:]) == 1
+}
+
+// rateForwarder tells the ranker, once, whether the receiver has delivered most of the requested votes.
+func (x *exchange) rateForwarder() {
+	if x.isRated || x.forward == 0 {
 		return
 	}
-	forwarded := forwardedVote{unresolvedVote{Vote: vote, requested: x.requested, slot: slot}, mac}
-	switch {
-	case x.countForwardedVote(forwarded):
-	case vote.Status != message.VoteAbstain && x.router.table.findRef(vote.Ref) == nil:
-		x.moveDueTime(slot, 0)
-		x.locator.unverified = append(x.locator.unverified, forwarded)
-	default:
-		// Either the member or the forwarder is faulty.
-		x.moveDueTime(slot, 0)
-		x.forged = x.forged.With(slot)
-		x.trace.emit(TraceRejected, x.requested.config.Members[slot].ID, "forwarded vote in %s has an invalid MAC", vote.Ref)
+	x.isRated = true
+	ranker, requiredCount := x.call.client.ranker, (x.forward.Count()+1)/2
+	if x.voteCount > 0 && x.call.target != nil {
+		requiredCount = (3*min(x.voteCount, x.call.target.Config().Quorum()-1) + 3) / 4
 	}
-}
-
-// forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
-type forwardedVote struct {
-	unresolvedVote
-	mac message.VoteMAC
-}
-
-// countForwardedVote adds vote if it is authentic, and reports whether it is. The voter holds the
-// slot in the requested configuration or in that of the vote.
-func (c *call) countForwardedVote(vote forwardedVote) bool {
-	for _, holder := range []*route{vote.requested, c.router.table.findRef(vote.Ref)} {
-		if holder != nil && vote.slot < holder.config.Size() && c.isAuthentic(holder.config.Members[vote.slot].ID, vote) {
-			c.addVote(holder, vote.slot, vote.Vote)
-			return true
-		}
-	}
-	return false
-}
-
-func (c *call) isAuthentic(voter identity.ID, vote forwardedVote) bool {
-	voteKey, hasKey := c.transport.DeriveVoteKey(voter)
-	expected := vote.ComputeMAC(voteKey, voter, c.nonce, c.digest)
-	return hasKey && subtle.ConstantTimeCompare(expected[:], vote.mac[:]) == 1
-}
-
-// setDueTime changes when the missing votes become overdue.
-func (x *exchange) setDueTime(dueAt time.Duration) {
-	for slot := range x.missing.All() {
-		x.moveDueTime(slot, dueAt)
-	}
-	x.dueAt = dueAt
-}
-
-// moveDueTime changes the due time of slot unless a later exchange has taken it over.
-func (x *exchange) moveDueTime(slot int, dueAt time.Duration) {
-	if slot < len(x.members) && x.members[slot].dueAt == x.dueAt {
-		x.members[slot].dueAt = dueAt
-	}
-}
-
-// hasForwarded reports whether at least half of the requested votes have arrived in time.
-func (x *exchange) hasForwarded() bool {
-	return !x.wasOverdue && 2*(x.forward&^x.missing&^x.forged).Count() >= cmp.Or(x.voteCount, x.forward.Count())
-}
-
-// close ends the exchange and attributes the missing votes to the members or to the forwarder.
-func (x *exchange) close(err error) {
-	x.cancel.Stop()
-	x.setDueTime(0)
-	x.requested.stats[x.slot].forwardingCount -= uint16(x.forward.Count())
-	if errors.Is(err, rpc.ErrOverloaded) {
-		return
-	}
-	failed := x.missing | x.forged
-	if x.forward != 0 {
-		hasForwarded := x.hasForwarded()
-		x.requested.stats[x.slot].hasForwarded = hasForwarded
-		countOutcome(&x.requested.stats[x.slot].forwardFailureCount, hasForwarded)
-		if !hasForwarded || x.voteCount > 0 {
-			failed &^= x.forward
-		}
-	}
-	for slot := range failed.All() {
-		countOutcome(&x.requested.stats[slot].failureCount, false)
+	ranker.AddBacklog(x.receiver.ID, -x.forward.Count())
+	// The few members of a hedge or a probe are more likely to be at fault than the forwarder.
+	isAtFault := !x.request.IsPending() && !x.isRefused && 2*cmp.Or(x.voteCount, x.forward.Count()) > forwarderFanout
+	if hasDelivered := x.provenCount >= requiredCount; hasDelivered || isAtFault {
+		ranker.AddForwardingOutcome(x.receiver.ID, hasDelivered)
 	}
 }

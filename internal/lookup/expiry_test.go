@@ -121,7 +121,7 @@ func TestAttestationMustDecideExpiry(t *testing.T) {
 	c := newCluster(t)
 	proof, unsaved := c.certify("*", 1, c.addMembers(4)), c.signExpiring(1, testLifetime)
 	for deadline, isValid := range map[uint64]bool{0: false, unsaved.ExpiresAt - 1: true, unsaved.ExpiresAt: true, unsaved.ExpiresAt + 1: false} {
-		votes := newTally(newRoute(proof))
+		votes := quorum.NewTally(proof.Config())
 		for _, member := range proof.Config().Members {
 			votes.Add(member.ID, message.Vote{Status: message.VoteVersion, Ref: proof.Config().Ref, Deadline: deadline})
 		}

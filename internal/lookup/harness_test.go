@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/link"
@@ -43,7 +44,7 @@ type testPeer struct {
 	*virtual.Host
 	endpoint *transport.Endpoint
 	mux      *rpc.Mux
-	router   *Router
+	router   *routing.Router
 	client   *Client
 	store    *store.Store
 	disk     *store.MemoryDisk
@@ -81,33 +82,38 @@ func newCluster(t testing.TB) *cluster {
 }
 
 // addClient starts a peer without a store.
-func (c *cluster) addClient(options RouterOptions) *testPeer {
+func (c *cluster) addClient(options routing.Options) *testPeer {
 	index := len(c.peers) + 1
 	p := &testPeer{Host: c.AddHost(fmt.Sprint("peer", index), link.Site{Host: index}.Address(0))}
 	p.delay = time.Duration(10+c.Random().IntN(40)) * time.Millisecond
 	p.endpoint = transport.New(p, makeKey(uint64(index)), c.network.ID, transport.Options{})
 	p.SetReceiver(p.endpoint.Receive)
 	p.mux = new(rpc.Mux)
-	p.endpoint.SetHandler(func(request *rpc.Request) {
-		if p.intercept == nil || !p.intercept(request) {
-			p.mux.Dispatch(request)
-		}
-	})
-	p.router = NewRouter(p, p.endpoint, p.mux, c.network, options)
+	p.endpoint.SetHandler(p.handleRequest)
+	p.router = routing.New(p, p.endpoint, p.mux, c.network, options)
 	p.client = NewClient(p, p.endpoint, c.network, p.router)
 	c.peers[p.Address()] = p
 	return p
 }
 
+// handleRequest lets intercept see each read of a batch by itself.
+func (p *testPeer) handleRequest(request *rpc.Request) {
+	if batch, isBatch := request.Message.(*message.ReadBatch); isBatch && p.intercept != nil {
+		replica.SplitBatch(request, batch, func(single *rpc.Request, _ *message.Read) { p.handleRequest(single) })
+	} else if p.intercept == nil || !p.intercept(request) {
+		p.mux.Dispatch(request)
+	}
+}
+
 // addReader starts a client that has cached routes.
 func (c *cluster) addReader(routes ...*ring.Proof) *testPeer {
-	return c.addClient(RouterOptions{Routes: routes})
+	return c.addClient(routing.Options{Routes: routes})
 }
 
 func (c *cluster) addMembers(count int) []*testPeer {
 	members := make([]*testPeer, count)
 	for index := range members {
-		p := c.addClient(RouterOptions{})
+		p := c.addClient(routing.Options{})
 		p.disk = store.NewMemoryDisk(p)
 		var err error
 		p.store, err = store.Open(p.disk)

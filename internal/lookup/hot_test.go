@@ -1,13 +1,13 @@
 package lookup
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/aggregation"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -41,8 +41,8 @@ func newHotRing(t *testing.T, createRecord func(*cluster) *record.Record) (*hotR
 	for index, p := range slices.Concat(h.members, h.aggregators) {
 		key := makeKey(uint64(index + 1))
 		h.keys[key.ID()] = key
-		p.voter.ServeHotKeys(p.mux, key, p.client.BuildHint)
-		p.client.ServeAggregation(p.mux, transport.DefaultUploadLimit)
+		p.voter.ServeHotKeys(p.mux, key, p.client.aggregation.BuildHint)
+		p.client.aggregation.Serve(p.mux, transport.DefaultUploadLimit)
 		for _, proof := range h.proofs {
 			p.router.Add(proof)
 		}
@@ -59,7 +59,7 @@ func shedAllReads(members []*testPeer) {
 }
 
 func suggestRoots(p *testPeer, key keyspace.Key) *message.KeyHot {
-	return p.client.BuildHint(key, message.TierRoot, message.MaxSuggestions)
+	return p.client.aggregation.BuildHint(key, message.TierRoot, message.MaxSuggestions)
 }
 
 // sendHints makes members answer every Read with the hint that suggest returns.
@@ -136,7 +136,7 @@ func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
 	require.Equal(t, getCount, doneCount)
 	require.NotZero(t, countSent(h.aggregators, "attestation"))
 
-	h.RunFor(hotLifetime)
+	h.RunFor(DefaultTimeout)
 	requestCount := countSent(readers, "attest_request")
 	h.requireRecord(readers[0], saved)
 	require.Equal(t, requestCount, countSent(readers, "attest_request"), "the key is cold again")
@@ -247,9 +247,9 @@ func TestHotReadFallsBackToMembers(t *testing.T) {
 	for _, p := range h.members {
 		p.intercept = nil
 	}
-	require.True(t, reader.client.isHot(saved.Key()))
+	require.True(t, reader.client.aggregation.IsHot(saved.Key()))
 	result := await(h.cluster, func(onDone func(GetResult)) {
-		reader.client.Get(saved.Key(), GetOptions{Timeout: fallbackDelay}, onDone)
+		reader.client.Get(saved.Key(), GetOptions{Timeout: 2500 * time.Millisecond}, onDone)
 	})
 	require.Equal(t, GetResult{Record: saved}, result)
 }
@@ -276,7 +276,7 @@ func TestReaderAsksSuggestedRootsAtOnceUntilOneHasDelivered(t *testing.T) {
 	sendHints(h.members, suggestRoots)
 	withheldCount := 0
 	counts := countAttestRequests(h.aggregators, func(_ *testPeer, request *rpc.Request, _ message.Tier) bool {
-		if withheldCount++; withheldCount < requestWidths[message.TierRoot] {
+		if withheldCount++; withheldCount < message.MaxSuggestions {
 			request.Reply(&message.AttestAck{})
 			return true
 		}
@@ -314,11 +314,11 @@ func TestCongestedMemberSendsNoWholeRouteWhileItSheds(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	member, reader := h.members[0], h.addReader()
 	fetchRoute := func() error {
-		for member.endpoint.GetQueueDelay() < 2*maxHotRouteDelay {
+		for member.endpoint.GetQueueDelay() < 300*time.Millisecond {
 			member.endpoint.Send(h.proofs[1].Config().Contact(0), &message.AttestAck{})
 		}
 		return await(h.cluster, func(onDone func(error)) {
-			request, options := &message.RouteRequest{Target: saved.Key().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: routeTimeout, Once: true}
+			request, options := &message.RouteRequest{Target: saved.Key().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}
 			reader.endpoint.Call(h.proofs[0].Config().Contact(0), request, options, func(_ message.Message, err error) { onDone(err) })
 		})
 	}
@@ -327,21 +327,13 @@ func TestCongestedMemberSendsNoWholeRouteWhileItSheds(t *testing.T) {
 	require.ErrorIs(t, fetchRoute(), rpc.ErrTimeout)
 }
 
-func TestOneRefusalKeepsAReaderInItsTier(t *testing.T) {
-	u := newCluster(t).addReader().client.newUpstream(keyspace.Key{}, 0)
-	for _, expected := range []message.Tier{message.TierRoot, message.TierInnerLeaf} {
-		u.handleRefusal(aggregatorContact{tier: message.TierRoot}, &message.KeyHot{})
-		require.Equal(t, expected, u.minTier)
-	}
-}
-
 func TestRefusalsLeadToTheNextTier(t *testing.T) {
 	for _, servingTier := range []message.Tier{message.TierInnerLeaf, message.TierLeaf} {
 		h, saved := newHotRing(t, signPresence)
 		sendHints(h.members, suggestRoots)
 		counts := countAttestRequests(h.aggregators, func(p *testPeer, request *rpc.Request, tier message.Tier) bool {
 			if tier < servingTier {
-				request.Reply(p.client.suggestAggregators(saved.Key(), tier+1, 1))
+				request.Reply(p.client.aggregation.BuildHint(saved.Key(), tier+1, 1))
 			}
 			return tier < servingTier
 		})
@@ -358,14 +350,6 @@ func TestReaderChoosesItsOwnAggregatorsIfSuggestionsFail(t *testing.T) {
 		return &message.KeyHot{Aggregators: []ring.Member{{ID: dead.endpoint.Self(), Address: dead.Address()}}}
 	})
 	h.requireRecord(h.addReader(h.proofs...), saved)
-}
-
-func TestSuggestionFromPublicPeerCannotNamePrivateAddress(t *testing.T) {
-	u := newCluster(t).addReader().client.newUpstream(keyspace.Key{}, 0)
-	u.addSuggestions(netip.MustParseAddr("192.0.2.1"), message.TierRoot, []ring.Member{
-		{Address: netip.MustParseAddrPort("10.0.0.1:1")}, {Address: netip.MustParseAddrPort("127.0.0.1:1")}, {},
-	})
-	require.Empty(t, u.suggested)
 }
 
 func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
@@ -385,15 +369,15 @@ func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
 	require.NotZero(t, countSent(h.members, "key_hot"))
 }
 
-func TestHintDelayIncludesTimeBeforeFirstQuery(t *testing.T) {
+func TestHintDelayIncludesTimeBeforeFirstHint(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
 	killPeers(h.members)
-	r := h.addReader(h.proofs...).client.startRead(saved.Key(), nil)
-	r.addWaiter(DefaultTimeout, func(observation) {})
-	h.RunFor(singleHintDelay)
-	r.startedAt = r.env.Now()
-	(&exchange{call: &r.call, requested: r.target.route}).handleHint(&message.KeyHot{})
-	require.NotNil(t, r.hot)
+	client := h.addReader(h.proofs...).client
+	client.Get(saved.Key(), GetOptions{}, func(GetResult) {})
+	h.RunFor(time.Second)
+	hot := client.latestReads[saved.Key()].hot
+	hot.AddHint(h.proofs[0].Config().Contact(0), &message.KeyHot{}, false)
+	require.True(t, hot.HasAsked())
 }
 
 func TestHotReadFollowsReconfiguration(t *testing.T) {
@@ -443,25 +427,13 @@ func TestFalseHintDoesNotInvolveAggregators(t *testing.T) {
 	require.Zero(t, countSent(h.aggregators, "attest_ack"))
 }
 
-func TestNonceTreePathsLeadToRoot(t *testing.T) {
-	var nonces []ring.Hash
-	for count := range maxPendingNonces {
-		nonces = append(nonces, ring.Hash{byte(count * 37)})
-		root, paths := buildNonceTree(nonces)
-		for index, path := range paths {
-			require.Equal(t, root, computeRoot(nonces[index], path))
-			require.NotEqual(t, root, computeRoot(ring.Hash{1: 1}, path))
-		}
-	}
-}
-
 func TestLeafRejectsPaddedPath(t *testing.T) {
 	h, saved := newHotRing(t, signPresence)
-	padding := make([]ring.Hash, maxTreeDepth+1)
+	padding := make([]ring.Hash, 8)
 	alterAttestations(h.aggregators, func(request *message.AttestRequest, a message.Attestation) *message.Attestation {
 		require.Equal(t, message.TierRoot, request.Tier, "a leaf passed on a padded path")
 		padded, config := *request, h.proofs[0].Config()
-		padded.Nonce = computeRoot(request.Nonce, padding)
+		padded.Nonce = aggregation.ComputeRoot(request.Nonce, padding)
 		return &message.Attestation{Path: padding, Sets: h.signAbsence(config, config.AllSlots(), &padded), Record: a.Record}
 	})
 	shedAllReads(h.members)

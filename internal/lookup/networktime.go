@@ -37,11 +37,7 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 	}
 	startedAt := c.env.Now()
 	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *tally) bool { return t.IsQuorum(t.Voted()) }}
-	query.onDone = func(err error) {
-		if err != nil {
-			onDone(time.Time{}, err)
-			return
-		}
+	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
 		local := c.env.WallTime()
 		minOffset := time.Unix(int64(min(query.decisive.FindMedianTime(), record.MaxExpiresAt)), 0).Sub(local)
@@ -49,9 +45,9 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 		c.clockOffset = clockOffset{offset, c.env.Now(), local}
 		onDone(local.Add(offset), nil)
 	}
-	query.ask(c, key, nil)
-	query.addCleanup(c.env.After(resolveTimeout(timeout), func() { query.abort("timeout") }))
-	return query.stop
+	query.ask(c, key, c.computeDeadline(timeout), nil)
+	query.call.failAtDeadline(func(err error) { onDone(time.Time{}, err) })
+	return query.call.stop
 }
 
 // isLiveAt reports whether r has an expiry time, and that is after now.

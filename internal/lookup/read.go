@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pollen.example/pollen/internal/aggregation"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -11,27 +12,19 @@ import (
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/tracing"
 )
 
-const (
-	// valueSourceCount is the number of members that are asked for the value at once if the
-	// first one fails to produce it.
-	valueSourceCount = 2
-	readQuerySize    = 140
-	readByteBudget   = 128 << 10
-	// readBackoffStep lets the delay between rounds reach maxBackoff.
-	readBackoffStep = 5
-)
-
-// readPolicy is the dispatch of a read that names the members itself.
-var readPolicy = policy{querySize: readQuerySize, byteBudget: readByteBudget, fanout: readFanout, maxBackoffStep: readBackoffStep}
+// readPolicy lets the delay between rounds reach its maximum.
+var readPolicy = policy{probeCount: maxProbeCount, maxBackoffStep: 5}
 
 // GetOptions control one read.
 type GetOptions struct {
 	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
 	Timeout time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
-	Trace func(TraceEvent)
+	Trace func(tracing.Event)
 	// Quorum asks the members themselves, so the read also finds writes that are stored but not yet saved.
 	Quorum bool
 
@@ -58,27 +51,32 @@ type observation struct {
 	era         uint16
 }
 
+type readState uint8
+
+const (
+	// readWaiting follows the previous read of the key.
+	readWaiting readState = iota
+	// readAggregating asks only the aggregators of a hot key.
+	readAggregating
+	// readQueued asks the members, as soon as the limits of the client allow.
+	readQueued
+)
+
 // read is the operation of Get.
 type read struct {
-	call
+	client  *Client
+	call    *call
+	hot     *aggregation.Read
+	state   readState
 	waiters []*waiter
-	// previous, unless it is nil, is the read of the same key that delays this one until previousDueAt.
-	previous      *call
-	previousDueAt time.Duration
-	// resume, unless it is nil, ends that delay.
-	resume func()
-	aggregation
+	// startedAt is when the read left readWaiting.
+	startedAt time.Duration
 
 	held quorum.Candidates
+	// premature is a verified record of a later era than that of the target so far, or nil.
+	premature *record.Record
 	// check is the latest query about an expiry time, or nil.
 	check *clockQuery
-
-	// valueQuota is the number of queries that have yet to ask for the value.
-	valueQuota int
-	// valueRequests holds the outstanding requests for the value, and expectedVersion is the
-	// version of the next one.
-	valueRequests   map[message.Query]valueRequest
-	expectedVersion record.Version
 	// valueSources holds the members that were asked for the value alone, with that round plus 1.
 	valueSources map[identity.ID]int
 }
@@ -98,114 +96,117 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 // readQuorum reads key from a quorum. It obeys the minimum version, but does not raise it.
 func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	timeout := resolveTimeout(options.Timeout)
+	if c.readCount >= maxReads {
+		err := fmt.Errorf("%w: key %.8s: %d reads are already in progress", ErrUnavailable, key, maxReads)
+		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
+	}
 	if options.Trace != nil || options.ignored.Sequence != 0 {
-		r := c.startRead(key, newTracer(c.env, options.Trace))
+		r := c.newRead(key, timeout, tracing.New(c.env, options.Trace))
 		r.held.Ignored = options.ignored
+		r.startAfter(0)
 		return r.addWaiter(timeout, onDone)
 	}
 	return c.findSharedRead(key, timeout).addWaiter(timeout, onDone)
 }
 
-// startRead returns a read of key that runs until it ends or its last waiter is removed.
-func (c *Client) startRead(key keyspace.Key, trace tracer) *read {
-	r := &read{aggregation: aggregation{createdAt: c.env.Now()}, valueQuota: 1, valueRequests: map[message.Query]valueRequest{}}
-	r.call = call{Client: c, operation: r, key: key, trace: trace, onSource: r.sendEarlyQuery}
-	r.start(&c.reads, 1)
+// newRead returns a read of key that lasts until it ends or its last waiter is removed.
+func (c *Client) newRead(key keyspace.Key, timeout time.Duration, trace tracing.Tracer) *read {
+	r := &read{client: c, valueSources: map[identity.ID]int{}}
+	r.call = c.newCall(r, key, c.env.Now()+timeout)
+	r.call.trace = trace
+	c.readCount++
+	r.call.addCleanup(func() { c.readCount-- })
 	return r
 }
 
-func (r *read) acceptRoute(target *route) {
-	r.held.Add(r.cache.getRecord(r.key))
-	if r.sentBytes == 0 {
-		r.choosePath(target)
-		r.startSlowly()
+// startAfter makes r leave readWaiting no later than after delay.
+func (r *read) startAfter(delay time.Duration) {
+	c, call := r.client, r.call
+	if r.state != readWaiting || call.isDone() {
+		return
+	}
+	call.addCleanup(c.env.After(delay, func() {
+		if r.state != readWaiting {
+			return
+		}
+		r.held.Add(c.cache.getRecord(call.key))
+		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.key, call.deadline, call.trace)
+		call.onHint = r.hot.AddHint
+		call.addCleanup(r.hot.Stop)
+		if !c.aggregation.IsHot(call.key) {
+			r.askMembers()
+			return
+		}
+		r.state = readAggregating
+		r.hot.Ask(message.TierLeaf)
+	}))
+}
+
+func (r *read) acceptRoute(target *routing.Route) {
+	if r.premature != nil && r.premature.Era() <= target.Config.Era {
+		r.held.Add(r.premature)
 	}
 }
 
-func (r *read) buildQuery(header message.QueryHeader, dueAt time.Duration) message.Query {
-	query := &message.Read{QueryHeader: header, Key: r.key, IsFallback: r.isFallback()}
-	if r.valueQuota > 0 || header.VoteCount > 0 {
-		r.valueQuota = 0
-		query.NeedsValue, query.Known = true, r.held.Complete.Version
-		r.valueRequests[query] = valueRequest{dueAt, r.expectedVersion}
-	}
-	return query
+func (r *read) buildQuery(header message.QueryHeader, needsValue bool) message.Query {
+	return &message.Read{QueryHeader: header, Key: r.call.key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.hot.IsFallback()}
 }
 
-func (r *read) addRecord(from identity.ID, query message.Query, attachment *record.Record) {
-	delete(r.valueRequests, query)
+func (r *read) addRecord(from identity.ID, attachment *record.Record) {
 	if attachment == nil || attachment.Version().Compare(r.held.Complete.Version) <= 0 {
 		return
 	}
-	if err := r.verifyRecord(r.key, attachment); err != nil {
-		r.trace.emit(TraceRejected, from, "%v", err)
+	if err := attachment.VerifyForKey(r.client.network.ID, r.call.key); err != nil {
+		r.call.trace.Emit(tracing.Rejected, from, "%v", err)
 		return
 	}
-	r.trace.emit(TraceRecord, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
-	if attachment.Era() <= r.target.config.Era {
-		r.held.Add(attachment)
+	r.call.trace.Emit(tracing.Record, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
+	if r.premature = attachment; r.call.target != nil {
+		r.acceptRoute(r.call.target.route)
 	}
 }
 
-// verifyRecord checks that r is an authentic record of key.
-func (c *Client) verifyRecord(key keyspace.Key, r *record.Record) error {
-	if r.Key() != key {
-		return fmt.Errorf("%w: record belongs to key %.8s, expected %.8s", record.ErrInvalid, r.Key(), key)
+func (r *read) evaluate() bool {
+	if r.finishIfBlob() {
+		return false
 	}
-	return r.Verify(c.network.ID)
-}
-
-func (r *read) evaluate() time.Duration {
-	if isBlob(r.held.Complete.Record) {
-		r.finish(GetResult{Record: r.held.Complete.Record})
-		return 0
-	}
-	for _, t := range r.tallies {
-		if t.IsQuorum(t.Voted()) && r.decide(t) {
-			return 0
+	for _, t := range r.call.tallies {
+		if t.IsQuorum(t.Voted()) && r.decide(t.Tally, func() { r.call.succeed(t) }) {
+			return false
 		}
 	}
-	if r.isCheckingExpiry() {
-		// The check advances the read when it ends.
-		return max(r.fetchValue(), r.env.Now()+DefaultTimeout)
-	}
-	return r.fetchValue()
+	r.fetchValue()
+	// The check, or the fallback from the aggregators, advances the call later.
+	return r.isCheckingExpiry() || r.hot.SparesMembers()
 }
 
-// decide applies the read rule to t, and reports whether that ended the call.
-func (r *read) decide(t *tally) bool {
+// decide applies the read rule to votes. If that ends the read, it runs stop and returns true.
+func (r *read) decide(votes *quorum.Tally, stop func()) bool {
+	key, cache, config := r.call.key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
-	r.held.Add(r.cache.getRecord(r.key))
-	minVersion := r.cache.getMinVersion(r.key)
+	r.held.Add(cache.getRecord(key))
 	for _, held := range r.held.List() {
-		outcome := t.DecideRead(quorum.Read{Key: r.key, Held: held, MinVersion: minVersion, KnownExpiry: r.findKnownExpiry(held)})
+		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: cache.getMinVersion(key), KnownExpiry: r.findKnownExpiry(held)})
 		if outcome == quorum.ReadNeedsExpiry && !r.isCheckingExpiry() {
-			r.startExpiryCheck(t, held.Record)
+			r.startExpiryCheck(held)
 		}
 		if !outcome.IsFinal() {
 			continue
 		}
-		r.trace.emit(TraceQuorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
-			t.ListAtMost(held.Version).Count(), t.config.Size(), t.config.Ref, held.Version.Sequence)
-		r.succeed(t)
-		r.reviewVoters(t, held.Version)
+		r.call.trace.Emit(tracing.Quorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
+			votes.ListAtMost(held.Version).Count(), config.Size(), config.Ref, held.Version.Sequence)
+		for slot := range votes.Filter(func(vote *message.Vote) bool { return vote.Version != held.Version }).All() {
+			r.call.trace.Emit(tracing.Rejected, config.Members[slot].ID, "voted for sequence %d", votes.GetVote(slot).Version.Sequence)
+		}
+		stop()
 		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired}
 		if outcome == quorum.ReadReopened {
-			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, r.key, t.config.Prefix)}
+			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}
 		}
-		r.notifyWaiters(observation{result, t.IsConfirmed(held.Version), t.config.Era})
+		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version), config.Era})
 		return true
 	}
 	return false
-}
-
-// reviewVoters lowers the rank of members that voted for another version.
-func (r *read) reviewVoters(t *tally, decided record.Version) {
-	for slot := range t.Filter(func(vote *message.Vote) bool { return vote.Version != decided }).All() {
-		countOutcome(&t.stats[slot].failureCount, false)
-		t.stats[slot].hasForwarded = false
-		r.trace.emit(TraceRejected, t.config.Members[slot].ID, "voted for sequence %d", t.GetVote(slot).Version.Sequence)
-	}
 }
 
 // listUseful assumes that the record of the most common version will arrive. If it does not,
@@ -214,20 +215,15 @@ func (r *read) listUseful(t *tally) ring.Slots {
 	return t.ListAtMost(r.held.Complete.Version) | t.ListAtMost(t.FindCommonVersion())
 }
 
-func (r *read) fail(err error) { r.finish(GetResult{Err: err}) }
-
-// finish ends a read that no quorum has decided.
-func (r *read) finish(result GetResult) {
-	r.stop()
-	r.notifyWaiters(observation{GetResult: result})
+// finishIfBlob ends a read that holds a blob, which needs no votes, and reports whether it has.
+func (r *read) finishIfBlob() bool {
+	if !r.held.Complete.IsBlob() {
+		return false
+	}
+	r.call.stop()
+	r.notifyWaiters(observation{GetResult: GetResult{Record: r.held.Complete.Record}})
+	return true
 }
 
 // getVersion returns the version of r, or that of an absent key if r is nil.
-func getVersion(r *record.Record) record.Version {
-	if r == nil {
-		return record.Version{}
-	}
-	return r.Version()
-}
-
-func isBlob(r *record.Record) bool { return r != nil && r.Kind == record.KindBlob && !r.Pruned }
+func getVersion(r *record.Record) record.Version { return quorum.NewCandidate(r).Version }

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 func TestGetReturnsSavedRecordOrNotFound(t *testing.T) {
@@ -264,7 +265,7 @@ func TestBurstOfReadsUsesFewQueries(t *testing.T) {
 		}
 		require.True(c.t, c.RunUntil(testTimeout, func() bool { return doneCount == readCount }))
 		require.Less(c.t, int(reader.endpoint.Stats().Sent["read"].Datagrams), 10*readCount)
-		require.Zero(c.t, reader.client.reads.getDemand())
+		require.Zero(c.t, reader.client.readCount)
 	})
 }
 
@@ -286,8 +287,10 @@ func TestCancelledOperationsNeverCallBack(t *testing.T) {
 				cancel()
 			}
 			c.RunFor(time.Minute)
-			require.Zero(t, p.client.reads.getDemand()+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watchCount)
-			require.Empty(t, slices.Concat(p.router.running, p.router.waiting))
+			require.Zero(t, p.client.readCount+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watchCount)
+			sent := p.endpoint.Stats().TotalSent()
+			c.RunFor(time.Minute)
+			require.Equal(t, sent, p.endpoint.Stats().TotalSent())
 		}
 	}
 }
@@ -299,11 +302,11 @@ func TestTraceShowsRejectedAnswers(t *testing.T) {
 	c.storeRecord(saved, members)
 	corrupt(members[:1], claimRecord(c.signValue("other", 2)))
 	c.network.Bootstrap = []ring.Contact{proof.Config().Contact(1)}
-	var kinds []TraceKind
+	var kinds []tracing.Kind
 	await(c, func(onDone func(GetResult)) {
-		c.addReader().client.Get(saved.Key(), GetOptions{Trace: func(event TraceEvent) { kinds = append(kinds, event.Kind) }}, onDone)
+		c.addReader().client.Get(saved.Key(), GetOptions{Trace: func(event tracing.Event) { kinds = append(kinds, event.Kind) }}, onDone)
 	})
-	require.Subset(t, kinds, []TraceKind{TraceRoute, TraceQuery, TraceRejected, TraceRecord, TraceQuorum})
+	require.Subset(t, kinds, []tracing.Kind{tracing.Route, tracing.Query, tracing.Rejected, tracing.Record, tracing.Quorum})
 }
 
 func countDatagrams(c *cluster) (count uint64) {

@@ -17,6 +17,7 @@ import (
 
 const (
 	benchmarkBootstrapCount = 12
+	fingerBits              = 6
 	// staleMemberCount members have left a group since its fingers were refreshed, half of them by a crash.
 	staleMemberCount = 6
 )

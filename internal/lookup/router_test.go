@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -37,7 +38,7 @@ func (c *cluster) resolve(p *testPeer, key keyspace.Key, refresh bool) (proof *r
 	return proof, err
 }
 
-func listRefs(router *Router) (refs []string) {
+func listRefs(router *routing.Router) (refs []string) {
 	for _, proof := range router.Routes() {
 		refs = append(refs, proof.Config().String())
 	}
@@ -70,7 +71,7 @@ func TestCacheFollowsSplitsAndMerges(t *testing.T) {
 
 func TestCacheEvictsLeastRecentlyUsedRoute(t *testing.T) {
 	c := newCluster(t)
-	members, router := c.addMembers(1), c.addClient(RouterOptions{MaxRoutes: 2}).router
+	members, router := c.addMembers(1), c.addClient(routing.Options{MaxRoutes: 2}).router
 	for _, prefix := range []string{"00", "01", "10", "11"} {
 		router.Add(c.certify(prefix, 1, members))
 		c.RunFor(time.Second)
@@ -159,7 +160,7 @@ func TestRefreshTransfersOnlyChangedMembers(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(65)
 	var learned []*ring.Proof
-	reader := c.addClient(RouterOptions{
+	reader := c.addClient(routing.Options{
 		Routes: []*ring.Proof{c.certify("*", 1, members[:64])}, OnLearn: func(proof *ring.Proof) { learned = append(learned, proof) },
 	})
 	members[0], members[64] = members[64], members[0]
@@ -194,8 +195,8 @@ func TestFingersCoverEachDigitAndAreRefreshed(t *testing.T) {
 	c := newCluster(t)
 	proofs, groups := c.startRing(7)
 	own := proofs[5].Config().Prefix
-	peer := c.addClient(RouterOptions{Routes: proofs[5:6], MaintainFingers: true, OwnPrefixes: func() []keyspace.Prefix { return []keyspace.Prefix{own} }})
-	c.RunFor(2 * fingerPassInterval)
+	peer := c.addClient(routing.Options{Routes: proofs[5:6], MaintainFingers: true, OwnPrefixes: func() []keyspace.Prefix { return []keyspace.Prefix{own} }})
+	c.RunFor(2 * time.Minute)
 	for digit := range 64 {
 		require.NotNil(t, peer.router.Find(proofs[2*digit+1].Config().Prefix.FirstKey()), "first digit %d", digit)
 	}
@@ -203,6 +204,6 @@ func TestFingersCoverEachDigitAndAreRefreshed(t *testing.T) {
 	require.Len(t, peer.router.SampleContacts(96), 96)
 
 	next := c.startGroup(own.Sibling().String(), 2, groups[4])
-	c.RunFor(fingerRefreshInterval + 2*fingerPassInterval)
+	c.RunFor(staleRouteAge/2 + 2*time.Minute)
 	require.Equal(t, next.Config(), peer.router.Find(own.Sibling().FirstKey()).Config())
 }

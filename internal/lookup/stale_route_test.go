@@ -8,11 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
+
+// staleRouteAge is the documented time after which an unconfirmed route is only a hint.
+const staleRouteAge = time.Hour
 
 // addIdleReader returns a client that confirmed proof idleTime ago.
 func (c *cluster) addIdleReader(proof *ring.Proof, idleTime time.Duration) *testPeer {
@@ -25,7 +31,7 @@ func (c *cluster) addIdleReader(proof *ring.Proof, idleTime time.Duration) *test
 func TestFormerMembersCannotHoldReadInExpiredRoute(t *testing.T) {
 	for _, colluderCount := range []int{1, 2, 21} {
 		c := newCluster(t)
-		bootstrap, former := c.addClient(RouterOptions{}), c.addMembers(64)
+		bootstrap, former := c.addClient(routing.Options{}), c.addMembers(64)
 		c.network.Bootstrap = []ring.Contact{{Address: bootstrap.Address()}}
 		putBehindNAT(former[24:]...)
 		corrupt(former[:colluderCount], claimRecord(nil))
@@ -39,7 +45,7 @@ func TestFormerMembersCannotHoldReadInExpiredRoute(t *testing.T) {
 		// The read must finish in its first round.
 		var steps []string
 		result := await(c, func(onDone func(GetResult)) {
-			reader.client.Get(saved.Key(), GetOptions{Trace: func(event TraceEvent) { steps = append(steps, event.Detail) }}, onDone)
+			reader.client.Get(saved.Key(), GetOptions{Trace: func(event tracing.Event) { steps = append(steps, event.Detail) }}, onDone)
 		})
 		require.Equal(t, GetResult{Record: saved}, result)
 		require.False(t, slices.ContainsFunc(steps, func(step string) bool { return strings.HasSuffix(step, "in round 1") }), "%d colluders: %q", colluderCount, steps)
@@ -76,7 +82,7 @@ func feedRetiredRoutes(colluders []*testPeer, proofs []*ring.Proof) {
 func TestFormerMembersCannotFeedRetiredRoutes(t *testing.T) {
 	for _, colluderCount := range []int{1, 21} {
 		c := newCluster(t)
-		bootstrap, former := c.addClient(RouterOptions{}), c.addMembers(64)
+		bootstrap, former := c.addClient(routing.Options{}), c.addMembers(64)
 		c.network.Bootstrap = []ring.Contact{{Address: bootstrap.Address()}}
 		putBehindNAT(former[24:]...)
 		killPeers(former[colluderCount:])
@@ -104,14 +110,14 @@ func TestSavedRouteHasTheAgeOfItsList(t *testing.T) {
 	members := c.addMembers(4)
 	for age, isExpired := range map[time.Duration]bool{-clockError: false, staleRouteAge - time.Minute: false, staleRouteAge + time.Minute: true} {
 		reader := c.addReader(c.certify("*", 1, members, c.setListAge(age)))
-		require.Equal(t, isExpired, reader.router.table.routes[0].isExpired(reader.Now()), "age %v", age)
+		require.Equal(t, isExpired, reader.router.FindRoute(keyspace.Key{}).IsExpired(reader.Now()), "age %v", age)
 	}
 }
 
 func TestOnlyExpiredRouteStartsWalkAndStillServesWithoutIt(t *testing.T) {
 	for idleTime, isWalkExpected := range map[time.Duration]bool{staleRouteAge - time.Minute: false, staleRouteAge + time.Minute: true} {
 		c := newCluster(t)
-		bootstrap, members, saved := c.addClient(RouterOptions{}), c.addMembers(7), c.signValue("presence", 1)
+		bootstrap, members, saved := c.addClient(routing.Options{}), c.addMembers(7), c.signValue("presence", 1)
 		c.network.Bootstrap = []ring.Contact{{ID: bootstrap.endpoint.Self(), Address: bootstrap.Address()}}
 		bootstrap.Kill()
 		c.storeRecord(saved, members)

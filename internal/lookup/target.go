@@ -4,76 +4,126 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/tracing"
 )
 
-// startRound forgets the answers that are of no use. Rounds alternate between the newest
-// configuration and the one with the most votes, either of which can be unable to answer.
-func (c *call) startRound() {
-	c.round, c.nextRoundAt, c.isRoundStart = c.round+1, 0, true
-	c.target.failedAt = c.env.Now()
-	c.locator.unresolved, c.locator.unverified = nil, nil
-	// Members that have voted are not asked again, so they cannot show that the range has moved on.
-	if newest := c.router.findRoute(c.key); newest != nil {
-		c.findTally(newest.config.Ref)
+// tally holds the votes of one call in one configuration, and what the call has asked of its members.
+type tally struct {
+	*quorum.Tally
+	route *routing.Route
+	// declined holds the members that have answered in this round with a vote elsewhere, or with none.
+	declined ring.Slots
+	// named holds the members that the call has named in this round.
+	named ring.Slots
+	// askCounts counts the queries that have named each member, or that it was to forward.
+	askCounts [ring.MaxGroupSize]uint16
+	// window is the number of members that the call may still name in this round. With isProbing it
+	// grows when the useful votes exceed usefulCount.
+	window, usefulCount  int
+	isProbing, wasTarget bool
+}
+
+// isAbandoned reports whether so many members have declined that this round cannot succeed in t.
+func (t *tally) isAbandoned() bool { return t.IncludesHonestMember(t.declined &^ t.Voted()) }
+
+// listUnanswered returns the members from which a vote may still be asked in this round.
+func (t *tally) listUnanswered() ring.Slots { return t.Config().AllSlots() &^ t.Voted() &^ t.declined }
+
+// openTally returns the tally of proven, and creates it if necessary.
+func (c *call) openTally(proven *routing.Route) *tally {
+	if index := slices.IndexFunc(c.tallies, func(t *tally) bool { return t.Config().Ref == proven.Config.Ref }); index >= 0 {
+		return c.tallies[index]
 	}
+	t := &tally{Tally: quorum.NewTally(proven.Config), route: proven}
+	c.tallies = append(c.tallies, t)
+	return t
+}
+
+// findTally returns the tally of ref, or nil unless ref is proven and contains the key.
+func (c *call) findTally(ref ring.Ref) *tally {
+	if c.target != nil && c.target.Config().Ref == ref {
+		return c.target
+	}
+	if proven := c.client.router.FindRef(ref); proven != nil && ref.Prefix.Contains(c.key) {
+		return c.openTally(proven)
+	}
+	return nil
+}
+
+// adoptNewestRoute makes the newest cached route of the key a possible target.
+func (c *call) adoptNewestRoute() {
+	if newest := c.client.router.FindRoute(c.key); newest != nil {
+		c.openTally(newest)
+	}
+}
+
+// startRound forgets the answers that are of no use, and lets the call ask a few members, or
+// minWindow. Rounds alternate between the newest configuration and the one with the most votes,
+// either of which can be unable to answer.
+func (c *call) startRound(minWindow int) {
+	c.round++
+	c.setState(callDispatching)
+	c.locator.unresolved = nil
+	c.exchanges = slices.DeleteFunc(c.exchanges, func(x *exchange) bool { return x.isClosed })
+	// Members that have voted are not asked again, so they cannot show that the range has moved on.
+	c.adoptNewestRoute()
 	for _, t := range c.tallies {
 		t.Retain(c.operation.listUseful(t))
-		t.isAbandoned = false
+		t.declined, t.named = 0, 0
+		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true
+		if t.Config().Quorum()-t.usefulCount <= roundProbeCount {
+			t.window = max(t.window, windowStep)
+		}
 	}
-	for slot := range c.members {
-		c.members[slot].roundAttemptCount, c.members[slot].hasAnswered = 0, c.target.Voted().Has(slot)
-	}
-	c.resetWindow()
 	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *tally) int {
-		if difference := a.Voted().Count() - b.Voted().Count(); c.round%2 == 0 && difference != 0 {
+		if difference := a.usefulCount - b.usefulCount; c.round%2 == 0 && difference != 0 {
 			return difference
 		}
-		return a.config.Compare(b.config.Ref)
+		return a.Config().Compare(b.Config().Ref)
 	}))
 }
 
 // reviewTarget moves to a newer configuration that has as many votes, and to an older one only
 // if the target cannot answer. So faulty members cannot steer the call backwards.
 func (c *call) reviewTarget() {
-	var declined ring.Slots
-	for slot, member := range c.members {
-		if member.hasAnswered && !c.target.Voted().Has(slot) {
-			declined = declined.With(slot)
-		}
-	}
-	c.target.isAbandoned = c.target.IncludesHonestMember(declined)
-	// Faulty former members go on voting in an expired route, so their votes must not hold the call there.
-	isUnsupported := !c.target.IncludesHonestMember(c.target.Voted())
-	isExpired := c.round == 0 && c.target.isExpired(c.env.Now())
 	for _, t := range c.tallies {
-		isNewer := t.config.Compare(c.target.config.Ref) > 0
-		isObsolete := isUnsupported && (isExpired || c.target.isRetiredBy(t.route))
-		isBetter := isNewer && (isObsolete || t.Voted().Count() >= c.target.Voted().Count()) || c.target.isAbandoned && (isNewer || t.Voted() != 0)
-		if isBetter && !t.isAbandoned && !c.isDone {
+		current := c.target
+		isNewer := t.Config().Compare(current.Config().Ref) > 0
+		// Faulty former members go on voting in an obsolete route, so their votes must not hold the call there.
+		isObsolete := !current.IncludesHonestMember(current.Voted()) &&
+			(current.route.IsRetiredBy(t.route) || !t.wasTarget && current.route.IsExpired(c.client.env.Now()))
+		isBetter := isNewer && (isObsolete || t.Voted().Count() >= current.Voted().Count()) || current.isAbandoned() && (isNewer || t.Voted() != 0)
+		if isBetter && !t.isAbandoned() && !c.isDone() {
 			c.setTarget(t)
 		}
 	}
 }
 
+// setTarget makes the call ask the members of next. A new target gets a full first round.
 func (c *call) setTarget(next *tally) {
 	if next == c.target {
 		return
 	}
-	members := make([]memberState, next.config.Size())
-	for slot := range members {
-		// A member almost always keeps its slot, and answers the outstanding query in next.
-		if slot < len(c.members) && c.target.config.Members[slot].ID == next.config.Members[slot].ID {
-			members[slot].dueAt, members[slot].forwardCount = c.members[slot].dueAt, c.members[slot].forwardCount
-		}
-		members[slot].hasAnswered = next.Voted().Has(slot)
+	c.target = next
+	c.trace.Emit(tracing.Route, identity.ID{}, "use configuration %s of %d members", next.Config().Ref, next.Config().Size())
+	if c.operation.acceptRoute(next.route); c.isDone() || next.wasTarget {
+		return
 	}
-	c.target, c.members = next, members
-	c.delegation.forgetProbes()
-	c.usefulCount = c.operation.listUseful(next).Count()
-	if !next.wasTarget {
-		next.wasTarget, c.window = true, firstRoundAttempts*next.config.Size()
+	next.wasTarget, c.locator.targetFetchCount = true, 0
+	switch {
+	case c.prefersDelegation(next.route):
+		c.setState(callDelegating)
+		next.window = 0
+	case !c.policy.isBroadcast && c.client.hasFailedRecently(next.route):
+		// Even a refused query takes processor time.
+		c.setState(callDispatching)
+		next.window, next.isProbing = roundProbeCount, true
+	default:
+		c.setState(callDispatching)
+		next.window = firstRoundAttempts * next.Config().Size()
 	}
-	c.trace.emit(TraceRoute, identity.ID{}, "use configuration %s of %d members", next.config.Ref, next.config.Size())
-	c.operation.acceptRoute(next.route)
+	c.watchRoute()
 }

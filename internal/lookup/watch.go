@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -191,13 +192,13 @@ func (w *watch) subscribe(s *subscription) {
 	s.cancelTimer.Stop()
 	s.failureCount++
 	s.cancelTimer = w.env.After(ratelimit.ComputeBackoff(subscribeTimeout, renewalInterval, s.failureCount-1), func() { w.subscribe(s) })
-	group := w.router.findRoute(w.key)
+	group := w.router.FindRoute(w.key)
 	if group == nil {
 		return
 	}
 	s.slot = w.chooseNotifier(group)
 	options := rpc.CallOptions{Timeout: message.SubscriptionLease, Stream: true, ReplySize: recordReplySize}
-	member, isFirstReply, latest := group.config.Contact(s.slot), true, w.confirmed
+	member, isFirstReply, latest := group.Config.Contact(s.slot), true, w.confirmed
 	// The serial follows the clock, because a peer keeps its ID across restarts.
 	w.serial = max(w.serial+1, uint64(max(w.env.WallTime().UnixMilli(), 0)))
 	s.cancelCall = w.transport.Call(member, &message.Subscribe{Key: w.key, Known: w.confirmed, Serial: w.serial}, options, func(reply message.Message, _ error) {
@@ -205,8 +206,8 @@ func (w *watch) subscribe(s *subscription) {
 		if voteReply == nil {
 			return
 		}
-		if isFirstReply && (voteReply.Status != message.VoteVersion || w.router.table.findRef(voteReply.Ref) == nil) {
-			w.router.fetch(member, w.key, nil, func(*route, error) {})
+		if isFirstReply && (voteReply.Status != message.VoteVersion || w.router.FindRef(voteReply.Ref) == nil) {
+			w.router.Fetch(member, w.key, nil, func(*routing.Route, error) {})
 		}
 		if isFirstReply && voteReply.Status == message.VoteVersion {
 			s.cancelTimer.Stop()
@@ -222,16 +223,16 @@ func (w *watch) subscribe(s *subscription) {
 }
 
 // chooseNotifier prefers members that have an address and no other subscription of w.
-func (w *watch) chooseNotifier(group *route) int {
+func (w *watch) chooseNotifier(group *routing.Route) int {
 	var used ring.Slots
 	for _, other := range w.subscriptions {
 		if other.cancelCall != nil {
 			used = used.With(other.slot)
 		}
 	}
-	return w.router.rankMembers(group, group.config.AllSlots(), func(slot int) time.Duration {
+	return w.ranker.Rank(group.Config, group.Config.AllSlots(), func(slot int) time.Duration {
 		penalty := time.Duration(w.env.Random().Int64N(int64(time.Second)))
-		if !group.reachable.Has(slot) {
+		if !group.Frontends.Has(slot) {
 			penalty += 2 * time.Second
 		}
 		if used.Has(slot) {
@@ -243,7 +244,7 @@ func (w *watch) chooseNotifier(group *route) int {
 
 // handleNotification starts a read if pushed is authentic and newer than the confirmed version.
 func (w *watch) handleNotification(pushed *record.Record) {
-	if pushed.Version().Compare(w.confirmed) <= 0 || w.verifyRecord(w.key, pushed) != nil {
+	if pushed.Version().Compare(w.confirmed) <= 0 || pushed.VerifyForKey(w.network.ID, w.key) != nil {
 		return
 	}
 	if version := pushed.Version(); version != w.announced {

@@ -36,29 +36,29 @@ func (b *batch) reviewWork() {
 		if s.bits = b.findDemandedBits(); s.bits == 0 {
 			return
 		}
-		s.challenge = message.DeriveWorkChallenge(b.target.config.Ref, b.digest)
+		s.challenge = message.DeriveWorkChallenge(b.call.target.Config().Ref, b.call.digest)
 	}
-	if b.env.Now() >= s.resumeAt {
-		for range workSliceSize {
-			if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
-				b.write.Work, s.bits = s.candidate, 0
-				b.startRound()
-				b.window = b.target.config.Size()
-				return
-			}
+	if b.client.env.Now() < s.resumeAt {
+		return
+	}
+	for range workSliceSize {
+		if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
+			b.write.Work, s.bits = s.candidate, 0
+			b.call.startRound(b.call.target.Config().Size())
+			return
 		}
-		s.resumeAt = b.env.Now() + workSliceDelay
 	}
-	b.scheduleWake(s.resumeAt)
+	s.resumeAt = b.client.env.Now() + workSliceDelay
+	b.client.env.After(workSliceDelay, b.call.advance)
 }
 
 // findDemandedBits returns the work that completes a quorum, as far as honest members can have
 // demanded it, or zero if more work is of no use.
 func (b *batch) findDemandedBits() uint8 {
-	t := b.target
+	t := b.call.target
 	demanding := t.FilterStatus(message.VoteNeedsWork)
 	isBacked := t.IncludesHonestMember(demanding)
-	if demanding == 0 || !isBacked && b.round == 0 {
+	if demanding == 0 || !isBacked && b.call.round == 0 {
 		return 0
 	}
 	var demands []uint8
@@ -66,12 +66,12 @@ func (b *batch) findDemandedBits() uint8 {
 		demands = append(demands, min(t.GetVote(slot).WorkBits, message.MaxWorkBits))
 	}
 	slices.Sort(demands)
-	limit := uint8(min(minUnbackedBits+b.round, maxUnbackedBits))
+	limit := uint8(min(minUnbackedBits+b.call.round, maxUnbackedBits))
 	if isBacked {
-		limit = max(limit, demands[len(demands)-1-t.config.FaultLimit()])
+		limit = max(limit, demands[len(demands)-1-t.Config().FaultLimit()])
 	}
-	bits := min(limit, demands[min(t.config.Quorum()-b.listUseful(t).Count(), len(demands))-1])
-	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.config.Ref, b.digest), b.write.Work) {
+	bits := min(limit, demands[min(t.Config().Quorum()-b.listUseful(t).Count(), len(demands))-1])
+	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.Config().Ref, b.call.digest), b.write.Work) {
 		return 0
 	}
 	// One more bit allows for a demand that is still rising.

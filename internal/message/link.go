@@ -121,12 +121,8 @@ type Introduction struct {
 // Code implements wire.Value.
 func (m *Introduction) Code(c *wire.Codec) { m.Peer.Code(c) }
 
-// Busy tells the sender of a Query that its receiver is overloaded.
-type Busy struct {
-	// QueueMillis, if positive, is the length of the queues behind which the votes follow. If it is zero,
-	// none follows, not even the receiver's.
-	QueueMillis uint32
-}
+// Busy refuses a Query, because its receiver is overloaded.
+type Busy struct{}
 
 // Code implements wire.Value.
-func (m *Busy) Code(c *wire.Codec) { wire.Uint(c, &m.QueueMillis) }
+func (*Busy) Code(*wire.Codec) {}

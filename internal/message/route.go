@@ -103,12 +103,18 @@ type ReferralRequest struct {
 	// Target holds the first ring.MaxDepth bits of the key.
 	Target       keyspace.Prefix
 	MonitorCount uint8
+	// Held is the requester's route to Target, or nil. A receiver that knows no newer one sends an empty Referral.
+	Held *ring.Ref
+	// IsRetry says that an earlier search has failed, so the receiver's route may be obsolete.
+	IsRetry bool
 }
 
 // Code implements wire.Value.
 func (m *ReferralRequest) Code(c *wire.Codec) {
 	m.Target.Code(c)
 	wire.Uint(c, &m.MonitorCount)
+	wire.Optional(c, &m.Held)
+	c.Flags(&m.IsRetry)
 }
 
 // Referral answers ReferralRequest. It proves nothing, and only tells whom to ask next.

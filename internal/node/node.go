@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/transport"
@@ -46,7 +47,7 @@ type Options struct {
 // Node is one peer or client.
 type Node struct {
 	Transport *transport.Endpoint
-	Router    *lookup.Router
+	Router    *routing.Router
 	Client    *lookup.Client
 	// Groups is nil for a client.
 	Groups *group.Manager
@@ -79,7 +80,7 @@ func New(options Options) (*Node, error) {
 	}
 	mux := new(rpc.Mux)
 	messenger.SetHandler(mux.Dispatch)
-	n.Router = lookup.NewRouter(options.Env, messenger, mux, options.Network, lookup.RouterOptions{
+	n.Router = routing.New(options.Env, messenger, mux, options.Network, routing.Options{
 		Routes: options.Routes, MaintainFingers: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
 		ListSeedPeers: n.listSeedPeers,
 		OnLearn: func(proof *ring.Proof) {
@@ -117,8 +118,8 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	if err != nil {
 		return err
 	}
-	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.BuildHint)
-	n.Client.ServeAggregation(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
+	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
+	n.Client.Aggregation().Serve(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
 	n.monitor = nat.New(e, messenger, mux, nat.Options{
 		PublicAddress:  options.PublicAddress,

@@ -6,69 +6,61 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// maxForwardingBytes limits the forwarded queries that await an answer, and
-	// maxSourceBytes the share of one source address. A query counts as at least minQueryBytes.
+	// maxForwardingBytes limits the forwarded queries that await an answer, and maxSourceBytes the
+	// share of one source. For each member, a read counts as readBytes, and a write as at least minWriteBytes.
 	maxForwardingBytes = 1 << 20
 	maxSourceBytes     = maxForwardingBytes / 4
-	minQueryBytes      = 1 << 10
+	readBytes          = 256
+	minWriteBytes      = 1 << 10
 
 	readForwardTimeout  = 3 * time.Second
 	writeForwardTimeout = 5 * time.Second
-	// A forwarder sends its first batch when three quarters of the votes are in, or after
-	// firstBatchDelay. Each later vote waits at most nextBatchDelay.
-	firstBatchDelay = 130 * time.Millisecond
-	nextBatchDelay  = 40 * time.Millisecond
-	// usualReceiveDelay is the wait for the processor that a forwarder does not report as a queue.
-	usualReceiveDelay = 20 * time.Millisecond
 )
 
 // forwardingLoad counts the bytes of forwarded queries that await an answer.
 type forwardingLoad struct {
 	total    int
-	bySource map[netip.Addr]int
+	bySource map[netip.Prefix]int
 }
 
-func (l *forwardingLoad) hasCapacity(source netip.Addr, byteCount int) bool {
+func (l *forwardingLoad) hasCapacity(source netip.Prefix, byteCount int) bool {
 	return l.total+byteCount <= maxForwardingBytes && l.bySource[source]+byteCount <= maxSourceBytes
 }
 
-func (l *forwardingLoad) add(source netip.Addr, byteCount int) {
-	if l.bySource == nil {
-		l.bySource = map[netip.Addr]int{}
-	}
+func (l *forwardingLoad) add(source netip.Prefix, byteCount int) {
 	l.total += byteCount
 	if l.bySource[source] += byteCount; l.bySource[source] == 0 {
 		delete(l.bySource, source)
 	}
 }
 
-// collector gathers the votes on one forwarded query and returns them in a few batches.
-type collector struct {
-	*Replica
-	request *rpc.Request
-	config  *ring.Config
-	// forwarded is the query for the members. It counts as size bytes of the forwarding load.
-	forwarded message.Query
-	options   rpc.CallOptions
-	size      int
+// forwarder passes the queries of clients on to other members.
+type forwarder struct {
+	env       env.Env
+	transport rpc.Transport
+	networkID [32]byte
+	ranker    *fanout.Ranker
+	load      forwardingLoad
 
-	startedAt time.Duration
-	// pending holds the members that were asked and have neither answered nor timed out.
-	pending ring.Slots
-	// vote replies holds the votes by slot, and unsent the slots that the next batch carries.
-	voteReplies []*message.VoteReply
-	unsent      ring.Slots
-	conflict    *record.Record
-	hasFlushed  bool
-	cancelFlush env.Cancel
+	// waiting holds the reads of the next round, which cancelRound has scheduled. The previous round
+	// began at roundAt.
+	waiting     []*collector
+	cancelRound env.Cancel
+	roundAt     time.Duration
+	// unsent holds the reads for each member that leave after the current callback.
+	unsent []*memberBatch
+}
+
+func newForwarder(e env.Env, t rpc.Transport, networkID [32]byte) *forwarder {
+	return &forwarder{env: e, transport: t, networkID: networkID, ranker: fanout.NewRanker(e, t), load: forwardingLoad{bySource: map[netip.Prefix]int{}}}
 }
 
 // forward passes query, which concerns key, to the slots that its header names. It uses the
@@ -78,94 +70,50 @@ func (v *Replica) forward(request *rpc.Request, query message.Query, key keyspac
 	if header.Forward == 0 {
 		return
 	}
-	c := &collector{
-		Replica: v, request: request, config: v.authority.FindConfig(header.Ref), startedAt: v.env.Now(),
-		forwarded: query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce}),
-		options:   rpc.CallOptions{Timeout: readForwardTimeout, Once: true}, size: minQueryBytes,
-	}
+	config := v.authority.FindConfig(header.Ref)
 	if membership, found := v.authority.SelectMembership(key, header.Ref); found {
-		c.config = membership.Config
+		config = membership.Config
 	}
-	if write, isWrite := query.(*message.Write); isWrite {
-		c.options, c.size = rpc.CallOptions{Timeout: writeForwardTimeout}, max(c.size, message.CountValueBytes(write.Records))
-	}
-	if c.config != nil && header.Forward == message.AllOtherSlots {
-		header.Forward = c.config.AllSlots()
-		if slot := c.config.FindSlot(v.transport.Self()); slot >= 0 {
-			header.Forward = header.Forward.Without(slot)
-		}
-	}
-	if c.config == nil || header.Forward&^c.config.AllSlots() != 0 || !v.forwarding.hasCapacity(request.Address.Addr(), header.Forward.Count()*c.size) {
-		request.Reply(&message.VoteBatch{})
+	if config == nil {
+		request.Reply(&message.VoteBatch{IsFinal: true})
 		return
 	}
-	receiveDelay := max(v.env.GetReceiveDelay()-usualReceiveDelay, 0)
-	if millis := (v.transport.GetQueueDelay() + receiveDelay).Milliseconds(); millis > 0 {
-		request.Reply(&message.Busy{QueueMillis: uint32(millis)})
+	c := &collector{
+		forwarder: v.forwarder, request: request, source: ratelimit.GetSource(request.Address), config: config,
+		query: query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce}), size: readBytes,
+		slots: header.Forward & config.AllSlots(), voteCount: min(int(header.VoteCount), config.Quorum()-1),
 	}
-	c.voteReplies = make([]*message.VoteReply, c.config.Size())
-	if header.VoteCount > 0 {
-		c.startSelection(header.Forward, min(int(header.VoteCount), c.config.Quorum()-1))
+	if slot := config.FindSlot(v.transport.Self()); slot >= 0 {
+		c.slots = c.slots.Without(slot)
+	}
+	write, isWrite := query.(*message.Write)
+	if isWrite {
+		c.size = max(minWriteBytes, message.CountValueBytes(write.Records))
+	}
+	if !v.forwarder.load.hasCapacity(c.source, c.slots.Count()*c.size) {
+		request.Reply(&message.Busy{})
 		return
 	}
-	for slot := range header.Forward.All() {
-		c.askMember(slot, func() { c.scheduleFlush(header.Forward.Count()) })
+	v.forwarder.load.add(c.source, c.slots.Count()*c.size)
+	if isWrite {
+		c.start(slices.Collect(c.slots.All()))
+	} else {
+		v.forwarder.addRead(c)
 	}
 }
 
-// askMember forwards the query to slot, and runs onDone after its vote or its timeout.
-func (c *collector) askMember(slot int, onDone func()) {
-	source := c.request.Address.Addr()
-	c.pending = c.pending.With(slot)
-	c.forwarding.add(source, c.size)
-	c.transport.Call(c.config.Contact(slot), c.forwarded, c.options, func(reply message.Message, _ error) {
-		c.forwarding.add(source, -c.size)
-		c.pending = c.pending.Without(slot)
-		if voteReply, attachment := message.UnpackVoteReply(reply); voteReply != nil && voteReply.MAC != nil {
-			c.voteReplies[slot], c.unsent = voteReply, c.unsent.With(slot)
-			if c.conflict == nil && attachment != nil && c.isConflict(attachment) {
-				c.conflict = attachment
-			}
+// askMember passes the query of c to slot, and the answer, or nil after a timeout, to c.addAnswer.
+func (f *forwarder) askMember(c *collector, slot int) {
+	write, isWrite := c.query.(*message.Write)
+	if !isWrite {
+		f.queueRead(c, slot)
+		return
+	}
+	f.transport.Call(c.config.Contact(slot), write, rpc.CallOptions{Timeout: writeForwardTimeout, OnBehalfOf: c.request}, func(reply message.Message, _ error) {
+		voteReply, stored := message.UnpackVoteReply(reply)
+		if c.conflict == nil && stored != nil && write.FindSuperseded(stored) >= 0 && stored.Verify(f.networkID) == nil {
+			c.conflict = stored
 		}
-		onDone()
+		c.addAnswer(slot, voteReply)
 	})
-}
-
-// scheduleFlush decides when the unsent votes on a query to all of memberCount members leave.
-func (c *collector) scheduleFlush(memberCount int) {
-	flush := func() {
-		c.cancelFlush.Stop()
-		c.flush(false)
-		c.unsent, c.cancelFlush = 0, nil
-	}
-	switch {
-	case c.unsent == 0:
-	case c.pending == 0 || !c.hasFlushed && 4*c.pending.Count() <= memberCount:
-		flush()
-	case c.cancelFlush == nil && c.hasFlushed:
-		c.cancelFlush = c.env.After(nextBatchDelay, flush)
-	case c.cancelFlush == nil:
-		c.cancelFlush = c.env.After(max(c.startedAt+firstBatchDelay-c.env.Now(), nextBatchDelay), flush)
-	}
-}
-
-// isConflict reports whether stored proves that a record of the forwarded write is superseded.
-func (c *collector) isConflict(stored *record.Record) bool {
-	write, isWrite := c.request.Message.(*message.Write)
-	return isWrite && write.FindSuperseded(stored) >= 0 && stored.Verify(c.networkID) == nil
-}
-
-func (c *collector) flush(isFinal bool) {
-	batch := &message.VoteBatch{Record: c.conflict, IsFinal: isFinal}
-	for slot := range c.unsent.All() {
-		voteReply := c.voteReplies[slot]
-		index := slices.IndexFunc(batch.Sets, func(set message.VoteSet) bool { return set.Vote == voteReply.Vote })
-		if index < 0 {
-			index, batch.Sets = len(batch.Sets), append(batch.Sets, message.VoteSet{Vote: voteReply.Vote})
-		}
-		set := &batch.Sets[index]
-		set.Voters, set.MACs = set.Voters.With(slot), append(set.MACs, *voteReply.MAC)
-	}
-	c.hasFlushed = true
-	c.request.Reply(batch)
 }

@@ -8,6 +8,8 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -41,19 +43,19 @@ type Replica struct {
 	authority Authority
 
 	quota         quota
-	forwarding    forwardingLoad
+	forwarder     *forwarder
 	reads         readMeter
-	failures      failureTable
 	subscriptions subscriptionTable
 }
 
 // New registers a Replica with DefaultLimits in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.Store, authority Authority) *Replica {
 	v := &Replica{
-		env: e, transport: t, networkID: networkID, store: s, authority: authority,
+		env: e, transport: t, networkID: networkID, store: s, authority: authority, forwarder: newForwarder(e, t, networkID),
 		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e},
 	}
 	rpc.Handle(mux, v.handleRead)
+	rpc.Handle(mux, func(request *rpc.Request, batch *message.ReadBatch) { SplitBatch(request, batch, v.handleRead) })
 	rpc.Handle(mux, v.handleWrite)
 	rpc.Handle(mux, v.handleSubscribe)
 	return v
@@ -63,12 +65,25 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 func (v *Replica) SetLimits(limits Limits) { v.quota.limits = limits }
 
 func (v *Replica) handleRead(request *rpc.Request, read *message.Read) {
-	if v.shedHotRead(request, read) {
+	if v.shedHotRead(request, read) || !v.admitRead(request, read) {
 		return
 	}
 	vote, stored := v.voteOnRead(read)
 	v.sendVote(request, read, vote, stored)
 	v.forward(request, read, read.Key)
+}
+
+// admitRead answers only a read to forward with Busy. For any other that would cost as much as the vote.
+func (v *Replica) admitRead(request *rpc.Request, read *message.Read) bool {
+	work := overload.Work{Class: overload.ClassRead, Bytes: estimateUpload(read), Level: read.ShedLevel}
+	if entry, _ := v.store.Lookup(read.Key); read.NeedsValue && entry.Version.Compare(read.Known) > 0 {
+		work.Bytes += int(entry.Size)
+	}
+	isAdmitted := v.forwarder.load.hasCapacity(ratelimit.GetSource(request.Address), read.Forward.Count()*readBytes) && request.Admit(work)
+	if !isAdmitted && read.Forward != 0 {
+		request.Reply(&message.Busy{})
+	}
+	return isAdmitted
 }
 
 // voteOnRead returns the vote on read, and the stored record if read asks for it.

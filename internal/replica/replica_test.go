@@ -160,22 +160,23 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f := newFixture(t)
 	isRefused := func(forward ring.Slots) bool {
 		replies := *f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})
-		_, isBatch := replies[len(replies)-1].(*message.VoteBatch)
-		return isBatch
+		_, isBusy := replies[len(replies)-1].(*message.Busy)
+		return isBusy
 	}
 	others := f.membership.Config.AllSlots().Without(0)
 	acceptedCount := 0
 	for acceptedCount < 100 && !isRefused(others) {
 		acceptedCount++
 	}
-	require.Equal(t, maxSourceBytes/(63*minQueryBytes), acceptedCount)
+	require.Equal(t, maxSourceBytes/(63*readBytes), acceptedCount)
 	f.source = virtual.MakeAddress(100)
 	require.False(t, isRefused(others))
 	f.RunFor(2 * readForwardTimeout)
-	require.Equal(t, forwardingLoad{bySource: map[netip.Addr]int{}}, f.voter.forwarding)
+	require.Equal(t, forwardingLoad{bySource: map[netip.Prefix]int{}}, f.voter.forwarder.load)
 
 	f.membership.Config.Members = f.membership.Config.Members[:4]
-	require.True(t, isRefused(others), "slots beyond the configuration")
+	require.False(t, isRefused(others))
+	require.Equal(t, 3*readBytes, f.voter.forwarder.load.total, "slots beyond the configuration are ignored")
 }
 
 func TestSubscriptionsAreLimitedAndExpire(t *testing.T) {

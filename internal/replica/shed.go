@@ -54,16 +54,21 @@ func (m *readMeter) countRead(key keyspace.Key, now time.Duration) bool {
 	return m.keys[key[len(key)-1]].CountEvent(now, hotReadRate)
 }
 
-// admitRead charges a read of a hot key to hotUploadRate, unless that is used up.
-func (m *readMeter) admitRead(read *message.Read, now time.Duration) bool {
-	maxBacklog, memberCount := maxVoteBacklog, read.Forward.Count()
+// estimateUpload returns the bytes that read makes a member send, without the value.
+func estimateUpload(read *message.Read) int {
+	memberCount := read.Forward.Count()
 	if read.VoteCount > 0 {
 		memberCount = min(memberCount, int(read.VoteCount)+spareCount)
 	}
-	if memberCount > 0 {
-		maxBacklog = maxForwardBacklog
+	return voteSize + memberCount*forwardedQuerySize
+}
+
+// admitRead charges a read of a hot key to hotUploadRate, unless that is used up.
+func (m *readMeter) admitRead(read *message.Read, now time.Duration) bool {
+	if read.Forward != 0 {
+		return m.chargeUpload(estimateUpload(read), maxForwardBacklog, now)
 	}
-	return m.chargeUpload(voteSize+memberCount*forwardedQuerySize, maxBacklog, now)
+	return m.chargeUpload(voteSize, maxVoteBacklog, now)
 }
 
 // chargeUpload charges byteCount to hotUploadRate and reports true, unless the backlog exceeds maxBacklog.

@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -20,7 +21,7 @@ type signer struct {
 	mappings ratelimit.Bucket
 }
 
-// ServeHotKeys registers in mux the handler that signs votes with key, and makes the voter send the
+// ServeHotKeys registers in mux the handler that signs votes with key, and makes the replica send the
 // readers of hot keys to the aggregators that buildHint names; see docs/hot-keys.md.
 func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
 	v.reads.buildHint = buildHint
@@ -28,6 +29,9 @@ func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFu
 }
 
 func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: signedVoteSize}) {
+		return
+	}
 	s.reads.countRead(m.Read.Key, s.env.Now())
 	s.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.env.Now())
 	vote, stored := s.voteOnRead(&m.Read)

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -99,6 +100,10 @@ func (c *Colluder) countAction(t *tactic) {
 }
 
 func (c *Colluder) handleRequest(request *rpc.Request) {
+	if batch, isBatch := request.Message.(*message.ReadBatch); isBatch {
+		replica.SplitBatch(request, batch, func(single *rpc.Request, _ *message.Read) { c.handleRequest(single) })
+		return
+	}
 	if c.answerRecognition(request) {
 		return
 	}

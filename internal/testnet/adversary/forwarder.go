@@ -11,16 +11,14 @@ import (
 
 func init() {
 	registerTactic(tactic{strategy: "selective_response", name: "empty_batch", occasion: "forwarding", onRequest: sendEmptyBatches})
-	registerTactic(tactic{strategy: "delay", name: "false_queue", occasion: "forwarding", onRequest: reportFalseQueue})
+	registerTactic(tactic{strategy: "delay", name: "false_queue", occasion: "forwarding", onReply: feignQueue})
 }
 
 const (
 	emptyBatchInterval = 100 * time.Millisecond
 	emptyBatchCount    = 60
-	falseQueueMillis   = 100
-	// Each batch after a false queue report is sent shortly before a timeout that trusts the report.
-	firstBatchDelay = 470 * time.Millisecond
-	finalBatchDelay = 1030 * time.Millisecond
+	// falseQueueDelay is as long as a reader waits for the first batch of an honest forwarder.
+	falseQueueDelay = 30 * time.Millisecond
 )
 
 // voteWithoutForwarding sends the correct vote if request is a delegated read, and reports whether it is.
@@ -37,28 +35,27 @@ func (c *Colluder) voteWithoutForwarding(request *rpc.Request) bool {
 	return true
 }
 
-func (c *Colluder) scheduleEmptyBatch(request *rpc.Request, delay time.Duration, isFinal bool) {
-	c.env.After(delay, func() { request.Reply(&message.VoteBatch{Sets: []message.VoteSet{{}}, IsFinal: isFinal}) })
-}
-
 // sendEmptyBatches sends a batch without voters in every emptyBatchInterval.
 func sendEmptyBatches(c *Colluder, request *rpc.Request) bool {
 	if !c.voteWithoutForwarding(request) {
 		return false
 	}
 	for index := range emptyBatchCount {
-		c.scheduleEmptyBatch(request, time.Duration(index)*emptyBatchInterval, false)
+		c.env.After(time.Duration(index)*emptyBatchInterval, func() { request.Reply(&message.VoteBatch{Sets: []message.VoteSet{{}}}) })
 	}
 	return true
 }
 
-// reportFalseQueue reports a queue, and then sends two late batches without voters.
-func reportFalseQueue(c *Colluder, request *rpc.Request) bool {
-	if !c.voteWithoutForwarding(request) {
+// feignQueue passes on one authentic vote of each batch, late. That is the longest that a forwarder
+// can hold a reader.
+func feignQueue(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	batch, isBatch := reply.(*message.VoteBatch)
+	read, isRead := request.Message.(*message.Read)
+	if !isBatch || !isRead || read.VoteCount == 0 || len(batch.Sets) == 0 {
 		return false
 	}
-	request.Reply(&message.Busy{QueueMillis: falseQueueMillis})
-	c.scheduleEmptyBatch(request, firstBatchDelay, false)
-	c.scheduleEmptyBatch(request, finalBatchDelay, true)
+	set := batch.Sets[0]
+	set.Voters, set.MACs = set.Voters&-set.Voters, set.MACs[:1]
+	c.env.After(falseQueueDelay, func() { request.Reply(&message.VoteBatch{Sets: []message.VoteSet{set}}) })
 	return true
 }

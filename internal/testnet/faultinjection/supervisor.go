@@ -7,9 +7,9 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
@@ -23,7 +23,7 @@ type supervisor struct {
 	host      *virtual.Host
 	key       *identity.Key
 	transport *transport.Endpoint
-	router    *lookup.Router
+	router    *routing.Router
 
 	// targetDepth is the prefix length towards which lists order splits and merges.
 	targetDepth    uint8
@@ -41,7 +41,7 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	mux := new(rpc.Mux)
 	s.transport.SetHandler(mux.Dispatch)
 	host.SetReceiver(s.transport.Receive)
-	s.router = lookup.NewRouter(host, s.transport, mux, r.ring, lookup.RouterOptions{})
+	s.router = routing.New(host, s.transport, mux, r.ring, routing.Options{})
 	rpc.Handle(mux, s.handleAnnouncement)
 	for index := range uint64(1) << r.genesisDepth {
 		s.createGroup(keyspace.Prefix{}.Extend(index, r.genesisDepth))

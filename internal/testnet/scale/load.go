@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -91,7 +92,7 @@ func (s *study) startClient(isPeer bool, routes []*ring.Proof) *peer {
 	p := s.addHomePeer()
 	own := []keyspace.Prefix{keyspace.Key(p.ID).Prefix(s.network.GenesisDepth)}
 	s.charge(&s.fingerTraffic, func() {
-		p.start(lookup.RouterOptions{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
+		p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
 	})
 	return p
 }

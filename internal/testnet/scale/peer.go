@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/adversary"
@@ -95,7 +96,7 @@ func (p *peer) drawDeparture(joinedAt time.Duration) {
 }
 
 // start assembles the transport, the router and the client.
-func (p *peer) start(options lookup.RouterOptions) (rpc.Transport, *rpc.Mux) {
+func (p *peer) start(options routing.Options) (rpc.Transport, *rpc.Mux) {
 	s, mux, uploadLimit := p.study, new(rpc.Mux), p.study.scenario.Pollen.UploadLimit
 	p.host = s.clock.AddHost("peer", p.link.Address())
 	e := chargingEnv{p.host, p}
@@ -118,7 +119,7 @@ func (p *peer) start(options lookup.RouterOptions) (rpc.Transport, *rpc.Mux) {
 		}
 		mux.Dispatch(request)
 	})
-	p.node.Router = lookup.NewRouter(e, messenger, mux, s.network, options)
+	p.node.Router = routing.New(e, messenger, mux, s.network, options)
 	p.node.Client = lookup.NewClient(e, messenger, s.network, p.node.Router)
 	if colluder != nil {
 		p.node.Router.Add(p.group.getProof(0))
@@ -137,7 +138,7 @@ func (p *peer) ensureRunning() {
 		p.startCompleteNode()
 		return
 	}
-	messenger, mux := p.start(lookup.RouterOptions{})
+	messenger, mux := p.start(routing.Options{})
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
 	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)

@@ -5,8 +5,8 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 )
 
 // seedFingers gives each running peer the routes that its first finger searches would find. It
@@ -30,7 +30,7 @@ func (b *Backend) seedFingers() (isDone bool) {
 		p.host.After(0, func() {
 			own := ownPrefixes[p.peer.ID()]
 			// A peer searches as one without a slot until its groups are active.
-			for _, key := range append(lookup.ListFingerKeys(p.peer.ID(), nil), lookup.ListFingerKeys(p.peer.ID(), own)...) {
+			for _, key := range append(routing.ListFingerKeys(p.peer.ID(), nil), routing.ListFingerKeys(p.peer.ID(), own)...) {
 				if prefix := key.Prefix(depth); !slices.Contains(own, prefix) {
 					// The copy is for sharedData, which writes to a peer's configurations.
 					p.peer.Node.Router.Add(&ring.Proof{Base: new(*byPrefix[prefix].Base), Signature: byPrefix[prefix].Signature})

@@ -1,4 +1,6 @@
-package lookup
+// Package routing caches proven configurations, searches for missing ones, and answers the searches
+// of other peers. docs/lookup.md gives the rules.
+package routing
 
 import (
 	"cmp"
@@ -8,8 +10,10 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -25,10 +29,13 @@ const (
 	deltaReplySize = 700
 )
 
+// ErrUnavailable says that no peer supplied a route, or no quorum answered, in time.
+var ErrUnavailable = errors.New("unavailable")
+
 var errNoBetterRoute = errors.New("peer knows no better route")
 
-// RouterOptions configure a Router.
-type RouterOptions struct {
+// Options configure a Router.
+type Options struct {
 	// Routes are cached routes from an earlier run. Those that fail verification are dropped.
 	Routes []*ring.Proof
 	// MaxRoutes limits the cache. Zero selects 1,024.
@@ -49,27 +56,26 @@ type Router struct {
 	env       env.Env
 	transport rpc.Transport
 	network   *ring.Network
-	options   RouterOptions
+	options   Options
 	table     table
+	ranker    *fanout.Ranker
 	// bootstrap is Network.Bootstrap with the IDs that were discovered.
 	bootstrap []ring.Contact
-	// bootstrapRanks is a random order of bootstrap that all walks share, so that they share discoveries.
-	bootstrapRanks []int
 	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
 	discoveries map[int][]func(error)
-	// contactRTT is the smoothed round-trip time of referrals, which was last updated at contactedAt.
-	contactRTT, contactedAt time.Duration
 	// hintedAt is when the local member last shed a read of a hot key.
 	hintedAt time.Duration
+	// repairs limits the searches that other peers cause.
+	repairs ratelimit.Bucket
 	// running and waiting hold the unfinished searches.
 	running, waiting []*search
 }
 
-// NewRouter registers a Router in mux.
-func NewRouter(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options RouterOptions) *Router {
+// New registers a Router in mux.
+func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Router {
 	r := &Router{
 		env: e, transport: t, network: network, options: options, bootstrap: slices.Clone(network.Bootstrap), discoveries: map[int][]func(error){},
-		table: table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), byPrefix: map[keyspace.Prefix]*route{}},
+		table: table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), byPrefix: map[keyspace.Prefix]*Route{}}, ranker: fanout.NewRanker(e, t),
 	}
 	for _, proof := range options.Routes {
 		if proof.Verify(network) == nil {
@@ -88,15 +94,18 @@ func NewRouter(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, 
 	return r
 }
 
+// Ranker returns the ranking of peers, which the searches share with the router's clients.
+func (r *Router) Ranker() *fanout.Ranker { return r.ranker }
+
 // Add caches proof, which the caller has verified, unless a newer route replaces it.
 func (r *Router) Add(proof *ring.Proof) { r.store(proof, r.env.Now()) }
 
 // store caches proof and returns its route, or nil if it is superseded or never serves.
-func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
+func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *Route {
 	config := proof.Config()
 	if known := r.table.findRef(config.Ref); known != nil {
-		if len(proof.Steps) < len(known.proof.Steps) {
-			known.proof, known.config = proof, config
+		if len(proof.Steps) < len(known.Proof.Steps) {
+			known.Proof, known.Config = proof, config
 		}
 		known.confirmedAt = max(known.confirmedAt, confirmedAt)
 		return known
@@ -113,13 +122,17 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *route {
 
 // Find returns the newest cached route that contains key, or nil.
 func (r *Router) Find(key keyspace.Key) *ring.Proof {
-	if found := r.findRoute(key); found != nil {
-		return found.proof
+	if found := r.FindRoute(key); found != nil {
+		return found.Proof
 	}
 	return nil
 }
 
-func (r *Router) findRoute(key keyspace.Key) *route {
+// FindRef returns the current or recently superseded route named ref, or nil.
+func (r *Router) FindRef(ref ring.Ref) *Route { return r.table.findRef(ref) }
+
+// FindRoute is Find with the local state of the route.
+func (r *Router) FindRoute(key keyspace.Key) *Route {
 	found := r.table.find(key.Prefix(ring.MaxDepth))
 	if found != nil {
 		found.usedAt = r.env.Now()
@@ -132,7 +145,7 @@ func (r *Router) findRoute(key keyspace.Key) *route {
 func (r *Router) Routes() []*ring.Proof {
 	proofs := make([]*ring.Proof, len(r.table.routes))
 	for index, cached := range r.table.routes {
-		proofs[index] = cached.proof
+		proofs[index] = cached.Proof
 	}
 	return proofs
 }
@@ -149,8 +162,8 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 	random, routes := r.env.Random(), r.table.routes
 	for attempt := 0; len(routes) > 0 && attempt < 8*count && len(sample) < count; attempt++ {
 		group := routes[random.IntN(len(routes))]
-		if slots := slices.Collect(group.reachable.All()); len(slots) > 0 {
-			add(group.config.Contact(slots[random.IntN(len(slots))]))
+		if slots := slices.Collect(group.Frontends.All()); len(slots) > 0 {
+			add(group.Config.Contact(slots[random.IntN(len(slots))]))
 		}
 	}
 	for _, index := range random.Perm(len(r.bootstrap)) {
@@ -161,18 +174,19 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 
 func hasID(contact ring.Contact) bool { return contact.ID != ring.Contact{}.ID }
 
-// fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
+// Fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
 // receives a verified route, which need not contain key.
-func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*route, error)) {
+func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
 	request := &message.RouteRequest{Target: key.Prefix(ring.MaxDepth), Exact: exact}
 	// With cached routes there are other peers to ask, which is better than retransmission.
-	options := rpc.CallOptions{Timeout: routeTimeout, ReplySize: proofReplySize, Once: len(r.table.routes) > 0}
+	options := rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}
 	var held *ring.Config
-	if cached := r.findRoute(key); cached != nil {
-		held, options.ReplySize = cached.config, deltaReplySize
+	if cached := r.FindRoute(key); cached != nil {
+		held = cached.Config
 		request.SetHeld(held, uint16(r.env.Random().Uint32()))
 	}
-	rpc.Call(r.transport, from, request, r.limitPadding(options), func(reply *message.RouteReply, err error) {
+	options.ReplySize = estimateReplySize(request)
+	rpc.Call(r.transport, from, request, fanout.LimitPadding(r.transport, options), func(reply *message.RouteReply, err error) {
 		if err != nil {
 			onDone(nil, err)
 			return
@@ -181,7 +195,14 @@ func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onD
 	})
 }
 
-func (r *Router) acceptReply(reply *message.RouteReply, held *ring.Config, exact *ring.Ref) (*route, error) {
+func estimateReplySize(request *message.RouteRequest) int {
+	if request.Held != nil {
+		return deltaReplySize
+	}
+	return proofReplySize
+}
+
+func (r *Router) acceptReply(reply *message.RouteReply, held *ring.Config, exact *ring.Ref) (*Route, error) {
 	if len(reply.Delta) == 0 {
 		return nil, errNoBetterRoute
 	}
@@ -191,7 +212,7 @@ func (r *Router) acceptReply(reply *message.RouteReply, held *ring.Config, exact
 	}
 	config := proof.Config()
 	known := r.table.findRef(config.Ref)
-	if known != nil && len(known.proof.Steps) <= len(proof.Steps) {
+	if known != nil && len(known.Proof.Steps) <= len(proof.Steps) {
 		return known, nil
 	}
 	isSuperseded := r.table.isSuperseded(config.Ref)

@@ -1,4 +1,4 @@
-package lookup
+package routing
 
 import (
 	"time"
@@ -27,7 +27,7 @@ const (
 
 // fingers keeps, for each digit of each local range, a route for every value of that digit.
 type fingers struct {
-	*Router
+	router *Router
 	// targets holds the keys that the current pass has yet to check.
 	targets     []keyspace.Key
 	workerCount int
@@ -36,7 +36,7 @@ type fingers struct {
 }
 
 func startFingers(r *Router) {
-	f := &fingers{Router: r}
+	f := &fingers{router: r}
 	var delay time.Duration
 	if r.options.ListSeedPeers != nil {
 		delay = seedPeerDelay
@@ -46,11 +46,11 @@ func startFingers(r *Router) {
 
 func (f *fingers) startPass() {
 	var own []keyspace.Prefix
-	if f.options.OwnPrefixes != nil {
-		own = f.options.OwnPrefixes()
+	if f.router.options.OwnPrefixes != nil {
+		own = f.router.options.OwnPrefixes()
 	}
-	f.targets = append(f.targets, ListFingerKeys(f.transport.Self(), own)...)
-	f.env.Random().Shuffle(len(f.targets), func(i, j int) { f.targets[i], f.targets[j] = f.targets[j], f.targets[i] })
+	f.targets = append(f.targets, ListFingerKeys(f.router.transport.Self(), own)...)
+	f.router.env.Random().Shuffle(len(f.targets), func(i, j int) { f.targets[i], f.targets[j] = f.targets[j], f.targets[i] })
 	f.hasFailed, f.workerCount = false, fingerWorkerCount
 	for range fingerWorkerCount {
 		f.checkNext()
@@ -86,8 +86,8 @@ func (f *fingers) checkNext() {
 	for len(f.targets) > 0 && !f.hasFailed {
 		key := f.targets[0]
 		f.targets = f.targets[1:]
-		if found := f.findRoute(key); found == nil || !found.isConfirmedSince(f.env.Now()-fingerRefreshInterval) {
-			f.startSearch(key, searchOptions{confirmationCount: 2, isBackground: true}, func(_ *route, err error) {
+		if found := f.router.FindRoute(key); found == nil || !found.IsConfirmedSince(f.router.env.Now()-fingerRefreshInterval) {
+			f.router.Search(key, SearchOptions{ConfirmationCount: backgroundConfirmations, isBackground: true}, func(_ *Route, err error) {
 				f.hasFailed = f.hasFailed || err != nil
 				f.checkNext()
 			})
@@ -108,5 +108,5 @@ func (f *fingers) schedulePass() {
 		f.retryDelay = 0
 	}
 	f.targets = nil
-	f.env.After(env.AddJitter(f.env, delay), f.startPass)
+	f.router.env.After(env.AddJitter(f.router.env, delay), f.startPass)
 }

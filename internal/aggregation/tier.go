@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"encoding/binary"
@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 )
 
 const (
@@ -48,23 +49,23 @@ func listTierKeys(key keyspace.Key, home keyspace.Prefix, tier message.Tier) (ke
 type tierRoutes struct {
 	*Client
 	// home is the route of the key, or nil.
-	home *route
+	home *routing.Route
 	// groups holds the routes that have monitors, and outdated a key of each missing or old route.
-	groups   []*route
+	groups   []*routing.Route
 	outdated []keyspace.Key
 }
 
 func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
-	t, home := tierRoutes{Client: c, home: c.router.findRoute(key)}, key.Prefix(c.router.estimateDepth())
+	t, home := tierRoutes{Client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
 	if t.home != nil {
-		home = t.home.config.Prefix
+		home = t.home.Config.Prefix
 	}
 	for _, tierKey := range listTierKeys(key, home, tier) {
-		group := c.router.findRoute(tierKey)
-		if group != nil && group.monitors != 0 {
+		group := c.router.FindRoute(tierKey)
+		if group != nil && group.Monitors != 0 {
 			t.groups = append(t.groups, group)
 		}
-		if group == nil || !group.isConfirmedSince(c.env.Now()-maxTierRouteAge) {
+		if group == nil || !group.IsConfirmedSince(c.env.Now()-maxTierRouteAge) {
 			t.outdated = append(t.outdated, tierKey)
 		}
 	}
@@ -76,9 +77,9 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
 	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
 		group := t.groups[t.env.Random().IntN(len(t.groups))]
-		slots := slices.Collect(group.monitors.All())
-		drawn := group.config.Members[slots[t.env.Random().IntN(len(slots))]]
-		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.config.FindSlot(drawn.ID) < 0)
+		slots := slices.Collect(group.Monitors.All())
+		drawn := group.Config.Members[slots[t.env.Random().IntN(len(slots))]]
+		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.Config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {
 			sample = append(sample, drawn)
 		}
@@ -87,18 +88,18 @@ func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool
 }
 
 // searchRoute searches for a random route of t.outdated, which must not be empty.
-func (t tierRoutes) searchRoute(onDone func(*route, error)) {
-	key, options := t.outdated[t.env.Random().IntN(len(t.outdated))], searchOptions{confirmationCount: 1}
-	if t.router.findRoute(key) == nil {
-		options = searchOptions{walkWidth: maxHopWidth}
+func (t tierRoutes) searchRoute(onDone func(*routing.Route, error)) {
+	key, options := t.outdated[t.env.Random().IntN(len(t.outdated))], routing.SearchOptions{ConfirmationCount: 1}
+	if t.router.FindRoute(key) == nil {
+		options = routing.SearchOptions{Width: routing.MaxWidth}
 	}
-	t.router.startSearch(key, options, onDone)
+	t.router.Search(key, options, onDone)
 }
 
 // BuildHint returns the reply with which the local member sheds a read of key. It names up to
 // count aggregators of tier.
 func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
-	c.router.hintedAt = c.env.Now()
+	c.router.NoteHotKey()
 	return c.suggestAggregators(key, tier, count)
 }
 
@@ -107,7 +108,7 @@ func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *mess
 func (c *Client) suggestAggregators(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
 	t := c.findTierRoutes(key, tier)
 	if len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {
-		t.searchRoute(func(*route, error) {})
+		t.searchRoute(func(*routing.Route, error) {})
 	}
 	return &message.KeyHot{Tier: tier, Aggregators: t.sampleAggregators(count, func(identity.ID) bool { return true })}
 }

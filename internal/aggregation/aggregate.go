@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"slices"
@@ -9,8 +9,10 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -59,9 +61,9 @@ type batcher struct {
 	recipients []identity.ID
 }
 
-// ServeAggregation registers in mux the handler with which the peer acts as an aggregator, within
+// Serve registers in mux the handler with which the peer acts as an aggregator, within
 // a share of uploadLimit bytes per second.
-func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
+func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) {
 	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
 	a := &aggregator{Client: c, uploadRate: ratelimit.ByteRate{PerSecond: max(uploadLimit/100*aggregationPercent, 1)}, batchers: batchers}
 	rpc.Handle(mux, a.handleRequest)
@@ -70,6 +72,9 @@ func (c *Client) ServeAggregation(mux *rpc.Mux, uploadLimit int) {
 func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {
 	// An aggregator has an address, so a relayed request is misdirected.
 	if !request.Address.IsValid() && request.From != a.transport.Self() {
+		return
+	}
+	if !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		return
 	}
 	maxBacklog := maxReaderToLeafBacklog
@@ -85,15 +90,15 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	b := a.openBatcher(batcherKey{m.Key, m.Tier == message.TierRoot})
 	switch {
 	case isBlob(b.held):
-		a.chargeBytes(recordReplySize + len(b.held.Value))
+		a.chargeBytes(attestationSize/2 + len(b.held.Value))
 		request.Reply(&message.Attestation{Record: b.held})
 	case len(b.pending) >= maxPendingNonces:
 		a.refuseRequest(request, m)
 	default:
 		a.chargeBytes(attestationSize)
 		ack := &message.AttestAck{}
-		if home := a.router.findRoute(m.Key); home != nil {
-			ack.Ref = home.config.Ref
+		if home := a.router.FindRoute(m.Key); home != nil {
+			ack.Ref = home.Config.Ref
 		}
 		request.Reply(ack)
 		var cancelTimeout env.Cancel
@@ -138,11 +143,11 @@ func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
 	}
 	q := &nonceQueue{Client: a.Client, key: id.key, interval: rootInterval}
 	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
-		home := a.router.findRoute(id.key)
+		home := a.router.FindRoute(id.key)
 		if home == nil {
-			return a.awaitRoute(id.key, searchOptions{}, func(*route) { q.scheduleBatch(0) })
+			return a.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
 		}
-		a.chargeBytes(home.config.Size() * signRequestSize)
+		a.chargeBytes(home.Config.Size() * signRequestSize)
 		return a.collectAttestation(home, id.key, root, q.held, onDone)
 	}
 	return q

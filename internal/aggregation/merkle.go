@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"bytes"
@@ -36,8 +36,8 @@ func buildNonceTree(nonces []ring.Hash) (root ring.Hash, paths [][]ring.Hash) {
 	return hashPair(left, right), paths
 }
 
-// computeRoot returns the root to which path leads from nonce.
-func computeRoot(nonce ring.Hash, path []ring.Hash) ring.Hash {
+// ComputeRoot returns the root to which path leads from nonce.
+func ComputeRoot(nonce ring.Hash, path []ring.Hash) ring.Hash {
 	for _, sibling := range path {
 		nonce = hashPair(nonce, sibling)
 	}

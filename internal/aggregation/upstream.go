@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -100,7 +101,7 @@ func (u *upstream) isUnused(id identity.ID) bool {
 
 // chooseAggregator returns an aggregator, or false if it knows none that needsRequest allows.
 func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
-	if hasID(u.preferred.Contact) {
+	if u.preferred.IsReachable() {
 		return u.preferred, u.needsRequest(u.preferred.tier)
 	}
 	u.suggested = slices.DeleteFunc(u.suggested, func(a aggregatorContact) bool { return a.tier < u.minTier || !u.isUnused(a.ID) })
@@ -130,7 +131,7 @@ func (u *upstream) updateRoutes(t tierRoutes) {
 		return
 	}
 	u.isSearching = true
-	t.searchRoute(func(found *route, _ error) {
+	t.searchRoute(func(found *routing.Route, _ error) {
 		u.isSearching = false
 		if len(t.groups) == 0 && found != nil {
 			u.scheduleBatch(0)
@@ -143,7 +144,7 @@ func (u *upstream) updateRoutes(t tierRoutes) {
 // needsRequest reports whether fewer requests are open than tier allows, or none covers the latest batch.
 func (u *upstream) needsRequest(tier message.Tier) bool {
 	width := 1
-	if !u.isLeaf && !hasID(u.preferred.Contact) {
+	if !u.isLeaf && !u.preferred.IsReachable() {
 		width = requestWidths[tier]
 	}
 	return len(u.open) < width || u.open[len(u.open)-1].nonceCount < u.batchedCount

@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"net/netip"
@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -26,14 +27,14 @@ const (
 
 // signedTally is a tally with the signature of each vote.
 type signedTally struct {
-	*tally
+	*quorum.Tally
 	signatures [ring.MaxGroupSize]identity.Signature
 }
 
 // collection is the work of a root aggregator on one batch: it has the members sign the root.
 type collection struct {
 	*Client
-	target *route
+	target *routing.Route
 	key    keyspace.Key
 	root   ring.Hash
 	// address is the local peer's, or zero.
@@ -45,7 +46,7 @@ type collection struct {
 	hasChangedDeadline bool
 
 	tallies []*signedTally
-	// vote replies holds the latest reply of each slot of target, or nil.
+	// voteReplies holds the latest reply of each slot of target, or nil.
 	voteReplies [ring.MaxGroupSize]*message.SignedVoteReply
 	// newerVoteCount counts votes above complete, and unprovenVoteCount those in unknown configurations.
 	newerVoteCount, unprovenVoteCount int
@@ -55,15 +56,15 @@ type collection struct {
 
 // collectAttestation passes an attestation of key that covers root to onDone, unless the members
 // of target fail to give one in two attempts. held is a verified, unpruned record or nil.
-func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
+func (c *Client) collectAttestation(target *routing.Route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
 	x := &collection{Client: c, target: target, key: key, root: root, onDone: onDone}
 	x.held.Add(held)
 	if held != nil {
 		// These votes also show that a newer version with a later expiry is live.
 		x.deadline = held.ExpiresAt
 	}
-	x.address = c.findRootAddress(key, target.config.Prefix)
-	for slot := range target.config.Members {
+	x.address = c.findRootAddress(key, target.Config.Prefix)
+	for slot := range target.Config.Members {
 		x.askMember(slot, false)
 	}
 	x.cleanups = append(x.cleanups, c.env.After(signRetryDelay, x.askAgain))
@@ -72,23 +73,22 @@ func (c *Client) collectAttestation(target *route, key keyspace.Key, root ring.H
 
 // askAgain asks the members that have no useful vote, and suspects the route if almost none answered.
 func (x *collection) askAgain() {
-	for slot := range x.target.config.Members {
+	for slot := range x.target.Config.Members {
 		if x.voteReplies[slot] == nil || x.voteReplies[slot].Deadline != x.deadline || x.isNewer(slot) {
 			x.askMember(slot, x.isNewer(slot))
 		}
 	}
-	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.IncludesHonestMember(t.Voted()) }) && x.retryBudget.isAvailable(x.env.Now()) {
-		x.retryBudget.charge(x.env.Now(), maxRefreshRequests)
-		x.cleanups = append(x.cleanups, x.router.startSearch(x.key, searchOptions{confirmationCount: refreshConfirmations}, func(*route, error) {}))
+	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.IncludesHonestMember(t.Voted()) }) {
+		x.cleanups = append(x.cleanups, x.router.Search(x.key, routing.SearchOptions{IsSuspect: true}, func(*routing.Route, error) {}))
 	}
 }
 
 // findRootAddress returns the address under which the local peer is a root aggregator of key, or zero.
 func (c *Client) findRootAddress(key keyspace.Key, home keyspace.Prefix) netip.AddrPort {
 	for _, tierKey := range listTierKeys(key, home, message.TierRoot) {
-		if group := c.router.findRoute(tierKey); group != nil {
-			if slot := group.config.FindSlot(c.transport.Self()); slot >= 0 {
-				return group.config.Members[slot].Address
+		if group := c.router.FindRoute(tierKey); group != nil {
+			if slot := group.Config.FindSlot(c.transport.Self()); slot >= 0 {
+				return group.Config.Members[slot].Address
 			}
 		}
 	}
@@ -107,9 +107,9 @@ func (x *collection) isNewer(slot int) bool {
 }
 
 func (x *collection) askMember(slot int, withRecord bool) {
-	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
+	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.Config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
-	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
+	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.Config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
 		if err == nil {
 			x.handleVoteReply(slot, voteReply)
 		}
@@ -125,7 +125,7 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 			x.askMember(slot, true)
 		}
 	}
-	if isFirst && x.router.table.findRef(voteReply.Ref) == nil {
+	if isFirst && x.router.FindRef(voteReply.Ref) == nil {
 		if x.unprovenVoteCount++; x.unprovenVoteCount%sourceStep == 0 {
 			x.fetchConfiguration(slot)
 		}
@@ -136,7 +136,7 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 
 // fetchConfiguration asks a member for the configuration of its vote, and then counts all votes again.
 func (x *collection) fetchConfiguration(slot int) {
-	x.router.fetch(x.target.config.Contact(slot), x.key, &x.voteReplies[slot].Ref, func(_ *route, err error) {
+	x.router.Fetch(x.target.Config.Contact(slot), x.key, &x.voteReplies[slot].Ref, func(_ *routing.Route, err error) {
 		if err != nil || x.isDone {
 			return
 		}
@@ -157,7 +157,7 @@ func (x *collection) finishIfAttested() {
 }
 
 func (x *collection) addRecord(attachment *record.Record) {
-	if getVersion(attachment).Compare(x.held.Complete.Version) > 0 && attachment.Era() <= x.target.config.Era && x.verifyRecord(x.key, attachment) == nil {
+	if getVersion(attachment).Compare(x.held.Complete.Version) > 0 && attachment.Era() <= x.target.Config.Era && attachment.VerifyForKey(x.network.ID, x.key) == nil {
 		x.held.Add(attachment)
 	}
 }
@@ -166,15 +166,15 @@ func (x *collection) addRecord(attachment *record.Record) {
 // it by the first one on a changed deadline.
 func (x *collection) addVote(slot int) {
 	voteReply := x.voteReplies[slot]
-	voter, proven := x.target.config.Members[slot].ID, x.router.table.findRef(voteReply.Ref)
+	voter, proven := x.target.Config.Members[slot].ID, x.router.FindRef(voteReply.Ref)
 	if proven == nil || !voteReply.Ref.Prefix.Contains(x.key) || !voter.Verify(voteReply.EncodeForSigning(x.network.ID, x.key, x.root), voteReply.Signature) {
 		return
 	}
-	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.config.Ref == voteReply.Ref })
+	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.Config().Ref == voteReply.Ref })
 	if index < 0 {
-		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{tally: newTally(proven)})
+		index, x.tallies = len(x.tallies), append(x.tallies, &signedTally{Tally: quorum.NewTally(proven.Config)})
 	}
-	if t, ownSlot := x.tallies[index], proven.config.FindSlot(voter); ownSlot >= 0 &&
+	if t, ownSlot := x.tallies[index], proven.Config.FindSlot(voter); ownSlot >= 0 &&
 		(!t.Voted().Has(ownSlot) || voteReply.Deadline == x.deadline && t.GetVote(ownSlot).Deadline != x.deadline) {
 		t.Retain(t.Voted().Without(ownSlot))
 		t.Add(voter, voteReply.Vote)
@@ -193,7 +193,7 @@ func (x *collection) findResult() (attested, bool) {
 			carried.Retain(t.ListAtMost(held.Version))
 			switch outcome := carried.DecideRead(quorum.Read{Key: x.key, Held: held}); {
 			case outcome.IsFinal():
-				return attested{t.buildAttestation(held.Version), held.Record, &tally{route: t.route, Tally: &carried}}, true
+				return attested{t.buildAttestation(held.Version), held.Record, &carried}, true
 			case outcome == quorum.ReadNeedsExpiry:
 				x.changeDeadline(held.Record.ExpiresAt)
 			}
@@ -208,7 +208,7 @@ func (x *collection) changeDeadline(expiresAt uint64) {
 		return
 	}
 	x.deadline, x.hasChangedDeadline = expiresAt, true
-	for slot := range x.target.config.Members {
+	for slot := range x.target.Config.Members {
 		x.askMember(slot, false)
 	}
 }

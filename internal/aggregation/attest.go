@@ -1,4 +1,4 @@
-package lookup
+package aggregation
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -30,7 +31,7 @@ type attested struct {
 	// record is the record that the votes allow a read to return, or nil for an absent key.
 	record *record.Record
 	// tally holds the votes. It is nil for a blob.
-	tally *tally
+	tally *quorum.Tally
 }
 
 // attestCall is one request to one aggregator.
@@ -55,18 +56,19 @@ func (u *upstream) fetchAttestation(root ring.Hash, onDone func(attested)) env.C
 	if !found {
 		return func() {}
 	}
-	ackTimeout := unknownTimeout
-	if rtt := u.transport.GetLink(to.ID).RTT; rtt != 0 {
-		ackTimeout = rtt + rtt/2 + 2*rpc.TimeoutMargin
-	}
 	x := &attestCall{upstream: u, to: to, known: u.held, onDone: onDone, nonceCount: u.batchedCount}
 	x.request = &message.AttestRequest{Key: u.key, Tier: to.tier, IsFromLeaf: u.isLeaf, Nonce: root, Known: getVersion(u.held)}
 	options := rpc.CallOptions{Timeout: attestTimeout, Once: true, Stream: true}
 	x.cancelCall = u.transport.Call(to.Contact, x.request, options, x.handleReply)
-	x.setTimeout(ackTimeout + u.transport.GetQueueDelay())
+	x.setTimeout(u.estimateTimeout(to.ID))
 	u.open = append(u.open, x)
 	u.fillWidth()
 	return x.stop
+}
+
+// estimateTimeout has a wider margin than that of a vote, because a hedge costs an attestation.
+func (c *Client) estimateTimeout(aggregator identity.ID) time.Duration {
+	return rpc.AddTimeoutMargin(c.router.Ranker().EstimateTimeout(aggregator))
 }
 
 // estimateBatchDelay returns the time within which an aggregator of tier answers most requests.
@@ -115,10 +117,10 @@ func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 	}
 	x.isAccepted = true
 	x.setTimeout(estimateBatchDelay(x.to.tier) + x.transport.GetLink(x.to.ID).RTT/2)
-	switch home := x.router.findRoute(x.key); {
-	case !x.isFetching && (home == nil || home.config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
+	switch home := x.router.FindRoute(x.key); {
+	case !x.isFetching && (home == nil || home.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
 		x.isFetching = true
-		x.router.fetch(x.to.Contact, x.key, &ack.Ref, func(*route, error) { x.isFetching = false })
+		x.router.Fetch(x.to.Contact, x.key, &ack.Ref, func(*routing.Route, error) { x.isFetching = false })
 	case x.preferred.ID != x.to.ID:
 		x.transport.Send(x.to.Contact, &message.Heartbeat{})
 	}
@@ -133,8 +135,8 @@ func (x *attestCall) handleAttestation(attestation *message.Attestation, mayFetc
 		x.preferred, x.failureCount = x.to, 0
 		x.onDone(result)
 	case mayFetch && errors.Is(err, errUnknownConfiguration):
-		x.setTimeout(unknownTimeout)
-		x.router.fetch(x.to.Contact, x.key, &attestation.Sets[0].Ref, func(*route, error) {
+		x.setTimeout(x.estimateTimeout(x.to.ID))
+		x.router.Fetch(x.to.Contact, x.key, &attestation.Sets[0].Ref, func(*routing.Route, error) {
 			if !x.isStopped {
 				x.handleAttestation(attestation, false)
 			}
@@ -157,7 +159,7 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	}
 	result := attested{Attestation: attestation, record: x.known}
 	if getVersion(attestation.Record).Compare(x.request.Known) > 0 {
-		if err := x.verifyRecord(x.key, attestation.Record); err != nil {
+		if err := attestation.Record.VerifyForKey(x.network.ID, x.key); err != nil {
 			return attested{}, err
 		}
 		result.record = attestation.Record
@@ -168,28 +170,28 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	if len(attestation.Sets) == 0 || !attestation.Sets[0].Ref.Prefix.Contains(x.key) {
 		return attested{}, errors.New("attestation has no votes from the range of the key")
 	}
-	proven := x.router.table.findRef(attestation.Sets[0].Ref)
+	proven := x.router.FindRef(attestation.Sets[0].Ref)
 	if proven == nil {
 		return attested{}, errUnknownConfiguration
 	}
-	result.tally = newTally(proven)
-	root := computeRoot(x.request.Nonce, attestation.Path)
+	result.tally = quorum.NewTally(proven.Config)
+	root := ComputeRoot(x.request.Nonce, attestation.Path)
 	signatures := identity.Batch{HasRecurringSigners: true}
 	for _, set := range attestation.Sets {
 		signed := set.EncodeForSigning(x.network.ID, x.key, root)
 		for index, slot := range slices.Collect(set.Voters.All()) {
-			if slot >= proven.config.Size() {
-				return attested{}, fmt.Errorf("attestation has a vote of slot %d, and %s has %d", slot, set.Ref, proven.config.Size())
+			if slot >= proven.Config.Size() {
+				return attested{}, fmt.Errorf("attestation has a vote of slot %d, and %s has %d", slot, set.Ref, proven.Config.Size())
 			}
-			signatures.Add(proven.config.Members[slot].ID, signed, set.Signatures[index])
-			result.tally.Add(proven.config.Members[slot].ID, set.Vote)
+			signatures.Add(proven.Config.Members[slot].ID, signed, set.Signatures[index])
+			result.tally.Add(proven.Config.Members[slot].ID, set.Vote)
 		}
 	}
 	if !signatures.Verify() {
-		return attested{}, fmt.Errorf("a vote in %s has an invalid signature", proven.config.Ref)
+		return attested{}, fmt.Errorf("a vote in %s has an invalid signature", proven.Config.Ref)
 	}
 	if !result.tally.DecideRead(quorum.Read{Key: x.key, Held: quorum.NewCandidate(result.record)}).IsFinal() {
-		return attested{}, fmt.Errorf("votes in %s are no quorum for sequence %d", proven.config.Ref, getVersion(result.record).Sequence)
+		return attested{}, fmt.Errorf("votes in %s are no quorum for sequence %d", proven.Config.Ref, getVersion(result.record).Sequence)
 	}
 	return result, nil
 }

@@ -1,0 +1,67 @@
+package lookup
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// The timeouts of an exchange depend on the client's own measurements and on authentic votes.
+// Nothing that a forwarder merely claims extends them.
+const (
+	// progressTimeout is the time from a forwarder's own vote to its first batch.
+	progressTimeout = 90 * time.Millisecond
+	// The time that it needs for a quorum is measured, within these limits.
+	minCollectionTime = 160 * time.Millisecond
+	maxCollectionTime = time.Second
+)
+
+// estimateTimeout returns the time after which the exchange is overdue without a forwarded vote.
+func (x *exchange) estimateTimeout() time.Duration {
+	client, latency := x.call.client, x.call.policy.latency
+	timeout := max(client.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(x.call.fastestReply, maxCollectionTime))) + latency
+	switch {
+	case x.forward == 0:
+		return timeout << max(x.probeAttempt-1, 0)
+	case x.voteCount == 0:
+		return timeout + x.estimateCollectionTimeout()
+	}
+	// A lower level admits the query to a longer queue.
+	queueDelay := overload.MaxQueueDelay / 2 * time.Duration(overload.MaxLevel-x.level) / overload.MaxLevel
+	return timeout + queueDelay + max(progressTimeout, client.collectionTime-progressTimeout, x.estimateMemberRTT())
+}
+
+// estimateCollectionTimeout returns how long a forwarder may wait for the members. If a quorum needs
+// slow members, every other forwarder would wait for the same ones.
+func (x *exchange) estimateCollectionTimeout() time.Duration {
+	return max(rpc.AddTimeoutMargin(max(x.call.client.collectionTime, minCollectionTime)), x.estimateMemberRTT())
+}
+
+// estimateMemberRTT returns the round-trip time within the group, if queues at all members explain
+// the fastest reply of the call.
+func (x *exchange) estimateMemberRTT() time.Duration {
+	return 2 * min(x.call.fastestReply-rpc.TimeoutMargin, maxCollectionTime)
+}
+
+// noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
+// members the time to collect the others.
+func (x *exchange) noteProvenVote() {
+	x.provenCount, x.provenAt = x.provenCount+1, x.call.client.env.Now()
+	if x.provenCount == 1 && x.voteCount > 0 && !x.isFinal && x.request.IsPending() {
+		x.request.End()
+		x.request = x.call.hedger.Add(x.estimateCollectionTimeout())
+	}
+}
+
+// measureCollection updates Client.collectionTime from the forwarder that has supplied most of the
+// quorum in t. The estimate rises faster than it falls.
+func (c *call) measureCollection(t *tally) {
+	for _, x := range c.exchanges {
+		if x.voteCount > 0 && 2*x.provenCount > t.Config().Quorum() {
+			sample := min(x.provenAt-x.sentAt-c.client.ranker.GetRTT(x.receiver.ID), maxCollectionTime)
+			c.client.collectionTime += max((sample-c.client.collectionTime)/2, (sample-c.client.collectionTime)/8)
+			return
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// hintMemory is how long after NoteHotKey the local member's referrals say that it has a hot key.
+	hintMemory = 2 * time.Second
+	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
+	maxHotRouteDelay = 200 * time.Millisecond
+)
+
+// repairRate limits the searches that the requests of other peers cause.
+var repairRate = ratelimit.Rate{Interval: 10 * time.Second, Burst: 1 << fingerBits}
+
+// NoteHotKey records that the local member has shed a read of a hot key.
+func (r *Router) NoteHotKey() { r.hintedAt = r.env.Now() }
+
+func (r *Router) isShedding() bool { return env.IsRecent(r.hintedAt, r.env.Now(), hintMemory) }
+
+func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteRequest) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: estimateReplySize(m)}) {
+		return
+	}
+	if m.Held == nil && m.Exact == nil && r.isShedding() && r.transport.GetQueueDelay() > maxHotRouteDelay {
+		// Whole routes for a crowd would delay the hints that send it to the aggregators.
+		return
+	}
+	var proof *ring.Proof
+	if answer := r.chooseAnswer(m); answer != nil {
+		proof = answer.Proof
+	}
+	request.Reply(m.BuildReply(proof))
+}
+
+func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: referralSize}) {
+		return
+	}
+	if m.IsRetry {
+		r.repairRoute(m.Target)
+	}
+	answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target, Held: m.Held})
+	referral := new(message.Referral)
+	if answer != nil {
+		config := answer.Config
+		referral.Prefix = config.Prefix
+		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.Monitors == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		referral.IsHot = r.isShedding()
+		slots := slices.Collect(answer.Monitors.All())
+		for _, index := range r.env.Random().Perm(len(slots)) {
+			if !referral.HasRoute && len(referral.Monitors) < min(int(m.MonitorCount), message.MaxReferralMonitors) {
+				referral.Monitors = append(referral.Monitors, config.Members[slots[index]])
+			}
+		}
+	}
+	request.Reply(referral)
+}
+
+// repairRoute refreshes the route to target, because another peer has failed to reach that range.
+// All members of a group can leave long before its finger is due.
+func (r *Router) repairRoute(target keyspace.Prefix) {
+	known, now := r.table.find(target), r.env.Now()
+	isCurrent := known != nil && (known.IsConfirmedSince(now-SearchInterval) || env.IsRecent(known.searchedAt, now, SearchInterval))
+	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
+	if r.options.MaintainFingers && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
+		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, ConfirmationCount: refreshConfirmations, isBackground: true}, func(*Route, error) {})
+	}
+}
+
+// chooseAnswer returns the route that helps the sender of m most, or nil.
+func (r *Router) chooseAnswer(m *message.RouteRequest) *Route {
+	if m.Exact != nil {
+		return r.table.findRef(*m.Exact)
+	}
+	staleBefore := r.env.Now() - staleRouteAge
+	owner := r.table.find(m.Target)
+	switch {
+	case owner != nil && m.Held != nil && owner.Config.Compare(*m.Held) <= 0 && owner.IsConfirmedSince(staleBefore):
+		return nil
+	case owner != nil && (owner.IsConfirmedSince(staleBefore) || owner.Config.FindSlot(r.transport.Self()) >= 0):
+		return owner
+	}
+	return r.table.findBest(func(other *Route) int {
+		score := int(other.Config.Prefix.CommonLength(m.Target))
+		if other.IsConfirmedSince(staleBefore) {
+			score += ring.MaxDepth + 1
+		}
+		return score
+	})
+}

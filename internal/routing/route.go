@@ -1,0 +1,59 @@
+package routing
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// Route is a proven configuration and what the local process has observed of it.
+type Route struct {
+	Proof  *ring.Proof
+	Config *ring.Config
+	// Frontends are the members that a client contacts, and Monitors those of them that forward.
+	Frontends, Monitors ring.Slots
+	// storedAt is when the route entered the cache, or its estimated origin if it is from an earlier run.
+	storedAt, usedAt time.Duration
+	// The latest times, or zero, at which the route was seen to be current, gave a quorum, and was
+	// the result of a search for a newer one.
+	confirmedAt, succeededAt, searchedAt time.Duration
+}
+
+func newRoute(proof *ring.Proof) *Route {
+	config := proof.Config()
+	return &Route{Proof: proof, Config: config, Frontends: config.Frontends(), Monitors: config.Monitors() & config.Frontends()}
+}
+
+// NoteQuorum records that a quorum of r has answered at now.
+func (r *Route) NoteQuorum(now time.Duration) { r.confirmedAt, r.succeededAt = now, now }
+
+// HasQuorumSince reports whether a quorum of r has answered at or after start.
+func (r *Route) HasQuorumSince(start time.Duration) bool {
+	return r.succeededAt != 0 && r.succeededAt >= start
+}
+
+// IsConfirmedSince reports whether r was seen to be current at or after start.
+func (r *Route) IsConfirmedSince(start time.Duration) bool {
+	return r.confirmedAt != 0 && r.confirmedAt >= start
+}
+
+// IsUnconfirmed reports whether r comes from an earlier run, or has long been unconfirmed.
+func (r *Route) IsUnconfirmed(now time.Duration) bool {
+	return !r.IsConfirmedSince(now - staleRouteAge)
+}
+
+// IsExpired reports whether r has been held for staleRouteAge without a confirmation. Churn and
+// terms have then replaced about half of its members, or more.
+func (r *Route) IsExpired(now time.Duration) bool {
+	return now-r.storedAt > staleRouteAge && r.IsUnconfirmed(now)
+}
+
+// IsRetiredBy reports whether other, a route of the same key, is beyond the successor of r. A
+// configuration is retired before its successor decides another one.
+func (r *Route) IsRetiredBy(other *Route) bool { return other.Config.Epoch > r.Config.Epoch+1 }
+
+// backdate moves storedAt to the time of the route's candidate list. That trusts the local clock,
+// whose error costs only a needless or a late search.
+func (r *Route) backdate(wallTime time.Time) {
+	r.storedAt -= min(max(wallTime.Sub(time.UnixMilli(int64(r.Config.ListNumber))), 0), 2*staleRouteAge)
+}

@@ -1,0 +1,306 @@
+package routing
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
+)
+
+const (
+	// MaxWidth is the SearchOptions.Width of a single lookup.
+	MaxWidth = 3
+	// SearchInterval separates the searches for a successor of one suspect route.
+	SearchInterval = 2 * time.Second
+	searchTimeout  = 6 * time.Second
+	// pathTimeout is the time after which a search adds a path, whatever its peers have claimed.
+	pathTimeout = 400 * time.Millisecond
+	// maxPaths and maxHops bound the requests of one search.
+	maxPaths = 12
+	maxHops  = 6
+	// The numbers of members that must know nothing newer to end a refresh, and that of a finger.
+	refreshConfirmations    = 6
+	backgroundConfirmations = 2
+)
+
+// SourceFunc queries source, and tells onFirstReply whether the reply names aggregators.
+type SourceFunc func(source ring.Contact, onFirstReply func(isRedirected bool))
+
+// SearchOptions describe one search.
+type SearchOptions struct {
+	// Width is the number of paths that the search follows at once. Zero selects one.
+	Width int
+	// IsSuspect makes the search look beyond the cached route without asking its members, who may be
+	// faulty former members that supply one retired configuration after another.
+	IsSuspect bool
+	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer,
+	// and asks its peers to refresh their own routes.
+	IsRetry bool
+	// OnSource, if set, receives the first peer that claims to be a member of the key's group.
+	OnSource SourceFunc
+	Trace    tracing.Tracer
+
+	// ConfirmationCount, if positive, makes the search look beyond the cached route, until that many
+	// members know nothing newer.
+	ConfirmationCount int
+	// isBackground saves bytes at the cost of latency.
+	isBackground bool
+}
+
+type searchState uint8
+
+const (
+	searchWaiting searchState = iota
+	searchRunning
+	searchDone
+)
+
+// search finds the route to one key. It follows referrals, which are small but prove nothing, on
+// independent paths, and fetches the proof from the first peer that offers it. No referral is
+// compared with that of another path, so a false one wastes only its own path.
+type search struct {
+	router  *Router
+	options SearchOptions
+	key     keyspace.Key
+	onDone  func(*Route, error)
+	state   searchState
+	// baseline is the cached route that the search tries to improve on, or nil.
+	baseline *Route
+
+	hedger *fanout.Hedger
+	// widening becomes overdue when the search needs another path, and fetch when it needs another source.
+	widening, fetch *fanout.Request
+	cancelTimeout   env.Cancel
+	// asked holds the peers that were asked for a referral, or as the first peer of a path.
+	asked map[identity.ID]bool
+	// pathCounts holds the number of paths that began in each cached group.
+	pathCounts map[*Route]int
+	// seedPeers, spares and bootstrapOrder hold further first peers of paths: from Options.ListSeedPeers,
+	// from referrals, and indexes of Router.bootstrap.
+	seedPeers      []ring.Contact
+	spares         []hop
+	bootstrapOrder []int
+	// sources have offered the route, and referrers have named members of the key's group. Neither
+	// has been asked for the route yet.
+	sources, referrers []ring.Contact
+	// hotSourceCount counts the sources that shed the reads of a hot key.
+	pathCount, outstandingCount, hotSourceCount int
+}
+
+// Resolve passes the route to key to onDone, from the cache if possible. With refresh it first
+// asks the group and its neighbours for a newer route than the cached one.
+func (r *Router) Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel {
+	var options SearchOptions
+	if refresh {
+		options.ConfirmationCount = refreshConfirmations
+	}
+	return r.Search(key, options, func(found *Route, err error) {
+		if err != nil {
+			onDone(nil, err)
+			return
+		}
+		onDone(found.Proof, nil)
+	})
+}
+
+// Await passes the route of key to onFound, and repeats failed searches until it is cancelled.
+func (r *Router) Await(key keyspace.Key, options SearchOptions, onFound func(*Route)) env.Cancel {
+	var cancel env.Cancel
+	var runSearch func(attempt int)
+	runSearch = func(attempt int) {
+		cancel = r.Search(key, options, func(found *Route, err error) {
+			if err == nil {
+				onFound(found)
+				return
+			}
+			options.IsRetry, options.OnSource = true, nil
+			cancel = r.env.After(fanout.ComputeBackoff(r.env, attempt+1), func() { runSearch(attempt + 1) })
+		})
+	}
+	runSearch(0)
+	return func() { cancel() }
+}
+
+// Search passes the route to key to onDone. If it finds no newer route than a cached one, it passes that.
+func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Route, error)) env.Cancel {
+	if options.Width = max(options.Width, 1); options.IsSuspect {
+		options.ConfirmationCount = refreshConfirmations
+	}
+	s := &search{router: r, options: options, key: key, onDone: onDone, baseline: r.FindRoute(key)}
+	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(searchTimeout, s.finish)
+	if s.baseline != nil && (options.ConfirmationCount == 0 || options.IsSuspect && env.IsRecent(s.baseline.searchedAt, r.env.Now(), SearchInterval)) {
+		s.finish()
+	} else {
+		r.waiting = append(r.waiting, s)
+		r.startIfUnblocked(s)
+	}
+	return func() {
+		s.stop()
+		r.startWaitingSearches()
+	}
+}
+
+func (s *search) start() {
+	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
+	s.chooseEntryPeers()
+	s.widening = s.awaitReply(pathTimeout + 3*s.router.transport.GetQueueDelay())
+	s.advance()
+}
+
+// stop ends the search without a result.
+func (s *search) stop() {
+	s.state = searchDone
+	s.cancelTimeout.Stop()
+	s.hedger.Stop()
+	r, isSelf := s.router, func(other *search) bool { return other == s }
+	r.running, r.waiting = slices.DeleteFunc(r.running, isSelf), slices.DeleteFunc(r.waiting, isSelf)
+}
+
+// finish ends the search and schedules its result.
+func (s *search) finish() {
+	if s.state == searchDone {
+		return
+	}
+	found, wasRunning := cmp.Or(s.router.FindRoute(s.key), s.baseline), s.state == searchRunning
+	s.stop()
+	if wasRunning && found != nil && found == s.baseline {
+		s.router.finishRefreshes(found)
+	}
+	s.cancelTimeout = s.router.env.After(0, func() {
+		s.router.startWaitingSearches()
+		if found == nil {
+			s.onDone(nil, fmt.Errorf("%w: no route to key %.8s on %d paths", ErrUnavailable, s.key, s.pathCount))
+		} else {
+			s.onDone(found, nil)
+		}
+	})
+}
+
+func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
+	if s.options.isBackground {
+		timeout *= 4
+	}
+	return s.hedger.Add(timeout)
+}
+
+// advance takes the next steps after a reply or a timeout.
+func (s *search) advance() {
+	if s.state != searchRunning {
+		return
+	}
+	if !s.widening.IsPending() {
+		s.widening = s.awaitReply(pathTimeout)
+		s.startPath()
+	}
+	// s.widening is always pending, and is no request.
+	countPending := func() int { return s.hedger.CountPending() - 1 }
+	if len(s.sources) == 0 && len(s.referrers) > 0 && countPending() == 0 {
+		// The named members are silent, but the proof names others.
+		s.startPath()
+		s.fetchRoute(takeFirst(&s.referrers))
+	}
+	if len(s.sources) > 0 && !s.fetch.IsPending() {
+		s.askSource(takeFirst(&s.sources))
+	}
+	for !s.fetch.IsPending() && countPending() < s.options.Width {
+		if !s.startPath() {
+			break
+		}
+	}
+	if supervisor := s.router.network.Supervisor; countPending() == 0 && !s.asked[supervisor.ID] {
+		s.asked[supervisor.ID] = true
+		s.fetchRoute(supervisor)
+	}
+	if s.outstandingCount == 0 && countPending() == 0 {
+		s.finish()
+	}
+}
+
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	*queue = (*queue)[1:]
+	return first
+}
+
+// askSource requests the route from source, and passes source to OnSource. A group cannot send its
+// route to all readers of a hot key, so those query first, and may take the route from an aggregator.
+func (s *search) askSource(source ring.Contact) {
+	onSource := s.options.OnSource
+	s.options.OnSource = nil
+	if onSource == nil || s.hotSourceCount == 0 {
+		if s.fetchRoute(source); onSource != nil {
+			onSource(source, func(bool) {})
+		}
+		return
+	}
+	query := s.awaitReply(s.estimateFetchTimeout(source.ID))
+	s.fetch = query
+	onSource(source, func(isRedirected bool) {
+		if !query.IsPending() {
+			return
+		}
+		s.sources = slices.Insert(s.sources, 0, source)
+		// One source alone may be faulty, and gets only its usual timeout.
+		if !isRedirected || s.hotSourceCount > 1 {
+			query.End()
+		}
+		if isRedirected && s.hotSourceCount > 1 {
+			s.fetch = s.awaitReply(pathTimeout)
+		}
+		s.advance()
+	})
+}
+
+// estimateFetchTimeout is bounded, because a source can inflate its own round-trip time.
+func (s *search) estimateFetchTimeout(source identity.ID) time.Duration {
+	return min(s.router.ranker.EstimateTimeout(source)+rpc.TimeoutMargin, pathTimeout+2*s.router.transport.GetQueueDelay())
+}
+
+// fetchRoute asks source for the route. A newer route to the key ends the search.
+func (s *search) fetchRoute(source ring.Contact) {
+	s.options.Trace.Emit(tracing.Route, source.ID, "request route from %s", source.Address)
+	fetch := s.awaitReply(s.estimateFetchTimeout(source.ID))
+	s.fetch = fetch
+	s.outstandingCount++
+	s.router.Fetch(source, s.key, nil, func(found *Route, err error) {
+		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
+		isFound := found != nil && found.Config.Prefix.Contains(s.key)
+		if isUnchanged {
+			s.addConfirmation(source.ID)
+		} else if isFound {
+			s.router.finishSatisfiedSearches(found.Config.Prefix, true)
+		}
+		s.endRequest(fetch, source.ID, isUnchanged || isFound, err)
+	})
+}
+
+// addConfirmation records that the peer id knows nothing newer than the baseline. Only a member can
+// confirm it: other peers would keep each other's obsolete routes alive.
+func (s *search) addConfirmation(id identity.ID) {
+	if s.baseline.Config.FindSlot(id) < 0 {
+		return
+	}
+	s.baseline.confirmedAt = s.router.env.Now()
+	if s.options.ConfirmationCount--; s.options.ConfirmationCount == 0 {
+		s.finish()
+	}
+}
+
+func (s *search) endRequest(request *fanout.Request, id identity.ID, isUseful bool, err error) {
+	request.End()
+	s.outstandingCount--
+	s.router.ranker.AddOutcome(id, isUseful)
+	if err != nil && s.state == searchRunning {
+		s.options.Trace.Emit(tracing.Rejected, id, "%v", err)
+	}
+	s.advance()
+}

@@ -1,0 +1,99 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// maxRetiredRoutes limits the superseded routes that are kept, because their members go on
+// voting in them during a handoff.
+const maxRetiredRoutes = 16
+
+// table is a bounded cache of routes. A route stays until newer ones cover its whole range.
+type table struct {
+	capacity int
+	// routes is sorted by prefix, and byPrefix indexes it.
+	routes   []*Route
+	byPrefix map[keyspace.Prefix]*Route
+	retired  []*Route
+}
+
+// find returns the newest route that covers target, or nil.
+func (t *table) find(target keyspace.Prefix) (newest *Route) {
+	for length := range min(target.Length, ring.MaxDepth) + 1 {
+		if r := t.byPrefix[target.Truncate(length)]; r != nil && (newest == nil || r.Config.Compare(newest.Config.Ref) > 0) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// findRef returns the current or retired route named ref, or nil.
+func (t *table) findRef(ref ring.Ref) *Route {
+	if r := t.byPrefix[ref.Prefix]; r != nil && r.Config.Ref == ref {
+		return r
+	}
+	if index := slices.IndexFunc(t.retired, func(r *Route) bool { return r.Config.Ref == ref }); index >= 0 {
+		return t.retired[index]
+	}
+	return nil
+}
+
+// isSuperseded reports whether newer routes cover the range of ref, whole or as two halves.
+func (t *table) isSuperseded(ref ring.Ref) bool {
+	isCovered := func(prefix keyspace.Prefix) bool {
+		r := t.find(prefix)
+		return r != nil && r.Config.Compare(ref) > 0
+	}
+	return isCovered(ref.Prefix.Extend(0, 1)) && isCovered(ref.Prefix.Extend(1, 1))
+}
+
+// insert adds a route that is neither present nor superseded.
+func (t *table) insert(added *Route) {
+	prefix := added.Config.Prefix
+	t.byPrefix[prefix] = added
+	t.routes = slices.DeleteFunc(t.routes, func(r *Route) bool {
+		superseded := r.Config.Prefix.Overlaps(prefix) && t.isSuperseded(r.Config.Ref)
+		if superseded {
+			t.unindex(r)
+			t.retire(r)
+		}
+		return superseded
+	})
+	if len(t.routes) >= t.capacity {
+		oldest := slices.MinFunc(t.routes, func(a, b *Route) int { return cmp.Compare(a.usedAt, b.usedAt) })
+		t.unindex(oldest)
+		t.routes = slices.DeleteFunc(t.routes, func(r *Route) bool { return r == oldest })
+	}
+	index, _ := slices.BinarySearchFunc(t.routes, prefix, func(r *Route, p keyspace.Prefix) int {
+		return cmp.Or(cmp.Compare(r.Config.Prefix.Bits, p.Bits), cmp.Compare(r.Config.Prefix.Length, p.Length))
+	})
+	t.routes = slices.Insert(t.routes, index, added)
+}
+
+func (t *table) unindex(r *Route) {
+	if t.byPrefix[r.Config.Prefix] == r {
+		delete(t.byPrefix, r.Config.Prefix)
+	}
+}
+
+func (t *table) retire(r *Route) {
+	if len(t.retired) == maxRetiredRoutes {
+		t.retired = slices.Delete(t.retired, 0, 1)
+	}
+	t.retired = append(t.retired, r)
+}
+
+// findBest returns the route with the highest non-negative score, or nil.
+func (t *table) findBest(computeScore func(*Route) int) (best *Route) {
+	bestScore := -1
+	for _, r := range t.routes {
+		if score := computeScore(r); score > bestScore {
+			best, bestScore = r, score
+		}
+	}
+	return best
+}
