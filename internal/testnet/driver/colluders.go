@@ -125,6 +125,8 @@ func (d *driver) repeatForColluders(from, until time.Duration, rate float64, fir
 
 // rejoinColluder abandons an identity outside the target groups, and takes a new one and a new site.
 func (d *driver) rejoinColluder(p *process) {
+	// Staying counts too: in a small ring, every colluder may hold a target slot for the whole run.
+	d.measured.AttackActions[scenario.StrategyTargetedRejoin]++
 	if d.holdsTargetKey(p) {
 		return
 	}
@@ -132,7 +134,6 @@ func (d *driver) rejoinColluder(p *process) {
 	d.backend.DamageDisk(p.spec.ID, DiskErased)
 	p.spec.Profile.Site = d.allocateColluderSite()
 	d.startProcess(p)
-	d.measured.AttackActions[scenario.StrategyTargetedRejoin]++
 }
 
 // startRequestFlood makes colluders look up honest keys, create keys of their own and register.
