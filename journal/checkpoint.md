@@ -1,0 +1,72 @@
+# Handoffs through a signed checkpoint
+
+This replaces the handoff of [reconcile.md](reconcile.md) and [transfer-quota.md](transfer-quota.md). All figures here are simulated.
+
+## Problem
+
+Each successor merged 43 frozen members by itself. With equal stores that cost 4,000 pushed digests. With different stores,
+every member walked 63 Merkle trees, one subtree for each request. On one-core machines those summaries were up to 46% of
+all datagrams, writes froze for minutes, and the stall became a recovery. A few colluders could arrange the difference.
+
+## The two designs
+
+`spec/checkpoint.pml` models the checkpoint; `spec/handoff.pml` already modelled the pairwise merge, whose safety does not
+depend on how two peers compare. The model was written right after the first implementation, from the same argument, and
+found no fault in it.
+
+Commit d2dbc81 has the pairwise design with a rateless invertible Bloom lookup table, as a test. It is given every advantage: no
+faults, exactly 43 sources, each record fetched once from a known holder, and no charge for encoding 10,000 entries.
+64 members, 10,000 records, 80 ms round trip, 125 kB/s of upload, three seeds. A difference is a 1 KB record at a random number of members.
+
+| Differences | Checkpoint: datagrams; seconds | Rateless pairwise: datagrams; seconds |
+|--:|---|---|
+| 0 | 1,610; 0.22 | 5,420; 0.08 |
+| 3 | 3,300 to 3,900; 1.2 to 1.3 | 9,600 to 10,700; 0.4 to 0.5 |
+| 30 | 6,600 to 8,000; 1.7 to 2.2 | 27,700 to 30,000; 1.9 to 2.0 |
+| 300 | 43,000 to 50,000; 9 to 13 | 138,000 to 146,000; 42 to 49 |
+
+Pairwise is quicker for a handful of differences, because it has fewer steps. It sends three to four times the datagrams,
+which is what saturates a shared core, and about 40% of its pairs would need a relay. We chose the checkpoint.
+
+## Options within the design
+
+| Option | Outcome |
+|---|---|
+| Members fetch a proposal's records before they sign, which proves availability | Rejected on paper: a colluding proposer gives each member other records, and the next one must merge 43 times as many. Members sign on the index alone, and successors race all checkpoints |
+| One proposer serves everything | Rejected by arithmetic: 64 certificates are 180 kB, or 1.5 s at the upload limit. Seven collectors serve nine members each |
+| Successors delete whatever the checkpoint lacks | Rejected: it needs downgrades of versions, and one captured quorum would erase the honest copies |
+| Signatures with exceptions, so that rare records stay out | Rejected on paper: only records with under about 8 holders qualify, and the certificate grows with them |
+| Rateless coding between the proposer and its sources | Not built. It would take 90 bytes for each difference instead of 340, and save two round trips, but cost a pass over the whole index |
+| Anti-entropy from one holder, charged to the quota | Rejected: colluders could give each member other records faster than they spread |
+
+## What the stronger colluders showed
+
+`peak_and_storm` with `corrupt_transfer`, `drop` and `ack_then_discard`. The colluders have 1,024 new 1 KB records for each group
+and epoch, and write them to 1 to 42 members, 24 of them at the first vote of an agreement. A freeze runs from the 22nd
+frozen member to the 43rd active one. Rows 2 and 3 use 100 peers and 80% hourly churn, to get many handoffs.
+
+| Build | Entries missing somewhere | Freeze, seeds 1 / 2 |
+|---|---|---|
+| 1. First version, 128 peers, 10 handoffs | 27 to over 256 | 1.4 to 9 s / 7 to 54 s; three were unfinished when we stopped |
+| 2. Three holders in anti-entropy, fast sessions before a freeze, 1,024 hints, proposers wait for each other; 11 handoffs | 25 to 88 | 3.5 to 5.2 s / 2.0 to 5.1 s |
+| 3. Also retransmitted proposals, prefetch, 500 ms fetch timeout; 73 handoffs | 17 to 208 | median 3.4, longest 6.5 s / median 3.7, longest 11 s |
+
+The changes within a row were not measured apart.
+
+## Wrong guesses
+
+- **Two holders seemed enough for anti-entropy.** Colluders are a seventh of the reachable members, and a session tried
+  several suppliers. By calculation, pairs injected about as many records as the partial writes did, each at one honest member.
+- **The union of all frozen states seemed harmless.** It is 64 quotas. The old merge refuted keys, so dropping that would
+  have been a regression. Pruning by Bloom filter restores it at one byte for each key and member, and only after a sample.
+- **A limit of one proposal for each proposer refused retransmissions.** The refusal overtook the signature, so a proposal that
+  needed a fetch failed, and the next proposer got the credit.
+- **A fixed timeout and 16 parallel parts seemed fine for copies.** Behind a 20 kB/s downlink, 1 MB took 554 s with doubling
+  timeouts alone, 159 s with fewer requests at each doubling, and under 103 s with a window that follows the reply time.
+  Starting with long timeouts gave 128 s, but slowed the copy after a storm.
+
+## What remains
+
+- Records at 22 or more members cannot be refuted, and must move during the freeze: about 30 ms for each.
+- Pruning removes keys, not unsaved versions of keys that all members hold. Those go into the checkpoint.
+- A recovery, and the restart of a whole group, still merge pairwise.
