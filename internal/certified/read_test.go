@@ -65,9 +65,8 @@ func reportAge(witnesses []*process, age time.Duration) {
 
 // stopClientClocks pauses the client for one lifetime, so that none of its clocks advances.
 func (f *fixture) stopClientClocks() {
-	f.client.Suspend()
+	f.client.SuspendAllClocks()
 	f.RunFor(lifetime)
-	f.client.SetClockOffset(-lifetime)
 	f.client.Resume()
 }
 

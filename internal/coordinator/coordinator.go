@@ -105,6 +105,7 @@ func New(options Options) (*Supervisor, error) {
 		return nil, err
 	}
 	nat.ServeDialBacks(e, s.Transport, mux)
+	s.serveCertifiedReads(mux)
 	rpc.Handle(mux, s.handlePuzzleRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)

@@ -18,6 +18,8 @@ type genesis struct {
 	isAllowed, isDrawing bool
 	// dueAt is zero until enough peers are registered.
 	dueAt time.Duration
+	// createOrigin gives the first groups a time origin for their certificates.
+	createOrigin func()
 }
 
 func (s *Supervisor) reviewGenesis() {
@@ -64,6 +66,7 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 	s.removeGenesisMark()
 	s.store.Sync(func() {
 		s.registryCounts = s.registry.CountEntries(s.env.Now())
+		s.genesis.createOrigin()
 		s.env.Logger().Info("ring created", "group_count", len(configs), "peer_count", s.registryCounts.PeerCount)
 		for _, config := range configs {
 			s.publishConfig(config)

@@ -47,10 +47,11 @@ type Client struct {
 	ranker      *fanout.Ranker
 	aggregation *aggregation.Client
 
-	cache  *versionCache
-	reads  semaphore
-	writes writeQueue
-	ranges *lru.Cache[keyspace.Prefix, *rangeLimits]
+	cache     *versionCache
+	certified certifiedState
+	reads     semaphore
+	writes    writeQueue
+	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
 	// readCount is the number of reads that run or wait.
 	readCount int
 	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.

@@ -87,7 +87,11 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	if cached := c.cache.getRecord(key); cached != nil && cached.Kind == record.KindBlob {
 		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
-	return c.readQuorum(key, options, func(seen observation) {
+	read := c.readQuorum
+	if c.certified.reader != nil && !options.Quorum {
+		read = c.readCertified
+	}
+	return read(key, options, func(seen observation) {
 		c.cache.remember(seen)
 		onDone(seen.GetResult)
 	})

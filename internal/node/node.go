@@ -96,6 +96,7 @@ func New(options Options) (*Node, error) {
 			return nil, fmt.Errorf("start peer: %w", err)
 		}
 	}
+	n.startCertifiedReads(options, messenger, mux)
 	return n, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 const (
@@ -109,6 +110,7 @@ func (d *read) askNextServer() {
 	}
 	hedgeDelay := min(rpc.AddTimeoutMargin(estimate), maxHedgeDelay) + r.transport.GetQueueDelay()
 	d.cancelStep = r.env.After(overload.ExtendTimeout(r.transport, hedgeDelay, overload.Reply), d.askNextServer)
+	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
 	d.sendRequest(server, options)
 }
 
@@ -169,7 +171,7 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 			if !isConfirmed {
 				d.rejectServer(server, refusalPenalty, errExpired)
 			} else if !d.isDone {
-				d.reportReply(server, nil)
+				d.request.Trace.Emit(tracing.Record, server, "the witnesses confirm its certificate")
 				d.finish(answer, nil)
 			}
 		})
@@ -191,14 +193,8 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 func (d *read) rejectServer(server identity.ID, penalty time.Duration, reason error) {
 	d.reader.addReplyTime(server, penalty)
 	if d.pendingCount--; !d.isDone {
-		d.reportReply(server, reason)
+		d.request.Trace.Emit(tracing.Rejected, server, "%v", reason)
 		d.askNextServer()
-	}
-}
-
-func (d *read) reportReply(server identity.ID, err error) {
-	if d.request.OnReply != nil {
-		d.request.OnReply(server, err)
 	}
 }
 

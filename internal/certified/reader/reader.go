@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
 )
 
 // The reasons for which a read has no answer.
@@ -39,8 +40,7 @@ type Request struct {
 	// Known is a verified record of Key, which the server need not send, or nil.
 	Known   *record.Record
 	Timeout time.Duration
-	// OnReply, if set, receives the outcome of each request to a server.
-	OnReply func(server identity.ID, err error)
+	Trace   tracing.Tracer
 }
 
 // Answer is a version that is no older than any write that was saved before the read began.

@@ -59,6 +59,7 @@ func (r *run) startNetwork() {
 		GroupSize: r.groupSize, Timing: ring.DefaultTiming(),
 	}
 	r.ring.Timing.Heartbeat, r.ring.Timing.ListInterval = heartbeat, r.listInterval
+	r.applyCertification(&r.ring.Timing)
 	for index := range bootstrapCount {
 		r.ring.Bootstrap = append(r.ring.Bootstrap, ring.Contact{Address: virtual.MakeAddress(index)})
 	}

@@ -29,6 +29,8 @@ type parameters struct {
 	lossShare, duplicateShare float64
 	// minimalWrites makes every write miss f members, so that it is saved by a bare quorum.
 	minimalWrites bool
+	// certificateLifetime is zero without certified reads.
+	certificateLifetime time.Duration
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -61,6 +63,6 @@ func drawParameters(random *rand.Rand) parameters {
 func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
-	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, faults %v, tactics %v",
-		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, listFaultNames(p.faults), p.tactics)
+	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, certificate lifetime %s, faults %v, tactics %v",
+		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
 }

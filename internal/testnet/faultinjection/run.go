@@ -79,6 +79,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(), erasedIDs: map[identity.ID]bool{},
 	}
+	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
 	return r
 }

@@ -32,7 +32,8 @@ type scheduler struct {
 	partitions []*partition
 	filters    []*filter
 	// triggers wait for a protocol step, to inject a fault at that moment.
-	triggers []trigger
+	triggers        []trigger
+	archivedReplies replyArchive
 }
 
 // partition drops the datagrams from senders to receivers.
@@ -131,6 +132,7 @@ func (t *scheduledTransport) Call(to ring.Contact, m message.Message, options rp
 		}
 	}
 	cancel := t.Transport.Call(to, m, options, func(reply message.Message, err error) {
+		reply = t.run.replayCertifiedReply(m, reply)
 		if t.schedule(reply, func() { finish(reply, err) }) {
 			t.host.After(options.Timeout, func() { finish(nil, rpc.ErrTimeout) })
 		}

@@ -43,6 +43,7 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	host.SetReceiver(s.transport.Receive)
 	s.router = routing.New(host, s.transport, mux, r.ring, routing.Options{})
 	rpc.Handle(mux, s.handleAnnouncement)
+	s.serveCertifiedReads(mux)
 	for index := range uint64(1) << r.genesisDepth {
 		s.createGroup(keyspace.Prefix{}.Extend(index, r.genesisDepth))
 	}
@@ -53,6 +54,7 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 
 func (s *supervisor) createGroup(prefix keyspace.Prefix) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 1}, NetworkID: s.run.ring.ID}
+	config.SetCertificateLifetime(s.run.certificateLifetime)
 	colluders, honest := s.shuffleRunning(config)
 	for _, contact := range slices.Concat(colluders[:s.run.colluderSlots], honest)[:s.run.groupSize] {
 		config.Members = append(config.Members, contact.ToMember())

@@ -1,0 +1,124 @@
+package lookup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/certified/reader"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/tracing"
+)
+
+const (
+	// certifiedTimeout is how long a Get waits for a certified answer before it makes a quorum read.
+	certifiedTimeout = 2500 * time.Millisecond
+	// certifiedRetryDelay precedes another certified read when the fallback is over its rate.
+	certifiedRetryDelay = 500 * time.Millisecond
+)
+
+// fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
+// The burst covers one login.
+var fallbackRate = ratelimit.Rate{Interval: 20 * time.Millisecond, Burst: 256}
+
+// CertifiedCounts are the numbers of Get calls that a certificate has answered, and of those that fell
+// back to a quorum read.
+type CertifiedCounts struct{ Answered, FellBack uint64 }
+
+// certifiedState is the part of a Client that makes certified reads.
+type certifiedState struct {
+	reader         *reader.Reader
+	fallbackBucket ratelimit.Bucket
+	counts         CertifiedCounts
+}
+
+// UseCertifiedReads makes Get try r before a quorum read.
+func (c *Client) UseCertifiedReads(r *reader.Reader) { c.certified.reader = r }
+
+// GetCertifiedCounts returns the outcomes of the certified reads so far.
+func (c *Client) GetCertifiedCounts() CertifiedCounts { return c.certified.counts }
+
+// certifiedGet is a Get that makes a quorum read only if no certificate answers it.
+type certifiedGet struct {
+	client     *Client
+	key        keyspace.Key
+	deadline   time.Duration
+	trace      tracing.Tracer
+	onDone     func(observation)
+	cancelStep env.Cancel
+}
+
+// readCertified is like readQuorum, but asks for a certified answer first.
+func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
+	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
+	g.startAttempt()
+	return func() { g.cancelStep() }
+}
+
+func (g *certifiedGet) startAttempt() {
+	c := g.client
+	g.cancelStep = c.certified.reader.Read(reader.Request{
+		Key: g.key, Known: c.cache.getRecord(g.key),
+		Timeout: min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), (g.deadline-c.env.Now())/2),
+		Trace:   g.trace,
+	}, g.handleAnswer)
+}
+
+func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
+	c := g.client
+	var result GetResult
+	if err == nil {
+		result, err = g.convertAnswer(answer)
+	}
+	if err != nil {
+		g.fallBack(err)
+		return
+	}
+	g.trace.Emit(tracing.Quorum, identity.ID{}, "%s has certified sequence %d or older", answer.Statement.Ref, getVersion(answer.Record).Sequence)
+	c.certified.counts.Answered++
+	g.onDone(observation{GetResult: result})
+}
+
+// convertAnswer returns the result for answer, or the reason why it needs a quorum read.
+func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
+	cache, r, version := g.client.cache, answer.Record, getVersion(answer.Record)
+	switch {
+	case version.Compare(cache.getMinVersion(g.key)) < 0:
+		return GetResult{}, errors.New("this client has seen a newer version")
+	case !quorum.Candidate{Record: r}.IsBlob() && version.Sequence>>record.EraShift != uint64(answer.Statement.Era):
+		return GetResult{}, ErrReopened
+	case r == nil || r.ExpiresAt == 0:
+	case cache.hasExpired(g.key, version) || answer.Statement.HasPassed(r.ExpiresAt):
+		return GetResult{Record: r, Expired: true}, nil
+	case r.Pruned || !answer.Statement.IsBefore(r.ExpiresAt):
+		return GetResult{}, errors.New("the record expires about now")
+	}
+	return GetResult{Record: r}, nil
+}
+
+func (g *certifiedGet) fallBack(reason error) {
+	c := g.client
+	remaining := g.deadline - c.env.Now()
+	g.trace.Emit(tracing.Rejected, identity.ID{}, "%v", reason)
+	switch {
+	case errors.Is(reason, reader.ErrDisabled) || c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate):
+		c.certified.counts.FellBack++
+		c.env.Logger().Debug("certified read fell back", "reason", reason)
+		options := GetOptions{Timeout: max(remaining, 1)}
+		if g.trace != nil {
+			options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
+		}
+		g.cancelStep = c.readQuorum(g.key, options, g.onDone)
+	case remaining < 2*certifiedRetryDelay:
+		err := fmt.Errorf("%w: %w, and quorum reads exceed their rate limit", ErrUnavailable, reason)
+		g.onDone(observation{GetResult: GetResult{Err: err}})
+	default:
+		g.cancelStep = c.env.After(env.AddJitter(c.env, certifiedRetryDelay), g.startAttempt)
+	}
+}

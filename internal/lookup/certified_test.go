@@ -1,0 +1,32 @@
+package lookup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/reader"
+	"pollen.example/pollen/internal/record"
+)
+
+func TestCertifiedAnswersThatNeedAQuorum(t *testing.T) {
+	seen := &record.Record{Sequence: 5}
+	for name, test := range map[string]struct {
+		seen, answered *record.Record
+		era            uint16
+	}{
+		"below a version that the client has seen": {seen: seen, answered: &record.Record{Sequence: 4}},
+		"absent after the client has seen it":      {seen: seen},
+		"absent in a reopened range":               {era: 1},
+		"from before a reopening":                  {answered: seen, era: 1},
+		"pruned before its expiry":                 {answered: &record.Record{Sequence: 1, ExpiresAt: 2000, Pruned: true}},
+	} {
+		g := &certifiedGet{client: &Client{cache: newVersionCache()}, key: seen.Key()}
+		g.client.cache.remember(observation{GetResult: GetResult{Record: test.seen}})
+		_, err := g.convertAnswer(reader.Answer{Record: test.answered, Statement: &certificate.Statement{Era: test.era}})
+		require.Error(t, err, "accepted: %s", name)
+		_, err = g.convertAnswer(reader.Answer{Record: seen, Statement: new(certificate.Statement)})
+		require.NoError(t, err, name)
+	}
+}

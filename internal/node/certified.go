@@ -1,0 +1,25 @@
+package node
+
+import (
+	"pollen.example/pollen/internal/certified/certifier"
+	"pollen.example/pollen/internal/certified/reader"
+	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// startCertifiedReads adds the state machines of certified reads, if the network uses them.
+func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux *rpc.Mux) {
+	e, network := options.Env, options.Network
+	if network.Timing.CertificateLifetime == 0 {
+		return
+	}
+	timeService := timesync.New(e, messenger, network, n.Router)
+	n.Client.UseCertifiedReads(reader.New(e, messenger, network, n.Router, timeService))
+	if n.Groups != nil {
+		timeService.ServePeers(mux)
+		certifier.New(certifier.Options{
+			Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: options.Store,
+			Sync: n.Groups.GetSyncService(), Time: timeService, ListConfigs: n.Groups.ListReadableConfigs,
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+const certificateLifetime = 3 * time.Second
+
+func startCertifiedNetwork(t *testing.T) *testNetwork {
+	return startNetwork(t, 14, 7, 0, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
+}
+
+// readWithCounts reads name through the network's client, and returns what that added to its counts.
+func (n *testNetwork) readWithCounts(name string, options lookup.GetOptions) (result lookup.GetResult, added lookup.CertifiedCounts) {
+	before, isDone := n.client.Client.GetCertifiedCounts(), false
+	n.client.Client.Get(deriveKey(name), options, func(r lookup.GetResult) { result, isDone = r, true })
+	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDone }))
+	require.NoError(n.t, result.Err)
+	after := n.client.Client.GetCertifiedCounts()
+	return result, lookup.CertifiedCounts{Answered: after.Answered - before.Answered, FellBack: after.FellBack - before.FellBack}
+}
+
+func (n *testNetwork) requireReadPath(expected lookup.CertifiedCounts, options lookup.GetOptions) {
+	n.t.Helper()
+	result, added := n.readWithCounts(buildName(0), options)
+	require.Equal(n.t, n.saved[buildName(0)], string(result.Record.Value))
+	require.Equal(n.t, expected, added)
+}
+
+func TestCertifiedReadsOutliveTheFirstMembersWithoutTheSupervisor(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	n.requireReadPath(lookup.CertifiedCounts{}, lookup.GetOptions{Quorum: true})
+	n.supervisorHost.Kill()
+	for _, member := range n.listMembers(n.listHealthyGroups()[0])[:3] {
+		crashPeers([]*testPeer{member})
+		n.waitUntilHealthy(5 * time.Minute)
+		require.NoError(t, n.put(buildName(0)))
+		n.requireAllSaved()
+		n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
+	}
+}
+
+func TestReadsFallBackToAQuorumUntilCertificatesReturn(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isProposal := m.(*message.StateProposal)
+		return isProposal
+	}
+	require.NoError(t, n.put(buildName(0)))
+	n.requireAllSaved()
+	n.requireReadPath(lookup.CertifiedCounts{FellBack: 1}, lookup.GetOptions{})
+
+	const readCount = 2000
+	doneCount := 0
+	for range readCount {
+		n.client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{}, func(lookup.GetResult) { doneCount++ })
+	}
+	n.RunFor(lookup.DefaultTimeout)
+	require.Equal(t, readCount, doneCount)
+	require.Less(t, n.client.Client.GetCertifiedCounts().FellBack, uint64(readCount/2), "the fallback has no rate limit")
+
+	n.isCallDropped = nil
+	n.RunFor(2 * certificateLifetime)
+	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
+}
+
+func TestOnlyAQuorumDecidesNearTheExpiryTime(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	draft := record.Record{Name: "presence", ExpiresAt: uint64(n.WallTime().Unix()) + 30}
+	n.client.Client.Put(ownerKey, draft, lookup.WriteOptions{}, func(_ *record.Record, err error) { require.NoError(t, err) })
+	for _, step := range []struct {
+		isExpired bool
+		path      lookup.CertifiedCounts
+	}{{false, lookup.CertifiedCounts{Answered: 1}}, {true, lookup.CertifiedCounts{FellBack: 1}}, {true, lookup.CertifiedCounts{Answered: 1}}} {
+		n.RunFor(16 * time.Second)
+		require.Equal(t, step.isExpired, n.get(draft.Name).Expired, "accepted: the wrong expiry state")
+		_, path := n.readWithCounts(draft.Name, lookup.GetOptions{})
+		require.Equal(t, step.path, path)
+	}
+}
