@@ -52,7 +52,7 @@ func (m *membership) listRecoveryPredecessors() []*view {
 			chain = append(chain, m.outdatedOrder)
 		}
 	}
-	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) || m.isVoid(v) })
+	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) || m.isVoid(v) || m.isOverruled(v) })
 	slices.SortFunc(chain, func(a, b *view) int {
 		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
 	})
@@ -65,8 +65,18 @@ func (m *membership) listRecoveryPredecessors() []*view {
 func (m *membership) listViableSuccessors() []*view {
 	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
 		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.retired && v.member == nil && m.isDropped(v.config.Ref)
-		return v.config.Origin == ring.OriginMergeRelease || isSuperseded
+		return v.config.Origin == ring.OriginMergeRelease || isSuperseded || m.isOverruled(v)
 	})
+}
+
+// isOverruled reports whether a proven recovery of the member's configuration leaves v out, which can
+// then never serve. The members of v drop it, so it could not supply promises either.
+func (m *membership) isOverruled(v *view) bool {
+	overrules := func(recovered *view) bool {
+		return recovered.proof != nil && recovered.config.Origin == ring.OriginRecovery && recovered.succeeds(m.view) &&
+			recovered.config.Supersedes(v.config.Ref) && !recovered.succeeds(v)
+	}
+	return v.config.Origin != ring.OriginRecovery && m.promised != nil && (overrules(m.promised) || slices.ContainsFunc(m.promised.predecessors, overrules))
 }
 
 func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
@@ -82,9 +92,8 @@ func (m *membership) findRepeatablePlan() *ring.Succession {
 	if m.promised == nil || m.promised.proof != nil || m.isVoid(m.promised) {
 		return nil
 	}
-	isLeftOut := func(v *view) bool { return v != m.promised && !m.promised.succeeds(v) }
 	isFirstStrictOrder := len(m.promised.predecessors) == 1 && m.promised.order.Threshold(m.config) > m.config.Majority()
-	if isFirstStrictOrder || slices.ContainsFunc(m.listRecoveryPredecessors(), isLeftOut) {
+	if isFirstStrictOrder || !slices.Equal(m.listRecoveryPredecessors(), append(slices.Clone(m.promised.predecessors), m.promised)) {
 		return nil
 	}
 	return &m.promised.describe().Succession

@@ -134,3 +134,19 @@ func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestOrderThatNeedsPromisesFromAnOverruledDecisionIsReplaced(t *testing.T) {
+	n := startNetwork(t, 10, 7, 0)
+	stalled := n.waitUntilHealthy(time.Second)[0]
+	first := buildRecovery(stalled)
+	n.sendOrder(first)
+	n.RunFor(time.Millisecond)
+	decided := n.sendDecision(stalled)
+	// The members drop the decided configuration once the first recovery is proven.
+	require.True(t, n.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(n.listMembers(stalled), func(peer *testPeer) bool { return peer.Groups.FindConfig(first.Config.Ref) == nil })
+	}))
+	n.sendOrder(buildRecovery(stalled, decided, first.Config))
+	require.EqualValues(t, 3, n.waitUntilHealthy(time.Minute)[0].Generation)
+	n.serveFor(time.Second)
+}

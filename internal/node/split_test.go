@@ -75,24 +75,30 @@ func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) 
 	n.serveFor(time.Second)
 }
 
+// sendDecision tells the members of current that they have decided to keep their slots for another epoch.
+func (n *testNetwork) sendDecision(current *ring.Config) *ring.Config {
+	next := *current
+	next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{current.Hash()}
+	precommits := buildCertificate(n.signAsMembers(current, ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
+	n.sendToRange(next.Prefix.FirstKey(), &message.Description{
+		Succession: ring.Succession{Config: &next, Predecessors: []*ring.Config{current}},
+		Proof:      ring.Countersign(supervisorKey, current).Extend(ring.Step{Config: &next, Certificate: precommits}),
+	})
+	return &next
+}
+
 // promiseToVoidOrder lets one half decide a successor just before an order for both arrives, to which
 // the other promises.
 func (n *testNetwork) promiseToVoidOrder() (movedOn, promised, ordered *ring.Config) {
 	request, halves := n.splitRange()
-	next := *halves[0]
-	next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{halves[0].Hash()}
-	precommits := buildCertificate(n.signAsMembers(halves[0], ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
-	n.sendToRange(next.Prefix.FirstKey(), &message.Description{
-		Succession: ring.Succession{Config: &next, Predecessors: halves[:1]},
-		Proof:      ring.Countersign(supervisorKey, halves[0]).Extend(ring.Step{Config: &next, Certificate: precommits}),
-	})
+	next := n.sendDecision(halves[0])
 	n.RunFor(time.Second)
 	plan := buildRecovery(halves[0], halves[1], request.Config)
 	plan.Config.Prefix, plan.Config.SplitEpochs = request.Config.Prefix, request.Config.SplitEpochs
 	n.sendOrder(plan)
 	n.RunFor(time.Second)
 	require.False(n.t, slices.ContainsFunc(n.listHealthyGroups(), func(config *ring.Config) bool { return config.Prefix == halves[1].Prefix }))
-	return &next, halves[1], plan.Config
+	return next, halves[1], plan.Config
 }
 
 func TestPromiseToAVoidOrderIsReplacedByOneOfTheSameGeneration(t *testing.T) {
