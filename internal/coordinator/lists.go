@@ -127,7 +127,7 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	}
 	g.list = &ring.CandidateList{
 		Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order,
-		Candidates: admission.ArrangeCandidates(entries, size),
+		Candidates: admission.ArrangeCandidates(entries, size), CertificateLifetime: s.network.Timing.CertificateLifetime,
 	}
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare

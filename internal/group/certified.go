@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 )
@@ -16,4 +18,18 @@ func (g *Manager) ListReadableConfigs() (configs []*ring.Config) {
 		}
 	}
 	return configs
+}
+
+// haveOldCertificatesExpired reports whether the open membership may vote on a successor, which can
+// lower the commit wait to the current lifetime.
+func (m *membership) haveOldCertificatesExpired() bool {
+	if !m.config.HasInheritedCommitWait() {
+		return true
+	}
+	m.openedAt = cmp.Or(m.openedAt, m.env.Now())
+	remaining := m.openedAt + m.config.CommitWait() - m.env.Now()
+	if remaining > 0 {
+		m.scheduleTick(remaining)
+	}
+	return remaining <= 0
 }

@@ -62,6 +62,7 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 	isNewList := list.Number > current.ListNumber && list.Prefix == current.Prefix
 	if isNewList {
 		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
+		a.next.SetCertificateLifetime(list.CertificateLifetime)
 	}
 	a.replaceVacant(proposal.Vacant, replacementLimit)
 	if isNewList {

@@ -23,6 +23,8 @@ type handoff struct {
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool
+	// openedAt is set by haveOldCertificatesExpired.
+	openedAt time.Duration
 
 	repairer statesync.Repairer
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,28 @@ func TestReadsFallBackToAQuorumUntilCertificatesReturn(t *testing.T) {
 
 	n.isCallDropped = nil
 	n.RunFor(2 * certificateLifetime)
+	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
+}
+
+func TestSupervisorTurnsCertifiedReadsOffAndOn(t *testing.T) {
+	n := startNetwork(t, 14, 7, 0, func(timing *ring.Timing) {
+		timing.CertificateLifetime, timing.ListInterval, timing.Heartbeat = ring.MaxCertificateLifetime, time.Second, time.Second
+	})
+	findConfig := func(isMatch func(*ring.Config) bool) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(n.peers, func(peer *testPeer) bool { return slices.ContainsFunc(peer.Groups.ListReadableConfigs(), isMatch) })
+		}
+	}
+	n.parameters.Timing.CertificateLifetime = 0
+	require.True(t, n.RunUntil(time.Minute, findConfig(func(config *ring.Config) bool { return config.CertificateLifetime() == 0 })))
+	loweredAt := n.Now()
+	require.True(t, n.RunUntil(time.Minute, findConfig(func(config *ring.Config) bool { return config.CommitWait() == 0 })))
+	require.Greater(t, n.Now()-loweredAt, ring.MaxCertificateLifetime, "a write could be saved under a valid certificate")
+	n.requireReadPath(lookup.CertifiedCounts{FellBack: 1}, lookup.GetOptions{})
+
+	n.parameters.Timing.CertificateLifetime = certificateLifetime
+	n.RunFor(time.Minute)
+	require.NoError(t, n.put(buildName(0)))
 	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 

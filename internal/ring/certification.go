@@ -68,10 +68,17 @@ func (c *Config) CommitWait() time.Duration {
 	return AddDrift(time.Duration(c.getCertification().commitWaitMilliseconds) * time.Millisecond)
 }
 
-// SetCertificateLifetime sets L in the draft c, and raises W to at least L.
+// SetCertificateLifetime sets L in the draft c, and W to the higher of the old and the new L. That lowers
+// W if HasInheritedCommitWait holds.
 func (c *Config) SetCertificateLifetime(lifetime time.Duration) {
 	milliseconds := uint16(min(lifetime, MaxCertificateLifetime).Milliseconds())
-	c.setCertification(certification{milliseconds, max(milliseconds, c.getCertification().commitWaitMilliseconds)})
+	c.setCertification(certification{milliseconds, max(milliseconds, c.getCertification().lifetimeMilliseconds)})
+}
+
+// HasInheritedCommitWait reports whether W exceeds L, because of the certificates of an earlier configuration.
+func (c *Config) HasInheritedCommitWait() bool {
+	x := c.getCertification()
+	return x.commitWaitMilliseconds > x.lifetimeMilliseconds
 }
 
 // InheritCommitWait raises W in the draft c to that of predecessor, whose certificates, or those of
@@ -80,4 +87,12 @@ func (c *Config) InheritCommitWait(predecessor *Config) {
 	x := c.getCertification()
 	x.commitWaitMilliseconds = max(x.commitWaitMilliseconds, predecessor.getCertification().commitWaitMilliseconds)
 	c.setCertification(x)
+}
+
+// codeOrders codes Resize and CertificateLifetime. Without a lifetime, the encoding is that of format version 1.
+func (l *CandidateList) codeOrders(c *wire.Codec) {
+	orders := uint32(l.CertificateLifetime.Milliseconds())<<8 | uint32(l.Resize)
+	if wire.Uint(c, &orders); c.IsDecoding() {
+		l.CertificateLifetime, l.Resize = time.Duration(orders>>8)*time.Millisecond, Resize(orders)
+	}
 }

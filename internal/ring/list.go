@@ -3,6 +3,7 @@ package ring
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -44,6 +45,8 @@ type CandidateList struct {
 	Size uint8
 	// Resize applies only to the group whose prefix equals Prefix.
 	Resize Resize
+	// CertificateLifetime is the Config.CertificateLifetime that the group should have, in whole milliseconds.
+	CertificateLifetime time.Duration
 	// Candidates holds CandidatesPerSlot entries for each of the Size slots, then the reserve.
 	Candidates []Contact
 	Signature  identity.Signature
@@ -73,7 +76,7 @@ func (l *CandidateList) codeContent(c *wire.Codec) {
 	l.Prefix.Code(c)
 	wire.Uint(c, &l.Number)
 	wire.Uint(c, &l.Size)
-	wire.Uint(c, &l.Resize)
+	l.codeOrders(c)
 	wire.Slice(c, &l.Candidates, MaxCandidates)
 	c.Require(l.Size > 0 && l.Size <= MaxGroupSize && len(l.Candidates) >= l.ReserveStart(), "invalid list size")
 }

@@ -51,7 +51,7 @@ type Timing struct {
 	// Heartbeat is the longest silence of a member towards a monitor. It is below the shortest
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
-	// CertificateLifetime is the Config.CertificateLifetime of the groups that the supervisor creates.
+	// CertificateLifetime is the Config.CertificateLifetime that the supervisor gives to all groups.
 	// Above zero, one peer answers a lookup, and each write takes that much longer to be saved. It is
 	// zero until both kinds of read have been compared under attack on real processes; set it to about
 	// 3.8 s in a large network with far more lookups than writes. See journal/certified-reads.md.

@@ -37,6 +37,14 @@ func (s *supervisor) serveCertifiedReads(mux *rpc.Mux) {
 	}
 }
 
+// chooseListLifetime turns certified reads off for a part of some runs, long enough to lower the commit wait.
+func (s *supervisor) chooseListLifetime() time.Duration {
+	if now := s.run.network.Now(); s.run.result.Seed%3 == 0 && now > faultDuration/4 && now < faultDuration*3/4 {
+		return 0
+	}
+	return s.run.certificateLifetime
+}
+
 // replyArchive holds the latest certified replies of each key.
 type replyArchive map[keyspace.Key][]*message.CertifiedReply
 

@@ -27,6 +27,8 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"signature_after_retirement", "certified/certifier/sign.go", "StateVote), c.findConfig(claim.Ref)", "StateVote), g.config", "TestRetiredMember"},
 	{"no_audits", "certified/certifier/serve.go", " || c.hasFailedAudits(request.From)", "", "TestAuditsReplaceACollector"},
 	{"no_inherited_wait", "ring/certification.go", "max(x.commitWaitMilliseconds, predecessor", "min(x.commitWaitMilliseconds, predecessor", "TestCommitWaitOutlasts"},
+	{"wait_lowered_with_the_lifetime", "ring/certification.go", "max(milliseconds, c.getCertification().lifetimeMilliseconds)", "milliseconds", "TestCommitWaitOutlasts"},
+	{"wait_lowered_at_once", "group/certified.go", "return remaining <= 0", "return true", "TestSupervisorTurnsCertifiedReadsOff"},
 	{"key_outside_the_range", "store/proof.go", "!prefix.Contains(key) || ", "", "TestProofYieldsOnlyTheStoredVersion"},
 	{"record_below_the_leaf", "certified/reader/verify.go", "case version.Compare(certified) < 0:", "case false:", "TestReaderRejectsEveryAlteredPart"},
 	{"unsigned_record", "certified/reader/verify.go", "return r.Verify(network.ID)", "return nil", "TestReaderRejectsEveryAlteredPart"},
@@ -50,8 +52,20 @@ func TestScriptsFindCertifiedMutations(t *testing.T) {
 	for _, bug := range certifiedMutations {
 		t.Run(bug.name, func(t *testing.T) {
 			topDirectory, _, _ := strings.Cut(bug.path, "/")
+			if topDirectory == "group" {
+				topDirectory = "node"
+			}
 			applied := mutation{path: "internal/" + bug.path, replacements: []string{bug.original, bug.replacement}}
 			require.Contains(t, runMutated(t, applied, "test", "-vet=off", "-run", bug.testName, "./internal/"+topDirectory+"/..."), "--- FAIL: "+bug.testName)
 		})
 	}
+}
+
+func init() {
+	campaignMutations = append(campaignMutations, mutation{
+		"no_commit_wait", "internal/ring/certification.go", []string{"return AddDrift(time", "return 0 * AddDrift(time"}, "stale read",
+	}, mutation{
+		"no_time_check", "internal/certified/reader/read.go",
+		[]string{".Latest < statement.ExpiresAt:", ".Latest < timebound.Unbounded:", "if !isConfirmed {", "if false {"}, "stale read",
+	})
 }

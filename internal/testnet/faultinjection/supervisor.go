@@ -102,6 +102,7 @@ func (s *supervisor) signList(config *ring.Config) *ring.CandidateList {
 		list.Candidates = append(list.Candidates, candidate)
 	}
 	list.Candidates = append(list.Candidates, honest...)
+	list.CertificateLifetime = s.chooseListLifetime()
 	list.Sign(s.run.ring.ID, s.key)
 	s.lists[config.Prefix] = list
 	return list
