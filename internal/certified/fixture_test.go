@@ -11,11 +11,13 @@ import (
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -69,7 +71,7 @@ func newIdleFixture(t *testing.T) *fixture {
 	s := f.startProcess()
 	f.supervisor, f.network.Supervisor = s, s.getContact()
 	createOrigin := timesync.ServeOrigins(s, &s.mux, f.network, func(identity.ID) bool { return true })
-	certifier.ServeEndorsements(s, &s.mux, f.network, s.key, f.Find)
+	certifier.ServeEndorsements(s, &s.mux, f.network, s.key, f.findProof)
 	for range groupSize {
 		f.members = append(f.members, f.startMember())
 	}
@@ -103,7 +105,7 @@ func (f *fixture) startProcess() *process {
 		}
 	})
 	p.time = timesync.New(p, p.transport, f.network, f)
-	p.reader = reader.New(p, p.transport, f.network, f, p.time)
+	p.reader = reader.New(p, p.transport, f.network, f, fanout.NewRanker(p, p.transport), p.time)
 	return p
 }
 
@@ -131,12 +133,19 @@ func (f *fixture) startEpoch() {
 	}
 }
 
-// Find implements timesync.Router.
-func (f *fixture) Find(keyspace.Key) *ring.Proof { return &ring.Proof{Base: f.config} }
+func (f *fixture) findProof(keyspace.Key) *ring.Proof { return &ring.Proof{Base: f.config} }
+
+// FindRoute implements timesync.Router.
+func (f *fixture) FindRoute(keyspace.Key) *routing.Route { return &routing.Route{Config: f.config} }
+
+// Search implements timesync.Router.
+func (f *fixture) Search(key keyspace.Key, _ routing.SearchOptions, onDone func(*routing.Route, error)) env.Cancel {
+	return f.After(0, func() { onDone(f.FindRoute(key), nil) })
+}
 
 // Resolve implements timesync.Router.
 func (f *fixture) Resolve(key keyspace.Key, _ bool, onDone func(*ring.Proof, error)) env.Cancel {
-	return f.After(0, func() { onDone(f.Find(key), nil) })
+	return f.After(0, func() { onDone(f.findProof(key), nil) })
 }
 
 func (f *fixture) storeRecord(name string, sequence uint64, holders ...*process) *record.Record {

@@ -14,7 +14,7 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 		return
 	}
 	timeService := timesync.New(e, messenger, network, n.Router)
-	n.Client.UseCertifiedReads(reader.New(e, messenger, network, n.Router, timeService))
+	n.Client.UseCertifiedReads(reader.New(e, messenger, network, n.Router, n.Router.Ranker(), timeService))
 	if n.Groups != nil {
 		timeService.ServePeers(mux)
 		certifier.New(certifier.Options{

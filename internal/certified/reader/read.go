@@ -5,13 +5,16 @@ import (
 	"errors"
 	"time"
 
+	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
 )
@@ -22,9 +25,10 @@ const (
 	// maxHedgeDelay is the longest that a server can keep a read from asking another, without a local overload.
 	maxHedgeDelay = 300 * time.Millisecond
 	// expectedReplySize is in bytes. A request is padded for it, which saves the round trip that validates
-	// the reader's address, unless more than maxPaddedReads are running and would fill the uplink.
+	// the reader's address.
 	expectedReplySize = 3600
-	maxPaddedReads    = 16
+	// maxWideSearches is the number of running reads up to which a route search follows several paths.
+	maxWideSearches = 16
 	// failureMemory is how long reads skip a group in which no server had a certificate.
 	failureMemory = time.Second
 	// A route that is maxRouteLag epochs behind the certificates is refreshed, at most once in routeRefreshInterval.
@@ -32,7 +36,10 @@ const (
 	routeRefreshInterval = time.Minute
 )
 
-var errExpired = errors.New("the certificate has expired")
+var (
+	errRefused = errors.New("the server has no certificate or is busy")
+	errExpired = errors.New("the certificate has expired")
+)
 
 // read is one call of Reader.Read.
 type read struct {
@@ -45,23 +52,39 @@ type read struct {
 
 	startedAt time.Duration
 	check     *timesync.Check
-	config    *ring.Config
-	group     *rangeState
+	// route and group are nil during the route search.
+	route *routing.Route
+	group *rangeState
 	// servers are the slots to ask next. pendingCount is the number of those that may yet give an answer.
 	servers      []int
 	pendingCount int
+	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
+	hasLastingAnswer bool
 
 	cancelTimeout, cancelStep env.Cancel
 }
 
 func (d *read) findRoute() {
 	r := d.reader
-	if proof := r.router.Find(d.request.Key); proof != nil {
-		d.acceptRoute(proof, nil)
+	if route := r.router.FindRoute(d.request.Key); route != nil {
+		d.acceptRoute(route, nil)
 		return
 	}
 	d.startTimeCheck()
-	d.cancelStep = r.router.Resolve(d.request.Key, false, d.acceptRoute)
+	options := routing.SearchOptions{OnSource: d.askSource}
+	if r.runningCount <= maxWideSearches {
+		options.Width = routing.MaxWidth
+	}
+	// The search outlives a read that its source has answered, so that the next read has the route.
+	r.router.Search(d.request.Key, options, d.acceptRoute)
+}
+
+// askSource asks the first member that a route search finds, without waiting for the route.
+func (d *read) askSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
+	if !d.isDone {
+		d.sendRequest(source, nil)
+	}
+	d.reader.env.After(0, func() { onFirstReply(false) })
 }
 
 func (d *read) startTimeCheck() {
@@ -71,52 +94,60 @@ func (d *read) startTimeCheck() {
 	}
 }
 
-func (d *read) acceptRoute(proof *ring.Proof, err error) {
-	if err != nil {
+func (d *read) acceptRoute(route *routing.Route, err error) {
+	if err != nil || d.isDone {
 		d.finish(Answer{}, ErrNoAnswer)
 		return
 	}
-	r := d.reader
-	d.config, d.group = proof.Config(), r.getRangeState(proof.Config().Prefix)
+	r, config := d.reader, route.Config
+	d.route, d.group = route, r.getRangeState(config.Prefix)
 	switch {
-	case d.config.CertificateLifetime() == 0:
+	case config.CertificateLifetime() == 0:
 		d.finish(Answer{}, ErrDisabled)
 	case env.IsRecent(d.group.failedAt, r.env.Now(), failureMemory):
 		d.finish(Answer{}, ErrNoAnswer)
 	default:
 		d.startTimeCheck()
-		servers := r.rankServers(d.config)
+		servers := r.ranker.RankForwarders(config, config.Monitors()&config.Frontends(), func(int) time.Duration { return 0 })
 		d.servers = servers[:min(len(servers), maxServersPerRead)]
-		d.askNextServer()
+		if d.pendingCount == 0 {
+			d.askNextServer()
+		} else {
+			d.scheduleHedge(rpc.TimeoutMargin)
+		}
 	}
 }
 
 func (d *read) askNextServer() {
-	r := d.reader
-	if d.cancelStep.Stop(); len(d.servers) == 0 {
-		if d.pendingCount == 0 {
-			d.group.failedAt = r.env.Now()
-			d.finish(Answer{}, ErrNoAnswer)
-		}
-		return
+	if d.cancelStep.Stop(); len(d.servers) > 0 {
+		server := d.route.Config.Contact(d.servers[0])
+		d.servers = d.servers[1:]
+		d.scheduleHedge(d.sendRequest(server, d.group.header))
+	} else if d.pendingCount == 0 && d.route != nil {
+		d.group.failedAt = d.reader.env.Now()
+		d.finish(Answer{}, ErrNoAnswer)
 	}
-	server := d.config.Contact(d.servers[0])
-	d.servers, d.pendingCount = d.servers[1:], d.pendingCount+1
-	options, estimate := rpc.CallOptions{Timeout: serverTimeout, Once: true}, r.estimateReplyTime(server.ID)
-	if r.runningCount <= maxPaddedReads {
-		options.ReplySize = expectedReplySize
-	} else {
-		estimate *= 2
-	}
-	hedgeDelay := min(rpc.AddTimeoutMargin(estimate), maxHedgeDelay) + r.transport.GetQueueDelay()
-	d.cancelStep = r.env.After(overload.ExtendTimeout(r.transport, hedgeDelay, overload.Reply), d.askNextServer)
-	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
-	d.sendRequest(server, options)
 }
 
-// sendRequest asks server. The call outlives the read, so that a late or missing reply lowers the server's rank.
-func (d *read) sendRequest(server ring.Contact, options rpc.CallOptions) {
-	r, sentAt, knownHeader := d.reader, d.reader.env.Now(), d.group.header
+// scheduleHedge asks another server after timeout, unless an answer only waits for its time check by then.
+func (d *read) scheduleHedge(timeout time.Duration) {
+	d.cancelStep = overload.StartTimer(d.reader.env, d.reader.transport, timeout, overload.Reply, func() {
+		if !d.hasLastingAnswer {
+			d.askNextServer()
+		}
+	})
+}
+
+// sendRequest asks server, and returns the time after which its reply is overdue. The call outlives the
+// read, so that a missing reply lowers the server's rank.
+func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header) time.Duration {
+	r := d.reader
+	d.pendingCount++
+	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
+	timeout := min(r.ranker.EstimateTimeout(server.ID), maxHedgeDelay) + r.transport.GetQueueDelay()
+	if options.ReplySize == 0 {
+		timeout *= 2
+	}
 	query := &message.CertifiedRead{Key: d.request.Key}
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
@@ -131,27 +162,31 @@ func (d *read) sendRequest(server ring.Contact, options rpc.CallOptions) {
 		}
 		switch {
 		case errors.Is(err, rpc.ErrUnexpectedReply):
-			d.rejectServer(server.ID, refusalPenalty, ErrNoAnswer)
+			d.rejectServer(server.ID, errRefused)
 		case err != nil:
-			d.rejectServer(server.ID, failurePenalty, err)
-		default:
-			if r.addReplyTime(server.ID, r.env.Now()-sentAt); !d.isDone {
-				d.learnFromReply(reply)
-				d.checkTime(server.ID, answer)
-			}
+			// Honest servers seldom do this, so it counts for much longer than a refusal.
+			r.ranker.AddForwardingOutcome(server.ID, false)
+			d.rejectServer(server.ID, err)
+		case !d.isDone:
+			d.learnFromReply(reply)
+			d.checkTime(server.ID, answer)
 		}
 	})
+	return timeout
 }
 
 func (d *read) learnFromReply(verified *message.CertifiedReply) {
-	r := d.reader
+	r, ref := d.reader, verified.Certificate.Ref
+	group := r.getRangeState(ref.Prefix)
 	if verified.Chain != nil {
-		d.group.header = new(*verified.Chain.GetHeader())
+		group.header = new(*verified.Chain.GetHeader())
 	}
-	ref := verified.Certificate.Ref
-	isStale := ref.Epoch >= d.config.Epoch+maxRouteLag || ref.Prefix != d.config.Prefix
-	if isStale && !env.IsRecent(d.group.refreshedAt, r.env.Now(), routeRefreshInterval) {
-		d.group.refreshedAt = r.env.Now()
+	if d.route == nil {
+		return
+	}
+	isStale := ref.Epoch >= d.route.Config.Epoch+maxRouteLag || ref.Prefix != d.route.Config.Prefix
+	if isStale && !env.IsRecent(group.refreshedAt, r.env.Now(), routeRefreshInterval) {
+		group.refreshedAt = r.env.Now()
 		r.router.Resolve(d.request.Key, true, func(*ring.Proof, error) {})
 	}
 }
@@ -167,12 +202,12 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	elapsed := r.env.Now() - d.startedAt
 	switch bounds, _ := r.time.FindBounds(statement.Origin); {
 	case bounds.Advance(-elapsed, -elapsed).Latest < statement.ExpiresAt:
+		d.hasLastingAnswer = d.hasLastingAnswer || bounds.Latest+statement.Lifetime/4 < statement.ExpiresAt
 		d.check.AwaitVerdict(statement.Origin, statement.ExpiresAt, func(isConfirmed bool) {
 			if !isConfirmed {
-				d.rejectServer(server, refusalPenalty, errExpired)
+				d.rejectServer(server, errExpired)
 			} else if !d.isDone {
-				d.request.Trace.Emit(tracing.Record, server, "the witnesses confirm its certificate")
-				d.finish(answer, nil)
+				d.acceptAnswer(server, answer)
 			}
 		})
 	case r.time.ObserveSurvey(func() { d.checkTime(server, answer) }):
@@ -186,13 +221,24 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 		if bounds.Latest-bounds.Earliest > statement.Lifetime/3 {
 			r.time.SuggestSurvey()
 		}
-		d.rejectServer(server, refusalPenalty, errExpired)
+		d.rejectServer(server, errExpired)
 	}
 }
 
-func (d *read) rejectServer(server identity.ID, penalty time.Duration, reason error) {
-	d.reader.addReplyTime(server, penalty)
+func (d *read) acceptAnswer(server identity.ID, answer Answer) {
+	d.reader.ranker.AddOutcome(server, true)
+	d.reader.ranker.AddForwardingOutcome(server, true)
+	if d.route != nil && d.route.Config.Ref == answer.Statement.Ref {
+		d.route.NoteQuorum(d.reader.env.Now())
+	}
+	d.request.Trace.Emit(tracing.Record, server, "the witnesses confirm its certificate")
+	d.finish(answer, nil)
+}
+
+func (d *read) rejectServer(server identity.ID, reason error) {
+	d.reader.ranker.AddOutcome(server, false)
 	if d.pendingCount--; !d.isDone {
+		d.hasLastingAnswer = false
 		d.request.Trace.Emit(tracing.Rejected, server, "%v", reason)
 		d.askNextServer()
 	}

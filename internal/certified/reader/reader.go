@@ -10,7 +10,7 @@ import (
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/record"
@@ -30,7 +30,6 @@ var (
 const (
 	// maxRunningReads limits the reads in flight. The others wait until their timeout.
 	maxRunningReads = 128
-	maxServers      = 2048
 	maxRanges       = 1024
 )
 
@@ -57,12 +56,12 @@ type Reader struct {
 	transport rpc.Transport
 	network   *ring.Network
 	router    timesync.Router
+	ranker    *fanout.Ranker
 	time      *timesync.Service
 
 	runningCount int
 	// waiting holds the reads that have not started.
 	waiting list.List
-	servers *lru.Cache[identity.ID, serverStats]
 	ranges  *lru.Cache[keyspace.Prefix, *rangeState]
 }
 
@@ -75,10 +74,10 @@ type rangeState struct {
 }
 
 // New returns a Reader.
-func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, timeService *timesync.Service) *Reader {
+func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, ranker *fanout.Ranker, timeService *timesync.Service) *Reader {
 	return &Reader{
 		env: e, transport: t, network: network, router: router, time: timeService,
-		servers: lru.New[identity.ID, serverStats](maxServers), ranges: lru.New[keyspace.Prefix, *rangeState](maxRanges),
+		ranker: ranker, ranges: lru.New[keyspace.Prefix, *rangeState](maxRanges),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -22,9 +23,10 @@ const (
 	maxNonces     = 4
 )
 
-// Router finds the configuration of a key.
+// Router finds the configuration of a key. routing.Router implements it.
 type Router interface {
-	Find(key keyspace.Key) *ring.Proof
+	FindRoute(key keyspace.Key) *routing.Route
+	Search(key keyspace.Key, options routing.SearchOptions, onDone func(*routing.Route, error)) env.Cancel
 	Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel
 }
 

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 )
 
 const (
@@ -89,16 +90,16 @@ func (s *Service) resolveWitnesses(onDone func(isResolved bool)) {
 		*w = witnessSet{slots: s.env.Random().Perm(ring.MaxGroupSize), drawnAt: now}
 		binary.BigEndian.PutUint64(w.key[:], s.env.Random().Uint64())
 	}
-	if proof := s.router.Find(w.key); proof != nil {
-		w.followConfig(proof.Config(), s.transport.Self())
+	if route := s.router.FindRoute(w.key); route != nil {
+		w.followConfig(route.Config, s.transport.Self())
 	}
 	if w.config != nil {
 		onDone(true)
 		return
 	}
-	s.router.Resolve(w.key, false, func(proof *ring.Proof, err error) {
-		if err == nil && proof.Config().Prefix.Contains(w.key) {
-			w.followConfig(proof.Config(), s.transport.Self())
+	s.router.Search(w.key, routing.SearchOptions{Width: routing.MaxWidth}, func(route *routing.Route, err error) {
+		if err == nil && route.Config.Prefix.Contains(w.key) {
+			w.followConfig(route.Config, s.transport.Self())
 		}
 		onDone(w.config != nil)
 	})
