@@ -28,8 +28,10 @@ func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
 	return accused
 }
 
-// listVacantSlots returns the members that enough reports accuse.
-func (m *membership) listVacantSlots() ring.Slots { return m.tallySuspects(m.getReportThreshold()) }
+// listVacantSlots returns the members that enough reports accuse, or that have resigned.
+func (m *membership) listVacantSlots() ring.Slots {
+	return m.tallySuspects(m.getReportThreshold()) | m.listResignedSlots()
+}
 
 // listFailedCandidates returns the candidates of list that enough reports name as failed.
 func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
@@ -68,6 +70,7 @@ func (m *membership) publishReport() {
 		IsTranslated:     self.IsTranslated,
 		Stall:            m.stall,
 	}
+	m.addResignation(report)
 	hash := report.Hash()
 	if hash == previous.Report.Hash() {
 		return

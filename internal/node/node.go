@@ -121,7 +121,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	}
 	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.Client.Aggregation().Serve(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
-	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs})
+	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning})
 	n.monitor = nat.New(e, messenger, mux, nat.Options{
 		PublicAddress:  options.PublicAddress,
 		IsLocalAddress: options.IsLocalAddress,

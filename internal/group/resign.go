@@ -1,0 +1,61 @@
+package group
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+// syncTimeout is the time after which a disk that neither completes nor fails a commit counts as failed.
+const syncTimeout = time.Minute
+
+// diskMonitor notices that the store has stopped making changes durable. Such a peer answers probes
+// but acknowledges no write, so it resigns from its groups: it accuses itself in its reports.
+type diskMonitor struct {
+	store *store.Store
+	// waitTime counts the check intervals that the pending Sync has taken, so a suspend adds nothing.
+	waitTime             time.Duration
+	isSyncing, hasFailed bool
+}
+
+// check runs once per interval.
+func (d *diskMonitor) check(interval time.Duration) {
+	if d.isSyncing {
+		d.waitTime += interval
+		d.hasFailed = d.store.Err() != nil || d.waitTime >= syncTimeout
+		return
+	}
+	d.isSyncing = true
+	d.store.Sync(func() { *d = diskMonitor{store: d.store} })
+}
+
+func (g *Manager) checkDisk() {
+	g.env.After(g.timing.tick, g.checkDisk)
+	hadFailed := g.disk.hasFailed
+	if g.disk.check(g.timing.tick); g.disk.hasFailed && !hadFailed {
+		g.env.Logger().Warn("the disk completes no write: giving up all slots until it does", "error", g.store.Err())
+		g.scheduleReviews()
+	}
+}
+
+// IsResigning reports whether the peer must hold no slot, because its disk has failed.
+func (g *Manager) IsResigning() bool { return g.disk.hasFailed }
+
+// addResignation changes the report of a resigning member. It asks for no recovery: it could not
+// store its promise, and would only stop answering reads.
+func (m *membership) addResignation(report *ring.Report) {
+	if m.IsResigning() {
+		report.Suspects, report.Stall = report.Suspects.With(m.slot), nil
+	}
+}
+
+// listResignedSlots returns the members whose latest reports accuse themselves.
+func (m *membership) listResignedSlots() (resigned ring.Slots) {
+	for statement := range m.pool.All(ring.ClaimReport) {
+		if slot := int(statement.Slot); statement.Report.Suspects.Has(slot) {
+			resigned = resigned.With(slot)
+		}
+	}
+	return resigned
+}
