@@ -96,12 +96,12 @@ func TestProbationRestartsAfterMoveAndFailedChallenge(t *testing.T) {
 	f, now := newFixture(t, 0), afterProbation
 	first := f.addPeer(0, netip.MustParseAddr("192.0.2.1"))
 	assert.Nil(t, f.Sample(f.random, time.Second))
-	renewed, err := f.Register(first.Contact, netip.MustParseAddrPort("192.0.2.1:2"), now)
+	renewed, err := f.Register(*first.Contact, netip.MustParseAddrPort("192.0.2.1:2"), now)
 	require.NoError(t, err)
 	assert.Same(t, renewed, f.Sample(f.random, now))
 	assert.False(t, renewed.HasFreshAnswer(now), "a renewal must not replace a challenge")
 
-	moved, err := f.Register(first.Contact, netip.MustParseAddrPort("198.51.100.1:1"), now)
+	moved, err := f.Register(*first.Contact, netip.MustParseAddrPort("198.51.100.1:1"), now)
 	require.NoError(t, err)
 	assert.Nil(t, f.Sample(f.random, now))
 	now += f.timing.Probation
@@ -126,13 +126,13 @@ func TestListOfSmallRegistryHasEveryPeerInItsReserve(t *testing.T) {
 		f.addPeer(0, netip.MustParseAddr("127.0.0.1"))
 	}
 	samples := f.NewDraw(f.random).Take(CountListSamples(64), afterProbation)
-	list := ring.CandidateList{Size: 64, Candidates: ArrangeCandidates(samples, 64)}
+	list, candidates := ring.CandidateList{Size: 64}, ArrangeCandidates(samples, 64)
 	reserve := map[identity.ID]bool{}
-	for _, candidate := range list.Candidates[list.ReserveStart():] {
+	for _, candidate := range candidates[list.ReserveStart():] {
 		reserve[candidate.ID] = true
 	}
 	assert.Len(t, reserve, 203)
-	assert.Len(t, list.Candidates, list.ReserveStart()+203)
+	assert.Len(t, candidates, list.ReserveStart()+203)
 }
 
 func solvePuzzle(t *testing.T, puzzle *Puzzle) uint64 {
@@ -177,7 +177,7 @@ func TestFloodRaisesWorkAndSparesRenewals(t *testing.T) {
 	}
 	assert.ErrorIs(t, admit(f.makeContact(1), source), ErrRateLimited)
 	honest := f.addresses[0].entries[0]
-	assert.NoError(t, admit(honest.Contact, honest.Source))
+	assert.NoError(t, admit(*honest.Contact, honest.Source))
 	assert.Greater(t, gate.ComputeWork(now), uint32(8*MinWork))
 	assert.EqualValues(t, MinWork, gate.ComputeWork(now+time.Minute))
 }

@@ -14,9 +14,9 @@ func CountListSamples(groupSize int) int {
 // ArrangeCandidates returns the ring.CandidateList.Candidates for slotCount slots. samples are
 // distinct, in the order drawn, and not empty. If they are fewer than a full list holds, slots
 // share candidates with each other and with the reserve, which has no duplicates.
-func ArrangeCandidates(samples []*Entry, slotCount int) []ring.Contact {
+func ArrangeCandidates(samples []*Entry, slotCount int) []*ring.Contact {
 	reserveSize := min(len(samples), slotCount*reservePerSlot)
-	candidates := make([]ring.Contact, slotCount*ring.CandidatesPerSlot+reserveSize)
+	candidates := make([]*ring.Contact, slotCount*ring.CandidatesPerSlot+reserveSize)
 	for index := range candidates {
 		candidates[index] = samples[index%len(samples)].Contact
 	}

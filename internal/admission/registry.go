@@ -7,6 +7,7 @@ package admission
 import (
 	"errors"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
 
@@ -26,8 +27,8 @@ var ErrFull = errors.New("entry limit reached")
 
 // Entry is the registration of one peer at one address.
 type Entry struct {
-	// Contact is how the peer says that it can be reached.
-	Contact ring.Contact
+	// Contact is how the peer says that it can be reached. Lists share it, so it is replaced and never modified.
+	Contact *ring.Contact
 	// Source is the verified address from which it registered.
 	Source netip.AddrPort
 
@@ -60,6 +61,7 @@ type Registry struct {
 	addressesByPrefix map[prefixKey]*address
 	usages            map[prefixKey]*usage
 	entries           []*Entry
+	seeds             seedSample
 	capacity          int
 }
 
@@ -100,7 +102,10 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 	if !entry.IsLive(now) {
 		entry.eligibleAt = now + r.timing.Probation
 	}
-	entry.Contact, entry.Source, entry.expiresAt = contact, source, now+r.timing.Lease
+	if !reflect.DeepEqual(entry.Contact, &contact) {
+		entry.Contact = &contact
+	}
+	entry.Source, entry.expiresAt = source, now+r.timing.Lease
 	entry.isAbandoned, entry.isSilent = false, false
 	return entry, nil
 }
@@ -154,11 +159,9 @@ func (r *Registry) Remove(entry *Entry) {
 // RemoveExpired deletes every entry whose lease has ended.
 func (r *Registry) RemoveExpired(now time.Duration) {
 	// Removal moves the last element, which a backward iteration has already visited.
-	for _, a := range slices.Backward(r.addresses) {
-		for _, entry := range slices.Backward(a.entries) {
-			if now >= entry.expiresAt {
-				r.Remove(entry)
-			}
+	for _, entry := range slices.Backward(r.entries) {
+		if now >= entry.expiresAt {
+			r.Remove(entry)
 		}
 	}
 }

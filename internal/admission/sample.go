@@ -5,15 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"pollen.example/pollen/internal/ring"
 )
 
 const (
 	// maxSampleAttempts is the number of rejections after which a Draw enumerates the registry.
 	maxSampleAttempts = 256
-	// attemptsPerSeedPeer bounds the search for reachable peers.
-	attemptsPerSeedPeer = 16
 )
 
 func (e *Entry) isEligible(now time.Duration) bool { return e.IsLive(now) && now >= e.eligibleAt }
@@ -41,24 +37,6 @@ func (r *Registry) Sample(random *rand.Rand, now time.Duration) *Entry {
 		}
 	}
 	return nil
-}
-
-// SampleSeedPeers returns up to count distinct peers that are reachable at their verified address.
-func (r *Registry) SampleSeedPeers(count int, random *rand.Rand, now time.Duration) (seedPeers []ring.Contact) {
-	for attempt := 0; attempt < count*attemptsPerSeedPeer && len(seedPeers) < count; attempt++ {
-		entry := r.pickEntry(random)
-		if entry == nil || !entry.IsLive(now) || entry.isSilent || !entry.IsDirect() {
-			continue
-		}
-		if entry.Contact.IsTranslated && attempt < count*attemptsPerSeedPeer/2 {
-			// Each peer that it helps costs its router a mapping, so others go first.
-			continue
-		}
-		if !slices.ContainsFunc(seedPeers, func(seedPeer ring.Contact) bool { return seedPeer.ID == entry.Contact.ID }) {
-			seedPeers = append(seedPeers, entry.Contact)
-		}
-	}
-	return seedPeers
 }
 
 // IsDirect reports whether the peer says that it is reachable at its verified address.

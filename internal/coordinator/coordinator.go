@@ -76,6 +76,9 @@ type Supervisor struct {
 	lastListNumber uint64
 	buildCount     int
 	crawlCount     int
+	// summaryCursor is the index of the group whose summary was refreshed last.
+	summaryCursor    int
+	ordersReviewedAt time.Duration
 	// invalidProofs holds when each address last sent a proof that failed verification.
 	invalidProofs *lru.Cache[netip.AddrPort, time.Duration]
 	counters      Counters
@@ -126,6 +129,7 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 
 func (s *Supervisor) reviewGroups() {
 	s.reviewGenesis()
+	s.refreshSummaries()
 	if !s.refill.isActive {
 		s.reviewResizes()
 		s.reviewLists()
@@ -134,6 +138,7 @@ func (s *Supervisor) reviewGroups() {
 
 func (s *Supervisor) reviewRegistry() {
 	s.registry.RemoveExpired(s.env.Now())
+	s.Transport.ForgetIdleLinks(s.network.Timing.Lease)
 	previous := s.registryCounts
 	s.registryCounts = s.registry.CountEntries(s.env.Now())
 	s.reviewRefill(previous)

@@ -23,7 +23,7 @@ const (
 // before it knows its group.
 func (s *Supervisor) findContact(config *ring.Config, slot int) ring.Contact {
 	if entry := s.registry.Find(config.Members[slot].ID); entry != nil {
-		return entry.Contact
+		return *entry.Contact
 	}
 	return config.Contact(slot)
 }
@@ -63,7 +63,7 @@ func (s *Supervisor) callAllMembers(config *ring.Config, request message.Message
 
 // deliverList pushes the list of g to a few random members, reachable ones first.
 func (s *Supervisor) deliverList(g *group) {
-	config, assignment := g.config(), &message.Assignment{Proof: g.proof, List: g.list}
+	config, list, assignment := g.config(), g.list, &message.Assignment{Proof: g.proof, List: g.expandList()}
 	var slots []int
 	for _, class := range []ring.Slots{config.Reachable(), config.AllSlots() &^ config.Reachable()} {
 		members := slices.Collect(class.All())
@@ -73,7 +73,7 @@ func (s *Supervisor) deliverList(g *group) {
 	slots = slots[:min(len(slots), maxListAttempts)]
 	var sendNext func()
 	sendNext = func() {
-		if len(slots) == 0 || g.list != assignment.List {
+		if len(slots) == 0 || g.list != list {
 			return
 		}
 		slot := slots[0]

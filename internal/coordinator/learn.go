@@ -100,7 +100,7 @@ func (s *Supervisor) handleAnnouncement(request *rpc.Request, announcement *mess
 			g.recordUsage(slot, usage{announcement.RecordCount, announcement.ByteCount})
 		}
 		if g.list != nil && g.list.Number > announcement.ListNumber {
-			assignment.List = g.list
+			assignment.List = g.expandList()
 		}
 	}
 	request.Reply(assignment)

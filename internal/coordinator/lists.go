@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
@@ -10,7 +12,8 @@ import (
 )
 
 const (
-	maxPendingBuilds = 128
+	// maxPendingBuilds allows for builds that take ten seconds, because departed peers time out.
+	maxPendingBuilds = 512
 	// unusedListHeartbeats is how long a group gets to use a list. A new one names other
 	// candidates, so lists that come faster than learners copy would stop all changes.
 	unusedListHeartbeats = 9
@@ -21,7 +24,9 @@ const (
 
 // listing is the candidate list of a group and its schedule.
 type listing struct {
-	list *ring.CandidateList
+	// list has no Candidates. They are in candidates, which shares the contacts of the registry.
+	list       *ring.CandidateList
+	candidates []*ring.Contact
 	// shortSample holds the entries of list if they are fewer than two full groups.
 	shortSample []*admission.Entry
 	// firstListNumber is set for a configuration that the supervisor created. Its first list
@@ -33,20 +38,32 @@ type listing struct {
 	builtAt, nextListAt time.Duration
 }
 
+// expandList returns the complete list, which is not nil.
+func (l *listing) expandList() *ring.CandidateList {
+	list := *l.list
+	list.Candidates = make([]ring.Contact, len(l.candidates))
+	for index, candidate := range l.candidates {
+		list.Candidates[index] = *candidate
+	}
+	return &list
+}
+
 // hasCurrentOrder reports whether the list of g, which is not nil, carries its order.
 func (g *group) hasCurrentOrder() bool {
 	return g.list.Resize == g.order || g.list.Resize == ring.ResizePrepare && g.order == ring.ResizeNone
 }
 
-// staggerLists spreads the next lists over half an interval, when all of them are overdue.
+// staggerLists spreads the next lists over half an interval, the oldest first.
 func (s *Supervisor) staggerLists() {
 	window := min(s.network.Timing.ListInterval/2, time.Duration(len(s.groups))*maxTickInterval)
-	for _, g := range s.groups {
-		g.nextListAt = s.env.Now() + time.Duration(s.env.Random().Float64()*float64(window))
+	compareAge := func(a, b *group) int { return cmp.Compare(a.config().ListNumber, b.config().ListNumber) }
+	for rank, g := range slices.SortedStableFunc(slices.Values(s.groups), compareAge) {
+		g.nextListAt = s.env.Now() + window*time.Duration(rank)/time.Duration(len(s.groups))
 	}
 }
 
 func (s *Supervisor) reviewLists() {
+	s.adjustTaskRate()
 	for _, g := range s.groups {
 		if s.buildCount < maxPendingBuilds && !g.isBuilding && s.isListDue(g) {
 			s.buildList(g)
@@ -125,14 +142,14 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	if number == 0 || number != g.config().ListNumber {
 		number = s.allocateListNumber()
 	}
-	g.list = &ring.CandidateList{
-		Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order,
-		Candidates: admission.ArrangeCandidates(entries, size), CertificateLifetime: s.network.Timing.CertificateLifetime,
-	}
+	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.network.Timing.CertificateLifetime}
+	g.candidates = admission.ArrangeCandidates(entries, size)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare
 	}
-	g.list.Sign(s.network.ID, s.key)
+	signed := g.expandList()
+	signed.Sign(s.network.ID, s.key)
+	g.list.Signature = signed.Signature
 	g.firstListNumber, g.shortSample = 0, nil
 	if len(entries) < 2*s.network.GroupSize {
 		g.shortSample = entries

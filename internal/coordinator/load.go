@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -72,12 +73,12 @@ func (g *group) estimateUsage() usage {
 	return usage{recordCounts[median], byteCounts[median]}
 }
 
-// exceedsBytes reports whether a majority of the claims is above byteCount. Colluders announce
+// exceedsFill reports whether a majority of the claims is above fill. Colluders announce
 // at will, so that majority must also be more than an eighth of the members.
-func (g *group) exceedsBytes(byteCount uint64) bool {
+func (g *group) exceedsFill(fill float64) bool {
 	claimCount := 0
 	for _, claimed := range g.usages {
-		if claimed.byteCount > byteCount {
+		if replica.DefaultLimits().ComputeFill(claimed.recordCount, claimed.byteCount) > fill {
 			claimCount++
 		}
 	}

@@ -3,29 +3,49 @@ package coordinator
 import (
 	"time"
 
+	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
-	minPendingTasks = 128
-	maxPendingTasks = 2048
-	// maxFastestDuration is above the round trip to the nearest of many random peers. If even that
-	// takes longer, datagrams wait at the supervisor, and calls are about to be retransmitted.
-	maxFastestDuration = 60 * time.Millisecond
+	// maxPendingTasks keeps both queues within the transport's limit on pending calls.
+	maxPendingTasks = 7000
+	// baseTaskRate is the rate of a small ring without an overload, and minTaskRate its lowest, in tasks per second.
+	baseTaskRate = 4000
+	minTaskRate  = 200
+	taskBurst    = 128
+	// halvingLoadDelay is the load delay that halves the rate.
+	halvingLoadDelay = 50 * time.Millisecond
+	// A large ring starts tasks at between these multiples of the rate that its lists need on average.
+	minRateFactor, maxRateFactor = 1.25, 2.5
+	pacingInterval               = 5 * time.Millisecond
 )
 
-// taskQueue runs calls to random peers in order. It lowers the number of pending calls while the
-// host cannot keep up with them. Its callers bound the number of tasks that wait.
+// taskQueue starts calls to random peers in order and at a limited rate. A window would fill up with
+// calls to departed peers. Its callers bound the number of tasks that wait.
 type taskQueue struct {
-	env                 env.Env
-	limit, runningCount int
-	waiting             []func(finish func())
-	// finishedCount and fastestDuration cover the tasks since the last adjustment of limit.
-	finishedCount   int
-	fastestDuration time.Duration
+	env          env.Env
+	rate         ratelimit.Rate
+	bucket       ratelimit.Bucket
+	runningCount int
+	waiting      []func(finish func())
+	isTimerSet   bool
 }
 
-func newTaskQueue(e env.Env) *taskQueue { return &taskQueue{env: e, limit: minPendingTasks} }
+func newTaskQueue(e env.Env) *taskQueue { return &taskQueue{env: e, rate: computeTaskRate(0, 0)} }
+
+// computeTaskRate slows down under an overload, but never below neededRate: then registrations are shed instead.
+func computeTaskRate(neededRate float64, loadDelay time.Duration) ratelimit.Rate {
+	perSecond := max(baseTaskRate, maxRateFactor*neededRate) / (1 + float64(loadDelay)/float64(halvingLoadDelay))
+	return ratelimit.Rate{Interval: time.Duration(float64(time.Second) / max(perSecond, minRateFactor*neededRate, minTaskRate)), Burst: taskBurst}
+}
+
+func (s *Supervisor) adjustTaskRate() {
+	neededRate := float64(len(s.groups)*admission.CountListSamples(s.network.GroupSize)) / s.network.Timing.ListInterval.Seconds()
+	rate := computeTaskRate(neededRate, s.Transport.GetLoadDelay())
+	s.sampler.queue.rate, s.deliveries.rate = rate, rate
+}
 
 // add queues task, which must call finish once, and not before it returns.
 func (q *taskQueue) add(task func(finish func())) {
@@ -34,30 +54,20 @@ func (q *taskQueue) add(task func(finish func())) {
 }
 
 func (q *taskQueue) startTasks() {
-	for q.runningCount < q.limit && len(q.waiting) > 0 {
-		task, startedAt := q.waiting[0], q.env.Now()
+	for q.runningCount < maxPendingTasks && len(q.waiting) > 0 && !q.isTimerSet {
+		if q.isTimerSet = !q.bucket.Take(q.env.Now(), q.rate); q.isTimerSet {
+			q.env.After(pacingInterval, func() {
+				q.isTimerSet = false
+				q.startTasks()
+			})
+			return
+		}
+		task := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.runningCount++
 		task(func() {
 			q.runningCount--
-			q.adjustLimit(q.env.Now() - startedAt)
 			q.startTasks()
 		})
-	}
-}
-
-// adjustLimit looks at the fastest task only, so that slow or silent peers cannot lower the limit.
-func (q *taskQueue) adjustLimit(duration time.Duration) {
-	if q.finishedCount++; q.finishedCount == 1 || duration < q.fastestDuration {
-		q.fastestDuration = duration
-	}
-	if q.finishedCount < q.limit {
-		return
-	}
-	q.finishedCount = 0
-	if q.fastestDuration > maxFastestDuration {
-		q.limit = max(minPendingTasks, q.limit*3/4)
-	} else if len(q.waiting) > 0 {
-		q.limit = min(maxPendingTasks, q.limit+q.limit/8)
 	}
 }

@@ -9,28 +9,28 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// runTasks returns the limit of a queue after 20,000 tasks, a third of which time out. The others
-// take a round trip, and wait for a host that needs serviceTime for each.
-func runTasks(serviceTime time.Duration) (limit int) {
+// measureTaskRate returns the tasks started per second if a fifth of them time out, and the others take 70 to 500 ms.
+func measureTaskRate(neededRate float64, loadDelay time.Duration) float64 {
+	const seconds = 10
 	network := virtual.New(1)
-	host := network.AddHost("supervisor", virtual.MakeAddress(0))
-	queue := newTaskQueue(host)
-	var busyUntil time.Duration
-	for index := range 20_000 {
+	queue, startedCount := newTaskQueue(network.AddHost("supervisor", virtual.MakeAddress(0))), 0
+	queue.rate = computeTaskRate(neededRate, loadDelay)
+	for index := range 120_000 {
 		queue.add(func(finish func()) {
-			if index%3 == 0 {
-				host.After(challengeTimeout, finish)
-				return
+			if startedCount++; index%5 == 0 {
+				network.After(challengeTimeout, finish)
+			} else {
+				network.After(time.Duration(70+network.Random().IntN(430))*time.Millisecond, finish)
 			}
-			busyUntil = max(busyUntil, host.Now()) + serviceTime
-			host.After(busyUntil-host.Now()+time.Duration(10+host.Random().IntN(200))*time.Millisecond, finish)
 		})
 	}
-	network.RunUntil(time.Hour, func() bool { return len(queue.waiting) == 0 })
-	return queue.limit
+	network.RunFor(seconds * time.Second)
+	return float64(startedCount) / seconds
 }
 
-func TestTaskLimitFollowsTheHostAndNotSilentPeers(t *testing.T) {
-	require.Equal(t, maxPendingTasks, runTasks(0))
-	require.Less(t, runTasks(10*time.Millisecond), maxPendingTasks/4)
+func TestTaskRateFollowsTheLoadAndAlwaysSufficesForTheLists(t *testing.T) {
+	const neededRate = 4000
+	require.Greater(t, measureTaskRate(neededRate, 0), 2.0*neededRate, "after a restart, all lists are due in half an interval")
+	require.InEpsilon(t, minRateFactor*neededRate, measureTaskRate(neededRate, time.Second), 0.02)
+	require.Less(t, measureTaskRate(0, 200*time.Millisecond), baseTaskRate/4.0)
 }

@@ -6,11 +6,13 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
 func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *message.PuzzleRequest) {
-	if !request.Address.IsValid() {
+	// A renewal that is refused here has time for several retries.
+	if !request.Address.IsValid() || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		return
 	}
 	reply := &message.PuzzleReply{Puzzle: *s.gate.IssuePuzzle(request.From, request.Address, s.env.Now())}

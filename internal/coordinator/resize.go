@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 )
@@ -16,14 +18,16 @@ const (
 	mergeSlotsPerPeer = 1.8
 	// overdueSlotsPerPeer is the load below which a group that waits for its split rotates faster.
 	overdueSlotsPerPeer = 0.45
-	// splitBytes is the size above which a group splits whatever the population, unless that
-	// takes it beyond maxSlotsPerPeer. Halves above a quarter of it do not merge.
-	splitBytes      = 64 << 20
+	// splitFill is the share of the cap on bytes or records above which a group splits
+	// whatever the population, unless that takes it beyond maxSlotsPerPeer. Halves above a quarter of it do not merge.
+	splitFill       = 0.25
 	maxSlotsPerPeer = 4
 
 	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
 	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
+	// groupsPerOrderReview is the number of groups that add one tick to the time between new orders.
+	groupsPerOrderReview = 512
 	// minMergingGroups is the lowest limit for merges, which take three epochs and reduce the slots.
 	minMergingGroups = 8
 	// A census that finds minStormLoss fewer peers, and 1/stormLossDivisor of all, shows a storm.
@@ -35,15 +39,21 @@ const (
 )
 
 func (s *Supervisor) reviewResizes() {
-	openCount := 0
+	openCount, hasPreparedMerge := 0, false
 	for _, g := range s.groups {
 		s.updatePressure(g)
+		hasPreparedMerge = hasPreparedMerge || g.config().MergePrepared
 	}
 	for _, g := range s.groups {
-		if s.updateOrder(g); g.order != ring.ResizeNone {
+		if s.updateOrder(g, hasPreparedMerge && s.isCommittedToMerge(g)); g.order != ring.ResizeNone {
 			openCount++
 		}
 	}
+	// Counting the slots of all peers takes tens of milliseconds in a large ring.
+	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderReview)*maxTickInterval) {
+		return
+	}
+	s.ordersReviewedAt = s.env.Now()
 	countPeerSlots := sync.OnceValue(s.groups.countPeerSlots)
 	for _, g := range s.groups {
 		limit := max(1, len(s.groups)/groupsPerOrder)
@@ -79,11 +89,11 @@ func (s *Supervisor) computePressure(g *group) ring.Resize {
 	depth := g.prefix().Length
 	slotsPerPeer := s.computeSlotsPerPeer(1 << depth)
 	canSplit := depth < ring.MaxDepth && g.config().Size() == s.network.GroupSize
-	isOversized := g.exceedsBytes(splitBytes) && 2*slotsPerPeer <= maxSlotsPerPeer && s.registryCounts.Population >= 2*s.network.GroupSize
+	isOversized := g.exceedsFill(splitFill) && 2*slotsPerPeer <= maxSlotsPerPeer && s.registryCounts.Population >= 2*s.network.GroupSize
 	switch {
 	case canSplit && (slotsPerPeer < splitSlotsPerPeer || isOversized):
 		return ring.ResizeSplit
-	case depth > 0 && slotsPerPeer > mergeSlotsPerPeer && (slotsPerPeer > 2*maxSlotsPerPeer || !g.exceedsBytes(splitBytes/4)):
+	case depth > 0 && slotsPerPeer > mergeSlotsPerPeer && (slotsPerPeer > 2*maxSlotsPerPeer || !g.exceedsFill(splitFill/4)):
 		return ring.ResizeMerge
 	default:
 		return ring.ResizeNone
@@ -91,10 +101,10 @@ func (s *Supervisor) computePressure(g *group) ring.Resize {
 }
 
 // updateOrder keeps ordering a merge that has begun, and withdraws an order without a reason.
-func (s *Supervisor) updateOrder(g *group) {
+func (s *Supervisor) updateOrder(g *group, isCommittedToMerge bool) {
 	now := s.env.Now()
 	switch {
-	case s.isCommittedToMerge(g):
+	case isCommittedToMerge:
 		g.order, g.orderedAt = ring.ResizeMerge, now
 	case g.order == ring.ResizeNone:
 	case g.order != g.pressure, g.order == ring.ResizeMerge && s.findMergePartner(g) == nil:

@@ -142,7 +142,7 @@ func (s *sampler) probeEntry(entry *admission.Entry, onDone func(error)) {
 		ping(entry.Contact.Address)
 		return
 	}
-	rpc.Call(s.transport, entry.Contact, &message.Challenge{}, options, func(reply *message.ChallengeReply, err error) {
+	rpc.Call(s.transport, *entry.Contact, &message.Challenge{}, options, func(reply *message.ChallengeReply, err error) {
 		switch {
 		case err != nil:
 			onDone(err)

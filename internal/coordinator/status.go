@@ -68,11 +68,11 @@ type Counters struct {
 	InvalidProofs                       uint64
 }
 
-// Status returns a snapshot, in time linear in the number of peers.
+// Status returns a snapshot, in time linear in the number of groups.
 func (s *Supervisor) Status() Status {
 	now := s.env.Now()
 	status := Status{
-		State: StateRunning, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.registry.CountEntries(now),
+		State: StateRunning, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
 		Demand: s.gate.EstimateDemand(now), Work: s.gate.ComputeWork(now), Counters: s.counters,
 	}
 	status.Counters.Challenges, status.Counters.FailedChallenges = s.sampler.challengeCount, s.sampler.failureCount
@@ -96,11 +96,11 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 }
 
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
-	now, config, estimate := s.env.Now(), g.config(), g.estimateUsage()
+	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
 	status := GroupStatus{
-		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), RegisteredCount: s.countRegistered(config), Age: now - g.learnedAt,
+		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), RegisteredCount: figures.registeredCount, Age: now - g.learnedAt,
 		Resize:      resizeNames[g.order],
-		RecordCount: estimate.recordCount, ByteCount: estimate.byteCount,
+		RecordCount: figures.usage.recordCount, ByteCount: figures.usage.byteCount,
 	}
 	if s.isSilent(g) || !s.refill.isActive && status.RegisteredCount < config.Quorum() {
 		status.Health = HealthSilent

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"pollen.example/pollen/internal/identity"
@@ -18,6 +19,7 @@ type group struct {
 	learnedAt time.Duration
 	// announcedAt is zero until a member has announced this range.
 	announcedAt, crawledAt time.Duration
+	summary                summary
 
 	listing
 	load
@@ -38,10 +40,7 @@ func (t table) findOverlapping(prefix keyspace.Prefix) (overlapping table, start
 		}
 		return cmp.Compare(g.prefix().Bits, prefix.Bits)
 	})
-	end := start
-	for end < len(t) && t[end].prefix().Overlaps(prefix) {
-		end++
-	}
+	end := start + sort.Search(len(t)-start, func(offset int) bool { return !t[start+offset].prefix().Overlaps(prefix) })
 	return t[start:end], start
 }
 

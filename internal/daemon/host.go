@@ -33,6 +33,8 @@ type host struct {
 	address netip.AddrPort
 	// operations holds the starts of the operations that wait for the event loop.
 	operations chan func()
+	// isBusy selects a socket that uses several cores.
+	isBusy bool
 	// stopped is closed when the event loop has returned.
 	stopped chan struct{}
 	// releases run in reverse order when the daemon stops.

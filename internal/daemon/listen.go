@@ -28,6 +28,9 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		if socket, err = eventloop.NewSocket(connection); err != nil {
 			return errors.Join(err, connection.Close())
 		}
+		if h.isBusy {
+			socket = eventloop.NewPipelinedSocket(socket)
+		}
 		h.address = connection.LocalAddr().(*net.UDPAddr).AddrPort()
 		h.address = netip.AddrPortFrom(h.address.Addr().Unmap(), h.address.Port())
 	}
