@@ -31,7 +31,7 @@ func (s *Supervisor) chooseRecovery(request *ring.RecoveryRequest) (*ring.Succes
 		if err := s.readState(name, earlier); err != nil {
 			return nil, err
 		}
-		if !request.CanFollow(earlier.BuildOrder()) {
+		if !request.CanFollow(earlier.BuildOrder()) && !request.HasPassed(earlier) {
 			return earlier, nil
 		}
 	}

@@ -60,7 +60,8 @@ func (m *membership) mayPromise(successor *view) bool {
 	if m.isOutdatedOrder(successor) {
 		return false
 	}
-	isLeftOut := func(v *view) bool { return v != nil && !successor.succeeds(v) && !m.isVoid(v) }
+	viable := m.listRecoveryPredecessors()
+	isLeftOut := func(v *view) bool { return slices.Contains(viable, v) && !successor.succeeds(v) }
 	return !slices.ContainsFunc(m.listViableSuccessors(), isLeftOut) && !isLeftOut(m.promised)
 }
 

@@ -52,7 +52,12 @@ func (m *membership) listRecoveryPredecessors() []*view {
 			chain = append(chain, m.outdatedOrder)
 		}
 	}
-	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) || m.isVoid(v) || m.isOverruled(v) })
+	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.config.Supersedes(v.config.Ref) || m.isVoid(v) })
+	known := slices.Clone(chain)
+	if m.yielded != nil && slices.Contains(chain, m.yielded.predecessors[0]) {
+		known = append(known, m.yielded)
+	}
+	chain = slices.DeleteFunc(chain, func(v *view) bool { return m.isOverruled(v, known) })
 	slices.SortFunc(chain, func(a, b *view) int {
 		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
 	})
@@ -65,18 +70,19 @@ func (m *membership) listRecoveryPredecessors() []*view {
 func (m *membership) listViableSuccessors() []*view {
 	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
 		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.retired && v.member == nil && m.isDropped(v.config.Ref)
-		return v.config.Origin == ring.OriginMergeRelease || isSuperseded || m.isOverruled(v)
+		return v.config.Origin == ring.OriginMergeRelease || isSuperseded
 	})
 }
 
-// isOverruled reports whether a proven recovery of the member's configuration leaves v out, which can
-// then never serve. The members of v drop it, so it could not supply promises either.
-func (m *membership) isOverruled(v *view) bool {
-	overrules := func(recovered *view) bool {
-		return recovered.proof != nil && recovered.config.Origin == ring.OriginRecovery && recovered.succeeds(m.view) &&
-			recovered.config.Supersedes(v.config.Ref) && !recovered.succeeds(v)
+// isOverruled reports whether a proven configuration in known outranks v and does not take over from
+// it. Then v never serves again. Its members drop it, so it could not supply promises either.
+func (m *membership) isOverruled(v *view, known []*view) bool {
+	if v == m.view || m.retired && slices.Contains(m.successors, v) {
+		return false
 	}
-	return v.config.Origin != ring.OriginRecovery && m.promised != nil && (overrules(m.promised) || slices.ContainsFunc(m.promised.predecessors, overrules))
+	return slices.ContainsFunc(known, func(later *view) bool {
+		return later.proof != nil && later.config.Supersedes(v.config.Ref) && !later.succeeds(v)
+	})
 }
 
 func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
@@ -107,6 +113,9 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	}
 	filled := assignSlots(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
 	next, chain, voidOrders := filled.next, m.listRecoveryPredecessors(), m.listVoidOrders()
+	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
+		voidOrders = append(voidOrders, m.ordered.hash)
+	}
 	isIncomplete := func(v *view) bool { return v.config.Origin == ring.OriginMerge && v != m.view && !v.isComplete() }
 	if filled.unfilled.Count() > next.FaultLimit() || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
 		return nil

@@ -147,6 +147,23 @@ func TestSecondOrderMustReplaceTheFirstSuccessor(t *testing.T) {
 	require.True(t, canFollow(buildConfig(lowerHalf, 5, ring.OriginChange)), "the first order was a false alarm")
 }
 
+func TestRequestPassesOrdersThatWereNeverProven(t *testing.T) {
+	stalled := buildConfig(lowerHalf, 5, ring.OriginChange)
+	first := buildConfig(lowerHalf, 6, ring.OriginRecovery, stalled)
+	first.Generation = 1
+	second := buildConfig(lowerHalf, 7, ring.OriginRecovery, stalled, first)
+	second.Generation = 2
+	earlier := &ring.Succession{Config: second, Predecessors: []*ring.Config{stalled, first}}
+	for epoch := uint64(4); epoch <= 7; epoch++ {
+		active := buildConfig(lowerHalf, epoch, ring.OriginChange)
+		plan := buildConfig(lowerHalf, epoch+1, ring.OriginRecovery, active)
+		plan.Generation = 1
+		request := ring.RecoveryRequest{Succession: ring.Succession{Config: plan}, Stalled: ring.Countersign(supervisorKey, active)}
+		require.Equal(t, epoch > stalled.Epoch, request.HasPassed(earlier), "epoch %d", epoch)
+		require.Equal(t, epoch >= second.Epoch, request.CanFollow(earlier.BuildOrder()), "epoch %d", epoch)
+	}
+}
+
 func TestOrderForTheAbsorbedSiblingIsJudgedByThatSibling(t *testing.T) {
 	upperHalf := lowerHalf.Sibling()
 	previous := &ring.Order{Successor: ring.Ref{Prefix: upperHalf, Generation: 1, Epoch: 6}, Newest: ring.Ref{Prefix: upperHalf, Epoch: 5}}

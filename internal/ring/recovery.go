@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -128,6 +129,25 @@ func (r *RecoveryRequest) Compare(other *RecoveryRequest) int {
 	)
 }
 
+// findActive returns a configuration in r that has been active, within prefix if there is one: epochs
+// compare only within a range. The oldest predecessor in the sibling that r absorbs has decided its
+// release, and so was active.
+func (r *RecoveryRequest) findActive(prefix keyspace.Prefix) *Config {
+	isConcerned := func(config *Config) bool { return config.Prefix.Overlaps(prefix) }
+	if index := slices.IndexFunc(r.Predecessors, isConcerned); index >= 0 && !isConcerned(r.Stalled.Config()) {
+		return r.Predecessors[index]
+	}
+	return r.Stalled.Config()
+}
+
+// HasPassed reports whether r comes from a configuration after those that the ordered plan earlier
+// replaces. Unlike CanFollow it is exact if earlier replaces an order that was never proven.
+func (r *RecoveryRequest) HasPassed(earlier *Succession) bool {
+	active := r.findActive(earlier.Config.Prefix)
+	return !slices.Contains(earlier.Config.Predecessors, active.Hash()) &&
+		slices.ContainsFunc(earlier.Predecessors, func(replaced *Config) bool { return active.Supersedes(replaced.Ref) })
+}
+
 // CanFollow reports whether r may be ordered after previous, which may be nil. Either the range
 // has since activated a configuration beyond the ones that previous replaces, or r
 // excludes the successor in previous. So at most one ordered successor of a range survives.
@@ -135,13 +155,7 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 	if previous == nil || !previous.Successor.Prefix.Overlaps(r.Config.Prefix) {
 		return true
 	}
-	// Epochs compare only within a range. If previous concerns the sibling that r absorbs, its
-	// oldest predecessor there has decided to yield, and so was active.
-	active := r.Stalled.Config()
-	isConcerned := func(config *Config) bool { return config.Prefix.Overlaps(previous.Successor.Prefix) }
-	if index := slices.IndexFunc(r.Predecessors, isConcerned); index >= 0 && !isConcerned(active) {
-		active = r.Predecessors[index]
-	}
+	active := r.findActive(previous.Successor.Prefix)
 	// An order has a higher epoch than all that it replaces. One that was never proven may outrank r.
 	if active.Epoch >= previous.Successor.Epoch {
 		return true
