@@ -27,8 +27,10 @@ const (
 	// expectedReplySize is in bytes. A request is padded for it, which saves the round trip that validates
 	// the reader's address.
 	expectedReplySize = 3600
-	// maxWideSearches is the number of running reads up to which a route search follows several paths.
-	maxWideSearches = 16
+	// replyBacklog is the upload of one reply, in forwarded queries. It spreads a burst over the servers.
+	replyBacklog = 10
+	// With more than minBurstSize running reads, a search follows one path and requests have no padding.
+	minBurstSize = 16
 	// failureMemory is how long reads skip a group in which no server had a certificate.
 	failureMemory = time.Second
 	// A route that is maxRouteLag epochs behind the certificates is refreshed, at most once in routeRefreshInterval.
@@ -72,7 +74,7 @@ func (d *read) findRoute() {
 	}
 	d.startTimeCheck()
 	options := routing.SearchOptions{OnSource: d.askSource}
-	if r.runningCount <= maxWideSearches {
+	if r.runningCount <= minBurstSize {
 		options.Width = routing.MaxWidth
 	}
 	// The search outlives a read that its source has answered, so that the next read has the route.
@@ -145,9 +147,10 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header)
 	d.pendingCount++
 	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
 	timeout := min(r.ranker.EstimateTimeout(server.ID), maxHedgeDelay) + r.transport.GetQueueDelay()
-	if options.ReplySize == 0 {
-		timeout *= 2
+	if options.ReplySize == 0 || r.runningCount > minBurstSize {
+		options.ReplySize, timeout = 0, 2*timeout
 	}
+	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
 	query := &message.CertifiedRead{Key: d.request.Key}
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
@@ -155,7 +158,9 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header)
 	if knownHeader != nil {
 		query.KnownHeader = new(knownHeader.ComputeTag())
 	}
+	r.ranker.AddBacklog(server.ID, replyBacklog)
 	rpc.Call(r.transport, server, query, options, func(reply *message.CertifiedReply, err error) {
+		r.ranker.AddBacklog(server.ID, -replyBacklog)
 		var answer Answer
 		if err == nil && !d.isDone {
 			answer, err = verifyReply(r.network, &d.request, knownHeader, reply)

@@ -29,7 +29,7 @@ var (
 
 const (
 	// maxRunningReads limits the reads in flight. The others wait until their timeout.
-	maxRunningReads = 128
+	maxRunningReads = 256
 	maxRanges       = 1024
 )
 
