@@ -118,12 +118,11 @@ func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.L
 	request.Reply(reply)
 }
 
-// findAgreedTime returns the latest list time, in Unix seconds, and the highest era among the
-// configurations that the peer holds or copies for key.
-func (g *Manager) findAgreedTime(key keyspace.Key) (unixSeconds uint64, era uint16) {
+// findHighestEra returns the highest era among the configurations that the peer holds or copies for key.
+func (g *Manager) findHighestEra(key keyspace.Key) (era uint16) {
 	include := func(config *ring.Config) {
 		if config.Prefix.Contains(key) {
-			unixSeconds, era = max(unixSeconds, config.ListNumber/1000), max(era, config.Era)
+			era = max(era, config.Era)
 		}
 	}
 	for _, m := range g.memberships {
@@ -132,5 +131,5 @@ func (g *Manager) findAgreedTime(key keyspace.Key) (unixSeconds uint64, era uint
 	for _, l := range g.learners {
 		include(l.source.config)
 	}
-	return unixSeconds, era
+	return era
 }

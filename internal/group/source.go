@@ -48,11 +48,10 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	return statesync.SourceRestarted
 }
 
-// AcceptRecord implements statesync.Host. A source may prune a value only after the group's
-// agreed time has passed its expiry, and may not supply records of a future era.
+// AcceptRecord implements statesync.Host. A source may prune a value only after its
+// expiry, and may not supply records of a future era.
 func (g *Manager) AcceptRecord(r *record.Record) bool {
-	agreedTime, era := g.findAgreedTime(r.Key())
-	return (!r.Pruned || r.ExpiresAt <= agreedTime) && r.Era() <= era
+	return (!r.Pruned || g.mayBePruned(r.Key(), r.ExpiresAt)) && r.Era() <= g.findHighestEra(r.Key())
 }
 
 // ListSuspects implements statesync.Host.

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/pruning"
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
@@ -112,9 +113,12 @@ func (n *Node) startTransport(options Options) {
 
 func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
 	e, network := options.Env, options.Network
+	pruner := pruning.New(pruning.Options{
+		Env: e, Store: n.store, Interval: network.Timing.ListInterval, ListPrefixes: n.listOwnPrefixes, GetNetworkTime: n.Client.GetNetworkTime,
+	})
 	n.Groups, err = group.New(group.Options{
 		Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: n.store,
-		Router: n.Router, Contact: n.getContact,
+		Router: n.Router, Contact: n.getContact, MayBePruned: pruner.MayBePruned,
 	})
 	if err != nil {
 		return err

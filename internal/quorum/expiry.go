@@ -59,5 +59,5 @@ func (t *Tally) FindMedianTime() uint64 {
 		times = append(times, t.votes[slot].Deadline)
 	}
 	slices.Sort(times)
-	return times[len(times)/2]
+	return times[(len(times)-1)/2]
 }

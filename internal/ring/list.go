@@ -37,8 +37,7 @@ const (
 // It is immutable once signed.
 type CandidateList struct {
 	Prefix keyspace.Prefix
-	// Number is the supervisor's time in Unix milliseconds. It orders lists, and members prune
-	// expired values by it.
+	// Number orders the lists. It is no time, although the supervisor keeps it at or above its clock.
 	Number uint64
 	// Size is the number of slots that the group should have. It is below the network's group
 	// size only in a ring of one group with too few peers.
