@@ -21,8 +21,9 @@ const maxWatchBacklog = 256
 
 // Watch delivers the current state of each address, then its newer versions in order. A version
 // that is replaced quickly, or while the receiver lags, may be skipped; the latest one never is.
-// The watch outlasts outages and reconfigurations. An address beyond MaxWatches gets one result,
-// with ErrQuota. The channel is closed when ctx ends or the client is closed.
+// When the watch can no longer vouch for a state, it delivers ErrUnavailable once, and later the
+// current state again. An address beyond MaxWatches gets one result, with ErrQuota.
+// The channel is closed when ctx ends or the client is closed.
 func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result, error) {
 	for _, address := range addresses {
 		if err := record.ValidateName(address.Name); err != nil {

@@ -31,8 +31,7 @@ exhaust an era after 8 million writes. A file for each such failed write is simp
 
 A client must never return an older version than before, and must not miss a saved one. Both hold only if it never delivers a
 version that a later writer can overlook. Writing the pushed version back would make everyone agree, but on the failed write.
-So a push only starts a quorum read, and the watch delivers a version once the members without it are no quorum.
-That costs a read for each update, and it replaced the clock bounds for pushed expiry times.
+So the watch delivers a version once the members without it are no quorum, or once its writer has [confirmed it](watches.md).
 
 Ranking the holder of an unconfirmed version last did not work: as the nearest member it stayed the source of the value, and
 the watch delivered nothing. The third read now ignores that version.

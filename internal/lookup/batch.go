@@ -157,6 +157,7 @@ func (b *batch) evaluate() bool {
 	for _, t := range b.call.tallies {
 		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
 			b.call.succeed(t)
+			b.announceStored(t)
 			b.handleQuorum(t.Config(), outcome)
 			return false
 		}
@@ -180,6 +181,19 @@ func (b *batch) listUseful(t *tally) ring.Slots {
 }
 
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
+
+// announceStored lets the members push a write that the quorum t has acknowledged to its watchers.
+// Watchers of a bulk write make a quorum read instead.
+func (b *batch) announceStored(t *tally) {
+	route, isWatched := b.client.router.FindRef(t.Config().Ref), t.Filter(func(vote *message.Vote) bool { return vote.IsWatched }) != 0
+	if route == nil || !isWatched || len(b.entries) > 1 || t.DecideWrite() != quorum.WriteSaved {
+		return
+	}
+	stored := &message.WriteStored{Key: b.entries[0].key, Version: b.entries[0].record.Version()}
+	for slot := range route.Frontends.All() {
+		b.client.transport.Send(route.Config.Contact(slot), stored)
+	}
+}
 
 // handleQuorum runs when a quorum of config holds the records of b, or newer versions.
 func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {

@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/watch"
 )
 
 // Errors of reads and writes.
@@ -65,21 +66,22 @@ type Client struct {
 	// issuedSequences holds the highest sequence of each key that was reserved or sent, until it is stored.
 	issuedSequences *lru.Cache[keyspace.Key, uint64]
 	clockOffset     clockOffset
-	watches         map[keyspace.Key]*watch
-	watchCount      int
+	watches         *watch.Set
 }
 
 // NewClient returns a Client.
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routing.Router) *Client {
-	return &Client{
+	c := &Client{
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation:     aggregation.NewClient(e, t, network, router),
 		ranges:          lru.New[keyspace.Prefix, *rangeLimits](maxRanges),
 		reads:           semaphore{env: e, capacity: maxRunningReads},
 		writes:          writeQueue{env: e, transport: t, findRoute: router.Find, flowEnds: map[flow]int64{}},
-		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences), watches: map[keyspace.Key]*watch{},
-		puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
+		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences),
+		puts:            map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
+	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})
+	return c
 }
 
 // Aggregation returns the part of c that reads hot keys. A peer also serves them with it.

@@ -92,6 +92,7 @@ func (c *cluster) addClient(options routing.Options) *testPeer {
 	p.endpoint.SetHandler(p.handleRequest)
 	p.router = routing.New(p, p.endpoint, p.mux, c.network, options)
 	p.client = NewClient(p, p.endpoint, c.network, p.router)
+	p.client.ReceiveNotifications(p.mux)
 	c.peers[p.Address()] = p
 	return p
 }

@@ -23,16 +23,16 @@ type clockOffset struct {
 	wallTime           time.Time
 }
 
-func (o clockOffset) isValid(e env.Env) bool {
-	age := e.Now() - o.measuredAt
-	return age <= maxClockOffsetAge && e.WallTime().Sub(o.wallTime.Add(age)).Abs() <= maxClockStep
+// estimateNetworkTime applies the latest clockOffset, and reports whether that is still valid.
+func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
+	local, age := c.env.WallTime(), c.env.Now()-c.clockOffset.measuredAt
+	return local.Add(c.clockOffset.offset), age <= maxClockOffsetAge && local.Sub(c.clockOffset.wallTime.Add(age)).Abs() <= maxClockStep
 }
 
 // GetNetworkTime passes the median time of a quorum of members to onDone, to within about a second.
 // It asks the group of key unless it has a recent measurement.
 func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	if c.clockOffset.isValid(c.env) {
-		now := c.env.WallTime().Add(c.clockOffset.offset)
+	if now, isRecent := c.estimateNetworkTime(); isRecent {
 		return c.env.After(0, func() { onDone(now, nil) })
 	}
 	startedAt := c.env.Now()

@@ -287,7 +287,7 @@ func TestCancelledOperationsNeverCallBack(t *testing.T) {
 				cancel()
 			}
 			c.RunFor(time.Minute)
-			require.Zero(t, p.client.readCount+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watchCount)
+			require.Zero(t, p.client.readCount+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watches.Count())
 			sent := p.endpoint.Stats().TotalSent()
 			c.RunFor(time.Minute)
 			require.Equal(t, sent, p.endpoint.Stats().TotalSent())

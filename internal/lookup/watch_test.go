@@ -1,16 +1,20 @@
 package lookup
 
 import (
+	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // startWatch returns the results that a watch of the name "presence" delivers.
@@ -46,18 +50,18 @@ func TestWatchSurvivesFalseNotifications(t *testing.T) {
 		c.storeRecord(first, members)
 		for _, p := range members {
 			p.intercept = func(request *rpc.Request) bool {
-				_, isSubscribe := request.Message.(*message.Subscribe)
-				for _, r := range []*record.Record{c.signValue("presence", 1), c.signValue("other", 9), &forged} {
-					if isSubscribe {
-						request.Reply(message.PackVoteReply(message.VoteReply{Vote: message.Vote{Status: message.VoteVersion}}, r))
-					}
+				subscribe, isSubscribe := request.Message.(*message.Subscribe)
+				if isSubscribe {
+					lies := []*record.Record{c.signValue("presence", 1), c.signValue("other", 9), &forged}
+					request.Reply(&message.SubscribeReply{IsMember: true, IsAccepted: true, Record: lies[c.Random().IntN(len(lies))]})
+					p.endpoint.Send(ring.Contact{ID: request.From}, &message.Notification{Key: subscribe.Key, Version: forged.Version(), IsStored: true})
 				}
 				return isSubscribe
 			}
 		}
 		results := c.startWatch(c.addReader(proof))
 		require.NoError(c.t, c.write(c.addReader(proof), second))
-		c.RunFor(2 * pollInterval)
+		c.RunFor(5 * time.Second)
 		require.Equal(c.t, []GetResult{{Record: first}, {Record: second}}, *results)
 	})
 }
@@ -70,7 +74,7 @@ func TestWatchReportsExpiryOnce(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	expected := []GetResult{{Record: saved}, {Record: saved, Expired: true}}
 	require.Equal(t, expected, *results)
-	c.RunFor(3 * pollInterval)
+	c.RunFor(3 * time.Minute)
 	require.Equal(t, expected, *results)
 }
 
@@ -91,7 +95,9 @@ func TestWatchSkipsFailedWriteAndDeliversLaterSavedOne(t *testing.T) {
 	for _, p := range members {
 		p.intercept = func(request *rpc.Request) bool {
 			if _, isSubscribe := request.Message.(*message.Subscribe); isSubscribe {
-				p.After(time.Second, func() { request.Reply(message.PackVoteReply(message.VoteReply{}, failed)) })
+				p.After(time.Second, func() {
+					p.endpoint.Send(ring.Contact{ID: request.From}, &message.Notification{Key: failed.Key(), Version: failed.Version()})
+				})
 			}
 			return false
 		}
@@ -118,4 +124,92 @@ func TestWatchesOfOneKeyAreIndependent(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, []GetResult{{}, {Record: saved}}, *first)
 	require.Equal(t, *first, *second)
+}
+
+func TestWatchOutlastsWithheldNotificationsAndReportsOutages(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof, saved := c.startGroup("*", 1, members), c.signValue("presence", 1)
+	for _, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			_, isSubscribe := request.Message.(*message.Subscribe)
+			if isSubscribe {
+				request.Reply(&message.SubscribeReply{IsMember: true, IsAccepted: true})
+			}
+			return isSubscribe
+		}
+	}
+	results := c.startWatch(c.addReader(proof))
+	require.NoError(t, c.write(c.addReader(proof), saved))
+	c.RunFor(80 * time.Second)
+	require.Equal(t, []GetResult{{}, {Record: saved}}, *results)
+	removeMemberships(proof, members[:2])
+	c.RunFor(3 * time.Minute)
+	addMemberships(proof, members, true)
+	c.RunFor(30 * time.Second)
+	require.Len(t, *results, 4)
+	require.ErrorIs(t, (*results)[2].Err, ErrUnavailable)
+	require.Equal(t, GetResult{Record: saved}, (*results)[3])
+}
+
+const rosterSize = 300
+
+// startRoster returns the latest result for each contact of watcher, whose NAT mappings expire after 30 s.
+func (c *cluster) startRoster(watcher *testPeer) []GetResult {
+	sentAt := map[netip.AddrPort]time.Duration{}
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if sender == watcher.Host {
+			sentAt[packet.To] = c.Now()
+		}
+		if c.lossShare == 0 && (packet.To != watcher.Address() || env.IsRecent(sentAt[packet.From], c.Now(), 30*time.Second)) {
+			c.Deliver(40*time.Millisecond, packet)
+		}
+	})
+	latest := make([]GetResult, rosterSize)
+	for index := range latest {
+		watcher.client.Watch(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), func(result GetResult) { latest[index] = result })
+	}
+	c.RunFor(time.Minute)
+	return latest
+}
+
+func (c *cluster) countSentBytes() (byteCount uint64) {
+	for _, p := range c.peers {
+		byteCount += p.endpoint.Stats().TotalSent().Bytes - p.endpoint.Stats().Sent["heartbeat"].Bytes
+	}
+	return byteCount
+}
+
+func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(64))
+	writer, watcher := c.addReader(proof), c.addReader(proof)
+	latest, byteCount := c.startRoster(watcher), c.countSentBytes()
+	const updateCount = 10
+	for index := range updateCount {
+		saved := c.signValue(fmt.Sprint(index), 1)
+		require.NoError(t, c.write(writer, saved))
+		readCount := watcher.endpoint.Stats().Sent["read"].Datagrams
+		c.RunFor(time.Second)
+		require.Equal(t, GetResult{Record: saved}, latest[index])
+		require.LessOrEqual(t, watcher.endpoint.Stats().Sent["read"].Datagrams, readCount+1)
+	}
+	const idleSeconds = 6000
+	c.RunFor(idleSeconds * time.Second)
+	require.Less(t, (c.countSentBytes()-byteCount)/idleSeconds, uint64(2000))
+}
+
+func TestRosterReportsDisconnectionAndCatchesUp(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	latest, saved := c.startRoster(c.addReader(c.startGroup("*", 1, members))), c.signValue("299", 1)
+	c.lossShare = 1
+	c.storeRecord(saved, members)
+	c.RunFor(40 * time.Second)
+	for _, result := range latest {
+		require.ErrorIs(t, result.Err, ErrUnavailable)
+	}
+	c.lossShare = 0
+	c.RunFor(10 * time.Second)
+	require.Equal(t, append(make([]GetResult, rosterSize-1), GetResult{Record: saved}), latest)
 }

@@ -19,7 +19,6 @@ func init() {
 	register[VoteReply](18, "vote_reply", PriorityControl)
 	register[RecordVoteReply](19, "record_vote_reply", PriorityNormal)
 	register[VoteBatch](20, "vote_batch", PriorityControl)
-	register[Subscribe](21, "subscribe", PriorityNormal)
 }
 
 // Limits of a Write.

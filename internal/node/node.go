@@ -92,6 +92,7 @@ func New(options Options) (*Node, error) {
 		},
 	})
 	n.Client = lookup.NewClient(options.Env, messenger, options.Network, n.Router)
+	n.Client.ReceiveNotifications(mux)
 	if options.Store != nil {
 		if err := n.startPeer(options, messenger, mux); err != nil {
 			return nil, fmt.Errorf("start peer: %w", err)

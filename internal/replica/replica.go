@@ -58,6 +58,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 	rpc.Handle(mux, func(request *rpc.Request, batch *message.ReadBatch) { SplitBatch(request, batch, v.handleRead) })
 	rpc.Handle(mux, v.handleWrite)
 	rpc.Handle(mux, v.handleSubscribe)
+	rpc.Handle(mux, v.handleWriteStored)
 	return v
 }
 

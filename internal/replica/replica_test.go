@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -18,6 +17,8 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
+
+var clientID = identity.NewKey(identity.Seed{200}).ID()
 
 // fixture is one voter in a group of 64 whose other members never answer.
 type fixture struct {
@@ -55,7 +56,7 @@ func (f *fixture) FindConfig(ring.Ref) *ring.Config { return f.membership.Config
 func (f *fixture) send(m message.Message) *[]message.Message {
 	replies := new([]message.Message)
 	f.mux.Dispatch(&rpc.Request{
-		From: identity.ID{1}, Address: f.source, Message: m, Reply: func(reply message.Message) { *replies = append(*replies, reply) },
+		From: clientID, Address: f.source, Message: m, Reply: func(reply message.Message) { *replies = append(*replies, reply) },
 	})
 	return replies
 }
@@ -177,21 +178,4 @@ func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f.membership.Config.Members = f.membership.Config.Members[:4]
 	require.False(t, isRefused(others))
 	require.Equal(t, 3*readBytes, f.voter.forwarder.load.total, "slots beyond the configuration are ignored")
-}
-
-func TestSubscriptionsAreLimitedAndExpire(t *testing.T) {
-	f := newFixture(t)
-	replies := f.send(&message.Subscribe{Key: f.buildWrite(1).Records[0].Key()})
-	for index := range maxClientSubscriptions - 1 {
-		require.Equal(t, message.VoteVersion, f.getVote(&message.Subscribe{Key: record.DeriveKey(identity.ID{}, fmt.Sprint(index))}).Status)
-	}
-	require.Equal(t, message.VoteAbstain, f.getVote(&message.Subscribe{}).Status)
-	f.getVote(f.buildWrite(1))
-	require.Len(t, *replies, 2)
-
-	f.RunFor(message.SubscriptionLease)
-	f.getVote(f.buildWrite(2))
-	require.Len(t, *replies, 2)
-	require.Empty(t, f.voter.subscriptions.byKey)
-	require.Empty(t, f.voter.subscriptions.countByClient)
 }

@@ -2,28 +2,46 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	maxSubscriptions = 4096
+	maxSubscriptions = 16 << 10
 	// maxKeySubscriptions limits the upload that one write causes.
-	maxKeySubscriptions = 128
-	// maxClientSubscriptions limits the share of one client.
-	maxClientSubscriptions = 512
+	maxKeySubscriptions = 256
+	// writeStoredTimeout is how long a notification waits for the writer's message.WriteStored.
+	writeStoredTimeout = time.Second
+	// notificationTimeout allows about one transmission through each relay.
+	notificationTimeout = 3 * time.Second
 )
 
 // subscription is the lease of one client on one key.
 type subscription struct {
 	request      *rpc.Request
-	serial       uint64
+	subscribe    *message.Subscribe
 	cancelExpiry env.Cancel
+	// notified is the latest notification, and isNotifying says that it is not acknowledged yet.
+	notified    *message.Notification
+	isNotifying bool
+}
+
+// watchedKey is a key with at least one subscription.
+type watchedKey struct {
+	subscriptions []*subscription
+	// stored is the version of the latest message.WriteStored, which may precede its write.
+	stored record.Version
+	// current is what each subscriber must learn, or nil. cancelTimeout is set while a newer version waits.
+	current       *message.Notification
+	cancelTimeout env.Cancel
 }
 
 // subscriptionTable holds the current subscriptions, at most one for each client and key.
@@ -31,42 +49,60 @@ type subscriptionTable struct {
 	env           env.Env
 	count         int
 	countByClient map[identity.ID]int
-	byKey         map[keyspace.Key][]*subscription
+	byKey         map[keyspace.Key]*watchedKey
+}
+
+func (t *subscriptionTable) list(key keyspace.Key) []*subscription {
+	if watched := t.byKey[key]; watched != nil {
+		return watched.subscriptions
+	}
+	return nil
 }
 
 // add starts a lease for request, in place of an earlier one of its sender. A replay changes nothing.
 // It reports false if request gets no notifications.
 func (t *subscriptionTable) add(request *rpc.Request, subscribe *message.Subscribe) bool {
-	key := subscribe.Key
-	if index := slices.IndexFunc(t.byKey[key], func(s *subscription) bool { return s.request.From == request.From }); index >= 0 {
-		current := t.byKey[key][index]
-		if subscribe.Serial <= current.serial {
-			return subscribe.Serial == current.serial
+	key, added := subscribe.Key, &subscription{request: request, subscribe: subscribe}
+	hasCapacity := t.count < maxSubscriptions && len(t.list(key)) < maxKeySubscriptions && t.countByClient[request.From] < message.MaxClientSubscriptions
+	if index := slices.IndexFunc(t.list(key), func(s *subscription) bool { return s.request.From == request.From }); index >= 0 {
+		current := t.list(key)[index]
+		if subscribe.Serial <= current.subscribe.Serial {
+			return subscribe.Serial == current.subscribe.Serial
 		}
-		t.remove(key, current)
+		defer t.remove(current)
+		hasCapacity = true
 	}
-	if t.count >= maxSubscriptions || len(t.byKey[key]) >= maxKeySubscriptions || t.countByClient[request.From] >= maxClientSubscriptions {
+	if !hasCapacity || subscribe.LeaseSeconds == 0 {
 		return false
 	}
 	if t.byKey == nil {
-		t.byKey, t.countByClient = map[keyspace.Key][]*subscription{}, map[identity.ID]int{}
+		t.byKey, t.countByClient = map[keyspace.Key]*watchedKey{}, map[identity.ID]int{}
 	}
-	added := &subscription{request: request, serial: subscribe.Serial}
-	added.cancelExpiry = t.env.After(message.SubscriptionLease, func() { t.remove(key, added) })
+	if t.byKey[key] == nil {
+		t.byKey[key] = new(watchedKey)
+	}
+	added.cancelExpiry = t.env.After(subscribe.GetLease(), func() { t.remove(added) })
 	t.count++
 	t.countByClient[request.From]++
-	t.byKey[key] = append(t.byKey[key], added)
+	t.byKey[key].subscriptions = append(t.list(key), added)
 	return true
 }
 
-func (t *subscriptionTable) remove(key keyspace.Key, removed *subscription) {
-	removed.cancelExpiry.Stop()
+// remove is idempotent.
+func (t *subscriptionTable) remove(removed *subscription) {
+	key, client := removed.subscribe.Key, removed.request.From
+	index := slices.Index(t.list(key), removed)
+	if index < 0 {
+		return
+	}
+	removed.cancelExpiry()
 	t.count--
-	client := removed.request.From
 	if t.countByClient[client]--; t.countByClient[client] == 0 {
 		delete(t.countByClient, client)
 	}
-	if t.byKey[key] = slices.DeleteFunc(t.byKey[key], func(other *subscription) bool { return other == removed }); len(t.byKey[key]) == 0 {
+	watched := t.byKey[key]
+	if watched.subscriptions = slices.Delete(watched.subscriptions, index, index+1); len(watched.subscriptions) == 0 {
+		watched.cancelTimeout.Stop()
 		delete(t.byKey, key)
 	}
 }
@@ -75,21 +111,66 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
 		return
 	}
-	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: true, Known: subscribe.Known})
-	if vote.Status != message.VoteAbstain && !v.subscriptions.add(request, subscribe) {
-		vote, stored = message.Vote{}, nil
-	}
-	request.Reply(message.PackVoteReply(message.VoteReply{Vote: vote}, stored))
+	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
+	isMember := vote.Status != message.VoteAbstain
+	isAccepted := (isMember || subscribe.LeaseSeconds == 0) && v.subscriptions.add(request, subscribe)
+	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored})
 }
 
-// notifySubscribers sends the stored record of key to its subscribers.
-func (v *Replica) notifySubscribers(key keyspace.Key) {
-	subscribers := v.subscriptions.byKey[key]
-	if len(subscribers) == 0 {
+func (v *Replica) handleWriteStored(_ *rpc.Request, stored *message.WriteStored) {
+	watched := v.subscriptions.byKey[stored.Key]
+	if entry, _ := v.store.Lookup(stored.Key); watched != nil && stored.Version.Compare(entry.Version) >= 0 {
+		if watched.stored = stored.Version; stored.Version == entry.Version {
+			v.notifySubscribers(stored.Key, watched)
+		}
+	}
+}
+
+// scheduleNotifications runs after the store has accepted r.
+func (v *Replica) scheduleNotifications(r *record.Record) {
+	key := r.Key()
+	switch watched := v.subscriptions.byKey[key]; {
+	case watched == nil:
+	case watched.stored == r.Version():
+		v.notifySubscribers(key, watched)
+	case watched.cancelTimeout == nil:
+		timeout := overload.ExtendTimeout(v.transport, writeStoredTimeout, overload.Fallback)
+		watched.cancelTimeout = v.env.After(timeout, func() { v.notifySubscribers(key, watched) })
+	}
+}
+
+func (v *Replica) notifySubscribers(key keyspace.Key, watched *watchedKey) {
+	entry, _ := v.store.Lookup(key)
+	notification := message.Notification{Key: key, Version: entry.Version, IsStored: entry.Version == watched.stored}
+	if watched.current != nil && *watched.current == notification {
 		return
 	}
-	vote, stored := v.voteOnRead(&message.Read{Key: key, NeedsValue: true})
-	for _, subscriber := range subscribers {
-		subscriber.request.Reply(message.PackVoteReply(message.VoteReply{Vote: vote}, stored))
+	watched.cancelTimeout.Stop()
+	watched.current, watched.cancelTimeout = &notification, nil
+	for _, subscriber := range watched.subscriptions {
+		v.sendNotification(watched, subscriber)
 	}
+}
+
+// sendNotification keeps one notification in flight, and drops a subscriber that does not answer. So
+// one Subscribe causes only a few small datagrams to an address that does not want them.
+func (v *Replica) sendNotification(watched *watchedKey, s *subscription) {
+	if s.isNotifying || s.notified == watched.current {
+		return
+	}
+	subscriber := ring.Contact{ID: s.request.From}
+	for _, relay := range s.subscribe.Relays {
+		if rpc.IsInScope(s.request.Address.Addr(), relay.Address.Addr()) {
+			subscriber.Relays = append(subscriber.Relays, ring.Contact{ID: relay.ID, Address: relay.Address})
+		}
+	}
+	s.notified, s.isNotifying = watched.current, true
+	options := rpc.CallOptions{Timeout: notificationTimeout, OnBehalfOf: s.request, IsNamedByRequester: true}
+	v.transport.Call(subscriber, s.notified, options, func(_ message.Message, err error) {
+		if s.isNotifying = false; err != nil {
+			v.subscriptions.remove(s)
+		} else {
+			v.sendNotification(watched, s)
+		}
+	})
 }

@@ -78,6 +78,8 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
+	isWatched := func(r *record.Record) bool { return v.subscriptions.byKey[r.Key()] != nil }
+	vote.IsWatched = vote.Status == message.VoteSaved && slices.ContainsFunc(write.Records, isWatched)
 	return vote, nil
 }
 
@@ -155,7 +157,7 @@ func (v *Replica) applyChange(membership Membership, planned change) message.Vot
 			v.env.Logger().Warn("store record failed", "key", r.Key(), "error", err)
 			return message.VotePaused
 		}
-		v.notifySubscribers(r.Key())
+		v.scheduleNotifications(r)
 	}
 	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned.records)
 	return message.VoteSaved

@@ -91,19 +91,3 @@ func TestVolumeOfOneOwnerDemandsNoWorkOfOthers(t *testing.T) {
 	}
 	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1}))
 }
-
-func TestReplayedSubscribeTakesNoQuotaAndKeepsTheNewestRequest(t *testing.T) {
-	f := newFixture(t)
-	write := f.buildWrite(1)
-	subscribe := func(serial uint64) *[]message.Message {
-		return f.send(&message.Subscribe{Key: write.Records[0].Key(), Serial: serial})
-	}
-	replaced, current := subscribe(1), subscribe(2)
-	for index := range uint64(2 * maxKeySubscriptions) {
-		subscribe(2 - index%2)
-	}
-	require.Equal(t, 1, f.voter.subscriptions.count)
-	f.getVote(write)
-	require.Len(t, *replaced, 1)
-	require.Len(t, *current, 2)
-}

@@ -1,25 +1,15 @@
-import { setTimeout as sleep } from "node:timers/promises";
-
 import { type ApiRequest, type ApiResponse, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
-import { type ErrorCode, PollenError } from "./error.js";
+import { PollenError, hasCode } from "./error.js";
 import type { OwnerKey } from "./key.js";
-import {
-  type RecordJson,
-  type SignedRecord,
-  computeHash,
-  decodeRecord,
-  encodeRecord,
-  hashRecord,
-  validateName,
-  verifyRecord,
-} from "./record.js";
+import { type SignedRecord, computeHash, decodeRecord, encodeRecord, validateName, verifyRecord } from "./record.js";
+import type { Result, ResultJson } from "./result.js";
 import type { PeerStatus } from "./status.js";
+import { ChangeFilter, streamResults } from "./watch.js";
 import { type PendingWrite, type StoredWrite, WriteQueue, startWrite } from "./write.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
-const RECONNECT_DELAY_MS = 500;
 
 export type ConnectOptions = PeerLocation & {
   /** If set, connect fails unless the peer is in this network. */
@@ -55,14 +45,6 @@ export interface Receipt {
   sequence: bigint;
   hash: string;
 }
-
-/** The outcome of reading one address. A record has been verified. */
-export type Result = { address: string } & (
-  | { outcome: "ok" | "deleted" | "expired"; record: SignedRecord }
-  | { outcome: "not_found" | "invalid" | "quota" | "unavailable"; record?: undefined; detail: string }
-);
-
-type ResultJson = Omit<Result, "record"> & { record?: RecordJson };
 
 /** Reads and writes records through a local `pollen peer`. An address is OWNER/NAME, and OWNER may be "self". */
 export class PollenClient {
@@ -178,28 +160,16 @@ export class PollenClient {
   }
 
   /**
-   * Yields the current state of each address, then its newer versions in order. It reconnects after a restart of the peer,
-   * and ends when signal aborts or the caller leaves the loop.
+   * Yields the current state of each address, then its newer versions in order. When it can no longer vouch for a state, it
+   * yields "unavailable" once, and later the current state again. It reconnects after a restart of the peer, and ends when
+   * signal aborts or the caller leaves the loop.
    */
   async *watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
-    const body = JSON.stringify({ addresses: addresses.map((address) => this.#normalizeAddress(address)) });
-    const delivered = new Map<string, string>();
-    while (!signal?.aborted) {
-      try {
-        for await (const json of this.#connection.streamEvents<ResultJson>({ method: "POST", path: "/v1/watch", body }, signal)) {
-          const result = this.#verifyResult(json.address, json);
-          const rank = rankResult(result);
-          if (!result.record && result.outcome !== "not_found") {
-            yield result;
-          } else if (rank > (delivered.get(result.address) ?? "")) {
-            delivered.set(result.address, rank);
-            yield result;
-          }
-        }
-      } catch (error) {
-        if (!signal?.aborted && !hasCode(error, "connection")) throw error;
-      }
-      await sleep(RECONNECT_DELAY_MS, undefined, { signal }).catch(() => {}); // The loop condition handles an abort.
+    const filter = new ChangeFilter();
+    const normalized = addresses.map((address) => this.#normalizeAddress(address));
+    for await (const json of streamResults(this.#connection, normalized, signal)) {
+      const result = this.#verifyResult(json.address, json);
+      if (filter.admitResult(result)) yield result;
     }
   }
 
@@ -289,13 +259,4 @@ function decodeReceipt({ headers, body }: ApiResponse): Receipt {
 function encodePath(owner: string, name: string): string {
   validateName(name);
   return `${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
-}
-
-function hasCode(error: unknown, code: ErrorCode): boolean {
-  return error instanceof PollenError && error.code === code;
-}
-
-/** Returns a string that sorts the results of one address by sequence, record hash and expiry. */
-function rankResult({ record, outcome }: Result): string {
-  return record ? `${record.sequence.toString(16).padStart(16, "0")}${hashRecord(record)}${outcome === "expired" ? 1 : 0}` : "0";
 }

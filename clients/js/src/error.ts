@@ -30,3 +30,7 @@ export class PollenError extends Error {
     this.outcomeUnknown = options?.outcomeUnknown ?? false;
   }
 }
+
+export function hasCode(error: unknown, code: ErrorCode): boolean {
+  return error instanceof PollenError && error.code === code;
+}

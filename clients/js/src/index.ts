@@ -1,5 +1,5 @@
 export { PollenClient } from "./client.js";
-export type { BlobAddress, ConnectOptions, PutOptions, ReadOptions, Receipt, Result, SignOptions } from "./client.js";
+export type { BlobAddress, ConnectOptions, PutOptions, ReadOptions, Receipt, SignOptions } from "./client.js";
 export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
@@ -7,5 +7,6 @@ export { OwnerKey } from "./key.js";
 export type { Draft } from "./key.js";
 export { MAX_NAME_SIZE, MAX_VALUE_SIZE, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "./record.js";
 export type { Kind, RecordJson, SignedRecord } from "./record.js";
+export type { Result } from "./result.js";
 export type { PeerStatus } from "./status.js";
 export type { PendingWrite } from "./write.js";

@@ -155,6 +155,26 @@ test("says whether a write to an unresponsive peer may take effect", async (t) =
   ]);
 });
 
+test("reports lost and regained freshness once each", { timeout: 60_000 }, async (t) => {
+  const key = new OwnerKey();
+  const address = `${key.owner}/a`;
+  const live = { address, outcome: "ok", record: encodeRecord(key.sign(writer.networkId, { name: "a", sequence: 1n })) };
+  const events = [live, live, { address, outcome: "unavailable" }, { address, outcome: "unavailable" }, live];
+  const client = await connectToFakePeer(t, (_, response) =>
+    events.length
+      ? response.end(
+          events
+            .splice(0)
+            .map((event) => `data: ${JSON.stringify(event)}\n\n`)
+            .join(""),
+        )
+      : response.destroy(),
+  );
+  const outcomes = [];
+  for await (const { outcome } of client.watch([address])) if (outcomes.push(outcome) === 4) break;
+  assert.deepEqual(outcomes, ["ok", "unavailable", "ok", "unavailable"]);
+});
+
 test("watches across a restart of its peer on another port", { timeout: 60_000 }, async (t) => {
   const dataDirectory = join(directory, "watcher");
   const startPeer = () =>

@@ -1,0 +1,104 @@
+package watch
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// pingInterval, with its jitter, stays below mappingTimeout, the shortest common timeout of a NAT.
+	pingInterval   = 20 * time.Second
+	mappingTimeout = 30 * time.Second
+)
+
+// relaySet keeps NAT mappings to the few peers through which all members notify the client. Its
+// pings also show when notifications may have been lost.
+type relaySet struct {
+	set    *Set
+	relays [message.MaxNotificationRelays]relay
+	// The latest answer came at answeredAt, and at answerWallTime by the clock that runs during a suspend.
+	answeredAt     time.Duration
+	answerWallTime time.Time
+	isDisconnected bool
+}
+
+type relay struct {
+	contact ring.Contact
+	// observed is the client's address as the relay has last seen it, or zero.
+	observed   netip.AddrPort
+	cancelStep env.Cancel
+}
+
+// startRelays takes the first relays from route, which has just answered. Other cached routes may be days old.
+func startRelays(set *Set, route *routing.Route) *relaySet {
+	s := &relaySet{set: set, answeredAt: set.env.Now(), answerWallTime: set.env.WallTime()}
+	excluded := []identity.ID{set.transport.Self()}
+	for index := range s.relays {
+		r := &s.relays[index]
+		r.contact = chooseMember(set.env, route, excluded)
+		excluded = append(excluded, r.contact.ID)
+		s.ping(r)
+	}
+	return s
+}
+
+func (s *relaySet) stop() {
+	for _, r := range s.relays {
+		r.cancelStep()
+	}
+}
+
+func (s *relaySet) list() (members []ring.Member) {
+	for _, r := range s.relays {
+		members = append(members, r.contact.ToMember())
+	}
+	return members
+}
+
+func (s *relaySet) ping(r *relay) {
+	e := s.set.env
+	r.cancelStep = rpc.Call(s.set.transport, r.contact, &message.Ping{}, rpc.CallOptions{Timeout: 2 * callTimeout}, func(pong *message.Pong, err error) {
+		if err != nil {
+			r.cancelStep = e.After(env.AddJitter(e, callTimeout), func() { s.ping(r) })
+			s.handleFailure(r)
+			return
+		}
+		r.cancelStep = e.After(env.AddJitter(e, pingInterval), func() { s.ping(r) })
+		s.handleAnswer(r, pong.Observed)
+	})
+}
+
+func (s *relaySet) handleFailure(r *relay) {
+	for _, candidate := range s.set.router.SampleContacts(2 * len(s.relays)) {
+		if !slices.ContainsFunc(s.relays[:], func(other relay) bool { return other.contact.ID == candidate.ID }) {
+			r.contact, r.observed = candidate, netip.AddrPort{}
+			break
+		}
+	}
+	silence := s.set.env.Now() - s.answeredAt
+	if !s.isDisconnected && silence > overload.ExtendTimeout(s.set.transport, mappingTimeout, overload.Fallback) {
+		s.isDisconnected = true
+		s.set.reportDisconnection(silence)
+	}
+}
+
+func (s *relaySet) handleAnswer(r *relay, observed netip.AddrPort) {
+	e := s.set.env
+	silence := max(e.Now()-s.answeredAt, e.WallTime().Sub(s.answerWallTime))
+	if silence > mappingTimeout || r.observed.IsValid() && r.observed.Addr() != observed.Addr() {
+		for index := range s.relays {
+			s.relays[index].observed = netip.AddrPort{}
+		}
+		s.set.refreshWatches()
+	}
+	r.observed, s.answeredAt, s.answerWallTime, s.isDisconnected = observed, e.Now(), e.WallTime(), false
+}

@@ -1,0 +1,155 @@
+// Package watch follows keys for a client. Members push notifications under long leases, and
+// infrequent quorum reads bound the delay if all pushes fail. docs/watches.md gives the rules.
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// The intervals of each key grow with the number of keys, so that a client's idle traffic does not.
+	minPollInterval, pollIntervalPerKey = time.Minute, 15 * time.Second
+	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
+	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
+	maxScaledKeyCount = 300
+	// refreshSpacing separates the refreshes of two keys after an interruption.
+	refreshSpacing = 10 * time.Millisecond
+)
+
+// Result is a state of a key, or the reason why the watch cannot vouch for the previous one.
+type Result struct {
+	// Record is nil if the key was never written.
+	Record  *record.Record
+	Expired bool
+	Err     error
+}
+
+// Reader is the client whose keys a Set watches.
+type Reader interface {
+	// ReadQuorum reads key, without the versions from ignored on unless that is zero. isConfirmed
+	// says that every later writer finds the result.
+	ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(result Result, isConfirmed bool)) env.Cancel
+	// GetMinVersion returns the newest version of key that the client has returned, and Remember raises it.
+	GetMinVersion(key keyspace.Key) record.Version
+	Remember(result Result, isConfirmed bool)
+	// EstimateNetworkTime applies the latest measurement of GetNetworkTime, and reports whether that is recent.
+	EstimateNetworkTime() (now time.Time, isRecent bool)
+	GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel
+}
+
+// Set holds the watches of one client.
+type Set struct {
+	env       env.Env
+	transport rpc.Transport
+	networkID [32]byte
+	router    *routing.Router
+	reader    Reader
+
+	// watches is in the order of creation.
+	watches       []*watch
+	byKey         map[keyspace.Key]*watch
+	listenerCount int
+	// relays is nil while no key has subscriptions.
+	relays          *relaySet
+	serial          uint64
+	isMeasuringTime bool
+}
+
+// NewSet returns an empty Set. Its HandleNotification must receive the client's notifications.
+func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, reader Reader) *Set {
+	return &Set{env: e, transport: t, networkID: networkID, router: router, reader: reader, byKey: map[keyspace.Key]*watch{}}
+}
+
+// Count returns the number of calls to Add that are not cancelled.
+func (s *Set) Count() int { return s.listenerCount }
+
+// Add passes the state of key and its changes to onChange.
+func (s *Set) Add(key keyspace.Key, onChange func(Result)) env.Cancel {
+	w, added := s.byKey[key], &listener{onChange: onChange}
+	if w == nil {
+		w = &watch{set: s, key: key}
+		s.watches, s.byKey[key] = append(s.watches, w), w
+	}
+	s.listenerCount++
+	w.listeners = append(w.listeners, added)
+	w.schedulePoll(0)
+	return func() { s.removeListener(w, added) }
+}
+
+func (s *Set) removeListener(w *watch, removed *listener) {
+	index := slices.Index(w.listeners, removed)
+	if index < 0 {
+		return
+	}
+	s.listenerCount--
+	if w.listeners = slices.Delete(w.listeners, index, index+1); len(w.listeners) > 0 {
+		return
+	}
+	w.stop()
+	delete(s.byKey, w.key)
+	if s.watches = slices.DeleteFunc(s.watches, func(other *watch) bool { return other == w }); len(s.watches) == 0 && s.relays != nil {
+		s.relays.stop()
+		s.relays = nil
+	}
+}
+
+// HandleNotification is the handler of message.Notification.
+func (s *Set) HandleNotification(request *rpc.Request, notification *message.Notification) {
+	if w := s.byKey[notification.Key]; w != nil {
+		request.Reply(&message.NotificationAck{})
+		w.handleNotification(request.From, *notification)
+	}
+}
+
+func (s *Set) scaleInterval(minInterval, intervalPerKey time.Duration) time.Duration {
+	return env.AddJitter(s.env, max(minInterval, intervalPerKey*time.Duration(min(len(s.watches), maxScaledKeyCount))))
+}
+
+// allocateSerial follows the clock, because a peer keeps its ID across restarts.
+func (s *Set) allocateSerial() uint64 {
+	s.serial = max(s.serial+1, uint64(max(s.env.WallTime().UnixMilli(), 0)))
+	return s.serial
+}
+
+// getNetworkTime returns the estimate of the reader, and renews it in the group of key if necessary.
+func (s *Set) getNetworkTime(key keyspace.Key) (now time.Time, isRecent bool) {
+	if now, isRecent = s.reader.EstimateNetworkTime(); !isRecent && !s.isMeasuringTime {
+		s.isMeasuringTime = true
+		s.reader.GetNetworkTime(key, 0, func(time.Time, error) {
+			for _, w := range s.watches {
+				w.scheduleExpiry()
+			}
+			s.isMeasuringTime = false
+		})
+	}
+	return now, isRecent
+}
+
+// reportDisconnection tells all listeners that they may miss updates.
+func (s *Set) reportDisconnection(silence time.Duration) {
+	err := fmt.Errorf("%w: no peer has answered for %s", routing.ErrUnavailable, silence.Round(time.Second))
+	for _, w := range slices.Clone(s.watches) {
+		w.isFresh = false
+		w.deliver(Result{Err: err})
+	}
+}
+
+// refreshWatches runs when notifications may have been lost.
+func (s *Set) refreshWatches() {
+	for index, w := range s.watches {
+		if delay := time.Duration(index) * refreshSpacing; w.isFresh {
+			w.renewSubscriptions(delay)
+		} else {
+			w.schedulePoll(delay)
+		}
+	}
+}

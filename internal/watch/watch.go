@@ -1,0 +1,166 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/record"
+)
+
+const (
+	// minPollDelay is the time that a write gets to reach the other members after one has shown it.
+	minPollDelay = 300 * time.Millisecond
+	// maxRetryDelay separates the reads of an unavailable key.
+	maxRetryDelay = 10 * time.Second
+	// maxExpiryDelay keeps a distant expiry time from overflowing a timer.
+	maxExpiryDelay = 24 * time.Hour
+)
+
+// watch follows one key for all of its listeners.
+type watch struct {
+	set       *Set
+	key       keyspace.Key
+	listeners []*listener
+
+	// current is the latest accepted state, and version that of its record. isFresh is false before the
+	// first one, and from an error until the next.
+	current Result
+	version record.Version
+	isFresh bool
+	// announced is the latest authentic version that a member has shown. unconfirmed is the result
+	// of the latest read if too few members held it, and else zero.
+	announced, unconfirmed record.Version
+	// retryCount counts the consecutive reads that failed, or did not confirm announced.
+	retryCount int
+	// pollAt is the time of the next quorum read, if cancelPoll is set. cancelRead is set while one runs.
+	pollAt                               time.Duration
+	cancelPoll, cancelRead, cancelExpiry env.Cancel
+
+	subscriptions [subscriptionCount]subscription
+	// fetched is the version of the latest request for a pushed record.
+	fetched     record.Version
+	cancelFetch env.Cancel
+}
+
+// listener is one call of Set.Add.
+type listener struct {
+	onChange func(Result)
+	// state describes the latest result. hasRead is set once a read that began after Add has succeeded.
+	state   listenerState
+	hasRead bool
+}
+
+type listenerState struct {
+	version                       record.Version
+	isExpired, isFresh, hasResult bool
+}
+
+func (w *watch) stop() {
+	for _, cancel := range []env.Cancel{w.cancelPoll, w.cancelRead, w.cancelExpiry, w.cancelFetch} {
+		cancel.Stop()
+	}
+	w.endSubscriptions()
+}
+
+// schedulePoll makes a quorum read start no later than after delay.
+func (w *watch) schedulePoll(delay time.Duration) {
+	if pollAt := w.set.env.Now() + delay; w.cancelPoll == nil || pollAt < w.pollAt {
+		w.cancelPoll.Stop()
+		w.pollAt, w.cancelPoll = pollAt, w.set.env.After(delay, w.poll)
+	}
+}
+
+func (w *watch) poll() {
+	if w.cancelPoll = nil; w.cancelRead != nil {
+		w.schedulePoll(minPollDelay)
+		return
+	}
+	var ignored record.Version
+	if w.retryCount > 1 {
+		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
+		ignored = w.unconfirmed
+	}
+	listeners := slices.Clone(w.listeners)
+	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
+		w.cancelRead = nil
+		switch isAccepted := w.reviewResult(result, isConfirmed); {
+		case isAccepted:
+			for _, l := range listeners {
+				l.hasRead = true
+			}
+			w.accept(result, isConfirmed)
+		case result.Err != nil && ignored.Sequence == 0:
+			w.isFresh = false
+			w.deliver(result)
+		}
+	})
+}
+
+// reviewResult schedules the next read, and reports whether the listeners may receive result.
+func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) {
+	version := quorum.NewCandidate(result.Record).Version
+	if version.Compare(w.announced) > 0 {
+		w.announced = version
+	}
+	// A version that the client has returned is its minimum, confirmed or not.
+	isAccepted = result.Err == nil && version.Compare(w.version) >= 0 && (isConfirmed || version == w.set.reader.GetMinVersion(w.key))
+	if w.unconfirmed = version; isAccepted {
+		w.unconfirmed = record.Version{}
+	}
+	delay := w.set.scaleInterval(minPollInterval, pollIntervalPerKey)
+	if isAccepted && version == w.announced {
+		w.retryCount = 0
+	} else {
+		if !isAccepted && (w.set.relays == nil || !w.set.relays.isDisconnected) {
+			delay = maxRetryDelay
+		}
+		// The delay triples, so a failed write that never spreads costs only a few reads.
+		backoff := minPollDelay
+		for count := 0; count < w.retryCount && backoff < delay; count++ {
+			backoff *= 3
+		}
+		delay = env.AddJitter(w.set.env, min(backoff, delay))
+		w.retryCount++
+	}
+	w.schedulePoll(delay)
+	return isAccepted
+}
+
+// accept makes result the state of the key.
+func (w *watch) accept(result Result, isConfirmed bool) {
+	if !w.isFresh {
+		w.renewSubscriptions(0)
+	}
+	w.set.reader.Remember(result, isConfirmed)
+	w.current, w.version, w.isFresh = result, quorum.NewCandidate(result.Record).Version, true
+	w.scheduleExpiry()
+	w.deliver(result)
+}
+
+// scheduleExpiry starts a read when the current value expires. After that time, the delay grows with
+// the apparent error of the estimate.
+func (w *watch) scheduleExpiry() {
+	w.cancelExpiry.Stop()
+	if r := w.current.Record; r != nil && r.ExpiresAt != 0 && !w.current.Expired {
+		now, _ := w.set.getNetworkTime(w.key)
+		delay := min(time.Unix(int64(r.ExpiresAt), 0).Sub(now).Abs(), maxExpiryDelay) + minPollDelay
+		w.cancelExpiry = w.set.env.After(delay, func() { w.schedulePoll(0) })
+	}
+}
+
+// deliver passes result to each listener for which it is a change. A callback may remove listeners.
+func (w *watch) deliver(result Result) {
+	state := listenerState{hasResult: true}
+	if result.Err == nil {
+		state.version, state.isExpired, state.isFresh = w.version, result.Expired, true
+	}
+	for _, l := range slices.Clone(w.listeners) {
+		if l.state != state && (l.hasRead || result.Err != nil) && slices.Contains(w.listeners, l) {
+			l.state = state
+			l.onChange(result)
+		}
+	}
+}
