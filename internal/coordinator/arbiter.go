@@ -84,9 +84,11 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		// Some signers have not promised.
 		threshold = min(threshold, g.orderedThreshold-1)
 	}
-	// The members that answer must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
-	threshold = max(threshold, minThreshold, members.answerCount-stalled.FaultLimit())
-	s.orderRecovery(g, request, threshold, func(_ ring.Ref, err error) {
+	if stalled.Prefix.Length > 0 {
+		// The members that answer must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
+		threshold = max(threshold, members.answerCount-stalled.FaultLimit())
+	}
+	s.orderRecovery(g, request, max(threshold, minThreshold), func(_ ring.Ref, err error) {
 		if err != nil {
 			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
 		}

@@ -1,11 +1,13 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -14,12 +16,16 @@ import (
 // source could supply new records for ever.
 const maxProgressHeartbeats = 90
 
+// progressFanout is the number of members that get each announcement, in turn.
+const progressFanout = 16
+
 // handoffProgress tells a slow handoff from one that cannot complete. A recovery would need the same
 // transfers, and stops reads until they end.
 type handoffProgress struct {
 	// A member that is not ready samples the digest of its range. advancedAt is its latest progress.
 	sampledDigest               store.Digest
 	digestSampledAt, advancedAt time.Duration
+	recipientCursor             int
 
 	// A member of a predecessor holds the time of the latest TakeoverProgress from each sender.
 	// progressedAt is when the handoff was last seen to advance.
@@ -40,9 +46,21 @@ func (m *membership) announceProgress() {
 		m.sampledDigest = digest
 		m.recordTakeoverProgress()
 	}
-	if previousAt != 0 && m.advancedAt > previousAt {
-		m.sendToMembers(listConfigs(m.predecessors), &message.TakeoverProgress{Tag: m.tag})
-		m.recordProgressReport(m.view, m.key.ID())
+	if previousAt == 0 || m.advancedAt <= previousAt {
+		return
+	}
+	m.recordProgressReport(m.view, m.key.ID())
+	var recipients []ring.Contact
+	for _, predecessor := range m.predecessors {
+		for slot := range (m.listOtherSlots(predecessor.config) &^ m.detector.ListSuspects(predecessor.config)).All() {
+			if id := predecessor.config.Members[slot].ID; !slices.ContainsFunc(recipients, func(c ring.Contact) bool { return c.ID == id }) {
+				recipients = append(recipients, predecessor.config.Contact(slot))
+			}
+		}
+	}
+	for range min(progressFanout, len(recipients)) {
+		m.recipientCursor++
+		m.transport.Send(recipients[(m.slot+m.recipientCursor)%len(recipients)], &message.TakeoverProgress{Tag: m.tag})
 	}
 }
 

@@ -69,7 +69,7 @@ type RecoveryStatus struct {
 // Code implements wire.Value.
 func (m *RecoveryStatus) Code(c *wire.Codec) { wire.Optional(c, &m.Request) }
 
-// TakeoverProgress tells the members of the predecessors, one-way, that the sender is not yet ready in
+// TakeoverProgress tells a member of a predecessor, one-way, that the sender is not yet ready in
 // the configuration Tag, and that its state transfer advances.
 type TakeoverProgress struct{ Tag Tag }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -149,4 +150,21 @@ func TestOrderThatNeedsPromisesFromAnOverruledDecisionIsReplaced(t *testing.T) {
 	n.sendOrder(buildRecovery(stalled, decided, first.Config))
 	require.EqualValues(t, 3, n.waitUntilHealthy(time.Minute)[0].Generation)
 	n.serveFor(time.Second)
+}
+
+func TestSupervisorWaitsForTheArbiterAndThenExcludesARivalOrder(t *testing.T) {
+	n := startNetwork(t, 32, 16, 1, disableResizes)
+	stalled := n.waitUntilHealthy(time.Second)[0]
+	plan, requester := buildRecovery(stalled), n.listMembers(stalled)[0]
+	request := n.signRequest(stalled, plan)
+	env.Repeat(requester.host, time.Second, func() { requester.Transport.Send(n.parameters.Supervisor, request) })
+	n.RunFor(12 * time.Second)
+	require.Zero(t, n.findMaxGeneration())
+
+	var route *ring.Proof
+	require.True(t, n.RunUntil(20*time.Second, func() bool {
+		route = requester.Router.Find(stalled.Prefix.FirstKey())
+		return route.Config().Ref == plan.Config.Ref
+	}))
+	require.Equal(t, stalled.Quorum(), route.Steps[0].Recovery.Order.Threshold(stalled), "all members answer")
 }

@@ -35,9 +35,12 @@ func (n *testNetwork) splitRange() (request *message.OrderRequest, halves []*rin
 	}))
 	n.supervisorHost.Kill()
 	n.RunFor(time.Second)
-	plan := buildRecovery(parent, halves[0], halves[1])
-	reports := buildCertificate(n.signAsMembers(parent, ring.Claim{Kind: ring.ClaimStall, Subject: plan.Config.Hash()}))
-	return &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: ring.Countersign(supervisorKey, parent), Reports: reports}}, halves
+	return n.signRequest(parent, buildRecovery(parent, halves[0], halves[1])), halves
+}
+
+func (n *testNetwork) signRequest(stalled *ring.Config, plan ring.Succession) *message.OrderRequest {
+	reports := buildCertificate(n.signAsMembers(stalled, ring.Claim{Kind: ring.ClaimStall, Subject: plan.Config.Hash()}))
+	return &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: ring.Countersign(supervisorKey, stalled), Reports: reports}}
 }
 
 // buildRecovery returns a plan with the range and the members of the first of predecessors.
