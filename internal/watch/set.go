@@ -21,6 +21,8 @@ const (
 	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
 	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
 	maxScaledKeyCount = 300
+	// maxRunningReads keeps the reads of a large roster from timing out behind each other.
+	maxRunningReads = 32
 	// refreshSpacing separates the refreshes of two keys after an interruption.
 	refreshSpacing = 10 * time.Millisecond
 )
@@ -58,6 +60,9 @@ type Set struct {
 	watches       []*watch
 	byKey         map[keyspace.Key]*watch
 	listenerCount int
+	// due holds the watches that wait for one of maxRunningReads, and readCount counts those in use.
+	due       []*watch
+	readCount int
 	// relays is nil while no key has subscriptions.
 	relays          *relaySet
 	serial          uint64
@@ -107,6 +112,14 @@ func (s *Set) HandleNotification(request *rpc.Request, notification *message.Not
 	if w := s.byKey[notification.Key]; w != nil {
 		request.Reply(&message.NotificationAck{})
 		w.handleNotification(request.From, *notification)
+	}
+}
+
+func (s *Set) startDueReads() {
+	for len(s.due) > 0 && s.readCount < maxRunningReads {
+		w := s.due[0]
+		s.due = s.due[1:]
+		w.startRead()
 	}
 }
 

@@ -59,8 +59,13 @@ type listenerState struct {
 }
 
 func (w *watch) stop() {
-	for _, cancel := range []env.Cancel{w.cancelPoll, w.cancelRead, w.cancelExpiry, w.cancelFetch} {
+	for _, cancel := range []env.Cancel{w.cancelPoll, w.cancelExpiry, w.cancelFetch} {
 		cancel.Stop()
+	}
+	w.set.due = slices.DeleteFunc(w.set.due, func(other *watch) bool { return other == w })
+	if w.cancelRead != nil {
+		w.cancelRead()
+		w.endRead()
 	}
 	w.endSubscriptions()
 }
@@ -76,8 +81,20 @@ func (w *watch) schedulePoll(delay time.Duration) {
 func (w *watch) poll() {
 	if w.cancelPoll = nil; w.cancelRead != nil {
 		w.schedulePoll(minPollDelay)
-		return
+	} else if !slices.Contains(w.set.due, w) {
+		w.set.due = append(w.set.due, w)
+		w.set.startDueReads()
 	}
+}
+
+func (w *watch) endRead() {
+	w.cancelRead = nil
+	w.set.readCount--
+	w.set.startDueReads()
+}
+
+func (w *watch) startRead() {
+	w.set.readCount++
 	var ignored record.Version
 	if w.retryCount > 1 {
 		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
@@ -85,7 +102,7 @@ func (w *watch) poll() {
 	}
 	listeners := slices.Clone(w.listeners)
 	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
-		w.cancelRead = nil
+		w.endRead()
 		switch isAccepted := w.reviewResult(result, isConfirmed); {
 		case isAccepted:
 			for _, l := range listeners {
