@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 // limitProcessor makes p take cost for each datagram that it receives or sends, and buffer 256.
@@ -94,4 +96,94 @@ func TestOverloadedGroupKeepsServingReads(t *testing.T) {
 			require.GreaterOrEqual(t, goodput, test.minGoodput)
 		})
 	}
+}
+
+// The uplink of the client is the bottleneck of its reads.
+func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
+	measure := func(readRate int) int {
+		c := newCluster(t)
+		members := c.addMembers(16)
+		putBehindNAT(members[8:]...)
+		reader := c.addReader(c.startGroup("*", 1, members))
+		reader.endpoint.SetUploadLimit(4000)
+		const duration, timeout = 20 * time.Second, 5 * time.Second
+		successCount, endAt := 0, c.Now()+duration
+		for index := 0; c.Now() < endAt; index++ {
+			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), GetOptions{Timeout: timeout}, func(result GetResult) {
+				if result.Err == nil && c.Now() > endAt-duration/2 {
+					successCount++
+				}
+			})
+			c.RunFor(time.Second / time.Duration(readRate))
+		}
+		return successCount / int(duration/2/time.Second)
+	}
+	capacity := max(measure(20), measure(30), measure(40))
+	require.Less(t, capacity, 40)
+	for _, factor := range []int{2, 20} {
+		goodput := measure(factor * capacity)
+		t.Logf("%d reads a second succeed at %d times the capacity of %d", goodput, factor, capacity)
+		require.GreaterOrEqual(t, goodput, capacity*8/10)
+	}
+}
+
+func TestRangeWithoutQuorumDoesNotDelayOtherRanges(t *testing.T) {
+	c := newCluster(t)
+	members, saved := c.addMembers(32), c.signValue("presence", 1)
+	putBehindNAT(slices.Concat(members[8:16], members[24:])...)
+	prefix := saved.Key().Prefix(1)
+	reader := c.addReader(c.startGroup(prefix.String(), 1, members[:16]), c.startGroup(prefix.Sibling().String(), 1, members[16:]))
+	c.storeRecord(saved, members[:16])
+	// Reads of the healthy range need hedges too.
+	killPeers(slices.Concat(members[:5], members[23:]))
+	for index := range 4 * maxRunningReads {
+		key := prefix.Sibling().FirstKey()
+		key[1], key[2] = byte(index), byte(index>>8)
+		reader.client.Get(key, GetOptions{Timeout: time.Minute}, func(GetResult) {})
+	}
+	for range 10 {
+		c.RunFor(time.Second)
+		require.Less(t, c.measureLatency(reader, saved), 2*time.Second)
+	}
+}
+
+// loadedTransport reports a constant load signal.
+type loadedTransport struct{ rpc.Transport }
+
+func (loadedTransport) GetLoadDelay() time.Duration { return time.Second }
+
+func TestLoadDoesNotPostponeRouteSearchBeyondDeadline(t *testing.T) {
+	c, _, proof, saved := startHomeGroup(t)
+	c.network.Bootstrap = []ring.Contact{proof.Config().Contact(0)}
+	former := c.addMembers(16)
+	killPeers(former)
+	reader := c.addIdleReader(c.certify("*", 0, former), 0)
+	reader.client.transport = loadedTransport{reader.endpoint}
+	c.requireRecord(reader, saved)
+}
+
+func TestConcurrentReadsOfManyClientsShareDatagrams(t *testing.T) {
+	c, members, proof, saved := startHomeGroup(t)
+	var readers []*testPeer
+	for range 2 * message.MaxBatchedReads {
+		reader := c.addIdleReader(proof, 0)
+		reader.client.ranker.AddForwardingOutcome(members[0].endpoint.Self(), true)
+		readers = append(readers, reader)
+	}
+	members[0].endpoint.SetUploadLimit(10_000_000)
+	single := c.measureRead(readers[0], saved)
+	before, doneCount := countDatagrams(c), 0
+	for index, reader := range readers {
+		expected := c.signValue(fmt.Sprint("key", index), 1)
+		c.storeRecord(expected, members)
+		reader.client.Get(expected.Key(), GetOptions{}, func(result GetResult) {
+			require.Equal(t, GetResult{Record: expected}, result)
+			doneCount++
+		})
+	}
+	c.RunFor(DefaultTimeout)
+	require.Equal(t, len(readers), doneCount)
+	shared := int(countDatagrams(c)-before) / len(readers)
+	t.Log("datagrams:", single, shared)
+	require.Less(t, shared, single/2)
 }

@@ -131,3 +131,19 @@ func TestOnlyExpiredRouteStartsWalkAndStillServesWithoutIt(t *testing.T) {
 		require.Equal(t, requestCount, reader.endpoint.Stats().Sent["referral_request"].Datagrams)
 	}
 }
+
+func TestFailedSearchMakesBootstrapPeerRepairItsRoute(t *testing.T) {
+	c := newCluster(t)
+	former, members, saved := c.addMembers(7), c.addMembers(7), c.signValue("presence", 1)
+	killPeers(former)
+	proof := c.startGroup("*", 9, members)
+	c.storeRecord(saved, members)
+	// Only a seed peer of the bootstrap peer knows the current members, and its finger is not due.
+	bootstrap := c.addClient(routing.Options{MaintainFingers: true, ListSeedPeers: func() []ring.Contact {
+		return []ring.Contact{proof.Config().Contact(0)}
+	}})
+	bootstrap.router.Add(c.certify("*", 1, former))
+	c.network.Bootstrap = []ring.Contact{{Address: bootstrap.Address()}}
+	c.RunFor(time.Minute)
+	c.requireRecord(c.addReader(), saved)
+}

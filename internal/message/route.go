@@ -105,8 +105,8 @@ type ReferralRequest struct {
 	MonitorCount uint8
 	// Held is the requester's route to Target, or nil. A receiver that knows no newer one sends an empty Referral.
 	Held *ring.Ref
-	// IsRetry says that an earlier search has failed, so the receiver's route may be obsolete.
-	IsRetry bool
+	// HasFailed says that the requester cannot reach the range, so the receiver's route may be obsolete.
+	HasFailed bool
 }
 
 // Code implements wire.Value.
@@ -114,7 +114,7 @@ func (m *ReferralRequest) Code(c *wire.Codec) {
 	m.Target.Code(c)
 	wire.Uint(c, &m.MonitorCount)
 	wire.Optional(c, &m.Held)
-	c.Flags(&m.IsRetry)
+	c.Flags(&m.HasFailed)
 }
 
 // Referral answers ReferralRequest. It proves nothing, and only tells whom to ask next.

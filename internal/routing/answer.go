@@ -47,8 +47,8 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: referralSize}) {
 		return
 	}
-	if m.IsRetry {
-		r.repairRoute(m.Target)
+	if m.HasFailed {
+		r.repairRoute(m.Target, m.Held)
 	}
 	answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target, Held: m.Held})
 	referral := new(message.Referral)
@@ -67,14 +67,15 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	request.Reply(referral)
 }
 
-// repairRoute refreshes the route to target, because another peer has failed to reach that range.
-// All members of a group can leave long before its finger is due.
-func (r *Router) repairRoute(target keyspace.Prefix) {
+// repairRoute refreshes the route to target, because another peer has failed to reach that range
+// with the route held, which may be nil. All members of a group can leave long before its finger is due.
+func (r *Router) repairRoute(target keyspace.Prefix, held *ring.Ref) {
 	known, now := r.table.find(target), r.env.Now()
-	isCurrent := known != nil && (known.IsConfirmedSince(now-SearchInterval) || env.IsRecent(known.searchedAt, now, SearchInterval))
+	isCurrent := known != nil && (known.IsConfirmedSince(now-SearchInterval) || env.IsRecent(known.searchedAt, now, SearchInterval) ||
+		held != nil && known.Config.Compare(*held) > 0)
 	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
 	if r.options.MaintainFingers && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
-		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, ConfirmationCount: refreshConfirmations, isBackground: true}, func(*Route, error) {})
+		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, IsSuspect: true, isBackground: true}, func(*Route, error) {})
 	}
 }
 

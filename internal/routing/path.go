@@ -99,7 +99,9 @@ func (s *search) countCommonBits(prefix keyspace.Prefix) int {
 func (s *search) requestReferral(to hop) {
 	r := s.router
 	s.options.Trace.Emit(tracing.Route, to.ID, "request referral from %s", to.Address)
-	m := &message.ReferralRequest{Target: s.key.Prefix(ring.MaxDepth), MonitorCount: referralMonitorCount, IsRetry: s.options.IsRetry}
+	m := &message.ReferralRequest{Target: s.key.Prefix(ring.MaxDepth), MonitorCount: referralMonitorCount}
+	// A repair must not cause further ones.
+	m.HasFailed = (s.options.IsRetry || s.options.IsSuspect) && !s.options.isBackground
 	if s.baseline != nil {
 		m.Held = &s.baseline.Config.Ref
 	}

@@ -42,8 +42,7 @@ type SearchOptions struct {
 	// IsSuspect makes the search look beyond the cached route without asking its members, who may be
 	// faulty former members that supply one retired configuration after another.
 	IsSuspect bool
-	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer,
-	// and asks its peers to refresh their own routes.
+	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer.
 	IsRetry bool
 	// OnSource, if set, receives the first peer that claims to be a member of the key's group.
 	OnSource SourceFunc
@@ -186,7 +185,7 @@ func (s *search) finish() {
 }
 
 func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
-	if s.options.isBackground {
+	if s.options.isBackground && !s.options.IsSuspect {
 		timeout *= 4
 	}
 	return s.hedger.Add(timeout)
