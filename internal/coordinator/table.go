@@ -46,8 +46,9 @@ func (t table) findOverlapping(prefix keyspace.Prefix) (overlapping table, start
 
 // find returns the group with exactly this prefix, or nil.
 func (t table) find(prefix keyspace.Prefix) *group {
-	if overlapping, _ := t.findOverlapping(prefix); len(overlapping) == 1 && overlapping[0].prefix() == prefix {
-		return overlapping[0]
+	index, found := slices.BinarySearchFunc(t, prefix.Bits, func(g *group, bits uint64) int { return cmp.Compare(g.prefix().Bits, bits) })
+	if found && t[index].prefix() == prefix {
+		return t[index]
 	}
 	return nil
 }

@@ -118,12 +118,12 @@ func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
 		}
 		return successCount / int(duration/2/time.Second)
 	}
-	capacity := max(measure(20), measure(30), measure(40))
-	require.Less(t, capacity, 40)
+	peak := measure(35)
 	for _, factor := range []int{2, 20} {
-		goodput := measure(factor * capacity)
-		t.Logf("%d reads a second succeed at %d times the capacity of %d", goodput, factor, capacity)
-		require.GreaterOrEqual(t, goodput, capacity*8/10)
+		goodput := measure(factor * peak)
+		t.Logf("%d reads a second succeed at %d times the peak of %d", goodput, factor, peak)
+		require.Less(t, goodput, factor*peak*9/10, "the client is not overloaded")
+		require.GreaterOrEqual(t, goodput, peak*8/10)
 	}
 }
 

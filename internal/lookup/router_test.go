@@ -207,3 +207,12 @@ func TestFingersCoverEachDigitAndAreRefreshed(t *testing.T) {
 	c.RunFor(staleRouteAge/2 + 2*time.Minute)
 	require.Equal(t, next.Config(), peer.router.Find(own.Sibling().FirstKey()).Config())
 }
+
+func TestSampleOmitsMembersOfUnconfirmedRoutes(t *testing.T) {
+	c := newCluster(t)
+	proof := c.certify("*", 1, c.addMembers(4))
+	router := c.addReader(proof).router
+	require.Empty(t, router.SampleContacts(2))
+	router.Add(proof)
+	require.Len(t, router.SampleContacts(2), 2)
+}

@@ -150,8 +150,8 @@ func (r *Router) Routes() []*ring.Proof {
 	return proofs
 }
 
-// SampleContacts returns up to count distinct other peers: random reachable members of cached
-// routes, then bootstrap peers with known IDs.
+// SampleContacts returns up to count distinct other peers: random reachable members of confirmed
+// routes, then bootstrap peers with known IDs. Most members of an old saved route have left.
 func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 	add := func(contact ring.Contact) {
 		isSampled := slices.ContainsFunc(sample, func(other ring.Contact) bool { return other.ID == contact.ID })
@@ -159,7 +159,7 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 			sample = append(sample, contact)
 		}
 	}
-	random, routes := r.env.Random(), r.table.routes
+	random, routes := r.env.Random(), slices.DeleteFunc(slices.Clone(r.table.routes), func(route *Route) bool { return route.IsUnconfirmed(r.env.Now()) })
 	for attempt := 0; len(routes) > 0 && attempt < 8*count && len(sample) < count; attempt++ {
 		group := routes[random.IntN(len(routes))]
 		if slots := slices.Collect(group.Frontends.All()); len(slots) > 0 {
