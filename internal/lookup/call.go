@@ -173,12 +173,14 @@ func (c *call) advance() {
 		}
 	}
 	c.fetchConfiguration()
-	if useful := c.operation.listUseful(c.target); c.state == callDelegating {
+	useful := c.operation.listUseful(c.target)
+	canSucceed := c.target.IsQuorum(useful | c.target.listUnanswered())
+	if canSucceed && c.state == callDelegating {
 		c.delegate(useful)
-	} else {
+	} else if canSucceed {
 		c.dispatch(useful)
 	}
-	if c.state != callBackingOff && c.hedger.CountPending() == 0 {
+	if c.state != callBackingOff && (c.hedger.CountPending() == 0 || !canSucceed && !c.locator.fetch.IsPending()) {
 		c.startBackoff()
 	}
 }

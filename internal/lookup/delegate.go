@@ -48,7 +48,7 @@ type delegation struct {
 // prefersDelegation is false for a group that is hardly larger than its probes. It is also false if the
 // client can reach a quorum itself, unless a burst has to spare its uplink and its NAT table.
 func (c *call) prefersDelegation(target *routing.Route) bool {
-	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (2*c.policy.probeCount > maxProbeCount || c.client.hasFailedRecently(target))
+	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (!c.isPartOfBurst() || c.client.hasFailedRecently(target))
 	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > maxProbeCount && !isOpen
 }
 
@@ -80,13 +80,13 @@ func (c *call) summarizeDelegation() (d delegation) {
 // delegate sends the query to another forwarder, or probes for one, unless one is collecting votes.
 func (c *call) delegate(useful ring.Slots) {
 	t, d := c.target, c.summarizeDelegation()
-	if d.isCollecting || t.IsQuorum(useful) || !t.IsQuorum(useful|t.listUnanswered()) || d.refusalCount >= maxRefusals {
+	if d.isCollecting || t.IsQuorum(useful) || d.refusalCount >= maxRefusals {
 		return
 	}
 	if d.used != 0 {
 		d.confirmed |= useful
 	}
-	if !d.isProbing || 2*c.policy.probeCount <= maxProbeCount {
+	if !d.isProbing || c.isPartOfBurst() {
 		d.confirmed |= d.responsive
 	}
 	ready := d.confirmed
@@ -97,12 +97,13 @@ func (c *call) delegate(useful ring.Slots) {
 		switch {
 		case c.round > 0:
 			return t.computeReusePenalty(slot)
-		case d.confirmed.Has(slot) && d.responsive.Has(slot):
+		case !ready.Has(slot) && (len(c.exchanges) > 0 || c.isPartOfBurst()):
+			return fanout.Penalty
+		case c.client.ranker.HasForwarded(t.Config().Members[slot].ID):
 			return 0
-		case ready.Has(slot):
-			return rpc.TimeoutMargin
 		}
-		return fanout.Penalty
+		// The first query goes to an untested monitor, after probes, only if that is much nearer.
+		return rpc.AssumedRTT * 3 / 4
 	})
 	switch {
 	case len(monitors) == 0:
@@ -117,17 +118,20 @@ func (c *call) delegate(useful ring.Slots) {
 	}
 }
 
-// listKnownForwarders returns the monitors that need no probe: those that have delivered votes
-// before, or have just answered a search or another call.
+// listKnownForwarders returns the monitors that need no probe: those that have delivered votes before
+// or have just sent a message.
 func (c *call) listKnownForwarders() (known ring.Slots) {
+	client := c.client
 	for slot := range c.target.route.Monitors.All() {
 		id := c.target.Config().Members[slot].ID
-		if c.client.ranker.HasForwarded(id) || env.IsRecent(c.client.transport.GetLink(id).LastReceived, c.client.env.Now(), time.Second) {
+		if client.ranker.HasForwarded(id) || env.IsRecent(client.transport.GetLink(id).LastReceived, client.env.Now(), time.Second) {
 			known = known.With(slot)
 		}
 	}
 	return known
 }
+
+func (c *call) isPartOfBurst() bool { return 2*c.policy.probeCount <= maxProbeCount }
 
 // askForwarders asks the first of monitors for the votes that a quorum lacks. A sixth of all monitors
 // may collude, so two failures in a row would decide the p99: the first hedge goes to two of them.

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// The first round may name each member firstRoundAttempts times on average.
-	firstRoundAttempts = 2
 	// A later round starts with roundProbeCount members, or with windowStep if no more votes are
 	// missing than that. Each useful vote lets it ask windowStep more.
 	roundProbeCount = 3
@@ -45,7 +43,7 @@ func (c *call) dispatch(useful ring.Slots) {
 		t.window, t.isProbing = min(t.window, roundProbeCount), true
 		c.noteFailure()
 	}
-	askable := unanswered &^ pending
+	askable := unanswered &^ pending &^ t.hedged
 	if t.isProbing {
 		askable &^= t.named
 	}
@@ -64,7 +62,7 @@ func (c *call) dispatch(useful ring.Slots) {
 	})[:count] {
 		chosen = chosen.With(slot)
 	}
-	t.window, t.named = t.window-count, t.named|chosen
+	t.window, t.hedged, t.named = t.window-count, t.hedged|t.named&chosen, t.named|chosen
 	if len(c.exchanges) > 0 {
 		c.trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", t.Voted().Count(), c.round)
 	}

@@ -197,7 +197,10 @@ func (x *exchange) addBatch(batch *message.VoteBatch) {
 			}
 		}
 	}
-	x.verifyVotes()
+	if x.verifyVotes(); 2*(x.provenCount+len(x.unverified)) < x.reported.Count()-roundProbeCount {
+		// Faulty members alone would hardly forge most votes.
+		x.request.End()
+	}
 	if batch.IsFinal && !x.isFinal {
 		// The receiver's own vote with a large value, or a spare vote, may still be on its way.
 		x.isFinal = true

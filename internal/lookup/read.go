@@ -199,10 +199,11 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 		}
 		r.call.trace.Emit(tracing.Quorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
 			votes.ListAtMost(held.Version).Count(), config.Size(), config.Ref, held.Version.Sequence)
+		stop()
 		for slot := range votes.Filter(func(vote *message.Vote) bool { return vote.Version != held.Version }).All() {
+			r.client.ranker.AddForwardingOutcome(config.Members[slot].ID, false)
 			r.call.trace.Emit(tracing.Rejected, config.Members[slot].ID, "voted for sequence %d", votes.GetVote(slot).Version.Sequence)
 		}
-		stop()
 		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired}
 		if outcome == quorum.ReadReopened {
 			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}

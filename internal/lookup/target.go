@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
@@ -16,8 +17,9 @@ type tally struct {
 	route *routing.Route
 	// declined holds the members that have answered in this round with a vote elsewhere, or with none.
 	declined ring.Slots
-	// named holds the members that the call has named in this round.
-	named ring.Slots
+	// named holds the members that the call has named in this round, and hedged those that it has
+	// named twice. With isProbing it names each only once.
+	named, hedged ring.Slots
 	// askCounts counts the queries that have named each member, or that it was to forward.
 	askCounts [ring.MaxGroupSize]uint16
 	// window is the number of members that the call may still name in this round. With isProbing it
@@ -123,7 +125,7 @@ func (c *call) setTarget(next *tally) {
 		next.window, next.isProbing = roundProbeCount, true
 	default:
 		c.setState(callDispatching)
-		next.window = firstRoundAttempts * next.Config().Size()
+		next.window = math.MaxInt
 	}
 	c.watchRoute()
 }

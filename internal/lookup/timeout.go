@@ -28,7 +28,7 @@ func (x *exchange) estimateTimeout() time.Duration {
 		return timeout + x.estimateCollectionTimeout()
 	}
 	// A lower level admits the query to a longer queue.
-	queueDelay := overload.MaxQueueDelay / 2 * time.Duration(overload.MaxLevel-x.level) / overload.MaxLevel
+	queueDelay := overload.MaxQueueDelay / 3 * time.Duration(overload.MaxLevel-x.level) / overload.MaxLevel
 	return timeout + queueDelay + max(progressTimeout, client.collectionTime-progressTimeout, x.estimateMemberRTT())
 }
 
@@ -45,10 +45,11 @@ func (x *exchange) estimateMemberRTT() time.Duration {
 }
 
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
-// members the time to collect the others.
+// members the time to collect the others, unless the call has replaced it.
 func (x *exchange) noteProvenVote() {
 	x.provenCount, x.provenAt = x.provenCount+1, x.call.client.env.Now()
-	if x.provenCount == 1 && x.voteCount > 0 && !x.isFinal && x.request.IsPending() {
+	isCurrent := x.request.IsPending() || !x.isRated
+	if x.provenCount == 1 && x.voteCount > 0 && !x.isFinal && isCurrent {
 		x.request.End()
 		x.request = x.call.hedger.Add(x.estimateCollectionTimeout())
 	}

@@ -152,3 +152,13 @@ func TestUnbackedWorkDemandIsIgnoredDuringPause(t *testing.T) {
 	require.NoError(t, c.write(c.addReader(proof), c.signValue("presence", 1)))
 	require.Less(t, c.EventCount(), uint64(1000), "solver slices")
 }
+
+func TestWriteResumesAfterPauseDespiteDeadMember(t *testing.T) {
+	c, members, proof, _ := startHomeGroup(t)
+	members[len(members)-1].Kill()
+	addMemberships(proof, members, false)
+	c.After(time.Second, func() { addMemberships(proof, members, true) })
+	startedAt := c.Now()
+	require.NoError(t, c.write(c.addReader(proof), c.signValue("presence", 2)))
+	require.Less(t, c.Now()-startedAt, 3*time.Second)
+}

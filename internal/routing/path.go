@@ -15,9 +15,6 @@ import (
 const (
 	// Every entryPeriod-th path starts at a bootstrap or seed peer.
 	entryPeriod = 4
-	// ownerWidth is the number of members of the key's group that one of several paths asks. The
-	// first to answer is a near forwarder.
-	ownerWidth = 2
 	// A referral names referralMonitorCount monitors in about referralSize bytes.
 	referralMonitorCount = 4
 	referralSize         = 40 * (referralMonitorCount + 1)
@@ -143,7 +140,9 @@ func (s *search) addReferral(from hop, referral *message.Referral) {
 func (s *search) followReferral(from hop, referral *message.Referral) {
 	width := 1
 	if referral.Prefix.Contains(s.key) && !s.isOwner(from) {
-		s.referrers, width = append(s.referrers, from.Contact), min(s.options.Width, ownerWidth)
+		// The first member to answer is a near forwarder, so the first paths to get here ask several.
+		width = max((2*s.options.Width-2)>>len(s.referrers), 1)
+		s.referrers = append(s.referrers, from.Contact)
 	}
 	for _, monitor := range referral.Monitors {
 		next := hop{ring.Contact{ID: monitor.ID, Address: monitor.Address}, from.index + 1, referral.Prefix}
