@@ -9,7 +9,10 @@ import (
 
 	"pollen.example/pollen/internal/certified/bls"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
 )
 
 func (f *fixture) fetchReply() *message.CertifiedReply {
@@ -83,6 +86,43 @@ func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
 		f.RunFor(2 * time.Second)
 	}
 	f.requireSequence("a", 1, 2*lifetime)
+}
+
+func TestUncertifiedProposalsDoNotReachTheCollectorsState(t *testing.T) {
+	f := newFixture(t)
+	colluder, invented := f.members[6], message.EntrySummary{Key: f.storeRecord("a", 1, f.members...).Key()}
+	env.Repeat(colluder, 600*time.Millisecond, func() {
+		invented.Version.Sequence += 2
+		proposal := &message.StateProposal{Changes: []message.EntrySummary{invented}}
+		// More entries than one round reverts.
+		for index := range byte(20) {
+			proposal.Changes = append(proposal.Changes, message.EntrySummary{Key: keyspace.Key{0, index}, Version: invented.Version})
+		}
+		proposal.Claim.Ref = f.config.Ref
+		proposal.Claim.Root = statesync.ApplyChanges(colluder.store.Snapshot(), proposal.Changes).Digest(f.config.Prefix)
+		for _, member := range f.members {
+			colluder.transport.Send(member.getContact(), proposal)
+		}
+	})
+	f.requireSequence("a", 1, 2*lifetime)
+}
+
+func TestOldKeyTablesDoNotDisplaceTheCurrentOne(t *testing.T) {
+	f := newFixture(t)
+	colluder, tag := f.members[6], f.fetchReply().Chain.GetHeader().ComputeTag()
+	oldTable := callProcess[*message.KeyTableReply](f, colluder, f.members[0], &message.KeyTableRequest{Requested: tag})
+	for slot := range 4 {
+		f.replaceMembers(slot)
+		f.RunFor(2 * lifetime)
+	}
+	rpc.Handle(&colluder.mux, func(request *rpc.Request, _ *message.KeyTableRequest) { request.Reply(oldTable) })
+	env.Repeat(colluder, 500*time.Millisecond, func() {
+		for _, member := range f.members {
+			colluder.transport.Send(member.getContact(), &message.StateCertificate{Header: tag})
+		}
+	})
+	f.supervisor.Kill()
+	f.requireSequence("a", 0, 2*lifetime)
 }
 
 func TestBurstOfWritesIsCertified(t *testing.T) {

@@ -72,6 +72,8 @@ type group struct {
 	keys     keyState
 	schedule schedule
 	records  recordState
+	// baseState is the last state that the peer has proposed or served. Its next proposal continues it.
+	baseState store.Index
 	// current is the certificate that expires last, and served the last one whose state the peer
 	// holds. Either may be nil.
 	current, served *heldCertificate
@@ -90,7 +92,10 @@ func New(options Options) *Certifier {
 	rpc.Handle(c.Mux, c.handleStepRequest)
 	rpc.Handle(c.Mux, c.handleKeyTableRequest)
 	rpc.Handle(c.Mux, c.handleRead)
-	env.Repeat(c.Env, reviewInterval, func() { c.reviewGroups() })
+	env.Repeat(c.Env, reviewInterval, func() {
+		c.checkpoints.removeExpired(c.Env.Now())
+		c.reviewGroups()
+	})
 	return c
 }
 
@@ -125,13 +130,13 @@ func (c *Certifier) reviewGroups() []*ring.Config {
 func (c *Certifier) addGroup(config *ring.Config) *group {
 	g := &group{
 		config: config, afterComparison: map[identity.ID]func(){},
-		keys: keyState{tables: []*certificate.KeyTable{emptyKeyTable}, credentials: map[identity.ID]*certificate.Credential{}},
+		keys: keyState{credentials: map[identity.ID]*certificate.Credential{}},
 	}
 	// The halves of a split continue with the signers and the state of their parent.
 	for _, parent := range c.groups {
 		if parent.config.Prefix.Covers(config.Prefix) {
-			g.keys.tables = slices.Clone(parent.keys.tables)
-			g.states.add(config.Prefix, parent.states.mergeStore(c.Store.Snapshot(), config.Prefix))
+			g.keys.tables, g.baseState = slices.Clone(parent.keys.tables), parent.baseState
+			g.states.add(identity.ID{}, config.Prefix, parent.states.findLast(identity.ID{}))
 		}
 	}
 	c.groups = append(c.groups, g)

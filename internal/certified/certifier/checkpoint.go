@@ -39,9 +39,13 @@ type checkpointLog []checkpoint
 
 func (l *checkpointLog) add(now time.Duration, takeCheckpoint func() checkpoint) {
 	if len(*l) == 0 || now-(*l)[len(*l)-1].takenAt >= minCheckpointInterval {
-		*l = slices.DeleteFunc(*l, func(p checkpoint) bool { return now-p.takenAt > ring.MaxCertificateLifetime })
+		l.removeExpired(now)
 		*l = append(*l, takeCheckpoint())
 	}
+}
+
+func (l *checkpointLog) removeExpired(now time.Duration) {
+	*l = slices.DeleteFunc(*l, func(p checkpoint) bool { return now-p.takenAt > ring.MaxCertificateLifetime })
 }
 
 // listMissing applies the signing rule. If isTimely is false, the member cannot sign claim. Otherwise it

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,9 +22,8 @@ var emptyKeyTable = new(certificate.KeyTable)
 
 // keyState is a monitor's knowledge of the BLS keys of its group.
 type keyState struct {
-	// tables is never empty. Its last element is the table for new certificates.
 	tables []*certificate.KeyTable
-	// credentials are the verified ones of the members that this table lacks.
+	// credentials are the verified ones of the members that the best table lacks.
 	credentials map[identity.ID]*certificate.Credential
 	// refreshedRef is the configuration of the latest refresh, and refreshCount counts its refreshes.
 	refreshedRef  ring.Ref
@@ -32,20 +32,32 @@ type keyState struct {
 	isRefreshing  bool
 }
 
-func (k *keyState) getTable() *certificate.KeyTable { return k.tables[len(k.tables)-1] }
+// chooseTable returns the table with the most members of config and then the shortest chain, or the empty one.
+func (k *keyState) chooseTable(config *ring.Config) *certificate.KeyTable {
+	if len(k.tables) == 0 {
+		return emptyKeyTable
+	}
+	slices.SortStableFunc(k.tables, func(a, b *certificate.KeyTable) int {
+		return cmp.Or(b.ListMembers(config).Count()-a.ListMembers(config).Count(), len(a.Chain.Steps)-len(b.Chain.Steps))
+	})
+	return k.tables[0]
+}
 
 func (k *keyState) findTable(tag certificate.HeaderTag) *certificate.KeyTable {
 	for _, table := range k.tables {
-		if table.Chain != nil && table.GetHeader().ComputeTag() == tag {
+		if table.GetHeader().ComputeTag() == tag {
 			return table
 		}
 	}
 	return nil
 }
 
-func (k *keyState) addTable(table *certificate.KeyTable) {
-	k.tables = slices.DeleteFunc(k.tables, func(other *certificate.KeyTable) bool { return *other.GetHeader() == *table.GetHeader() })
-	k.tables = append(slices.Delete(k.tables, 0, max(0, len(k.tables)+1-maxKeyTables)), table)
+// addTable keeps table, in place of the least useful one for config.
+func (k *keyState) addTable(table *certificate.KeyTable, config *ring.Config) {
+	if k.findTable(table.GetHeader().ComputeTag()) == nil {
+		k.chooseTable(config)
+		k.tables = slices.Insert(k.tables[:min(len(k.tables), maxKeyTables-1)], 0, table)
+	}
 }
 
 // resolveKeyTable passes the table with tag to onFound, after fetching it from collector if necessary.
@@ -54,7 +66,7 @@ func (c *Certifier) resolveKeyTable(g *group, collector ring.Contact, tag certif
 		onFound(table)
 		return
 	}
-	known := g.keys.getTable()
+	known := g.keys.chooseTable(g.config)
 	request := &message.KeyTableRequest{Requested: tag, Known: known.GetHeader().ComputeTag()}
 	rpc.Call(c.Transport, collector, request, rpc.CallOptions{Timeout: 2 * callTimeout}, func(reply *message.KeyTableReply, err error) {
 		if err != nil {
@@ -65,7 +77,6 @@ func (c *Certifier) resolveKeyTable(g *group, collector ring.Contact, tag certif
 			table.Signers[slot] = reply.Signers[position]
 		}
 		if table.GetHeader().Ref.Prefix.Covers(g.config.Prefix) && table.Verify(c.Network) == nil {
-			g.keys.addTable(table)
 			onFound(table)
 		}
 	})

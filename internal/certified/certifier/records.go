@@ -111,12 +111,15 @@ func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missin
 	}
 }
 
-// buildState returns the last state with the newer versions of the store and the extras. It reverts up to
+// buildState returns the base state with the newer versions of the store and the extras. It reverts up to
 // revertCount entries whose records the collector lacks. Reverting all that it has inherited would
 // make most members refuse.
 func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 	stored, prefix := c.Store.Snapshot(), g.config.Prefix
-	state := g.states.mergeStore(stored, prefix)
+	state := stored
+	if g.served == nil || !c.hasFailedAudits(g.served.collector) {
+		state = mergeState(stored, g.baseState, prefix)
+	}
 	for _, entry := range listNewer(state, stored, prefix, maxUnstoredCount) {
 		if revertCount > 0 && c.loadRecord(g, entry) == nil {
 			held, _ := stored.Lookup(entry.Key)

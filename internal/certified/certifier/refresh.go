@@ -38,7 +38,7 @@ func (c *Certifier) refreshKeys(g *group) {
 			if k.isRefreshing = false; next == nil || next.Verify(c.Network) != nil {
 				return
 			}
-			k.addTable(next)
+			k.addTable(next, config)
 			if !g.current.isServable(c.Env.Now()) {
 				c.scheduleRound(g, 0)
 			}
@@ -48,7 +48,7 @@ func (c *Certifier) refreshKeys(g *group) {
 
 // collectCredentials asks the members that the table lacks for their keys.
 func (c *Certifier) collectCredentials(k *keyState, config *ring.Config, onDone func()) {
-	lacking := config.AllSlots() &^ k.getTable().ListUnchanged(config)
+	lacking := config.AllSlots() &^ k.chooseTable(config).ListUnchanged(config)
 	maps.DeleteFunc(k.credentials, func(id identity.ID, _ *certificate.Credential) bool { return !lacking.Has(config.FindSlot(id)) })
 	for id := range k.credentials {
 		lacking = lacking.Without(config.FindSlot(id))
@@ -79,7 +79,7 @@ func callMembers[R message.Message](t rpc.Transport, config *ring.Config, slots 
 
 // authenticateUpdate passes the table of config to onDone, or nil if the current one remains.
 func (c *Certifier) authenticateUpdate(k *keyState, config *ring.Config, onDone func(*certificate.KeyTable)) {
-	table := k.getTable()
+	table := k.chooseTable(config)
 	update, next := table.BuildUpdate(config, k.credentials)
 	hasSteps := table.Chain != nil && len(table.Chain.Steps) > 0
 	if update.Replaced.Slots == 0 && !hasSteps || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {

@@ -45,7 +45,7 @@ func (c *Certifier) startRound(g *group) {
 	if !found {
 		c.Time.RefreshOrigins()
 	}
-	if !found || g.schedule.round != nil || g.keys.getTable().ListMembers(g.config).Count() < g.config.Quorum() {
+	if !found || g.schedule.round != nil || g.keys.chooseTable(g.config).ListMembers(g.config).Count() < g.config.Quorum() {
 		return
 	}
 	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now()}
@@ -59,16 +59,15 @@ func (c *Certifier) startRound(g *group) {
 
 // proposeState asks all members to sign claim with the root of state.
 func (r *round) proposeState(state store.Index, claim certificate.Claim) {
-	c, history, prefix := r.certifier, r.group.states, r.config.Prefix
+	c, g, prefix := r.certifier, r.group, r.config.Prefix
 	claim.Root = state.Digest(prefix)
 	r.proposal = &message.StateProposal{Claim: claim}
-	if len(history) > 0 {
-		if changes := statesync.ListChanges(history[len(history)-1].index, state, prefix); len(changes) <= message.MaxStateChanges {
-			r.proposal.Changes = changes
-		}
+	if changes := statesync.ListChanges(g.baseState, state, prefix); len(changes) <= message.MaxStateChanges {
+		r.proposal.Changes = changes
 	}
-	r.group.states.add(prefix, state).cancelPublication = c.Sync.Publish(message.CheckpointRoot{Root: ring.Hash(claim.Root)}, state, nil)
-	statement, table := certificate.NewStatement(claim, r.config), r.group.keys.getTable()
+	g.baseState = state
+	g.states.add(c.Key.ID(), prefix, state).cancelPublication = c.Sync.Publish(message.CheckpointRoot{Root: ring.Hash(claim.Root)}, state, nil)
+	statement, table := certificate.NewStatement(claim, r.config), g.keys.chooseTable(r.config)
 	r.shares = &shareSet{
 		table: table, message: statement.BuildSignedMessage(c.Network.ID),
 		threshold: statement.ComputeThreshold(table.GetHeader()), excluded: c.excludedSigners,

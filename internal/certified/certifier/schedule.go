@@ -56,7 +56,7 @@ func (c *Certifier) findRank(config *ring.Config, collector identity.ID) int {
 func (c *Certifier) startSchedule(g *group) {
 	if rank := c.findRank(g.config, identity.ID{}); rank >= 0 {
 		spacing := g.schedule.getTakeoverTimeout()
-		if g.keys.getTable().Chain == nil {
+		if g.keys.chooseTable(g.config).Chain == nil {
 			spacing = g.config.CertificateLifetime()
 		}
 		c.scheduleRound(g, time.Duration(rank)*spacing)

@@ -44,7 +44,7 @@ func (c *Certifier) handleCertificate(request *rpc.Request, m *message.StateCert
 	if config == nil {
 		config = g.config
 	}
-	if !c.admitRequest(g, config, config.AllSlots(), request.From, smallRequestCost) || c.hasFailedAudits(request.From) {
+	if !c.admitRequest(g, config, config.Monitors(), request.From, smallRequestCost) || c.hasFailedAudits(request.From) {
 		return
 	}
 	c.resolveKeyTable(g, config.Contact(config.FindSlot(request.From)), m.Header, func(table *certificate.KeyTable) {
@@ -66,21 +66,25 @@ func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified 
 		return
 	}
 	g.current = held
-	if held.state, found = g.states.find(verified.Root); found {
-		g.served = held
-	}
+	g.keys.addTable(table, g.config)
+	g.serveCurrentCertificate()
 	c.followCollector(g, collector)
+}
+
+// serveCurrentCertificate starts to serve g.current once its state is reconstructed, which may be after its arrival.
+func (g *group) serveCurrentCertificate() {
+	if g.current == g.served {
+		return
+	}
+	if state, found := g.states.find(g.current.Root); found {
+		g.current.state, g.served, g.baseState = state, g.current, state
+	}
 }
 
 // findServingGroup returns the group whose certificate for key expires last, or nil.
 func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 	for _, g := range c.groups {
-		if g.current != g.served {
-			// The state may have been reconstructed after its certificate arrived.
-			if state, found := g.states.find(g.current.Root); found {
-				g.current.state, g.served = state, g.current
-			}
-		}
+		g.serveCurrentCertificate()
 		if g.config.Prefix.Contains(key) && g.served.isServable(c.Env.Now()) && (best == nil || g.served.expiresAt > best.served.expiresAt) {
 			best = g
 		}

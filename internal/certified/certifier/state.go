@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -12,7 +13,9 @@ import (
 )
 
 const (
-	maxStates = 8
+	maxStates = 12
+	// maxStatesPerProposer keeps faulty monitors from displacing the states of the collector.
+	maxStatesPerProposer = 3
 	// maxUnstoredCount limits the entries of a state that are newer than the local store.
 	maxUnstoredCount = 512
 )
@@ -21,17 +24,24 @@ const (
 type stateHistory []*proposedState
 
 type proposedState struct {
-	root  store.Digest
-	index store.Index
+	root     store.Digest
+	index    store.Index
+	proposer identity.ID
 	// cancelPublication is set if the local peer has proposed the state.
 	cancelPublication env.Cancel
 }
 
-func (h *stateHistory) add(prefix keyspace.Prefix, index store.Index) *proposedState {
-	added := &proposedState{root: index.Digest(prefix), index: index}
-	if position := slices.IndexFunc(*h, func(s *proposedState) bool { return s.root == added.root }); position >= 0 {
-		added = (*h)[position]
-		*h = slices.Delete(*h, position, position+1)
+func (h *stateHistory) add(proposer identity.ID, prefix keyspace.Prefix, index store.Index) *proposedState {
+	added, keptCount := &proposedState{root: index.Digest(prefix), index: index, proposer: proposer}, 1
+	for position, s := range slices.Backward(*h) {
+		if s.proposer != proposer {
+			continue
+		}
+		if s.root == added.root || keptCount == maxStatesPerProposer {
+			h.remove(position)
+		} else {
+			keptCount++
+		}
 	}
 	h.truncate(maxStates - 1)
 	*h = append(*h, added)
@@ -41,9 +51,13 @@ func (h *stateHistory) add(prefix keyspace.Prefix, index store.Index) *proposedS
 // truncate forgets all but the last count states.
 func (h *stateHistory) truncate(count int) {
 	for len(*h) > count {
-		(*h)[0].cancelPublication.Stop()
-		*h = slices.Delete(*h, 0, 1)
+		h.remove(0)
 	}
+}
+
+func (h *stateHistory) remove(position int) {
+	(*h)[position].cancelPublication.Stop()
+	*h = slices.Delete(*h, position, position+1)
 }
 
 func (h stateHistory) find(root store.Digest) (store.Index, bool) {
@@ -55,13 +69,20 @@ func (h stateHistory) find(root store.Digest) (store.Index, bool) {
 	return store.Index{}, false
 }
 
-// mergeStore returns the last state with the newer versions of stored.
-func (h stateHistory) mergeStore(stored store.Index, prefix keyspace.Prefix) store.Index {
-	if len(h) == 0 {
-		return stored
+// findLast returns the last state of proposer, or else the last one of all, or else the empty one.
+func (h stateHistory) findLast(proposer identity.ID) (index store.Index) {
+	isOwn := false
+	for _, s := range h {
+		if !isOwn || s.proposer == proposer {
+			index, isOwn = s.index, s.proposer == proposer
+		}
 	}
-	// Starting from stored lets the result share its memory.
-	return statesync.ApplyChanges(stored, listNewer(h[len(h)-1].index, stored, prefix, maxUnstoredCount))
+	return index
+}
+
+// mergeState returns stored, whose memory it shares, with the newer versions of state.
+func mergeState(stored, state store.Index, prefix keyspace.Prefix) store.Index {
+	return statesync.ApplyChanges(stored, listNewer(state, stored, prefix, maxUnstoredCount))
 }
 
 // listNewer returns up to limit entries of prefix that are newer in index than in base.
@@ -80,7 +101,7 @@ func listNewer(index, base store.Index, prefix keyspace.Prefix, limit int) (newe
 // the attempt has failed. While a comparison runs, only the collector's last proposal waits for it.
 func (c *Certifier) reconstructState(g *group, collector ring.Contact, proposal *message.StateProposal, onDone func()) {
 	prefix := g.config.Prefix
-	if c.reconstructLocally(g, proposal) {
+	if collector.ID == c.Key.ID() || c.reconstructLocally(g, collector.ID, proposal) {
 		onDone()
 		return
 	}
@@ -89,12 +110,12 @@ func (c *Certifier) reconstructState(g *group, collector ring.Contact, proposal 
 		return
 	}
 	g.afterComparison[collector.ID] = onDone
-	base := statesync.ApplyChanges(g.states.mergeStore(c.Store.Snapshot(), prefix), proposal.Changes)
+	base := statesync.ApplyChanges(mergeState(c.Store.Snapshot(), g.states.findLast(collector.ID), prefix), proposal.Changes)
 	c.Sync.Compare(statesync.Comparison{
 		Source: collector, Prefix: prefix, Base: base, Root: new(ring.Hash(proposal.Claim.Root)), MaxNewerCount: maxUnstoredCount, FailureCount: 2,
 	}, func(difference statesync.Difference, err error) {
 		if err == nil {
-			c.admitState(g, statesync.ApplyChanges(base, difference.Changes))
+			c.admitState(g, collector.ID, statesync.ApplyChanges(base, difference.Changes))
 		}
 		resume := g.afterComparison[collector.ID]
 		delete(g.afterComparison, collector.ID)
@@ -103,7 +124,7 @@ func (c *Certifier) reconstructState(g *group, collector ring.Contact, proposal 
 }
 
 // reconstructLocally reports whether the changes of proposal turn some local index into its state.
-func (c *Certifier) reconstructLocally(g *group, proposal *message.StateProposal) bool {
+func (c *Certifier) reconstructLocally(g *group, proposer identity.ID, proposal *message.StateProposal) bool {
 	var bases []store.Index
 	for _, s := range slices.Backward(g.states) {
 		bases = append(bases, s.index)
@@ -114,7 +135,7 @@ func (c *Certifier) reconstructLocally(g *group, proposal *message.StateProposal
 	}
 	for _, base := range bases {
 		if state := statesync.ApplyChanges(base, proposal.Changes); state.Digest(g.config.Prefix) == proposal.Claim.Root {
-			c.admitState(g, state)
+			c.admitState(g, proposer, state)
 			return true
 		}
 	}
@@ -122,8 +143,8 @@ func (c *Certifier) reconstructLocally(g *group, proposal *message.StateProposal
 }
 
 // admitState adds state to the history, unless too many of its entries may be invented.
-func (c *Certifier) admitState(g *group, state store.Index) {
+func (c *Certifier) admitState(g *group, proposer identity.ID, state store.Index) {
 	if len(listNewer(state, c.Store.Snapshot(), g.config.Prefix, maxUnstoredCount+1)) <= maxUnstoredCount {
-		g.states.add(g.config.Prefix, state)
+		g.states.add(proposer, g.config.Prefix, state)
 	}
 }

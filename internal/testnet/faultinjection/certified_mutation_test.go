@@ -26,6 +26,7 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"deadline_for_any_origin", "certified/certifier/checkpoint.go", "return found &&", "return (found || true) &&", "TestDeadlineBelongsToTheOrigins"},
 	{"signature_after_retirement", "certified/certifier/sign.go", "StateVote), c.findConfig(claim.Ref)", "StateVote), g.config", "TestRetiredMember"},
 	{"no_audits", "certified/certifier/serve.go", " || c.hasFailedAudits(request.From)", "", "TestAuditsReplaceACollector"},
+	{"uncertified_state_inherited", "certified/certifier/records.go", "g.baseState", "g.states.findLast(identity.ID{})", "TestUncertifiedProposals"},
 	{"no_inherited_wait", "ring/certification.go", "max(x.commitWaitMilliseconds, predecessor", "min(x.commitWaitMilliseconds, predecessor", "TestCommitWaitOutlasts"},
 	{"wait_lowered_with_the_lifetime", "ring/certification.go", "max(milliseconds, c.getCertification().lifetimeMilliseconds)", "milliseconds", "TestCommitWaitOutlasts"},
 	{"wait_lowered_at_once", "group/certified.go", "return remaining <= 0", "return true", "TestSupervisorTurnsCertifiedReadsOff"},
