@@ -2,8 +2,8 @@ package gossip
 
 import (
 	"iter"
+	"slices"
 
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -11,10 +11,12 @@ import (
 type Pool struct {
 	present    [ring.ClaimKindCount]ring.Slots
 	statements [ring.ClaimKindCount][]*ring.Statement
-	// Unforwarded holds the signers whose statement a collector has yet to forward.
-	Unforwarded [ring.ClaimKindCount]ring.Slots
+	// certificates holds the latest quorum certificate of each kind. The statements alone may not
+	// contain it, because a faulty signer can have sent another statement first.
+	certificates [ring.ClaimKindCount]*ring.Certificate
 }
 
+// Get returns the statement of kind from the member in slot, or nil.
 func (p *Pool) Get(kind ring.ClaimKind, slot int) *ring.Statement {
 	if !p.present[kind].Has(slot) {
 		return nil
@@ -22,14 +24,15 @@ func (p *Pool) Get(kind ring.ClaimKind, slot int) *ring.Statement {
 	return p.statements[kind][slot]
 }
 
-// IsNewer reports whether add would keep statement.
-func (p *Pool) IsNewer(statement *ring.Statement) bool {
+// isNewer reports whether Add would keep statement.
+func (p *Pool) isNewer(statement *ring.Statement) bool {
 	held := p.Get(statement.Kind, int(statement.Slot))
 	return held == nil || statement.Round > held.Round
 }
 
+// Add keeps statement, which is verified, unless its signer has one from the same or a later round.
 func (p *Pool) Add(statement *ring.Statement) {
-	if !p.IsNewer(statement) {
+	if !p.isNewer(statement) {
 		return
 	}
 	kind, slot := statement.Kind, int(statement.Slot)
@@ -50,8 +53,11 @@ func (p *Pool) All(kind ring.ClaimKind) iter.Seq[*ring.Statement] {
 	}
 }
 
-// ListSigners returns the members whose latest statement is claim.
+// ListSigners returns the members that are known to have signed claim.
 func (p *Pool) ListSigners(claim ring.Claim) (signers ring.Slots) {
+	if certificate := p.findCertificate(claim); certificate != nil {
+		signers = certificate.Signers
+	}
 	for statement := range p.All(claim.Kind) {
 		if statement.Claim == claim {
 			signers = signers.With(int(statement.Slot))
@@ -60,28 +66,32 @@ func (p *Pool) ListSigners(claim ring.Claim) (signers ring.Slots) {
 	return signers
 }
 
-// Certify returns a certificate of claim with exactly threshold signatures, or nil.
+// Certify returns a certificate of claim with at least threshold signatures, or nil.
 func (p *Pool) Certify(claim ring.Claim, threshold int) *ring.Certificate {
-	signers := p.ListSigners(claim)
-	if signers.Count() < threshold {
+	if certificate := p.findCertificate(claim); certificate != nil && len(certificate.Signatures) >= threshold {
+		return certificate
+	}
+	if p.present[claim.Kind].Count() < threshold {
 		return nil
 	}
 	certificate := &ring.Certificate{Claim: claim}
-	for slot := range signers.All() {
-		if len(certificate.Signatures) < threshold {
-			certificate.Signers = certificate.Signers.With(slot)
-			certificate.Signatures = append(certificate.Signatures, p.Get(claim.Kind, slot).Signature)
+	for statement := range p.All(claim.Kind) {
+		if statement.Claim != claim {
+			continue
+		}
+		certificate.Signers = certificate.Signers.With(int(statement.Slot))
+		if certificate.Signatures = append(certificate.Signatures, statement.Signature); len(certificate.Signatures) == threshold {
+			return certificate
 		}
 	}
-	return certificate
+	return nil
 }
 
-// CertifyAny returns a certificate of whichever claim of kind has threshold signers, or nil.
-// The threshold is at least a majority, so there is at most one such claim.
+// CertifyAny returns a certificate of the latest claim of kind that has threshold signers, or nil.
+// The threshold is at least a majority.
 func (p *Pool) CertifyAny(kind ring.ClaimKind, threshold int) *ring.Certificate {
 	// Boyer-Moore majority vote: one pass finds the only claim that can have a majority.
-	var leader ring.Claim
-	lead := 0
+	leader, lead := ring.Claim{Kind: kind}, 0
 	for statement := range p.All(kind) {
 		switch {
 		case lead == 0:
@@ -92,35 +102,35 @@ func (p *Pool) CertifyAny(kind ring.ClaimKind, threshold int) *ring.Certificate 
 			lead--
 		}
 	}
-	if lead == 0 {
-		return nil
+	certificate, held := p.Certify(leader, threshold), p.certificates[kind]
+	if held != nil && (certificate == nil || certificate.Round < held.Round) {
+		return p.Certify(held.Claim, threshold)
 	}
-	return p.Certify(leader, threshold)
-}
-
-func computeFingerprint(statement *ring.Statement, salt uint8) byte {
-	return statement.Signature[int(salt)%(len(statement.Signature)/2)]
-}
-
-func (p *Pool) BuildInventory(kind ring.ClaimKind, salt uint8) message.Inventory {
-	inventory := message.Inventory{Kind: kind, Slots: p.present[kind]}
-	for statement := range p.All(kind) {
-		inventory.Fingerprints = append(inventory.Fingerprints, computeFingerprint(statement, salt))
-	}
-	return inventory
-}
-
-// ListMissing returns the statements that differ from inventory.
-func (p *Pool) ListMissing(inventory message.Inventory, salt uint8) (missing []*ring.Statement) {
-	for statement := range p.All(inventory.Kind) {
-		slot := int(statement.Slot)
-		index := (inventory.Slots & (1<<slot - 1)).Count()
-		if !inventory.Slots.Has(slot) || inventory.Fingerprints[index] != computeFingerprint(statement, salt) {
-			missing = append(missing, statement)
-		}
-	}
-	return missing
+	return certificate
 }
 
 // ListPresent returns the members that have a statement of kind.
 func (p *Pool) ListPresent(kind ring.ClaimKind) ring.Slots { return p.present[kind] }
+
+func (p *Pool) findCertificate(claim ring.Claim) *ring.Certificate {
+	if held := p.certificates[claim.Kind]; held != nil && held.Claim == claim {
+		return held
+	}
+	return nil
+}
+
+// isNewerCertificate reports whether certificate, which may be nil, would replace the one in the pool.
+func (p *Pool) isNewerCertificate(certificate *ring.Certificate) bool {
+	if certificate == nil || isBatched(certificate.Kind) {
+		return false
+	}
+	held := p.certificates[certificate.Kind]
+	return held == nil || certificate.Round > held.Round
+}
+
+func (p *Pool) addCertificate(certificate *ring.Certificate) {
+	p.certificates[certificate.Kind] = certificate
+	for index, slot := range slices.Collect(certificate.Signers.All()) {
+		p.Add(&ring.Statement{Claim: certificate.Claim, Slot: uint8(slot), Signature: certificate.Signatures[index]})
+	}
+}

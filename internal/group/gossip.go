@@ -1,10 +1,11 @@
 package group
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 
 	"pollen.example/pollen/internal/agreement"
+	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -29,55 +30,70 @@ func (m *membership) publish(claim ring.Claim) {
 
 // push sends the member's own statement to the peers that wait for it.
 func (m *membership) push(statement *ring.Statement) {
-	m.pool.Add(statement)
-	update := &message.Update{Tag: m.tag, Statements: []*ring.Statement{statement}}
-	isProposal := statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot
-	if isProposal {
-		update.Proposal, update.Lock = m.agreement.GetProposal(), m.agreement.GetState().Lock
-	} else if statement.Kind == ring.ClaimPromise {
-		update.Related = []message.Tag{m.promised.tag}
+	if statement.Kind == ring.ClaimPrevote && m.config.FindProposer(statement.Round) == m.slot {
+		m.sendToMembers([]*ring.Config{m.config}, &message.Update{
+			Tag: m.tag, Statements: []*ring.Statement{statement}, Proposal: m.agreement.GetProposal(), Lock: m.agreement.GetState().Lock,
+		})
 	}
-	if isProposal || !isCollected(m.config, statement) {
-		m.sendToMembers(m.listRecipients(statement.Kind), update)
-	} else {
-		m.sendToCollectors(update)
-	}
-	m.collect(statement)
+	m.delayPulls()
+	m.channel.Publish(statement, voteTimeout)
 }
 
-// listRecipients returns the configurations whose members wait for the statements of kind.
-func (m *membership) listRecipients(kind ring.ClaimKind) []*ring.Config {
-	switch kind {
-	case ring.ClaimReady:
-		return append([]*ring.Config{m.config}, listConfigs(m.predecessors)...)
-	case ring.ClaimRetire:
+// ListRecipients implements gossip.Host.
+func (m *membership) ListRecipients(kind ring.ClaimKind) []*ring.Config {
+	switch recovery := cmp.Or(m.promised, m.ordered); {
+	case kind == ring.ClaimReady:
+		return listConfigs(m.predecessors)
+	case kind == ring.ClaimRetire:
 		return listConfigs(m.successors)
-	case ring.ClaimPromise:
-		return listConfigs(m.promised.predecessors)
+	case kind == ring.ClaimPromise && recovery != nil:
+		return listConfigs(recovery.predecessors)
 	default:
-		return []*ring.Config{m.config}
+		return nil
 	}
+}
+
+// ListUnavailable implements gossip.Host. A new member learns its configuration last.
+func (m *membership) ListUnavailable(kind ring.ClaimKind) ring.Slots {
+	unavailable := m.listVacantSlots() | m.detector.ListSuspects(m.config)
+	if kind == ring.ClaimReady && len(m.predecessors) > 0 && m.env.Now()-m.createdAt < m.timing.probe {
+		unavailable |= listNewcomers(m.predecessors[0].config, m.config)
+	}
+	return unavailable
+}
+
+// LacksSupport implements gossip.Host.
+func (m *membership) LacksSupport(own *ring.Statement) bool {
+	switch own.Kind {
+	case ring.ClaimRetire, ring.ClaimMergeRelease:
+		return !m.isReplaced()
+	case ring.ClaimPromise:
+		return m.promised.proof == nil
+	case ring.ClaimReady:
+		return !m.isActive() && m.promised == nil
+	case ring.ClaimReport:
+		hasOpenAccusation := own.Report.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.Report.FailedCandidates, m.listFailedCandidates(m.findList()))
+		return m.stalled && m.request == nil || len(m.successors) == 0 && m.promised == nil && hasOpenAccusation
+	case ring.ClaimRound:
+		return m.isOpen() && m.isAgreeing() && m.pool.ListSigners(own.Claim).Count() < m.config.Quorum()
+	default:
+		return m.isOpen() && own.Round == m.agreement.GetState().Round
+	}
+}
+
+// PullFrom implements gossip.Host. A member that is late in an agreement also asks for the later votes.
+func (m *membership) PullFrom(slot int, kind ring.ClaimKind) {
+	kinds := []ring.ClaimKind{kind}
+	for later := kind + 1; kind != ring.ClaimReport && later <= ring.ClaimPrecommit; later++ {
+		kinds = append(kinds, later)
+	}
+	m.pullFrom(m.config.Contact(slot), m.view, kinds)
 }
 
 // sendToMembers sends m once to every other peer that is a member of one of configs.
 func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
-	for config, slot := range g.listOtherMembers(configs) {
+	for config, slot := range gossip.ListMembers(configs, g.key.ID()) {
 		g.transport.Send(config.Contact(slot), m)
-	}
-}
-
-// listOtherMembers iterates over the first slot that each other peer holds in configs.
-func (g *Manager) listOtherMembers(configs []*ring.Config) iter.Seq2[*ring.Config, int] {
-	return func(yield func(*ring.Config, int) bool) {
-		isListed := map[identity.ID]bool{g.key.ID(): true}
-		for _, config := range configs {
-			for slot, member := range config.Members {
-				if !isListed[member.ID] && !yield(config, slot) {
-					return
-				}
-				isListed[member.ID] = true
-			}
-		}
 	}
 }
 
@@ -86,16 +102,12 @@ func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	if m != nil && m.fetchPromisedOrder(update) {
 		return
 	}
-	lackedProposal := m != nil && !m.hasFirstProposal()
+	isFirstProposal := m != nil && update.Proposal != nil && !m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1))
 	g.applyUpdate(buildSenderContact(request), update)
-	// A proposal needs no collector. A member that cannot vote for it has missed what precedes it.
-	if lackedProposal && m.hasFirstProposal() && m.agreement.GetState().Prevote.Round == 0 && m.isOpen() && hasCollectors(m.config) {
-		m.pollCollectors(ring.ClaimReport)
+	// A member that expects no proposal has missed the reports that precede it.
+	if isFirstProposal && m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1)) && m.pendingSince == 0 {
+		m.pull(m.view, ring.ClaimReport)
 	}
-}
-
-func (m *membership) hasFirstProposal() bool {
-	return m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1))
 }
 
 func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
@@ -109,14 +121,14 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 		}
 	}
 	if v == nil || v.member == nil && !v.isComplete() && v.proof != nil {
-		if len(update.Statements) > 0 {
+		if len(update.Statements)+len(update.Certificates) > 0 {
 			g.requestDescription(update.Tag, from)
 		}
 	}
 	if v == nil {
 		return
 	}
-	g.applyStatements(v, update.Statements)
+	g.acceptStatements(v, from.ID, update)
 	v.acceptActivation(update.Activation)
 	if update.Countersignature != nil && v.proof != nil && len(v.proof.Steps) > 0 {
 		g.acceptCountersigned(&ring.Proof{Base: v.config, Signature: *update.Countersignature})
@@ -128,30 +140,28 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 }
 
 func (g *Manager) applyStatements(v *view, statements []*ring.Statement) {
-	statements = slices.DeleteFunc(slices.Clone(statements), func(statement *ring.Statement) bool {
-		// ClaimReady is not bound to the signer's configuration, so one for another subject is a replay.
-		return !v.pool.IsNewer(statement) || statement.Kind == ring.ClaimReady && statement.Claim != v.buildReadyClaim()
-	})
-	if !ring.AreValid(statements, v.config, v.hash) {
-		return
-	}
-	for _, statement := range statements {
-		v.pool.Add(statement)
-		if m := v.member; m != nil {
-			m.collect(statement)
-			if statement.Kind == ring.ClaimReport {
-				m.scheduleTick(g.timing.debounce)
-			}
+	g.acceptStatements(v, identity.ID{}, &message.Update{Statements: statements})
+}
+
+// acceptStatements adds the statements and certificates in update to v.
+func (g *Manager) acceptStatements(v *view, from identity.ID, update *message.Update) {
+	accepted := v.pool.Accept(v.config, v.hash, update)
+	if m := v.member; m != nil {
+		m.channel.Forward(v.config.FindSlot(from), accepted)
+		if slices.ContainsFunc(accepted.Statements, func(s *ring.Statement) bool { return s.Kind == ring.ClaimReport }) {
+			m.scheduleTick(g.timing.debounce)
 		}
 	}
 }
 
-// notify tells the members in slots of config about the configuration v.
+// notify tells the members in slots of config about the configuration v. All members of a group
+// call it, so each picks an eighth of the recipients at random.
 func (g *Manager) notify(config *ring.Config, slots ring.Slots, v *view) {
-	for slot := range slots.All() {
-		if config.Members[slot].ID != g.key.ID() {
-			g.transport.Send(config.Contact(slot), &message.Update{Tag: v.tag, Related: []message.Tag{v.tag}})
-		}
+	slots &= g.listOtherSlots(config)
+	for range min(1+slots.Count()/8, slots.Count()) {
+		slot := g.pickSlot(slots)
+		slots = slots.Without(slot)
+		g.transport.Send(config.Contact(slot), &message.Update{Tag: v.tag, Related: []message.Tag{v.tag}})
 	}
 }
 

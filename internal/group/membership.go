@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -24,6 +25,7 @@ type membership struct {
 	arbitration
 
 	agreement *agreement.Machine
+	channel   *gossip.Channel
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	dropped   bool
@@ -31,9 +33,9 @@ type membership struct {
 	cancelTick env.Cancel
 	nextTickAt time.Duration
 	// busySince is when the current transition started, or zero.
-	busySince                       time.Duration
-	pulledAt, repairedAt, checkedAt time.Duration
-	repairing                       bool
+	busySince                                         time.Duration
+	pulledAt, pulledInReturnAt, repairedAt, checkedAt time.Duration
+	repairing                                         bool
 }
 
 // addMembership starts the local peer's membership in v.
@@ -41,6 +43,11 @@ func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
 	m := &membership{Manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
 	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
+	m.channel = gossip.NewChannel(gossip.Options{
+		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
+		// shortenProof needs more ready statements than a bare quorum.
+		ReportInterval: 2 * g.timing.debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
+	})
 	v.member = m
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
@@ -51,6 +58,7 @@ func (g *Manager) addMembership(v *view) *membership {
 func (m *membership) drop(replaced keyspace.Prefix) {
 	m.dropped, m.member = true, nil
 	m.cancelTick.Stop()
+	m.channel.Close()
 	m.stopTransfers()
 	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
 	// A void order may outrank the configurations that serve the rest of its range.
@@ -88,6 +96,7 @@ func (m *membership) advance() {
 	m.advanceAgreement(agreement.Input{})
 	if m.busySince == 0 && !m.dropped && m.isBusy() {
 		m.busySince = m.env.Now()
+		m.delayPulls()
 		m.scheduleTick(fastTick)
 	}
 }

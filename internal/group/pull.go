@@ -3,31 +3,29 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
-// pullFacts asks random members for what the current transition waits for. An idle member
-// pulls once per heartbeat.
+// pullFacts asks random members for what the current transition waits for, less often as it lasts.
 func (m *membership) pullFacts() {
-	// Collectors forward a bare quorum of ready statements, and shortenProof needs more.
-	hasLongProof := len(m.proof.Steps) > 1
-	interval := m.timing.heartbeat
-	if hasLongProof && m.env.Now()-m.createdAt < m.timing.heartbeat {
-		interval = m.timing.tick / 2
+	interval := m.timing.batch
+	if m.isBusy() {
+		interval = min(m.timing.tick/2, (m.env.Now()-m.busySince)/4)
+	} else if m.pendingSince != 0 {
+		interval = m.timing.heartbeat
 	}
-	if m.isBusy() || m.pendingSince != 0 && m.env.Now()-m.pulledAt > m.timing.tick {
-		interval = fastTick / 2
-	}
-	if !m.tryStartInterval(&m.pulledAt, m.load.scaleTimeout(interval)) {
+	if !m.tryStartInterval(&m.pulledAt, overload.ExtendTimeout(m.transport, interval, overload.Fallback)) {
 		return
 	}
 	kinds := []ring.ClaimKind{ring.ClaimReport}
 	if len(m.successors) == 0 {
 		kinds = append(kinds, ring.ClaimRound)
 	}
-	if !m.isActive() || m.config.Order != nil || hasLongProof {
+	if !m.isActive() || m.config.Order != nil || len(m.proof.Steps) > 1 {
 		kinds = append(kinds, ring.ClaimReady)
 	}
 	if m.isAgreeing() {
@@ -36,6 +34,26 @@ func (m *membership) pullFacts() {
 	m.pull(m.view, kinds...)
 	m.pullHandoffFacts()
 	m.pullRecoveryFacts()
+}
+
+// delayPulls leaves the next step of a transition to the channels, on both sides of a handoff.
+func (m *membership) delayPulls() {
+	for _, other := range m.memberships {
+		if other.config.Prefix.Overlaps(m.config.Prefix) {
+			other.pulledAt = m.env.Now() + voteTimeout
+		}
+	}
+}
+
+// pullMissedReports pulls in return if the member that sent pull holds many more reports.
+// It may be one of the few that a distributor has served.
+func (m *membership) pullMissedReports(from identity.ID, pull *message.Pull) {
+	hasMore := slices.ContainsFunc(pull.Inventories, func(inventory message.Inventory) bool {
+		return inventory.Kind == ring.ClaimReport && inventory.Slots.Count() > 2*m.pool.ListPresent(ring.ClaimReport).Count()
+	})
+	if slot := m.config.FindSlot(from); hasMore && slot >= 0 && m.tryStartInterval(&m.pulledInReturnAt, m.timing.tick) {
+		m.PullFrom(slot, ring.ClaimReport)
+	}
 }
 
 // pull asks one random member of v for statements of the given kinds.
@@ -76,16 +94,7 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 		request.Reply(update)
 		return
 	}
-	for _, inventory := range pull.Inventories {
-		update.Statements = append(update.Statements, v.pool.ListMissing(inventory, pull.Salt)...)
-	}
-	if len(update.Statements) > message.MaxUpdateStatements {
-		// A random subset, so that statements the requester rejects cannot hide the others.
-		g.env.Random().Shuffle(len(update.Statements), func(i, j int) {
-			update.Statements[i], update.Statements[j] = update.Statements[j], update.Statements[i]
-		})
-		update.Statements = update.Statements[:message.MaxUpdateStatements]
-	}
+	v.pool.AnswerPull(pull, update, g.env.Random())
 	if pull.NeedsActivation {
 		update.Activation = v.activation
 	}
@@ -93,12 +102,13 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 		update.Countersignature = &v.proof.Signature
 	}
 	if m := v.member; m != nil {
-		if state := m.agreement.GetState(); pull.NeedsLock && state.GetLockRound() > pull.LockRound {
+		if state := m.agreement.GetState(); pull.NeedsLock && state.GetLockRound() > pull.LockRound && len(update.Certificates) == 0 {
 			update.Lock = state.Lock
 		}
 		if pull.NeedsProposal {
 			update.Proposal = m.agreement.GetProposal()
 		}
+		m.pullMissedReports(request.From, pull)
 	}
 	request.Reply(update)
 }

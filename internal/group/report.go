@@ -94,7 +94,8 @@ func (m *membership) publishReport() {
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report
-	m.push(statement)
+	// The other members review the report, probe and report in turn.
+	m.channel.Publish(statement, m.timing.probe+m.timing.tick)
 	m.scheduleTick(m.timing.debounce)
 }
 

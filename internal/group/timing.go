@@ -6,6 +6,8 @@ import "time"
 const (
 	// fastTick is the pull interval during a transition.
 	fastTick = 400 * time.Millisecond
+	// voteTimeout is the time within which a statement normally returns as a certificate.
+	voteTimeout = 450 * time.Millisecond
 	// describeDelay gives a pushed fact time to arrive before the peer asks for it.
 	describeDelay = 100 * time.Millisecond
 	// firstRetryDelay is the first backoff after a source refuses or fails.

@@ -40,6 +40,8 @@ func (t *Tag) Code(c *wire.Codec) { c.Fixed(t[:]) }
 type Update struct {
 	Tag        Tag
 	Statements []*ring.Statement
+	// Certificates each hold a quorum.
+	Certificates []*ring.Certificate
 	// Proposal is the content of the current proposer's prevote.
 	Proposal *Proposal
 	// Lock is the value with the highest prevote certificate.
@@ -56,6 +58,7 @@ type Update struct {
 func (m *Update) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	codeStatements(c, &m.Statements)
+	wire.SliceFunc(c, &m.Certificates, int(ring.ClaimKindCount), wire.Ref[ring.Certificate])
 	wire.Optional(c, &m.Proposal)
 	wire.Optional(c, &m.Lock)
 	wire.SliceFunc(c, &m.Activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])
@@ -141,6 +144,8 @@ type Inventory struct {
 	Slots ring.Slots
 	// Fingerprints has one byte for each of Slots.
 	Fingerprints []byte
+	// FirstUncertifiedRound is one above the round of the sender's certificate, or 0 without one.
+	FirstUncertifiedRound uint64
 }
 
 // Code implements wire.Value.
@@ -151,6 +156,7 @@ func (m *Pull) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &m.Inventories, int(ring.ClaimKindCount), func(c *wire.Codec, inventory *Inventory) {
 		wire.Uint(c, &inventory.Kind)
 		wire.Uint(c, &inventory.Slots)
+		wire.Uint(c, &inventory.FirstUncertifiedRound)
 		c.Bytes(&inventory.Fingerprints, ring.MaxGroupSize)
 		c.Require(inventory.Kind < ring.ClaimKindCount && len(inventory.Fingerprints) == inventory.Slots.Count(), "invalid inventory")
 	})

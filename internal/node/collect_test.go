@@ -58,11 +58,10 @@ func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
 		update, isUpdate := m.(*message.Update)
 		slot := config.FindSlot(peer.Transport.Self())
-		if !isUpdate || len(update.Statements) == 0 || update.Proposal != nil || slot < 0 || !config.Monitors().Has(slot) {
+		if !isUpdate || len(update.Statements)+len(update.Certificates) == 0 || update.Proposal != nil || slot < 0 || !config.Monitors().Has(slot) {
 			return false
 		}
-		first := update.Statements[0]
-		return len(update.Statements) > 1 || first.Kind != ring.ClaimReport || int(first.Slot) != slot
+		return len(update.Statements) != 1 || update.Statements[0].Kind != ring.ClaimReport || int(update.Statements[0].Slot) != slot
 	}
 	require.Zero(t, n.replaceLastMember(config, 2*time.Minute).Generation, "the group needed a recovery")
 	n.requireAllSaved()

@@ -91,7 +91,7 @@ func SignStatement(key *identity.Key, configHash Hash, slot int, claim Claim) *S
 // AreValid reports whether each statement is signed by the holder of its slot in config, whose hash
 // is configHash.
 func AreValid(statements []*Statement, config *Config, configHash Hash) bool {
-	var batch identity.Batch
+	batch := identity.Batch{HasRecurringSigners: true}
 	for _, s := range statements {
 		if int(s.Slot) >= config.Size() || s.Kind == ClaimReport && !s.hasValidReport(config, configHash) {
 			return false

@@ -52,12 +52,21 @@ func (c *Colluder) mirrorVote(s *membership, vote *ring.Statement) {
 
 // suppressOwnVote keeps the honest node's votes, other than proposals, from preceding the mirrored ones.
 func suppressOwnVote(c *Colluder, _ ring.Contact, m message.Message) bool {
-	s, _ := c.matchStatement(m, ring.ClaimPrevote, ring.ClaimPrecommit)
+	s := c.matchClaim(m, ring.ClaimPrevote, ring.ClaimPrecommit)
 	return s != nil && !isProposal(m)
 }
 
+// matchClaim is like matchStatement, and also matches a certificate.
+func (c *Colluder) matchClaim(m message.Message, kinds ...ring.ClaimKind) *membership {
+	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Certificates) > 0 && slices.Contains(kinds, update.Certificates[0].Kind) {
+		return c.findMembership(update.Tag)
+	}
+	s, _ := c.matchStatement(m, kinds...)
+	return s
+}
+
 func withholdStatements(c *Colluder, _ ring.Contact, m message.Message) bool {
-	s, _ := c.matchStatement(m, ring.ClaimReport, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit,
+	s := c.matchClaim(m, ring.ClaimReport, ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit,
 		ring.ClaimReady, ring.ClaimRetire, ring.ClaimPromise, ring.ClaimMergeRelease)
 	return s != nil
 }
@@ -80,7 +89,7 @@ func hideDecision(c *Colluder, to ring.Contact, m message.Message) bool {
 	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Related) > 0 {
 		return c.isHiding() && !c.isColluder(to.ID)
 	}
-	s, _ := c.matchStatement(m, ring.ClaimPrecommit)
+	s := c.matchClaim(m, ring.ClaimPrecommit)
 	if s == nil || c.isColluder(to.ID) {
 		return false
 	}

@@ -222,12 +222,12 @@ func (r *run) hideDecision() bool {
 		if !isUpdate {
 			return classifyMessage(m) == stepConfiguration
 		}
-		return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
-			if statement.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
-				hiddenRounds[update.Tag] = statement.Round
+		return slices.ContainsFunc(listClaims(update), func(claim ring.Claim) bool {
+			if claim.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
+				hiddenRounds[update.Tag] = claim.Round
 				clear(r.supervisor.lists)
 			}
-			return statement.Kind == ring.ClaimPrecommit && statement.Round <= hiddenRounds[update.Tag]
+			return claim.Kind == ring.ClaimPrecommit && claim.Round <= hiddenRounds[update.Tag]
 		})
 	}
 	return r.withHonest(func(m *machine) { r.addFilter(&filter{matches: isHidden, receivers: allEndpoints.Without(m.index)}) })

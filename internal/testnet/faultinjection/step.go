@@ -35,8 +35,8 @@ var messageSteps = []step{
 func classifyMessage(m message.Message) (steps step) {
 	switch m := m.(type) {
 	case *message.Update:
-		for _, statement := range m.Statements {
-			steps |= 1 << statement.Kind
+		for _, claim := range listClaims(m) {
+			steps |= 1 << claim.Kind
 		}
 		if len(m.Activation) > 0 {
 			steps |= stepRetire
@@ -49,4 +49,14 @@ func classifyMessage(m message.Message) (steps step) {
 		steps = stepWrite
 	}
 	return steps
+}
+
+func listClaims(update *message.Update) (claims []ring.Claim) {
+	for _, statement := range update.Statements {
+		claims = append(claims, statement.Claim)
+	}
+	for _, certificate := range update.Certificates {
+		claims = append(claims, certificate.Claim)
+	}
+	return claims
 }

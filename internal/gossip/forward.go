@@ -1,0 +1,125 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// batchDelay is the time for which the first statement of a batch waits for others.
+	batchDelay = 100 * time.Millisecond
+	// batchCollectorCount is the number of members that collect batches. Were it all, a colluder
+	// could make each of them forward its statements.
+	batchCollectorCount = 6
+	// maxBatchesPerSigner limits the batches of one kind that one signer can start. Pulls spread
+	// its later statements.
+	maxBatchesPerSigner = 32
+)
+
+// batch holds the statements of one kind that the member has yet to forward.
+type batch struct {
+	// received holds the signers of all new statements, and collected those that sent theirs directly.
+	received, collected ring.Slots
+	sentAt              time.Duration
+	startCounts         [ring.MaxGroupSize]uint8
+}
+
+// isBatched reports whether members need the statements of kind one by one, and not just a
+// certificate of a quorum.
+func isBatched(kind ring.ClaimKind) bool {
+	return kind == ring.ClaimReport || kind == ring.ClaimRound || kind == ring.ClaimPromise
+}
+
+func (c *Channel) isBatchedNow(statement *ring.Statement) bool {
+	if statement.Kind == ring.ClaimReady && c.options.ForwardsAllReady {
+		return c.options.Pool.findCertificate(statement.Claim) != nil
+	}
+	return isBatched(statement.Kind)
+}
+
+// Forward passes on what the pool has just accepted from the member in senderSlot, which may be -1.
+func (c *Channel) Forward(senderSlot int, accepted Accepted) {
+	for _, certificate := range accepted.Certificates {
+		c.sendToShards(certificate.Claim, c.packCertificate(certificate))
+	}
+	for _, statement := range accepted.Statements {
+		if c.isBatchedNow(statement) {
+			c.addToBatch(statement, int(statement.Slot) == senderSlot)
+		} else if certificate := c.options.Pool.Certify(statement.Claim, c.options.Config.Quorum()); c.options.Pool.isNewerCertificate(certificate) {
+			c.options.Pool.addCertificate(certificate)
+			c.sendToDistributors(certificate.Claim, c.packCertificate(certificate))
+			c.sendToShards(certificate.Claim, c.packCertificate(certificate))
+		}
+	}
+}
+
+func (c *Channel) packCertificate(certificate *ring.Certificate) []*message.Update {
+	return []*message.Update{{Tag: c.tag, Certificates: []*ring.Certificate{certificate}}}
+}
+
+func (c *Channel) addToBatch(statement *ring.Statement, isFromSigner bool) {
+	o, b, signer := c.options, &c.batches[statement.Kind], int(statement.Slot)
+	if b.received == 0 {
+		if b.startCounts[signer] == maxBatchesPerSigner {
+			return
+		}
+		b.startCounts[signer]++
+		delay := overload.ExtendTimeout(o.Transport, batchDelay, overload.Reply)
+		switch statement.Kind {
+		case ring.ClaimReport:
+			delay = max(delay, b.sentAt+o.ReportInterval-o.Env.Now())
+		case ring.ClaimReady:
+			delay += 2 * o.ReportInterval
+		default:
+		}
+		o.Env.After(delay, func() { c.sendBatch(statement.Claim) })
+	}
+	if b.received = b.received.With(signer); isFromSigner {
+		b.collected = b.collected.With(signer)
+	}
+}
+
+func (c *Channel) sendBatch(claim ring.Claim) {
+	b := &c.batches[claim.Kind]
+	pack := func(signers ring.Slots) []*message.Update {
+		var statements []*ring.Statement
+		for slot := range signers.All() {
+			statements = append(statements, c.options.Pool.Get(claim.Kind, slot))
+		}
+		return c.packStatements(statements)
+	}
+	roles := c.buildTree(claim)
+	if slices.Index(roles.listCollectors(), c.options.Slot) < batchCollectorCount {
+		c.sendToDistributors(claim, pack(b.collected))
+	}
+	if slices.Contains(roles.listDistributors(), c.options.Slot) {
+		c.sendToShards(claim, pack(b.received))
+	}
+	b.received, b.collected, b.sentAt = 0, 0, c.options.Env.Now()
+}
+
+func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update) {
+	for _, slot := range c.buildTree(claim).listDistributors() {
+		c.send(c.options.Config, slot, updates)
+	}
+}
+
+// sendToShards sends updates to the recipients whose distributor is the member, if there are any.
+func (c *Channel) sendToShards(claim ring.Claim, updates []*message.Update) {
+	o := c.options
+	distributors := c.buildTree(claim).listDistributors()
+	if !slices.Contains(distributors, o.Slot) {
+		return
+	}
+	recipients := append([]*ring.Config{o.Config}, o.Host.ListRecipients(claim.Kind)...)
+	for config, slot := range ListMembers(recipients, o.Transport.Self()) {
+		isDistributor := config == o.Config && slices.Contains(distributors, slot)
+		if distributors[slot%len(distributors)] == o.Slot && !isDistributor {
+			c.send(config, slot, updates)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package gossip
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+)
+
+const (
+	// collectorCount is the number of collectors that each transmission of a statement goes to.
+	collectorCount = 2
+	// maxShardCount is the square root of the group size, so collectors and distributors upload equally much.
+	maxShardCount = 8
+)
+
+// tree assigns the roles for one kind of statement in one configuration. It is a permutation of
+// the slots that starts with the monitors, which need no relay.
+type tree struct {
+	order        []int
+	monitorCount int
+	unavailable  ring.Slots
+}
+
+// buildTree seeds the permutation with nothing that a proposal can influence.
+func buildTree(config *ring.Config, claim ring.Claim, unavailable ring.Slots) tree {
+	if isBatched(claim.Kind) {
+		claim.Round = 0
+	}
+	random := rand.NewPCG(config.Prefix.Bits^config.Epoch, claim.Round<<8|uint64(claim.Kind))
+	monitors, order := config.Monitors(), slices.Collect(config.AllSlots().All())
+	var ranks [ring.MaxGroupSize]int
+	for slot := range order {
+		if ranks[slot] = int(random.Uint64() >> 40); !monitors.Has(slot) {
+			ranks[slot] += 1 << 24
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return ranks[a] - ranks[b] })
+	return tree{order, monitors.Count(), unavailable}
+}
+
+// listCollectors returns all available members in the order in which signers try them. Colluders
+// may hold every monitor, so after the first few, monitors alternate with other members.
+func (t tree) listCollectors() (collectors []int) {
+	monitors, others := t.order[:t.monitorCount], t.order[t.monitorCount:]
+	for len(monitors)+len(others) > 0 {
+		source := &monitors
+		if len(monitors) == 0 || len(others) > 0 && len(collectors) > collectorCount && len(collectors)%2 == 1 {
+			source = &others
+		}
+		if slot := (*source)[0]; !t.unavailable.Has(slot) {
+			collectors = append(collectors, slot)
+		}
+		*source = (*source)[1:]
+	}
+	return collectors
+}
+
+// listDistributors returns one slot for each shard. The substitutes of two shards are disjoint, so
+// members that disagree on one failure still agree on all other shards.
+func (t tree) listDistributors() []int {
+	distributors := make([]int, max(1, min(maxShardCount, len(t.order)/2)))
+	for shard := range distributors {
+		index := (collectorCount + shard) % len(t.order)
+		for t.unavailable.Has(t.order[index]) && index+len(distributors) < len(t.order) {
+			index += len(distributors)
+		}
+		distributors[shard] = t.order[index]
+	}
+	return distributors
+}
+
+// ListMembers iterates over the first slot that each peer other than self holds in configs.
+func ListMembers(configs []*ring.Config, self identity.ID) iter.Seq2[*ring.Config, int] {
+	return func(yield func(*ring.Config, int) bool) {
+		isListed := map[identity.ID]bool{self: true}
+		for _, config := range configs {
+			for slot, member := range config.Members {
+				if !isListed[member.ID] && !yield(config, slot) {
+					return
+				}
+				isListed[member.ID] = true
+			}
+		}
+	}
+}
