@@ -1,7 +1,7 @@
 // Package gossip spreads the signed statements of a configuration with a number of messages that
 // is linear in its size.
 //
-// A signer sends its statement to two collectors. They pass a certificate, or a batch of statements,
+// A signer sends its statement to a few collectors. They pass a certificate, or a batch of statements,
 // to the distributors, and each distributor passes it to its shard of the recipients. A faulty
 // collector or distributor can only withhold. A signer that sees no result therefore tries the next
 // collector, and pulls from one random member. No step has all members send to all.
@@ -33,6 +33,9 @@ type Host interface {
 	ListUnavailable(kind ring.ClaimKind) ring.Slots
 	// LacksSupport reports whether the member still waits for others to sign what it signed in own.
 	LacksSupport(own *ring.Statement) bool
+	// SummarizeReports returns a value that changes when the reports in the pool allow a new conclusion.
+	// It is zero while they allow none.
+	SummarizeReports() uint64
 	// PullFrom asks the member in slot for the statements of kind.
 	PullFrom(slot int, kind ring.ClaimKind)
 }
@@ -46,8 +49,8 @@ type Options struct {
 	// Slot is that of the local peer in Config.
 	Slot int
 	Pool *Pool
-	// ReportInterval is the shortest time between two batches of reports.
-	ReportInterval time.Duration
+	// ReportDelay is the time for which a collector gathers reports.
+	ReportDelay time.Duration
 	// ForwardsAllReady also spreads the ready statements that arrive after their certificate.
 	ForwardsAllReady bool
 }
@@ -58,6 +61,8 @@ type Channel struct {
 	tag      message.Tag
 	isClosed bool
 	batches  [ring.ClaimKindCount]batch
+	// reportSummary is the result of SummarizeReports at the latest batch of reports.
+	reportSummary uint64
 }
 
 // NewChannel returns the channel of one membership.
@@ -82,7 +87,7 @@ func (c *Channel) Publish(own *ring.Statement, timeout time.Duration) {
 func (c *Channel) sendToCollectors(own *ring.Statement, timeout time.Duration, attempt int) {
 	o := c.options
 	collectors, updates := c.buildTree(own.Claim).listCollectors(), c.packStatements([]*ring.Statement{own})
-	for offset := range min(collectorCount, len(collectors)) {
+	for offset := range min(getRedundancy(own.Kind)+1, len(collectors)) {
 		c.send(o.Config, collectors[(attempt+offset)%len(collectors)], updates)
 	}
 	delay := ratelimit.ComputeBackoff(timeout, maxRetryInterval, attempt/attemptsPerDoubling)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// batchDelay is the time for which the first statement of a batch waits for others.
-	batchDelay = 100 * time.Millisecond
+	batchDelay = 200 * time.Millisecond
 	// batchCollectorCount is the number of members that collect batches. Were it all, a colluder
 	// could make each of them forward its statements.
 	batchCollectorCount = 6
@@ -22,10 +23,11 @@ const (
 
 // batch holds the statements of one kind that the member has yet to forward.
 type batch struct {
-	// received holds the signers of all new statements, and collected those that sent theirs directly.
-	received, collected ring.Slots
-	sentAt              time.Duration
-	startCounts         [ring.MaxGroupSize]uint8
+	// collected holds the signers that sent their statement directly, and relayed the others.
+	collected, relayed ring.Slots
+	dueAt              time.Duration
+	cancel             env.Cancel
+	startCounts        [ring.MaxGroupSize]uint8
 }
 
 // isBatched reports whether members need the statements of kind one by one, and not just a
@@ -63,23 +65,33 @@ func (c *Channel) packCertificate(certificate *ring.Certificate) []*message.Upda
 
 func (c *Channel) addToBatch(statement *ring.Statement, isFromSigner bool) {
 	o, b, signer := c.options, &c.batches[statement.Kind], int(statement.Slot)
-	if b.received == 0 {
-		if b.startCounts[signer] == maxBatchesPerSigner {
-			return
-		}
-		b.startCounts[signer]++
-		delay := overload.ExtendTimeout(o.Transport, batchDelay, overload.Reply)
-		switch statement.Kind {
-		case ring.ClaimReport:
-			delay = max(delay, b.sentAt+o.ReportInterval-o.Env.Now())
-		case ring.ClaimReady:
-			delay += 2 * o.ReportInterval
-		default:
-		}
-		o.Env.After(delay, func() { c.sendBatch(statement.Claim) })
-	}
-	if b.received = b.received.With(signer); isFromSigner {
+	if isFromSigner {
 		b.collected = b.collected.With(signer)
+	} else {
+		b.relayed = b.relayed.With(signer)
+	}
+	// Most reports change no conclusion. They wait for one that does.
+	isIrrelevant := isFromSigner && statement.Kind == ring.ClaimReport && o.Host.SummarizeReports() == c.reportSummary
+	delay := c.computeBatchDelay(statement.Claim, isFromSigner)
+	if b.cancel != nil && b.dueAt <= o.Env.Now()+delay || isIrrelevant || b.startCounts[signer] == maxBatchesPerSigner {
+		return
+	}
+	b.startCounts[signer]++
+	b.cancel.Stop()
+	b.dueAt, b.cancel = o.Env.Now()+delay, o.Env.After(delay, func() { c.sendBatch(statement.Claim) })
+}
+
+func (c *Channel) computeBatchDelay(claim ring.Claim, isFromSigner bool) time.Duration {
+	switch o := c.options; {
+	case !isFromSigner:
+		// The batches of two collectors are nearly equal, so a distributor does not wait for the second.
+		return 0
+	case claim.Kind == ring.ClaimReport || claim.Kind == ring.ClaimReady:
+		return overload.ExtendTimeout(o.Transport, o.ReportDelay, overload.Reply)
+	case slices.Contains([]int{o.Config.Majority(), o.Config.Quorum()}, o.Pool.ListSigners(claim).Count()):
+		return 0
+	default:
+		return overload.ExtendTimeout(o.Transport, batchDelay, overload.Reply)
 	}
 }
 
@@ -93,13 +105,16 @@ func (c *Channel) sendBatch(claim ring.Claim) {
 		return c.packStatements(statements)
 	}
 	roles := c.buildTree(claim)
-	if slices.Index(roles.listCollectors(), c.options.Slot) < batchCollectorCount {
-		c.sendToDistributors(claim, pack(b.collected))
+	if slices.Index(roles.listCollectors(), c.options.Slot) >= batchCollectorCount {
+		b.collected = 0
 	}
+	c.sendToDistributors(claim, pack(b.collected))
 	if slices.Contains(roles.listDistributors(), c.options.Slot) {
-		c.sendToShards(claim, pack(b.received))
+		c.sendToShards(claim, pack(b.collected|b.relayed))
 	}
-	b.received, b.collected, b.sentAt = 0, 0, c.options.Env.Now()
+	if b.collected, b.relayed, b.cancel = 0, 0, nil; claim.Kind == ring.ClaimReport {
+		c.reportSummary = c.options.Host.SummarizeReports()
+	}
 }
 
 func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update) {
@@ -116,10 +131,12 @@ func (c *Channel) sendToShards(claim ring.Claim, updates []*message.Update) {
 		return
 	}
 	recipients := append([]*ring.Config{o.Config}, o.Host.ListRecipients(claim.Kind)...)
-	for config, slot := range ListMembers(recipients, o.Transport.Self()) {
-		isDistributor := config == o.Config && slices.Contains(distributors, slot)
-		if distributors[slot%len(distributors)] == o.Slot && !isDistributor {
-			c.send(config, slot, updates)
+	for offset := range getRedundancy(claim.Kind) {
+		for config, slot := range ListMembers(recipients, o.Transport.Self()) {
+			isDistributor := config == o.Config && slices.Contains(distributors, slot)
+			if distributors[(slot+offset)%len(distributors)] == o.Slot && !isDistributor {
+				c.send(config, slot, updates)
+			}
 		}
 	}
 }

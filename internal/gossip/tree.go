@@ -10,11 +10,20 @@ import (
 )
 
 const (
-	// collectorCount is the number of collectors that each transmission of a statement goes to.
-	collectorCount = 2
+	// maxCollectorCount is the highest number of collectors that one transmission of a statement goes to.
+	maxCollectorCount = 3
 	// maxShardCount is the square root of the group size, so collectors and distributors upload equally much.
 	maxShardCount = 8
 )
+
+// getRedundancy returns the number of distributors of each shard. A statement goes to one collector
+// more. Writes wait for some kinds, which therefore tolerate a faulty distributor without a retry.
+func getRedundancy(kind ring.ClaimKind) int {
+	if kind == ring.ClaimPrecommit || kind == ring.ClaimReady || kind == ring.ClaimRetire {
+		return 2
+	}
+	return 1
+}
 
 // tree assigns the roles for one kind of statement in one configuration. It is a permutation of
 // the slots that starts with the monitors, which need no relay.
@@ -47,7 +56,7 @@ func (t tree) listCollectors() (collectors []int) {
 	monitors, others := t.order[:t.monitorCount], t.order[t.monitorCount:]
 	for len(monitors)+len(others) > 0 {
 		source := &monitors
-		if len(monitors) == 0 || len(others) > 0 && len(collectors) > collectorCount && len(collectors)%2 == 1 {
+		if len(monitors) == 0 || len(others) > 0 && len(collectors) >= maxCollectorCount && len(collectors)%2 == 1 {
 			source = &others
 		}
 		if slot := (*source)[0]; !t.unavailable.Has(slot) {
@@ -63,7 +72,7 @@ func (t tree) listCollectors() (collectors []int) {
 func (t tree) listDistributors() []int {
 	distributors := make([]int, max(1, min(maxShardCount, len(t.order)/2)))
 	for shard := range distributors {
-		index := (collectorCount + shard) % len(t.order)
+		index := (maxCollectorCount + shard) % len(t.order)
 		for t.unavailable.Has(t.order[index]) && index+len(distributors) < len(t.order) {
 			index += len(distributors)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -56,7 +57,7 @@ func (m *membership) invite(index uint16) {
 	}
 	state.pending = true
 	m.scheduleTick(m.timing.overdue + m.timing.debounce)
-	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: m.load.scaleTimeout(m.timing.probe)}
+	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: overload.ExtendTimeout(m.transport, m.timing.probe, overload.Fallback)}
 	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
 		state.pending, state.answered, state.failed = false, err == nil, err != nil
 		state.copied = err == nil && (status.Copied || state.copied)
@@ -68,7 +69,7 @@ func (s *candidateState) hasFailed() bool { return s.failed }
 
 // isOverdue reports whether a candidate has failed, or will probably not answer its first invitation.
 func (m *membership) isOverdue(state *candidateState) bool {
-	return state.failed || !state.answered && m.env.Now()-state.invitedAt > m.load.scaleTimeout(m.timing.overdue)
+	return state.failed || !state.answered && m.env.Now()-state.invitedAt > overload.ExtendTimeout(m.transport, m.timing.overdue, overload.Fallback)
 }
 
 // listCandidates returns the invited candidates of the current list that satisfy condition.

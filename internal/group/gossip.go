@@ -12,6 +12,9 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+// notifierCount is the expected number of members that tell one peer about a configuration.
+const notifierCount = 8
+
 // publish signs claim and pushes it, after everything that the member has stored is durable.
 // It does nothing if this process has already published the claim.
 func (m *membership) publish(claim ring.Claim) {
@@ -56,8 +59,8 @@ func (m *membership) ListRecipients(kind ring.ClaimKind) []*ring.Config {
 // ListUnavailable implements gossip.Host. A new member learns its configuration last.
 func (m *membership) ListUnavailable(kind ring.ClaimKind) ring.Slots {
 	unavailable := m.listVacantSlots() | m.detector.ListSuspects(m.config)
-	if kind == ring.ClaimReady && len(m.predecessors) > 0 && m.env.Now()-m.createdAt < m.timing.probe {
-		unavailable |= listNewcomers(m.predecessors[0].config, m.config)
+	if kind == ring.ClaimReady && m.env.Now()-m.createdAt < m.timing.probe {
+		unavailable |= m.listNewMembers()
 	}
 	return unavailable
 }
@@ -99,7 +102,7 @@ func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
 
 func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	m := g.findMembership(update.Tag)
-	if m != nil && m.fetchPromisedOrder(update) {
+	if m != nil && m.fetchPromisedOrder(request.From, update) {
 		return
 	}
 	isFirstProposal := m != nil && update.Proposal != nil && !m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1))
@@ -139,10 +142,6 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	g.advance()
 }
 
-func (g *Manager) applyStatements(v *view, statements []*ring.Statement) {
-	g.acceptStatements(v, identity.ID{}, &message.Update{Statements: statements})
-}
-
 // acceptStatements adds the statements and certificates in update to v.
 func (g *Manager) acceptStatements(v *view, from identity.ID, update *message.Update) {
 	accepted := v.pool.Accept(v.config, v.hash, update)
@@ -155,10 +154,10 @@ func (g *Manager) acceptStatements(v *view, from identity.ID, update *message.Up
 }
 
 // notify tells the members in slots of config about the configuration v. All members of a group
-// call it, so each picks an eighth of the recipients at random.
+// call it, so each picks a random share of the recipients.
 func (g *Manager) notify(config *ring.Config, slots ring.Slots, v *view) {
 	slots &= g.listOtherSlots(config)
-	for range min(1+slots.Count()/8, slots.Count()) {
+	for range min(1+slots.Count()*notifierCount/config.Size(), slots.Count()) {
 		slot := g.pickSlot(slots)
 		slots = slots.Without(slot)
 		g.transport.Send(config.Contact(slot), &message.Update{Tag: v.tag, Related: []message.Tag{v.tag}})
@@ -169,5 +168,19 @@ func (g *Manager) notify(config *ring.Config, slots ring.Slots, v *view) {
 func (g *Manager) notifyOne(config *ring.Config, slots ring.Slots, v *view) {
 	if slots &^= g.detector.ListSuspects(config); slots != 0 {
 		g.notify(config, ring.Slots(0).With(g.pickSlot(slots)), v)
+	}
+}
+
+// notifyLateMembers tells the members that may have missed the handoff about their slots. Only a
+// collector knows who is ready beyond the certificate, so the others tell one new member.
+func (m *membership) notifyLateMembers() {
+	age := m.env.Now() - m.createdAt
+	if len(m.predecessors) == 0 || age < m.timing.tick || age > m.timing.batch || !m.tryStartInterval(&m.notifiedAt, age/2) {
+		return
+	}
+	if ready := m.pool.ListPresent(ring.ClaimReady); ready.Count() > m.config.Quorum()+m.config.FaultLimit()/4 {
+		m.notify(m.config, m.config.AllSlots()&^ready, m.view)
+	} else {
+		m.notifyOne(m.config, m.listNewMembers()&^ready&^m.listHeardSince(m.config, m.createdAt), m.view)
 	}
 }

@@ -135,7 +135,7 @@ func (l *learner) tick() {
 		return
 	}
 	if l.cancelCopy != nil {
-		l.detector.sendHeartbeats(l.source.config)
+		l.detector.SendHeartbeats(l.source.config)
 	}
 	if l.copied {
 		l.runRepair(&l.repairer, l.source, nil)

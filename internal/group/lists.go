@@ -74,12 +74,7 @@ func (g *Manager) collectLists() {
 // local one has none.
 func (m *membership) fetchList() {
 	list := m.findList()
-	var holders ring.Slots
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if statement.Report.ListNumber > max(getListNumber(list), m.config.ListNumber) {
-			holders = holders.With(int(statement.Slot))
-		}
-	}
+	holders := m.filterReporters(func(r *ring.Report) bool { return r.ListNumber > max(getListNumber(list), m.config.ListNumber) })
 	if holders == 0 && list == nil {
 		holders = m.config.AllSlots()
 	}

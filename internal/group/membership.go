@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/agreement"
+	"pollen.example/pollen/internal/detector"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -17,7 +19,6 @@ type membership struct {
 	*view
 	slot int
 
-	watching
 	handoff
 	resumption
 	planning
@@ -26,6 +27,7 @@ type membership struct {
 
 	agreement *agreement.Machine
 	channel   *gossip.Channel
+	watcher   *detector.Watcher
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	dropped   bool
@@ -33,9 +35,8 @@ type membership struct {
 	cancelTick env.Cancel
 	nextTickAt time.Duration
 	// busySince is when the current transition started, or zero.
-	busySince                                         time.Duration
-	pulledAt, pulledInReturnAt, repairedAt, checkedAt time.Duration
-	repairing                                         bool
+	busySince                                                     time.Duration
+	pulledAt, pulledInReturnAt, notifiedAt, repairedAt, checkedAt time.Duration
 }
 
 // addMembership starts the local peer's membership in v.
@@ -46,9 +47,9 @@ func (g *Manager) addMembership(v *view) *membership {
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
 		// shortenProof needs more ready statements than a bare quorum.
-		ReportInterval: 2 * g.timing.debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
+		ReportDelay: g.timing.debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
 	})
-	v.member = m
+	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
 	return m
@@ -116,7 +117,7 @@ func (m *membership) scheduleTick(delay time.Duration) {
 		return
 	}
 	m.cancelTick.Stop()
-	m.nextTickAt, m.cancelTick = at, m.load.startTimer(delay, m.tick)
+	m.nextTickAt, m.cancelTick = at, m.env.After(delay, m.tick)
 }
 
 // tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
@@ -132,7 +133,7 @@ func (m *membership) tick() {
 	m.Manager.advance()
 	delay := m.timing.tick
 	if m.isBusy() {
-		delay = min(delay, max(m.load.scaleTimeout(fastTick), (m.env.Now()-m.busySince)/8))
+		delay = min(delay, max(overload.ExtendTimeout(m.transport, fastTick, overload.Reply), (m.env.Now()-m.busySince)/8))
 	} else {
 		m.busySince = 0
 	}
@@ -140,7 +141,7 @@ func (m *membership) tick() {
 }
 
 func (m *membership) runPeriodicChecks() {
-	m.detector.sendHeartbeats(m.config)
+	m.detector.SendHeartbeats(m.config)
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
@@ -151,6 +152,7 @@ func (m *membership) runPeriodicChecks() {
 		m.save()
 	}
 	m.watchMembers()
+	m.notifyLateMembers()
 	m.fetchList()
 	m.contactSupervisor()
 	m.prepareMerge()
@@ -159,13 +161,8 @@ func (m *membership) runPeriodicChecks() {
 	m.publishReport()
 }
 
-// tryStartInterval reports whether interval has passed since *last, and if so sets *last to now.
 func (g *Manager) tryStartInterval(last *time.Duration, interval time.Duration) bool {
-	if env.IsRecent(*last, g.env.Now(), interval) {
-		return false
-	}
-	*last = g.env.Now()
-	return true
+	return env.TryStartInterval(g.env, last, interval)
 }
 
 // checkForNewerConfiguration asks other groups whether the range has moved on, while the

@@ -24,11 +24,9 @@ const maxResizeRound = 2
 type planning struct {
 	// pendingSince is when a change became possible, and dueSince when the member started to
 	// ask for agreement on it. Both are zero without a change.
-	pendingSince, dueSince time.Duration
-	overloadedSince        time.Duration
-	reportedAt             time.Duration
-	reportBucket           ratelimit.Bucket
-	reportCount            int
+	pendingSince, dueSince     time.Duration
+	firstPlannedAt, reportedAt time.Duration
+	reportBucket               ratelimit.Bucket
 
 	candidates      candidateSet
 	lacksCandidates bool
@@ -52,11 +50,11 @@ func (m *membership) reviewPlan() {
 	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
-	if m.isDeferringChanges(proposal) {
-		return
-	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
+	if m.followsSlowHandoff() && proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() {
+		return
+	}
 	var laggingCount int
 	var haveAnswered bool
 	// Each half of a split gets its own candidates, so a copy of the whole range would be wasted.
@@ -64,14 +62,8 @@ func (m *membership) reviewPlan() {
 		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
 	}
 	next, now := uncapped.next, m.env.Now()
-	// A few new addresses wait for the batch interval. So do a few failures in a new epoch, because
-	// an epoch costs each member about 90 kB and a storm brings more. A candidate that had already
-	// failed is left over from the previous batch.
-	batchSize := 1
-	if now-m.createdAt < m.timing.batch && proposal.Vacant&m.listSilentNewcomers() == 0 {
-		batchSize = max(1, m.config.Size()/ring.ListsPerTerm)
-	}
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) >= batchSize || m.hasManyMoves(proposal)
+	// A few new addresses wait for the batch interval. Failures were batched before they were reported.
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal)
 	// A new epoch makes an order void that came too late.
 	isUrgent = isUrgent || m.ordered != nil
 	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
@@ -96,25 +88,33 @@ func (m *membership) reviewPlan() {
 		// After genesis every group has new addresses. Their epochs must not coincide.
 		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}
-	if m.isFullProbeRunning() && !hasTransition {
-		m.scheduleTick(m.timing.overdue)
-	} else if m.dueSince == 0 && (hasTransition || isUrgent && areCopied || now-m.pendingSince > timeout) {
+	// Members become due at nearly the same time, or else the first round would time out.
+	switch remaining := m.pendingSince + timeout - now; {
+	case m.dueSince != 0:
+	case !hasTransition && m.expectsVacancies(proposal):
+		m.scheduleTick(m.timing.debounce)
+	case hasTransition || isUrgent && areCopied || remaining <= 0:
 		m.dueSince = now
+	default:
+		m.scheduleTick(remaining)
 	}
 }
 
-// isDeferringChanges reports whether an overload postpones an epoch that replaces no failed member. It
-// does so for a limited time, because colluders can answer slowly on purpose.
-func (m *membership) isDeferringChanges(proposal *message.Proposal) bool {
-	if !m.load.isOverloaded() {
-		m.overloadedSince = 0
-		return false
+// followsSlowHandoff reports whether another epoch now would freeze writes for over a tenth of the time.
+// It does so for a limited time, because colluders can slow a handoff on purpose.
+func (m *membership) followsSlowHandoff() bool {
+	if m.firstPlannedAt == 0 {
+		m.firstPlannedAt = m.env.Now()
 	}
-	if m.overloadedSince == 0 {
-		m.overloadedSince = m.env.Now()
-	}
-	canWait := m.dueSince == 0 && !m.stalled && !m.hasPendingRequest() && proposal.Vacant == 0
-	return canWait && m.env.Now()-m.overloadedSince < 2*m.timing.batch
+	handoffDuration := m.firstPlannedAt - m.createdAt - m.timing.debounce
+	return m.env.Now()-m.firstPlannedAt < min(10*handoffDuration, m.timing.retention)
+}
+
+// expectsVacancies reports whether the probes or reports of more failures are on their way. It does so
+// for a limited time, because accusations may be false.
+func (m *membership) expectsVacancies(proposal *message.Proposal) bool {
+	isRecent := m.env.Now()-m.pendingSince < 2*m.timing.probe+m.timing.tick && !m.hasManyVacancies(proposal)
+	return m.watcher.IsSearching() || isRecent && m.listAccused()&^proposal.Vacant != 0
 }
 
 // hasManyVacancies reports whether a third of the slack is gone. Undetected crashes and silent

@@ -57,7 +57,7 @@ func (m *membership) isOutdatedOrder(successor *view) bool {
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
-	if m.isOutdatedOrder(successor) {
+	if m.promised == nil && m.isOutdatedOrder(successor) {
 		return false
 	}
 	viable := m.listRecoveryPredecessors()

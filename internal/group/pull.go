@@ -77,7 +77,7 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 	}
 	rpc.Call(g.transport, member, request, rpc.CallOptions{Timeout: callTimeout}, func(update *message.Update, err error) {
 		if err != nil {
-			g.detector.probe(member)
+			g.detector.Probe(member)
 			return
 		}
 		g.applyUpdate(member, update)

@@ -2,24 +2,21 @@ package group
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
-	"time"
 
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 )
 
-// A member that backs off sends one report per tick, plus reportBurst. After each reportsPerStep
-// such reports in one epoch the interval grows by a tick, up to a heartbeat.
-const (
-	reportBurst    = 2
-	reportsPerStep = 3
-)
+// reportBurst is the number of ticks by which the reports of a member may exceed their rate.
+const reportBurst = 2
 
-// tallySuspects returns the members that at least threshold reports accuse.
-func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
+// tallySuspects returns the members that at least threshold of reporters accuse.
+func (m *membership) tallySuspects(reporters ring.Slots, threshold int) (accused ring.Slots) {
 	var counts [ring.MaxGroupSize]int
-	for statement := range m.pool.All(ring.ClaimReport) {
-		for slot := range (statement.Report.Suspects & m.config.AllSlots()).All() {
+	for reporter := range (reporters & m.pool.ListPresent(ring.ClaimReport)).All() {
+		for slot := range (m.pool.Get(ring.ClaimReport, reporter).Report.Suspects & m.config.AllSlots()).All() {
 			if counts[slot]++; counts[slot] >= threshold {
 				accused = accused.With(slot)
 			}
@@ -30,7 +27,7 @@ func (m *membership) tallySuspects(threshold int) (accused ring.Slots) {
 
 // listVacantSlots returns the members that enough reports accuse, or that have resigned.
 func (m *membership) listVacantSlots() ring.Slots {
-	return m.tallySuspects(m.getReportThreshold()) | m.listResignedSlots()
+	return m.tallySuspects(m.config.AllSlots(), m.getReportThreshold()) | m.listResignedSlots()
 }
 
 // listFailedCandidates returns the candidates of list that enough reports name as failed.
@@ -63,7 +60,7 @@ func (m *membership) publishReport() {
 		self = contact.ToMember()
 	}
 	report := &ring.Report{
-		Suspects:         m.detector.ListSuspects(m.config),
+		Suspects:         m.listReportedSuspects(previous.Report),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
 		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Address:          self.Address,
@@ -71,8 +68,12 @@ func (m *membership) publishReport() {
 		Stall:            m.stall,
 	}
 	m.addResignation(report)
-	hash := report.Hash()
-	if hash == previous.Report.Hash() {
+	hash, known := report.Hash(), *previous.Report
+	// A new list alone needs no report once enough monitors offer it.
+	if monitors := m.config.Monitors(); !monitors.Has(m.slot) && 4*(m.listAdvertisers()&monitors).Count() > monitors.Count() && len(report.FailedCandidates) == 0 {
+		known.ListNumber = report.ListNumber
+	}
+	if hash == known.Hash() {
 		return
 	}
 	// A report costs every member a datagram and a signature check. When suspicions flap because
@@ -80,17 +81,21 @@ func (m *membership) publishReport() {
 	now := m.env.Now()
 	if m.stall != nil && !m.hasReportedStall {
 		// A recovery waits for this report, and the failures before it have used up the burst.
-		m.hasReportedStall, m.reportBucket, m.reportCount = true, 0, 0
+		m.hasReportedStall, m.reportBucket = true, 0
 	}
-	if wait := max(m.reportBucket.GetBacklog(now)-reportBurst*m.timing.tick, m.getFullProbeBacklog()); wait > 0 {
+	if wait := m.reportBucket.GetBacklog(now) - reportBurst*m.timing.tick; wait > 0 {
 		m.scheduleTick(wait)
 		return
 	}
-	if !m.tryStartInterval(&m.reportedAt, 2*m.timing.debounce) {
+	if m.watcher.IsSearching() || !m.tryStartInterval(&m.reportedAt, 2*m.timing.debounce) {
 		m.scheduleTick(m.timing.debounce)
 		return
 	}
-	m.chargeReport(previous.Report, report)
+	interval := m.timing.tick / 2
+	if previous.Report.Suspects&^report.Suspects != 0 {
+		interval = 2 * m.timing.tick
+	}
+	m.reportBucket.Charge(now, overload.ExtendTimeout(m.transport, interval, overload.Fallback))
 	claim := ring.Claim{Kind: ring.ClaimReport, Round: m.buildCounter(previous.Round), Subject: hash}
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report
@@ -99,15 +104,51 @@ func (m *membership) publishReport() {
 	m.scheduleTick(m.timing.debounce)
 }
 
-// chargeReport delays the report after next. Under heavy churn a group that can still replace its
-// members depends on prompt reports, and those retract nothing, so only the others back off.
-func (m *membership) chargeReport(previous, next *ring.Report) {
-	interval := m.timing.tick / 2
-	if previous.Suspects&^next.Suspects != 0 || next.Suspects.Count() > m.config.FaultLimit() || m.stalled || m.load.isOverloaded() {
-		interval = min(m.timing.tick*time.Duration(1+m.reportCount/reportsPerStep), m.timing.heartbeat)
-		m.reportCount++
+// listReportedSuspects returns the member's suspects if they are worth an epoch, or if one is coming
+// anyway. Until then, only the monitors know of a failure, and it costs no report.
+func (m *membership) listReportedSuspects(previous *ring.Report) ring.Slots {
+	suspects, batchSize := m.detector.ListSuspects(m.config), max(1, m.config.Size()/ring.ListsPerTerm)
+	isEpochComing := previous.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
+	// After a mass failure, some of its victims are found late, and some were candidates.
+	followsMassFailure := m.env.Now()-m.createdAt < 2*m.timing.batch && m.listNewMembers().Count() > 2*batchSize
+	if isEpochComing || followsMassFailure || suspects.Count() >= batchSize || m.detector.ListOldSuspects(m.config, m.timing.vacancy) != 0 {
+		return suspects
 	}
-	m.reportBucket.Charge(m.env.Now(), interval)
+	return 0
+}
+
+// listAdvertisers returns the members that report the member's list, if that is newer than the configuration's.
+func (m *membership) listAdvertisers() ring.Slots {
+	listNumber := getListNumber(m.findList())
+	return m.filterReporters(func(r *ring.Report) bool { return r.ListNumber == listNumber && listNumber > m.config.ListNumber })
+}
+
+// filterReporters returns the members whose report satisfies condition.
+func (m *membership) filterReporters(condition func(*ring.Report) bool) (reporters ring.Slots) {
+	for statement := range m.pool.All(ring.ClaimReport) {
+		if condition(statement.Report) {
+			reporters = reporters.With(int(statement.Slot))
+		}
+	}
+	return reporters
+}
+
+// SummarizeReports implements gossip.Host. While the quorum is in danger, every report counts.
+func (m *membership) SummarizeReports() (summary uint64) {
+	proposal, all, monitorCount := m.buildMemberProposal(), m.config.AllSlots(), m.config.Monitors().Count()
+	conclusions := []uint64{
+		uint64(m.listAccused()), uint64(m.tallySuspects(all, 1+2*monitorCount/3)), uint64(proposal.Vacant),
+		uint64(len(proposal.Skipped)), uint64(len(proposal.Moves)), uint64(bits.Len(uint(min(m.listAdvertisers().Count(), 1+monitorCount/2)))),
+	}
+	if m.stalled || 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit() {
+		for statement := range m.pool.All(ring.ClaimReport) {
+			conclusions = append(conclusions, statement.Round)
+		}
+	}
+	for _, conclusion := range conclusions {
+		summary = 1000003*summary + conclusion
+	}
+	return summary
 }
 
 // buildCounter returns a counter above previous. It follows the wall clock, so that it is

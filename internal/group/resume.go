@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -31,7 +32,7 @@ func (m *membership) announceCatchUp() {
 
 // resumeWrites ends the wait at a quorum, or after a heartbeat, since announcements can be lost or withheld.
 func (m *membership) resumeWrites() {
-	if m.pausedAt != 0 && (m.running.Count() >= m.config.Quorum() || m.env.Now()-m.pausedAt > m.load.scaleTimeout(m.timing.heartbeat)) {
+	if m.pausedAt != 0 && (m.running.Count() >= m.config.Quorum() || m.env.Now()-m.pausedAt > overload.ExtendTimeout(m.transport, m.timing.heartbeat, overload.Fallback)) {
 		m.pausedAt = 0
 	}
 }

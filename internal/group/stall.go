@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -37,13 +38,15 @@ func (m *membership) getReportThreshold() int {
 func (m *membership) detectStall() bool {
 	now, vacantCount := m.env.Now(), m.listVacantSlots().Count()
 	// With half of the slack gone, colluders may be part of every quorum, and reads are failing.
-	isDepleted := 2*vacantCount > m.config.FaultLimit() && !m.load.isOverloaded()
+	isDepleted := 2*vacantCount > m.config.FaultLimit()
 	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
 	m.trackCondition(&m.isolatedAt, m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit())
 	if slices.ContainsFunc(m.listReplacements(), m.isProgressing) {
 		m.progressedAt = now
 	}
-	hasLasted := func(since, timeout time.Duration) bool { return since != 0 && now-since > m.load.scaleTimeout(timeout) }
+	hasLasted := func(since, timeout time.Duration) bool {
+		return since != 0 && now-since > overload.ExtendTimeout(m.transport, timeout, overload.Fallback)
+	}
 	switch {
 	case m.promised != nil && m.promised.proof == nil:
 		// The takeover starts with the proof.

@@ -10,8 +10,6 @@ const (
 	voteTimeout = 450 * time.Millisecond
 	// describeDelay gives a pushed fact time to arrive before the peer asks for it.
 	describeDelay = 100 * time.Millisecond
-	// firstRetryDelay is the first backoff after a source refuses or fails.
-	firstRetryDelay = 80 * time.Millisecond
 	// roundTimeout is the duration of the first agreement round. Each round adds half of it.
 	roundTimeout = 2 * time.Second
 	// callTimeout is the deadline of a small request.
@@ -30,16 +28,14 @@ type timing struct {
 	probe time.Duration
 	// overdue is the time within which a peer normally answers: 1.25 s.
 	overdue time.Duration
-	// full probe is the time from probing all members to holding the reports of the others: 7.5 s.
-	fullProbe time.Duration
-	// silence is the time without a datagram after which a monitor probes a member: 24 s.
-	silence time.Duration
 	// repair separates two anti-entropy sessions: 10 s.
 	repair time.Duration
 	// grace is the extra wait for running sources, and for the survivors of a recovery: 5 s.
 	grace time.Duration
 	// batch is the longest wait for learners, and the wait for a change of addresses only: 60 s.
 	batch time.Duration
+	// vacancy is the longest wait of a failure for others to share its epoch: 15 min.
+	vacancy time.Duration
 	// stall is the time after which an incomplete agreement or handoff is reported: 40 s.
 	stall time.Duration
 	// linger is how long a replaced membership stays a source: 30 s.
@@ -58,11 +54,10 @@ func newTiming(heartbeat time.Duration) timing {
 		debounce:    heartbeat / 40,
 		probe:       probe,
 		overdue:     overdue,
-		fullProbe:   probe + 2*overdue,
-		silence:     heartbeat * 6 / 5,
 		repair:      heartbeat / 2,
 		grace:       max(heartbeat/4, time.Second),
 		batch:       3 * heartbeat,
+		vacancy:     45 * heartbeat,
 		stall:       max(2*heartbeat, 8*roundTimeout),
 		linger:      heartbeat * 3 / 2,
 		maintenance: 3 * heartbeat,

@@ -32,10 +32,10 @@ func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOpt
 	return w.Transport.Call(to, m, options, onReply)
 }
 
-// replaceLastMember crashes the member in the last slot, and returns the next healthy configuration.
-func (n *testNetwork) replaceLastMember(config *ring.Config, timeout time.Duration) *ring.Config {
+// replaceLastMembers crashes enough members in the last slots for an epoch, and returns the next healthy configuration.
+func (n *testNetwork) replaceLastMembers(config *ring.Config, timeout time.Duration) *ring.Config {
 	for _, peer := range n.listMembers(config) {
-		if config.FindSlot(peer.Transport.Self()) == config.Size()-1 {
+		if config.FindSlot(peer.Transport.Self()) >= config.Size()-max(1, config.Size()/ring.ListsPerTerm) {
 			crashPeers([]*testPeer{peer})
 		}
 	}
@@ -46,7 +46,7 @@ func TestEpochCostsFewerUpdatesThanTwoAllToAllExchanges(t *testing.T) {
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countDatagrams("update")
-	require.Equal(t, config.Epoch+1, n.replaceLastMember(config, 2*time.Minute).Epoch)
+	require.Equal(t, config.Epoch+1, n.replaceLastMembers(config, 2*time.Minute).Epoch)
 	require.Less(t, n.countDatagrams("update")-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
 }
 
@@ -63,7 +63,7 @@ func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
 		}
 		return len(update.Statements) != 1 || update.Statements[0].Kind != ring.ClaimReport || int(update.Statements[0].Slot) != slot
 	}
-	require.Zero(t, n.replaceLastMember(config, 2*time.Minute).Generation, "the group needed a recovery")
+	require.Zero(t, n.replaceLastMembers(config, 2*time.Minute).Generation, "the group needed a recovery")
 	n.requireAllSaved()
 	n.writeAll()
 }

@@ -28,6 +28,12 @@ func (d callDelayer) Call(to ring.Contact, m message.Message, options rpc.CallOp
 	return func() { cancel() }
 }
 
+// carriesReady reports whether m holds ready statements or their certificate.
+func carriesReady(m message.Message) bool {
+	update, isUpdate := m.(*message.Update)
+	return findStatement(m, ring.ClaimReady) != nil || isUpdate && len(update.Certificates) > 0 && update.Certificates[0].Kind == ring.ClaimReady
+}
+
 func TestSlowHandoffThatAdvancesIsNotRecovered(t *testing.T) {
 	n := startNetwork(t, 24, 16, 0)
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
@@ -47,7 +53,7 @@ func TestSlowHandoffThatAdvancesIsNotRecovered(t *testing.T) {
 	}
 	// One source withholds its ready statement, so the next quorum needs a new member.
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		return peer == members[5] && findStatement(m, ring.ClaimReady) != nil
+		return peer == members[5] && carriesReady(m)
 	}
 	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
 		_, isPull := m.(*message.Pull)
@@ -68,7 +74,7 @@ func TestFalseProgressDoesNotDelayARecovery(t *testing.T) {
 	// The colluders are sources for the handoff, and then send claims of progress in place of their ready statements.
 	colluders, survivors := members[4:6], members[6:]
 	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		isWithheld := !slices.Contains(survivors, peer) && findStatement(m, ring.ClaimReady) != nil && n.findMaxGeneration() == 0
+		isWithheld := !slices.Contains(survivors, peer) && carriesReady(m) && n.findMaxGeneration() == 0
 		if isWithheld {
 			peer.host.SetReceiver(nil)
 		}

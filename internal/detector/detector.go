@@ -1,0 +1,213 @@
+// Package detector decides which members have failed. A member is a suspect only after a local probe
+// has failed, or after it announced its departure. Claims of other members only select whom to probe.
+package detector
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// slowHeartbeatCount is the number of heartbeats for which a late answer marks a peer as slow.
+const slowHeartbeatCount = 45
+
+// Options are the dependencies of a Detector.
+type Options struct {
+	Env       env.Env
+	Transport rpc.Transport
+	// A peer normally answers a probe within OverdueDelay, and must do so within ProbeTimeout.
+	Heartbeat, OverdueDelay, ProbeTimeout time.Duration
+	// OnChange runs when a suspicion changes, and OnOverdue when a probe becomes overdue.
+	OnChange, OnOverdue func()
+}
+
+// Detector holds the health of the members of all groups of one peer.
+type Detector struct {
+	options Options
+	peers   map[identity.ID]*health
+	// repliedAt is when any peer last answered a probe.
+	repliedAt time.Duration
+}
+
+type health struct {
+	// The peer was last watched in slot of config.
+	config *ring.Config
+	slot   int
+
+	isProbing, hasDeparted bool
+	// isOverdue is set while a probe that could start a suspicion takes longer than usual.
+	isOverdue bool
+	// needsReply is set if other datagrams do not end the suspicion.
+	needsReply    bool
+	cancelOverdue env.Cancel
+	// suspectSince is zero unless the peer is a suspect.
+	suspectSince time.Duration
+	// probedAt and checkedAt are the start and the end of the latest probe.
+	probedAt, checkedAt time.Duration
+	// slowAt is when the peer last turned out to be alive after an overdue probe.
+	slowAt time.Duration
+	// The peer has been watched without a gap from watchedSince to watchedAt.
+	watchedSince, watchedAt time.Duration
+}
+
+func (h *health) isSuspect() bool { return h.suspectSince != 0 }
+
+// New returns a Detector, which handles the departures in mux.
+func New(options Options, mux *rpc.Mux) *Detector {
+	d := &Detector{options: options, peers: map[identity.ID]*health{}}
+	rpc.Handle(mux, d.handleDeparture)
+	lifetime := 3 * options.Heartbeat
+	env.Repeat(options.Env, lifetime, func() {
+		maps.DeleteFunc(d.peers, func(_ identity.ID, peer *health) bool { return options.Env.Now()-peer.watchedAt > lifetime })
+	})
+	return d
+}
+
+// SendHeartbeats contacts each monitor of config that has had no other recent datagram. The caller
+// repeats it four times per heartbeat.
+func (d *Detector) SendHeartbeats(config *ring.Config) {
+	o := d.options
+	for slot := range config.Monitors().All() {
+		id := config.Members[slot].ID
+		if id != o.Transport.Self() && !env.IsRecent(o.Transport.GetLink(id).LastSent, o.Env.Now(), o.Heartbeat*3/4) {
+			o.Transport.Send(config.Contact(slot), &message.Heartbeat{})
+		}
+	}
+}
+
+// watch probes the member in slot if it has been silent for maxSilence, has failed several calls,
+// or is a suspect that may have returned.
+func (d *Detector) watch(config *ring.Config, slot int, maxSilence time.Duration) (remainingSilence time.Duration) {
+	o, id := d.options, config.Members[slot].ID
+	now, peer := o.Env.Now(), d.peers[id]
+	if peer == nil {
+		peer = &health{}
+		d.peers[id] = peer
+	}
+	if !env.IsRecent(peer.watchedAt, now, o.Heartbeat) {
+		// The watch starts, or resumes after the local process was suspended.
+		peer.watchedSince, peer.checkedAt = now, now-o.Heartbeat
+	}
+	peer.config, peer.slot, peer.watchedAt = config, slot, now
+	link := o.Transport.GetLink(id)
+	lastReceived, sinceCheck := link.LastReceived, now-peer.checkedAt
+	if peer.isSuspect() && !peer.needsReply && lastReceived > peer.suspectSince {
+		d.setSuspect(peer, false)
+	}
+	remainingSilence = maxSilence - (now - max(lastReceived, peer.watchedSince))
+	isDue := remainingSilence <= 0 || link.FailureCount > 1 && sinceCheck >= o.Heartbeat
+	if peer.isSuspect() {
+		interval := min(max(o.Heartbeat, (now-peer.suspectSince)/4), 3*o.Heartbeat)
+		isDue = sinceCheck >= interval || lastReceived > peer.checkedAt
+	}
+	if isDue {
+		d.Probe(config.Contact(slot))
+	}
+	return remainingSilence
+}
+
+// Probe pings contact and updates its suspicion, if it is a watched member.
+func (d *Detector) Probe(contact ring.Contact) {
+	o, peer := d.options, d.peers[contact.ID]
+	if peer == nil || peer.isProbing {
+		return
+	}
+	peer.isProbing, peer.probedAt = true, o.Env.Now()
+	// A peer that answers late on purpose must not start one search after another.
+	if !peer.isSuspect() && !env.IsRecent(peer.slowAt, o.Env.Now(), slowHeartbeatCount*o.Heartbeat) {
+		peer.cancelOverdue = overload.StartTimer(o.Env, o.Transport, o.OverdueDelay, overload.Fallback, func() {
+			peer.isOverdue = true
+			o.OnOverdue()
+		})
+	}
+	d.sendPing(contact, peer, 0)
+}
+
+// sendPing repeats an inconclusive first attempt with twice the timeout. A peer that sends datagrams
+// and answers neither ping probably receives nothing.
+func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
+	o := d.options
+	timeout := overload.ExtendTimeout(o.Transport, o.ProbeTimeout, overload.Fallback) << attempt
+	deadline := o.Env.Now() + timeout
+	// Only a new suspicion is worth retransmissions.
+	o.Transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect()}, func(_ message.Message, err error) {
+		now, lastReceived := o.Env.Now(), o.Transport.GetLink(contact.ID).LastReceived
+		isHeard := lastReceived > peer.probedAt
+		wasPaused := now-deadline > overload.ExtendTimeout(o.Transport, o.OverdueDelay, overload.Fallback)
+		// If no other peer has answered either, the cause may be local.
+		isLocal := d.repliedAt < peer.probedAt
+		switch {
+		case err == nil:
+			d.repliedAt = now
+			d.finishProbe(peer, false)
+		case peer.isSuspect() || errors.Is(err, rpc.ErrOverloaded):
+			d.finishProbe(peer, peer.isSuspect())
+		case wasPaused || attempt == 0 && (isHeard || isLocal):
+			d.sendPing(contact, peer, 1)
+		default:
+			peer.needsReply = isHeard
+			d.finishProbe(peer, true)
+		}
+	})
+}
+
+func (d *Detector) finishProbe(peer *health, isSuspect bool) {
+	if peer.isOverdue && !isSuspect {
+		peer.slowAt = d.options.Env.Now()
+	}
+	peer.cancelOverdue.Stop()
+	peer.isProbing, peer.isOverdue = false, false
+	d.setSuspect(peer, isSuspect)
+}
+
+func (d *Detector) setSuspect(peer *health, isSuspect bool) {
+	peer.checkedAt = d.options.Env.Now()
+	if peer.isSuspect() == isSuspect {
+		return
+	}
+	if peer.suspectSince = 0; isSuspect {
+		peer.suspectSince = peer.checkedAt
+	}
+	d.options.OnChange()
+}
+
+// handleDeparture probes the sender, which refutes a replay before it is reported. Only the first
+// departure is a suspicion by itself, or repeated replays would sustain one.
+func (d *Detector) handleDeparture(request *rpc.Request, _ *message.Departure) {
+	peer := d.peers[request.From]
+	if peer == nil {
+		return
+	}
+	if !peer.hasDeparted {
+		peer.hasDeparted, peer.needsReply = true, true
+		d.setSuspect(peer, true)
+	}
+	d.Probe(peer.config.Contact(peer.slot))
+}
+
+// filterSlots returns the watched members of config that satisfy condition.
+func (d *Detector) filterSlots(config *ring.Config, condition func(*health) bool) (slots ring.Slots) {
+	for slot, member := range config.Members {
+		if peer := d.peers[member.ID]; peer != nil && condition(peer) {
+			slots = slots.With(slot)
+		}
+	}
+	return slots
+}
+
+// ListSuspects returns the members of config that have probably failed.
+func (d *Detector) ListSuspects(config *ring.Config) ring.Slots {
+	return d.filterSlots(config, (*health).isSuspect)
+}
+
+// ListOldSuspects returns the members of config that have been suspects for minAge.
+func (d *Detector) ListOldSuspects(config *ring.Config, minAge time.Duration) ring.Slots {
+	return d.filterSlots(config, func(peer *health) bool { return peer.isSuspect() && d.options.Env.Now()-peer.suspectSince >= minAge })
+}
