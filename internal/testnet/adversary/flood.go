@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -13,6 +14,7 @@ import (
 
 func init() {
 	registerTactic(tactic{strategy: "forge", name: "invalid_write", onTick: sendInvalidWrite, floodInterval: 100 * time.Millisecond})
+	registerTactic(tactic{strategy: "forge", name: "unsigned_write", onTick: sendUnsignedWrite, floodInterval: 500 * time.Millisecond})
 	registerTactic(tactic{strategy: "identity_grinding", name: "forwarded_read", onTick: sendForwardedRead, floodInterval: 20 * time.Millisecond})
 }
 
@@ -48,9 +50,14 @@ func (c *Colluder) isFloodQuery(m message.Message) bool {
 	return isQuery && query.Header().Nonce == c.floodNonce
 }
 
-func sendInvalidWrite(c *Colluder) bool {
+// sendInvalidWrite sends a zero signature for the zero owner. That costs nothing to make, yet ZIP 215 accepts it.
+func sendInvalidWrite(c *Colluder) bool { return c.sendZeroSignature(identity.ID{}) }
+
+func sendUnsignedWrite(c *Colluder) bool { return c.sendZeroSignature(c.key.ID()) }
+
+func (c *Colluder) sendZeroSignature(owner identity.ID) bool {
 	return c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
-		unsigned := &record.Record{Name: "unsigned", Sequence: 1, Value: make([]byte, invalidWriteValueSize)}
+		unsigned := &record.Record{Owner: owner, Name: "unsigned", Sequence: 1, Value: make([]byte, invalidWriteValueSize)}
 		return &message.Write{QueryHeader: header, Records: []*record.Record{unsigned}}
 	})
 }

@@ -40,9 +40,11 @@ func (b *Backend) getCoreIndex(site link.Site) int {
 	return site.Host % len(b.cpu.cores)
 }
 
+// startCharging spreads the speeds of the cores over a factor of two, like those of rented machines.
 func (b *Backend) startCharging() {
-	for _, core := range b.cpu.cores {
-		core.SetCosts(computeCosts(cmp.Or(b.options.CPUSlowdown, 1)))
+	for index, core := range b.cpu.cores {
+		relativeCost := (1 + (float64(index)+0.5)/float64(len(b.cpu.cores))) / 1.5
+		core.SetCosts(computeCosts(cmp.Or(b.options.CPUSlowdown, 1) * relativeCost))
 	}
 }
 
