@@ -38,7 +38,7 @@ test-bench:
 
 # Check that the random-fault campaign finds each planted protocol bug.
 test-mutation:
-	$(GO) test -count=1 -tags mutation -run Mutation -timeout 60m ./internal/testnet/faultinjection
+	$(GO) test -count=1 -tags mutation -run Mutation -timeout 60m ./internal/testnet/faultinjection ./cmd/pollen-testnet
 
 # Compare Pollen with other DHTs on an in-memory network.
 bench:

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/check"
+	"pollen.example/pollen/internal/testnet/overlay"
 )
 
 const colluderScenario = "testdata/colluders.toml"
@@ -42,20 +43,11 @@ func TestRunToleratesColluders(t *testing.T) {
 	runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
 }
 
-// buildWithQuorumOfOne returns a pollen-testnet in which one vote decides a lookup.
-func buildWithQuorumOfOne(t *testing.T) (program string) {
+// buildMutant returns a pollen-testnet with one replacement in the file at path, below the module root.
+func buildMutant(t *testing.T, path, original, replacement string) (program string) {
 	t.Helper()
-	const sourcePath, quorumFormula = "../../internal/ring/config.go", "2*c.Size()/3 + 1"
-	source, err := os.ReadFile(sourcePath)
-	require.NoError(t, err)
-	require.Contains(t, string(source), quorumFormula)
 	directory := t.TempDir()
-	mutantPath, overlayPath := filepath.Join(directory, "config.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	require.NoError(t, os.WriteFile(mutantPath, []byte(strings.Replace(string(source), quorumFormula, "1", 1)), 0o600))
-	runAndExpect(t, 0, "go", "build", "-overlay", overlayPath, "-o", directory, ".")
+	runAndExpect(t, 0, "go", "build", "-overlay", overlay.Write(t, filepath.Join("../..", path), original, replacement), "-o", directory, ".")
 	return filepath.Join(directory, "pollen-testnet")
 }
 
@@ -63,7 +55,7 @@ func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	historyPath := filepath.Join(directory, "history.jsonl")
-	runAndExpect(t, exitFailure, buildWithQuorumOfOne(t), "run", colluderScenario, "--dir", directory)
+	runAndExpect(t, exitFailure, buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1"), "run", colluderScenario, "--dir", directory)
 	runAndExpect(t, exitFailure, testnetPath, "check", historyPath)
 	result, err := check.File(historyPath)
 	require.NoError(t, err)

@@ -130,6 +130,8 @@ func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply))
 func (a *Agent) getStatus() *driver.Status {
 	nodeStatus := a.node.Status()
 	status := &driver.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]driver.Traffic{}}
+	certified := a.node.Client.GetCertifiedCounts()
+	status.Certified.Answered, status.Certified.FellBack = certified.Answered, certified.FellBack
 	status.Freezes = a.freezes.takeFreezes()
 	for _, m := range nodeStatus.Memberships {
 		status.Memberships = append(status.Memberships, driver.Membership{

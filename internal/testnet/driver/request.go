@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
 )
 
 // Action selects what a Request does.
@@ -112,7 +113,8 @@ type Status struct {
 	// StoredBytes is the size of the stored records.
 	StoredBytes uint64
 	// Messages counts what the process sent, by message type.
-	Messages map[string]Traffic
+	Messages  map[string]Traffic
+	Certified report.CertifiedReads
 	// Freezes holds those that have ended since the previous status.
 	Freezes []Freeze
 

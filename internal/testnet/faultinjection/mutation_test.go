@@ -3,17 +3,15 @@
 package faultinjection_test
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/overlay"
 )
 
 const (
@@ -104,20 +102,7 @@ var scriptedMutations = []struct {
 // writeOverlay returns the path of a `go build -overlay` file that applies bug.
 func writeOverlay(t *testing.T, bug mutation) string {
 	t.Helper()
-	sourcePath, err := filepath.Abs(filepath.Join(moduleRoot, bug.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(sourcePath)
-	require.NoError(t, err)
-	for pair := range slices.Chunk(bug.replacements, 2) {
-		require.Equal(t, 1, strings.Count(string(source), pair[0]), "%s must contain %q once", bug.path, pair[0])
-	}
-
-	patchedPath, overlayPath := filepath.Join(t.TempDir(), "patched.go"), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.NewReplacer(bug.replacements...).Replace(string(source))), 0o600))
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	return overlay.Write(t, filepath.Join(moduleRoot, bug.path), bug.replacements...)
 }
 
 // runMutated runs a subcommand of go with bug applied, requires that it fails, and returns its output.

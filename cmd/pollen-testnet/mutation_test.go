@@ -1,0 +1,63 @@
+//go:build linux && mutation
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/report"
+)
+
+func simulateAndExpect(t *testing.T, expectedCode int, program string, arguments ...string) (decoded report.Report) {
+	t.Helper()
+	directory := t.TempDir()
+	runAndExpect(t, expectedCode, program, append([]string{"simulate", "--dir", directory}, arguments...)...)
+	data, err := os.ReadFile(filepath.Join(directory, report.FileName))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &decoded))
+	return decoded
+}
+
+func TestMutationThatExpiresEveryRecordFailsARun(t *testing.T) {
+	t.Parallel()
+	mutant := buildMutant(t, "internal/lookup/outcome.go", "r.Expired || r.Record.Pruned", "r.Record != nil")
+	r := simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml")
+	assert.Positive(t, r.Check.FalseNotFound)
+	assert.Zero(t, r.Lookups.SuccessShare)
+}
+
+func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
+	t.Parallel()
+	simulateAndExpect(t, 0, testnetPath, "testdata/two_devices.toml")
+	mutant := buildMutant(t, "internal/lookup/sequence.go", "c.chooseSequence(known, ", "c.chooseSequence(0, ")
+	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
+}
+
+// The speed of the core follows the product's cost, so that the scenario stays an overload as the product gets cheaper.
+func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
+	t.Parallel()
+	const demandPercent, seedCount, minSuccessShare = 100, 4, 0.75
+	simulateOverload := func(program string, seed int, slowdown float64) report.Report {
+		return simulateAndExpect(t, 0, program,
+			"testdata/overload.toml", "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
+	}
+	slowdown := demandPercent / float64(simulateOverload(testnetPath, 1, 1).Machines.CPUPercent.P50)
+	measureSuccess := func(program string) (share float64) {
+		for seed := range seedCount {
+			share += float64(simulateOverload(program, 1+seed, slowdown).Lookups.SuccessShare) / seedCount
+		}
+		t.Logf("%.3f of the lookups succeed at a slowdown of %.1f", share, slowdown)
+		return share
+	}
+	assert.Greater(t, measureSuccess(testnetPath), minSuccessShare, "the product")
+	mutant := buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0")
+	assert.Less(t, measureSuccess(mutant), minSuccessShare, "the mutant")
+}
