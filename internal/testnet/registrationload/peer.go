@@ -24,7 +24,11 @@ const (
 	medianRoundTripTime = 80 * time.Millisecond
 	roundTripSigma      = 0.634
 	// endpointIdleTimeout exceeds the timeout of every call.
-	endpointIdleTimeout = 10 * time.Second
+	endpointIdleTimeout = 6 * time.Second
+	// hashInterval gives proof of work a quarter of a shard's time. Real peers each have a processor,
+	// so they would return faster after an outage.
+	hashInterval   = 500 * time.Nanosecond
+	maxPuzzleDelay = 40 * time.Second
 )
 
 var relayOptions = transport.Options{UploadLimit: 10 << 20, MaxLinks: 1 << 16}
@@ -158,7 +162,18 @@ type lazyTransport struct {
 // Send implements rpc.Transport.
 func (t lazyTransport) Send(to ring.Contact, m message.Message) { t.peer.openEndpoint().Send(to, m) }
 
-// Call implements rpc.Transport.
+// Call implements rpc.Transport. It holds each puzzle back until the shard has the time to solve it.
 func (t lazyTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	return t.peer.openEndpoint().Call(to, m, options, onReply)
+	p := t.peer
+	return p.openEndpoint().Call(to, m, options, func(reply message.Message, err error) {
+		var delay time.Duration
+		if puzzleReply, isPuzzle := reply.(*message.PuzzleReply); isPuzzle {
+			if delay = p.shard.hashing.GetBacklog(p.Now()); delay > maxPuzzleDelay {
+				delay, err = 0, rpc.ErrOverloaded
+			} else {
+				p.shard.hashing.Charge(p.Now(), time.Duration(puzzleReply.Puzzle.Work)*hashInterval)
+			}
+		}
+		p.After(delay, func() { onReply(reply, err) })
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -40,6 +41,7 @@ type shard struct {
 	relays         []*peer
 	groups         map[uint64]*group
 	traffic        traffic
+	hashing        ratelimit.Bucket
 }
 
 // traffic is what a shard has measured since it was last read.
