@@ -43,7 +43,7 @@ type Client daemon.Daemon
 // wait for the network, so it succeeds offline too.
 func Open(network *Network, options Options) (*Client, error) {
 	d, err := daemon.Start(daemon.Options{
-		Network: (*netfile.Resolved)(network).Network(), ClientOnly: true,
+		Network: (*netfile.Resolved)(network).Network(), Resolver: (*netfile.Resolved)(network), ClientOnly: true,
 		DataDirectory: options.CacheDirectory, ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"path/filepath"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/httpapi"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
@@ -56,9 +58,13 @@ type Peer struct {
 
 // Start starts a peer. It does not wait for the network: the peer registers in the background,
 // and its client works without that.
-func Start(network *pollen.Network, options Options) (*Peer, error) {
+func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
+	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+		return nil, fmt.Errorf("start peer: %w", err)
+	}
 	d, err := daemon.Start(daemon.Options{
-		Network: (*netfile.Resolved)(network).Network(), DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress,
+		Network: (*netfile.Resolved)(network).Network(), Resolver: (*netfile.Resolved)(network),
+		DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress,
 		PublicAddress: options.PublicAddress, MapPort: options.MapPort, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {
@@ -86,7 +92,11 @@ func AcceptBackup(network *pollen.Network, dataDirectory string) error {
 func (p *Peer) startAPI(options Options) (err error) {
 	key := options.APIKey
 	if key == nil {
-		saved, err := keyfile.LoadOrCreate(filepath.Join(options.DataDirectory, ownerKeyFileName))
+		path := filepath.Join(options.DataDirectory, ownerKeyFileName)
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) && options.Logger != nil {
+			options.Logger.Info(`creating a new owner key; "self" has no records yet`, "path", path)
+		}
+		saved, err := keyfile.LoadOrCreate(path)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
@@ -54,6 +55,10 @@ func GenerateNetworkID() string {
 func CreateNetwork(dataDirectory, networkFile string, genesis Genesis) (*pollen.Network, error) {
 	if _, err := os.Lstat(networkFile); err == nil {
 		return nil, fmt.Errorf("create network: %s: %w", networkFile, fs.ErrExist)
+	}
+	dataDirectory, err := fileio.ResolvePath(dataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("create network: %w", err)
 	}
 	key := keyfile.Generate()
 	network := &ring.Network{

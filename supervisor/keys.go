@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
 )
@@ -18,6 +19,10 @@ const nextKeyFileName = "supervisor.next.key"
 // PrepareKey is the first step of a key replacement. It generates the next key in dataDirectory
 // and makes networkFile accept its signatures. Distribute that file before [ActivateKey].
 func PrepareKey(dataDirectory, networkFile string) error {
+	dataDirectory, err := fileio.ResolvePath(dataDirectory)
+	if err != nil {
+		return err
+	}
 	return editNetworkFile(networkFile, func(s *netfile.Supervisor) error {
 		next, err := keyfile.LoadOrCreate(filepath.Join(dataDirectory, nextKeyFileName))
 		if err == nil {
@@ -30,6 +35,10 @@ func PrepareKey(dataDirectory, networkFile string) error {
 // ActivateKey makes the prepared key the supervisor's key from its next start on. Signatures of
 // the old key stay valid. Peers register again only once they have the new networkFile.
 func ActivateKey(dataDirectory, networkFile string) error {
+	dataDirectory, err := fileio.ResolvePath(dataDirectory)
+	if err != nil {
+		return err
+	}
 	nextPath := filepath.Join(dataDirectory, nextKeyFileName)
 	next, err := keyfile.Load(nextPath)
 	if err != nil {
@@ -43,7 +52,10 @@ func ActivateKey(dataDirectory, networkFile string) error {
 	if err != nil {
 		return err
 	}
-	return os.Rename(nextPath, filepath.Join(dataDirectory, daemon.SupervisorKeyFileName))
+	if err := fileio.Replace(filepath.Join(dataDirectory, daemon.SupervisorKeyFileName), keyfile.Format(next), fileio.PrivateMode); err != nil {
+		return err
+	}
+	return os.Remove(nextPath)
 }
 
 // RetireKeys is the last step of a key replacement. It makes networkFile accept only the

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/httpapi"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/netfile"
@@ -62,9 +63,16 @@ type Supervisor struct {
 }
 
 // Start starts the supervisor of network.
-func Start(network *pollen.Network, options Options) (*Supervisor, error) {
+func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) {
+	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+		return nil, fmt.Errorf("start supervisor: %w", err)
+	}
+	resolved := (*netfile.Resolved)(network)
+	if options.ListenAddress == "" && !resolved.Network().Supervisor.IsReachable() {
+		options.ListenAddress = fmt.Sprint(":", resolved.GetSupervisorPort())
+	}
 	d, err := daemon.StartSupervisor(daemon.SupervisorOptions{
-		Network: (*netfile.Resolved)(network).Network(), DataDirectory: options.DataDirectory,
+		Network: resolved.Network(), DataDirectory: options.DataDirectory,
 		ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {

@@ -2,10 +2,14 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"reflect"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -33,4 +37,19 @@ func (a *recordAddress) Decode(decoder *kong.DecodeContext) error {
 		return err
 	}
 	return (*pollen.Address)(a).UnmarshalText(fmt.Append(nil, token.Value))
+}
+
+// decodePath replaces kong's mapper for paths, which would also change the meaning of ".." after a symbolic link.
+func decodePath(decoder *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoder.Scan.PopValue("path")
+	if err != nil {
+		return err
+	}
+	path := fmt.Sprint(token.Value)
+	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(path, "~/") {
+		path = home + path[1:]
+	}
+	path, err = fileio.ResolvePath(path)
+	target.SetString(path)
+	return err
 }

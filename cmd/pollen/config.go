@@ -85,8 +85,8 @@ func (f *configFile) addValue(key string, value any, flag *kong.Flag) error {
 		}
 		text = strings.Join(elements, ",")
 	}
-	if flag.Tag.Type == "path" && text != "" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~") {
-		text = filepath.Join(filepath.Dir(f.path), text)
+	if flag.Tag.Type == "path" && text != "" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~/") {
+		text = filepath.Dir(f.path) + string(filepath.Separator) + text
 	}
 	if flag.Enum != "" && !flag.EnumMap()[text] {
 		return fmt.Errorf("%s is %q, expected one of %s", key, text, flag.Enum)

@@ -52,14 +52,6 @@ type daemonFlags struct {
 	LogFormat   string     `help:"One of text and json." default:"text" enum:"text,json"`
 }
 
-func (f daemonFlags) newLogger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
-}
-
 // runningDaemon is a peer or a supervisor.
 type runningDaemon interface {
 	API() (url, token string)
@@ -89,13 +81,15 @@ type peerCommand struct {
 
 func (c *peerCommand) Run(ctx context.Context) error {
 	limitRuntime()
+	logger, flushLog := c.openLog()
+	defer flushLog()
 	network, directory, err := c.locate(peerRole)
 	if err != nil {
 		return err
 	}
 	options := peer.Options{
 		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress, MapPort: c.MapPort,
-		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: c.newLogger(),
+		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger,
 	}
 	if c.Key != "" {
 		if options.APIKey, err = loadKey(c.Key); err != nil {
@@ -124,11 +118,12 @@ type supervisorCommand struct {
 }
 
 func (c *supervisorCommand) Run(ctx context.Context) error {
+	logger, flushLog := c.openLog()
+	defer flushLog()
 	network, directory, err := c.locate(supervisorRole)
 	if err != nil {
 		return err
 	}
-	logger := c.newLogger()
 	s, err := supervisor.Start(network, supervisor.Options{
 		DataDirectory: directory, ListenAddress: c.Listen, UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger,
 	})

@@ -61,6 +61,7 @@ func run(ctx context.Context, arguments []string) error {
 	parser := kong.Must(new(commandLine),
 		kong.Name("pollen"), kong.Description(description), kong.DefaultEnvars("POLLEN"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{
 			"version": "pollen " + findVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
 			"cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,

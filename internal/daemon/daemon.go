@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/node"
@@ -23,6 +25,8 @@ const leaveDelay = 200 * time.Millisecond
 // Options configure a Daemon.
 type Options struct {
 	Network *ring.Network
+	// Resolver, if set, keeps the addresses in Network current.
+	Resolver Resolver
 	// DataDirectory holds the state of a peer, or only the route cache of a client. Clients may
 	// share one, and keep no state if it is empty.
 	DataDirectory string
@@ -57,15 +61,20 @@ type Options struct {
 type Daemon struct {
 	*host
 
+	// network is a copy, whose addresses change on the event loop.
 	network *ring.Network
 	node    *node.Node
+	// supervisorAddresses are those of its host name. rotatedAt is when the current one was selected.
+	supervisorAddresses []netip.AddrPort
+	rotatedAt           time.Duration
+	cancelRotation      env.Cancel
 	// sequenceDirectory holds the files of SaveFailedSequence. It is empty without a data directory.
 	sequenceDirectory string
 }
 
 // Start starts a peer or a client.
 func Start(options Options) (*Daemon, error) {
-	d := &Daemon{host: newHost(options.Logger), network: options.Network}
+	d := &Daemon{host: newHost(options.Logger), network: new(*options.Network)}
 	if err := d.start(options); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -73,6 +82,9 @@ func Start(options Options) (*Daemon, error) {
 }
 
 func (d *Daemon) start(options Options) (err error) {
+	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+		return err
+	}
 	key, err := d.openResources(options)
 	if err != nil {
 		return err
@@ -99,12 +111,15 @@ func (d *Daemon) start(options Options) (err error) {
 		d.loadFailedSequences(options.DataDirectory)
 	}
 	d.run(d.node.Receive)
+	if options.Resolver != nil {
+		d.followHostNames(options.Resolver)
+	}
 	if options.DataDirectory != "" {
-		d.addRelease(cache.maintain(d))
+		d.runInBackground(func(ctx context.Context) { cache.maintain(ctx, d) })
 	}
 	if !options.ClientOnly {
 		if options.MapPort {
-			d.startPortMapping()
+			d.runInBackground(d.maintainPortMapping)
 		}
 		d.addRelease(d.leave)
 	}

@@ -90,6 +90,9 @@ func (h *host) changeStore(directory string, networkID [32]byte, change func(*st
 
 // AcceptBackup makes the restored data directory of a stopped peer count as the original.
 func AcceptBackup(directory string, networkID [32]byte) (err error) {
+	if directory, err = fileio.ResolvePath(directory); err != nil {
+		return err
+	}
 	if _, err := os.Stat(filepath.Join(directory, storeDirectoryName)); err != nil {
 		return fmt.Errorf("%s is not a data directory: %w", directory, err)
 	}

@@ -3,30 +3,20 @@ package daemon
 import (
 	"context"
 	"net/netip"
-	"sync"
 
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/portmap"
 )
 
-// startPortMapping keeps the port forwarded until the daemon stops.
-func (d *Daemon) startPortMapping() {
-	if !isMappingUseful(d.address, d.network.Supervisor.Address) {
+// maintainPortMapping keeps the port forwarded until ctx ends.
+func (d *Daemon) maintainPortMapping(ctx context.Context) {
+	if !isMappingUseful(d.address, d.waitForSupervisorAddress(ctx)) {
 		d.logger.Info("port mapping is off, because the network or the listen address is local")
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		portmap.Maintain(ctx, portmap.Options{
-			Discovery: portmap.SystemDiscovery{}, Port: d.address.Port(), Logger: d.logger,
-			OnMapped: func() { d.Do((*node.Node).RecheckReachability) },
-		})
-	})
-	d.addRelease(func() error {
-		cancel()
-		running.Wait()
-		return nil
+	portmap.Maintain(ctx, portmap.Options{
+		Discovery: portmap.SystemDiscovery{}, Port: d.address.Port(), Logger: d.logger,
+		OnMapped: func() { d.Do((*node.Node).RecheckReachability) },
 	})
 }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/fileio"
@@ -85,24 +85,10 @@ func (c *routeCache) save(d *Daemon) {
 	c.savedHash = hash
 }
 
-// maintain saves the routes of d periodically, and once more in the function that it returns.
-func (c *routeCache) maintain(d *Daemon) (stop func() error) {
-	stopping := make(chan struct{})
-	var saver sync.WaitGroup
-	saver.Go(func() {
-		for delay := firstSaveDelay; ; delay = min(2*delay, maxSaveDelay) {
-			select {
-			case <-time.After(delay):
-				c.save(d)
-			case <-stopping:
-				c.save(d)
-				return
-			}
-		}
-	})
-	return func() error {
-		close(stopping)
-		saver.Wait()
-		return nil
+// maintain saves the routes of d periodically, and once more when ctx ends.
+func (c *routeCache) maintain(ctx context.Context, d *Daemon) {
+	for delay := firstSaveDelay; waitFor(ctx, delay); delay = min(2*delay, maxSaveDelay) {
+		c.save(d)
 	}
+	c.save(d)
 }

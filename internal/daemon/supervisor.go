@@ -81,9 +81,6 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	if err := s.lockDirectory(options.DataDirectory); err != nil {
 		return err
 	}
-	if options.Socket == nil && options.ListenAddress == "" && !contact.IsReachable() {
-		return errors.New("supervisor.address does not resolve: correct it or set a listen address")
-	}
 	s.isBusy = true
 	if err := s.openLoop(options.Socket, cmp.Or(options.ListenAddress, selectBindAddress(contact.Address)), "", options.Clock); err != nil {
 		return err

@@ -68,7 +68,10 @@ func DecodeTOML(data []byte, target any) error {
 
 // Replace atomically and durably sets the content of path, creating its directory if necessary.
 func Replace(path string, data []byte, mode os.FileMode) error {
-	err := replaceFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) })
+	path, err := followLinks(path)
+	if err == nil {
+		err = replaceFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) })
+	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	}
@@ -88,14 +91,15 @@ func ReplaceCache(path string, data []byte) error {
 }
 
 func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
+	path, err := prepareTarget(path)
+	if err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), fillAndClose(file)); err == nil {
+	if err = errors.Join(file.Chmod(mode), restrictAccess(file, mode), fillAndClose(file)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -107,18 +111,28 @@ func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) erro
 // Create durably writes a new file, creating its directory if necessary. If path exists, the
 // error matches fs.ErrExist and the file is unchanged.
 func Create(path string, data []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
+	path, err := prepareTarget(path)
+	if err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	if err := writeAndClose(file, data); err != nil {
+	if err := errors.Join(restrictAccess(file, mode), writeAndClose(file, data)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	return nil
+}
+
+// prepareTarget follows the symbolic links of path, and creates the directory of the result.
+func prepareTarget(path string) (string, error) {
+	target, err := followLinks(path)
+	if err != nil {
+		return "", err
+	}
+	return target, os.MkdirAll(filepath.Dir(target), DirectoryMode)
 }
 
 func writeAndClose(file *os.File, data []byte) error {

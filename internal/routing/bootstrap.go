@@ -103,3 +103,19 @@ func (r *Router) forgetBootstrapID(silent ring.Contact) {
 		}
 	}
 }
+
+// maxBootstrapPeers limits the addresses that host names add during the life of a process.
+const maxBootstrapPeers = 1024
+
+// AddBootstrapPeers adds those of contacts whose addresses are new.
+func (r *Router) AddBootstrapPeers(contacts []ring.Contact) {
+	for _, contact := range contacts {
+		switch {
+		case slices.ContainsFunc(r.bootstrap, func(known ring.Contact) bool { return known.Address == contact.Address }):
+		case len(r.bootstrap) < maxBootstrapPeers:
+			r.bootstrap = append(r.bootstrap, contact)
+		default:
+			r.bootstrap[r.env.Random().IntN(len(r.bootstrap))] = contact
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+)
+
+// lateResolver fails once, and then returns hosts.
+type lateResolver struct {
+	hosts     netfile.Hosts
+	hasFailed bool
+}
+
+func (r *lateResolver) ResolveHosts(context.Context) (netfile.Hosts, error) {
+	if !r.hasFailed {
+		r.hasFailed = true
+		return netfile.Hosts{}, errors.New("network is down")
+	}
+	return r.hosts, nil
+}
+
+func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
+	silent, silentAddress, err := listenUDP("127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	key, directory := keyfile.Generate(), t.TempDir()
+	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 4, GenesisPeers: 4, Timing: netfile.LocalTiming()}
+	require.NoError(t, InitNetwork(directory, network.ID, key))
+	supervisor, err := StartSupervisor(SupervisorOptions{Network: network, DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer supervisor.Close()
+
+	bootstrap := ring.Contact{ID: keyfile.Generate().ID(), Address: silentAddress.(*net.UDPAddr).AddrPort()}
+	resolver := &lateResolver{hosts: netfile.Hosts{Supervisor: []netip.AddrPort{bootstrap.Address, supervisor.address}, Bootstrap: []ring.Contact{bootstrap}}}
+	peer, err := Start(Options{Network: network, Resolver: resolver, DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer peer.Close()
+	require.Eventually(t, func() (isKnown bool) {
+		peer.Do(func(n *node.Node) {
+			isKnown = len(n.Router.SampleContacts(1)) > 0 || n.Transport.GetLink(bootstrap.ID).LastSent > 0
+		})
+		return isKnown
+	}, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() (isRegistered bool) {
+		peer.Do(func(n *node.Node) { isRegistered = n.Status().Registered })
+		return isRegistered
+	}, time.Minute, 10*time.Millisecond)
+	require.False(t, network.Supervisor.IsReachable(), "the caller's network is not modified")
+}
