@@ -42,7 +42,7 @@ type subscription struct {
 	notification message.Notification
 	failureCount int
 	// cancelStep cancels the request or the wait for the next one, and cancelReview the wait for an agreement.
-	cancelStep, cancelReview env.Cancel
+	cancelStep, cancelReview, cancelFetch env.Cancel
 }
 
 // renewSubscriptions staggers the leases, so that the watch asks a new member three times in each.
@@ -58,6 +58,7 @@ func (w *watch) endSubscriptions() {
 	for _, s := range w.subscriptions {
 		s.cancelStep.Stop()
 		s.cancelReview.Stop()
+		s.cancelFetch.Stop()
 		w.endLease(s)
 	}
 }
@@ -155,15 +156,9 @@ func (w *watch) handleNotification(from identity.ID, notification message.Notifi
 	if index < 0 || notification.Version.Compare(w.version) <= 0 || notification == w.subscriptions[index].notification {
 		return
 	}
-	s, agreeingCount := &w.subscriptions[index], 0
-	s.notification = notification
-	for _, other := range w.subscriptions {
-		if other.notification == notification && notification.IsStored {
-			agreeingCount++
-		}
-	}
-	if agreeingCount >= agreementCount && w.fetched != notification.Version {
-		w.fetchRecord(s.member, notification.Version)
+	s := &w.subscriptions[index]
+	if s.notification = notification; notification.IsStored {
+		w.fetchPushed(s)
 	}
 	if s.cancelReview == nil {
 		w.startReview(s)
@@ -186,25 +181,38 @@ func (w *watch) startReview(s *subscription) {
 	})
 }
 
-// fetchRecord accepts the record of version from member. Its era needs a quorum, and so does an expiry
-// time that may have passed.
-func (w *watch) fetchRecord(member ring.Contact, version record.Version) {
-	route := w.set.router.FindRoute(w.key)
-	if route == nil {
+// fetchPushed obtains the record of the notification of s from its member, unless the watch holds it.
+func (w *watch) fetchPushed(s *subscription) {
+	version := s.notification.Version
+	if w.pushed != nil && w.pushed.Version() == version {
+		w.acceptPushed()
 		return
 	}
-	read := &message.Read{QueryHeader: message.QueryHeader{Ref: route.Config.Ref}, Key: w.key, NeedsValue: true, Known: w.version, IsFallback: true}
-	options := rpc.CallOptions{Timeout: callTimeout, ReplySize: recordReplySize}
-	w.cancelFetch.Stop()
-	w.fetched, w.cancelFetch = version, w.set.transport.Call(member, read, options, func(reply message.Message, _ error) {
-		_, r := message.UnpackVoteReply(reply)
-		if !w.isFresh || !w.isNewer(r) || r.Version() != version || r.Era() != route.Config.Era {
-			return
-		}
-		if version.Compare(w.set.reader.GetMinVersion(w.key)) >= 0 && w.isLive(r) {
-			w.accept(Result{Record: r}, false)
+	read := &message.Read{Key: w.key, NeedsValue: true, Known: w.version, IsFallback: true}
+	s.cancelFetch.Stop()
+	s.cancelFetch = w.set.transport.Call(s.member, read, rpc.CallOptions{Timeout: callTimeout, ReplySize: recordReplySize}, func(reply message.Message, _ error) {
+		if _, r := message.UnpackVoteReply(reply); w.isNewer(r) && r.Version() == version {
+			w.pushed = r
+			w.acceptPushed()
 		}
 	})
+}
+
+// acceptPushed delivers pushed once enough members report it as stored. Another era needs a quorum, and
+// so does an expiry time that may have passed.
+func (w *watch) acceptPushed() {
+	r, agreeingCount := w.pushed, 0
+	stored := message.Notification{Key: w.key, Version: r.Version(), IsStored: true}
+	for _, s := range w.subscriptions {
+		if s.notification == stored {
+			agreeingCount++
+		}
+	}
+	route := w.set.router.FindRoute(w.key)
+	isEligible := route != nil && r.Era() == route.Config.Era && stored.Version.Compare(w.set.reader.GetMinVersion(w.key)) >= 0
+	if agreeingCount >= agreementCount && w.isFresh && isEligible && w.isLive(r) {
+		w.accept(Result{Record: r}, false)
+	}
 }
 
 func (w *watch) isLive(r *record.Record) bool {

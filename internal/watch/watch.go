@@ -40,9 +40,8 @@ type watch struct {
 	cancelPoll, cancelRead, cancelExpiry env.Cancel
 
 	subscriptions [subscriptionCount]subscription
-	// fetched is the version of the latest request for a pushed record.
-	fetched     record.Version
-	cancelFetch env.Cancel
+	// pushed is the latest authentic record that a notification has named, or nil.
+	pushed *record.Record
 }
 
 // listener is one call of Set.Add.
@@ -59,9 +58,8 @@ type listenerState struct {
 }
 
 func (w *watch) stop() {
-	for _, cancel := range []env.Cancel{w.cancelPoll, w.cancelExpiry, w.cancelFetch} {
-		cancel.Stop()
-	}
+	w.cancelPoll.Stop()
+	w.cancelExpiry.Stop()
 	w.set.due = slices.DeleteFunc(w.set.due, func(other *watch) bool { return other == w })
 	if w.cancelRead != nil {
 		w.cancelRead()

@@ -1,0 +1,29 @@
+# Watches
+
+## Problem
+
+Each watch made a quorum read every minute and renewed three 30 s leases. 300 idle contacts cost 54 kB/s across the network.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| How do pushes cross a NAT? | A keepalive for each of 900 leases costs over 2 kB/s alone and exceeds the cap on mappings | Three relays for the whole roster |
+| How long is a lease? | One long interval would make a single watch slow to recover from a crash | Proportional to the roster |
+| What proves that a pushed version is no failed write? | A quorum read for each update, which I built first, costs a 300-contact roster about one read a second. Agreement of all three members is only likely, and fails whenever one colludes. A receipt signed by the owner is impossible for records that were signed elsewhere | The writer's unsigned confirmation, through two members |
+| What does a notification carry? | With the record, one request could direct 40 times its size at a relay of its choice | The version |
+| Certified reads as the proof? | A certificate can hold a failed write, and lags by seconds. At 75 minutes, quorum reads are cheap enough | Quorum reads |
+
+## Results, simulated
+
+300 idle watches in one group of 64 without churn cost 0.9 kB/s over 100 minutes, counting all peers.
+
+With 128 peers, home NAT, 5% colluders and 60 watches each, the delay from the writer's 43rd acknowledgement was:
+
+| Record fetched | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| After the second notification, seed 1 | 269 ms | 902 ms | 1,129 ms |
+| At the first, seeds 1 and 2 | 159, 161 ms | 307, 316 ms | 894, 897 ms |
+
+Up to a fifth of the updates still end in a quorum read there, mostly because only one notification comes within 600 ms.
+When 200 peers started 300 watches each at once, 70% of the first reads timed out, so a client now runs 32 at a time.
