@@ -10,10 +10,9 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -39,7 +38,7 @@ var (
 type Gate struct {
 	registry *Registry
 	secret   []byte
-	limiter  *rate.Limiter
+	limiter  ratelimit.Bucket
 	random   *rand.Rand
 	// evicted holds the puzzleIssuedAt of evicted entries for at least PuzzleLifetime.
 	evicted *lru.Cache[identity.ID, uint64]
@@ -50,7 +49,7 @@ type Gate struct {
 
 // NewGate returns a gate whose puzzles no other gate accepts.
 func NewGate(registry *Registry, random *rand.Rand) *Gate {
-	g := &Gate{registry: registry, random: random, limiter: rate.NewLimiter(MaxRegistrationRate, MaxRegistrationRate)}
+	g := &Gate{registry: registry, random: random}
 	g.evicted = lru.New[identity.ID, uint64](MaxRegistrationRate * int(1+PuzzleLifetime/time.Second))
 	for len(g.secret) < sha256.Size {
 		g.secret = binary.BigEndian.AppendUint64(g.secret, random.Uint64())
@@ -99,7 +98,7 @@ func (g *Gate) Admit(contact ring.Contact, source netip.AddrPort, puzzle *Puzzle
 		return ErrReplayed
 	}
 	if g.registry.findAt(contact.ID, source.Addr()) == nil {
-		if !g.limiter.AllowN(time.Unix(0, int64(now)), 1) {
+		if !g.limiter.Take(now, ratelimit.Rate{Interval: time.Second / MaxRegistrationRate, Burst: MaxRegistrationRate}) {
 			return ErrRateLimited
 		}
 		if evicted := g.registry.selectEviction(source.Addr(), g.random); evicted != nil {
