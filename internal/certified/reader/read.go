@@ -24,6 +24,8 @@ const (
 	serverTimeout     = 1500 * time.Millisecond
 	// maxHedgeDelay is the longest that a server can keep a read from asking another, without a local overload.
 	maxHedgeDelay = 300 * time.Millisecond
+	// maxLoadExtension leaves time for several servers before the fallback, which costs far more than they do.
+	maxLoadExtension = 600 * time.Millisecond
 	// expectedReplySize is in bytes. A request is padded for it, which saves the round trip that validates
 	// the reader's address.
 	expectedReplySize = 3600
@@ -133,7 +135,8 @@ func (d *read) askNextServer() {
 
 // scheduleHedge asks another server after timeout, unless an answer only waits for its time check by then.
 func (d *read) scheduleHedge(timeout time.Duration) {
-	d.cancelStep = overload.StartTimer(d.reader.env, d.reader.transport, timeout, overload.Reply, func() {
+	extended := overload.ExtendTimeout(d.reader.transport, timeout, overload.Reply)
+	d.cancelStep = d.reader.env.After(min(extended, timeout+maxLoadExtension), func() {
 		if !d.hasLastingAnswer {
 			d.askNextServer()
 		}

@@ -8,7 +8,6 @@ import (
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -104,8 +103,8 @@ func (c *Check) askWitnesses(count int) {
 
 func (c *Check) askWitness(w *witness) {
 	s, sentAt := c.service, c.service.env.Now()
-	timeout := overload.ExtendTimeout(s.transport, rpc.AddTimeoutMargin(cmp.Or(w.replyTime, assumedReplyTime)), overload.Reply)
-	query := &witnessQuery{witness: w, dueAt: sentAt + timeout}
+	// The measured reply time includes any overload.
+	query := &witnessQuery{witness: w, dueAt: sentAt + rpc.AddTimeoutMargin(cmp.Or(w.replyTime, assumedReplyTime))}
 	c.queries = append(c.queries, query)
 	rpc.Call(s.transport, w.contact, c.request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ClockReply, err error) {
 		if query.hasEnded = true; err == nil && reply.Nonce == c.request.Nonce {
