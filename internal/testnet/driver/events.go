@@ -188,16 +188,18 @@ func (d *driver) startLoadSurge(event *scenario.Event) {
 	d.scheduleAt(d.getEnd(event), func() { d.loadFactor /= event.Factor })
 }
 
-// startClientSurge adds lookups at the first bootstrap peer, which has no background churn.
+// startClientSurge adds lookups at the first bootstrap peer, which has no background churn. It
+// takes the keys of a kind in turn, because concurrent lookups of one key would share a read.
 func (d *driver) startClientSurge(event *scenario.Event) {
 	if d.shard.WorkerIndex() != 0 {
 		return
 	}
-	p := d.processes[SupervisorID+1]
+	p, kind, rank := d.processes[SupervisorID+1], d.scenario.Records.FindKind(event.Keys), 0
 	d.markAffected(d.getEnd(event), p)
 	d.repeatPoisson(event.At, d.getEnd(event), func() float64 { return event.LookupRate }, func(at time.Duration) {
 		if p.isOnline() {
-			d.issueLookup(p, d.chooseLookupKey(), d.origin+at, 0, d.scenario.Load.ApplicationRetries)
+			rank = (rank + 1) % d.catalogs[kind].size()
+			d.issueLookup(p, d.getKey(kind, rank), d.origin+at, 0, d.scenario.Load.ApplicationRetries)
 		}
 	})
 }

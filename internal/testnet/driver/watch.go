@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/testnet/report"
 )
@@ -12,6 +14,8 @@ type watch struct {
 	operation *operation
 	// latest is the last answer that the watch delivered, or nil.
 	latest *Reply
+	// failedAt is the time of the first error after that answer, or zero.
+	failedAt time.Duration
 }
 
 // startWatches makes p watch distinct keys of each kind, which are chosen uniformly, like contacts.
@@ -35,6 +39,7 @@ func (d *driver) startWatch(p *process, k *key) {
 	o.onDelivery = func(reply *Reply) {
 		d.recordLookup(o, reply, false)
 		if !reply.isAnswer() {
+			w.failedAt = cmp.Or(w.failedAt, d.backend.Now())
 			d.measured.CountError(false, "watch: "+reply.Error)
 			return
 		}
@@ -44,7 +49,7 @@ func (d *driver) startWatch(p *process, k *key) {
 				Tags: report.TagWatch | d.getKeyTags(k),
 			})
 		}
-		w.latest = reply
+		w.latest, w.failedAt = reply, 0
 	}
 	d.registerOperation(o)
 	o.clientName, p.watches = fmt.Sprintf("%s/watch%d", o.clientName, len(p.watches)), append(p.watches, w)
@@ -52,12 +57,20 @@ func (d *driver) startWatch(p *process, k *key) {
 }
 
 // auditWatches records the state of each watch as a lookup that began expect.max_watch_delay_s ago.
+// A watch that has reported an error claims no state, and is unanswered if that is as long ago.
 func (d *driver) auditWatches() {
-	delay := d.scenario.Expect.MaxWatchDelay
+	if d.scenario.Expect.MaxWatchDelay == 0 {
+		return
+	}
+	start := d.backend.Now() - d.scenario.Expect.MaxWatchDelay
 	for _, p := range d.clients {
 		for _, w := range p.watches {
-			if lookup := *w.operation; delay > 0 && lookup.start <= d.backend.Now()-delay {
-				lookup.start = d.backend.Now() - delay
+			lookup := *w.operation
+			switch lookup.start = start; {
+			case max(w.operation.start, w.failedAt) > start:
+			case w.failedAt > 0:
+				d.recordLookup(&lookup, nil, false)
+			default:
 				d.recordLookup(&lookup, w.latest, false)
 			}
 		}

@@ -133,7 +133,7 @@ var eventSchemas = map[string]eventSchema{
 	EventFlashCrowd:        {"keys", "key_count create_after_s lookups_per_peer_s writes_per_key_s cold_client_share"},
 	EventRequestFlood:      {"", "lookups_per_colluder_s writes_per_colluder_s registrations_per_colluder_s"},
 	EventLoadSurge:         {"factor", ""},
-	EventClientSurge:       {"lookups_per_peer_s", ""},
+	EventClientSurge:       {"keys lookups_per_peer_s", ""},
 }
 
 // hasSelection reports whether the kind applies to a share of the selected peers.

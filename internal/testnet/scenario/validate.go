@@ -124,6 +124,10 @@ func (v *validator) validateEvent(path string, event *Event) {
 		v.require(event.KeyCount <= MaxKeyCount, "%s.key_count: value is %d, limit is %d", path, event.KeyCount, MaxKeyCount)
 		v.require(event.Keys != KeysAttackTargets || (event.CreateAfter == 0 && event.KeyCount <= v.Attack.CountTargetKeys() && v.Records.CountPerPeer > 0),
 			"%s: %q requires preloaded records, no create_after_s and a key_count within attack.target_key_count", path, KeysAttackTargets)
+	case EventClientSurge:
+		kind := v.Records.FindKind(event.Keys)
+		v.require(kind >= 0 && v.Records.Kinds[kind].Share*v.Records.CountPerPeer*float64(v.PeerCount()) >= 1,
+			"%s.keys: value is %q, expected a record kind with preloaded records", path, event.Keys)
 	case EventRequestFlood:
 		v.require(v.Attack.Share > 0, "%s: request_flood requires a positive attack.share", path)
 	case EventPopulationRamp:
