@@ -50,8 +50,8 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if findings.IsFailure() {
 		return errors.Join(err, errors.New("invariant violated "+findings.Violation))
 	}
-	if findings.Violation != "" {
-		fmt.Println("An invariant then failed", findings.Violation)
+	if findings.ExcusedViolation != "" {
+		fmt.Println("An invariant then failed there", findings.ExcusedViolation)
 	}
 	return err
 }

@@ -100,14 +100,14 @@ func (m *membership) reviewPlan() {
 	}
 }
 
-// followsSlowHandoff reports whether another epoch now would freeze writes for over a tenth of the time.
+// followsSlowHandoff reports whether another epoch now would keep writes frozen for much of the time.
 // It does so for a limited time, because colluders can slow a handoff on purpose.
 func (m *membership) followsSlowHandoff() bool {
 	if m.firstPlannedAt == 0 {
 		m.firstPlannedAt = m.env.Now()
 	}
-	handoffDuration := m.firstPlannedAt - m.createdAt - m.timing.debounce
-	return m.env.Now()-m.firstPlannedAt < min(10*handoffDuration, m.timing.retention)
+	excessDuration := m.firstPlannedAt - m.createdAt - roundTimeout
+	return m.env.Now()-m.firstPlannedAt < min(4*excessDuration, m.timing.retention)
 }
 
 // expectsVacancies reports whether the probes or reports of more failures are on their way. It does so

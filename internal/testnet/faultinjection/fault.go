@@ -34,6 +34,7 @@ var allFaults = []fault{
 	{"hidden_decision", (*run).hideDecision},
 	{"clock_step", (*run).stepClock},
 	{"supervisor_outage", (*run).suspendSupervisor},
+	{"supervisor_crash", (*run).crashSupervisor},
 	{"resize", (*run).resizeRing},
 }
 
@@ -225,7 +226,9 @@ func (r *run) hideDecision() bool {
 		return slices.ContainsFunc(listClaims(update), func(claim ring.Claim) bool {
 			if claim.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
 				hiddenRounds[update.Tag] = claim.Round
-				clear(r.supervisor.lists)
+				if r.supervisor != nil {
+					clear(r.supervisor.lists)
+				}
 			}
 			return claim.Kind == ring.ClaimPrecommit && claim.Round <= hiddenRounds[update.Tag]
 		})
@@ -234,16 +237,23 @@ func (r *run) hideDecision() bool {
 }
 
 func (r *run) stepClock() bool {
+	if r.hasExpiry && r.colluderSlots+r.wrongClockCount >= r.getFaultLimit() {
+		return false
+	}
+	r.wrongClockCount++
 	return r.withHonest(func(m *machine) { m.peer.Host.SetClockOffset(r.drawDuration(2*maxClockOffset) - maxClockOffset) })
 }
 
 func (r *run) suspendSupervisor() bool {
-	r.supervisor.host.Suspend()
-	r.repairLater(r.supervisor.host.Resume)
+	r.supervisorHost.Suspend()
+	r.repairLater(r.supervisorHost.Resume)
 	return true
 }
 
 func (r *run) resizeRing() bool {
+	if r.supervisor == nil {
+		return false
+	}
 	r.supervisor.targetDepth = uint8(r.random.IntN(maxDepth + 1))
 	return true
 }

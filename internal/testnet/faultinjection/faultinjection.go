@@ -31,20 +31,20 @@ type Options struct {
 type Summary struct {
 	SeedCount int
 	// Failures are the runs that broke an invariant within the assumptions, and Excused those that
-	// did so after leaving them. Both are sorted.
+	// did so only in ranges that had left them. Both are sorted.
 	Failures, Excused []uint64
 	// OutsideCount is the number of runs that left the assumptions.
-	OutsideCount              int
-	ReadCount, WriteCount     int
-	ConfigCounts              map[ring.Origin]int
-	TacticCounts, FaultCounts map[string]uint64
-	MaxConvergenceTime        time.Duration
+	OutsideCount                             int
+	ReadCount, WriteCount                    int
+	ConfigCounts                             map[ring.Origin]int
+	TacticCounts, FaultCounts, OutcomeCounts map[string]uint64
+	MaxConvergenceTime                       time.Duration
 }
 
 // Run runs the seeds in parallel. It starts no further seed after ctx has ended.
 func Run(ctx context.Context, options Options) *Summary {
 	identity.SetVerifyCacheSize(simulate.VerifyCacheSize)
-	summary := &Summary{ConfigCounts: map[ring.Origin]int{}, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	summary := &Summary{ConfigCounts: map[ring.Origin]int{}, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -71,7 +71,7 @@ func (s *Summary) add(result Result) {
 	switch {
 	case result.IsFailure():
 		s.Failures = append(s.Failures, result.Seed)
-	case result.Violation != "":
+	case result.ExcusedViolation != "":
 		s.Excused = append(s.Excused, result.Seed)
 	default:
 		s.MaxConvergenceTime = max(s.MaxConvergenceTime, result.ConvergenceTime)
@@ -83,6 +83,7 @@ func (s *Summary) add(result Result) {
 	s.WriteCount += result.WriteCount
 	report.AddCounts(s.ConfigCounts, result.ConfigCounts)
 	report.AddCounts(s.TacticCounts, result.TacticCounts)
+	report.AddCounts(s.OutcomeCounts, result.OutcomeCounts)
 	report.AddCounts(s.FaultCounts, result.FaultCounts)
 }
 
@@ -93,6 +94,7 @@ func (s *Summary) Write(output io.Writer) {
 	fmt.Fprintf(output, "reads: %d, saved writes: %d, longest convergence: %s\n", s.ReadCount, s.WriteCount, s.MaxConvergenceTime)
 	fmt.Fprintf(output, "member changes: %d, split halves: %d, merges: %d, recoveries: %d\n", s.ConfigCounts[ring.OriginChange],
 		s.ConfigCounts[ring.OriginSplit], s.ConfigCounts[ring.OriginMerge], s.ConfigCounts[ring.OriginRecovery])
+	writeCounts(output, "results", s.OutcomeCounts)
 	writeCounts(output, "faults", s.FaultCounts)
 	writeCounts(output, "colluder actions", s.TacticCounts)
 }
@@ -110,6 +112,9 @@ func (r Result) Describe() string {
 	text := fmt.Sprintf("seed %d: %s\n", r.Seed, r.Parameters)
 	if r.BrokenAssumption != "" {
 		text += fmt.Sprintf("  left the assumptions %s\n", r.BrokenAssumption)
+	}
+	if r.ExcusedViolation != "" {
+		text += fmt.Sprintf("  excused %s\n", r.ExcusedViolation)
 	}
 	if r.Violation != "" {
 		text += fmt.Sprintf("  violation %s\n  reproduce: go run ./cmd/pollen-testnet campaign --seed %d\n", r.Violation, r.Seed)

@@ -30,6 +30,9 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	for _, name := range adversary.ListTactics() {
 		assert.Positive(t, summary.TacticCounts[name], "actions of tactic %s", name)
 	}
+	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "watched"} {
+		assert.Greater(t, summary.OutcomeCounts[name], uint64(seedCount), "results that were %s", name)
+	}
 	for _, name := range faultinjection.ListFaults() {
 		assert.Positive(t, summary.FaultCounts[name], "injections of fault %s", name)
 	}

@@ -59,19 +59,28 @@ func (r *run) startNetwork() {
 		GroupSize: r.groupSize, Timing: ring.DefaultTiming(),
 	}
 	r.ring.Timing.Heartbeat, r.ring.Timing.ListInterval = heartbeat, r.listInterval
+	r.ring.Timing.Lease, r.ring.Timing.Probation, r.ring.Timing.ResizeDelay = faultDuration, heartbeat, 5*heartbeat
 	r.applyCertification(&r.ring.Timing)
 	for index := range bootstrapCount {
 		r.ring.Bootstrap = append(r.ring.Bootstrap, ring.Contact{Address: virtual.MakeAddress(index)})
 	}
 	// One spare colluder lets a colluder's slot rotate to another colluder.
 	honestCount, colluderCount := r.groupSize-r.colluderSlots+spareCount, r.colluderSlots+min(1, r.colluderSlots)
+	if r.hasProductSupervisor {
+		colluderCount = r.colluderSlots
+	}
+	r.ring.GenesisPeers, r.ring.GenesisDepth = honestCount, r.genesisDepth
 	for index := range honestCount + colluderCount {
 		m := &machine{index: index, isColluder: index >= honestCount, disk: store.NewMemoryDisk(r.control)}
 		m.disk.SyncDelay = pickRandom(r.random, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
 		r.machines = append(r.machines, m)
 		r.start(m)
 	}
-	r.supervisor = startSupervisor(r, host, key)
+	if r.supervisorHost = host; r.hasProductSupervisor {
+		r.createProductRing(key)
+	} else {
+		r.supervisor = startSupervisor(r, host, key)
+	}
 }
 
 // start starts m unless it is up.

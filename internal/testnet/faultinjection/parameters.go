@@ -29,6 +29,8 @@ type parameters struct {
 	lossShare, duplicateShare float64
 	// minimalWrites makes every write miss f members, so that it is saved by a bare quorum.
 	minimalWrites bool
+	// hasExpiry adds expiring values, for which a wrong clock counts against f.
+	hasProductSupervisor, hasExpiry bool
 	// certificateLifetime is zero without certified reads.
 	certificateLifetime time.Duration
 }
@@ -63,6 +65,8 @@ func drawParameters(random *rand.Rand) parameters {
 func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
-	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, certificate lifetime %s, faults %v, tactics %v",
-		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
+	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
+		"product supervisor %t, expiry %t, certificate lifetime %s, faults %v, tactics %v",
+		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
+		p.hasProductSupervisor, p.hasExpiry, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
 }

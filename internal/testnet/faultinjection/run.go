@@ -38,6 +38,8 @@ type Result struct {
 	ReadCount, WriteCount int
 	// TacticCounts and FaultCounts count the actions of colluders and the injected faults, by name.
 	TacticCounts, FaultCounts map[string]uint64
+	// OutcomeCounts counts the results of reads and watches, by name.
+	OutcomeCounts map[string]uint64
 	// ConvergenceTime is the virtual time from the end of the faults until every range converged.
 	ConvergenceTime time.Duration
 	// TraceChecksum covers every datagram of the run.
@@ -56,11 +58,14 @@ type run struct {
 	monitor *invariant.Monitor
 	trace   hash.Hash32
 
-	supervisor *supervisor
-	machines   []*machine
+	// Exactly one of supervisor and product is set.
+	supervisor     *supervisor
+	product        *productSupervisor
+	supervisorHost *virtual.Host
+	machines       []*machine
 	// erasedIDs are the identities that never return.
-	erasedIDs    map[identity.ID]bool
-	oldDiskCount int
+	erasedIDs                     map[identity.ID]bool
+	oldDiskCount, wrongClockCount int
 
 	scheduler
 	workload
@@ -80,7 +85,8 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(), erasedIDs: map[identity.ID]bool{},
 	}
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
-	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}}
+	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
+	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
 	return r
 }
 
@@ -97,7 +103,7 @@ func (r *run) execute() Result {
 func (r *run) runPhases() {
 	defer func() {
 		if value := recover(); value != nil {
-			r.monitor.ReportViolation("panic: %v\n%s", value, debug.Stack())
+			r.monitor.ReportDefect("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
 	r.network.SetLink(r.transmit)
@@ -108,11 +114,9 @@ func (r *run) runPhases() {
 	stopFaults()
 	stopWorkload()
 	r.repairAll()
-	if failed := r.waitForConvergence(); len(failed) > 0 {
-		r.reportUnavailability("no convergence", failed)
-	} else if failed := r.runAudit(); len(failed) > 0 {
-		r.reportUnavailability("audit incomplete", failed)
-	}
+	unconverged := r.waitForConvergence()
+	r.reportUnavailability("no convergence", unconverged)
+	r.reportUnavailability("audit incomplete", r.runAudit(unconverged))
 }
 
 // waitUntil runs the network and the monitor until isDone holds, timeout passes or a violation occurs.
@@ -143,22 +147,23 @@ func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
 	return pending
 }
 
-// reportUnavailability reports a liveness failure. It is expected only if each failed range lies in a
+// reportUnavailability reports a liveness failure in each of the failed ranges. It is expected in a
 // configuration that has lost its majority.
 func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
-	var refs, lost []ring.Ref
-	unexplained := slices.Clone(failed)
+	if len(failed) == 0 || r.monitor.Findings().IsFailure() {
+		return
+	}
+	var refs []ring.Ref
 	for _, config := range r.monitor.ListCurrent() {
 		if r.countSurvivors(config) < config.Majority() {
-			lost, unexplained = append(lost, config.Ref), slices.DeleteFunc(unexplained, config.Prefix.Overlaps)
+			r.monitor.ReportBrokenAssumption(config.Prefix, "%s has less than a majority of honest members left", config.Ref)
 		}
 		refs = append(refs, config.Ref)
 	}
-	if len(unexplained) == 0 {
-		r.monitor.ReportBrokenAssumption("%v have less than a majority of honest members left", lost)
-	}
 	r.logMemberships()
-	r.monitor.ReportViolation("%s in %v: the current configurations are %v", reason, failed, refs)
+	for _, prefix := range failed {
+		r.monitor.ReportViolation(prefix, "%s in %v: the current configurations are %v", reason, prefix, refs)
+	}
 }
 
 func (r *run) log(event string, attributes ...any) { r.control.Logger().Info(event, attributes...) }

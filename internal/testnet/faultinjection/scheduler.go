@@ -152,6 +152,7 @@ func (r *run) isMissedBy(write *message.Write, id identity.ID) bool {
 	if config == nil {
 		return false
 	}
-	honestIndex, honestCount := config.FindSlot(id)-r.colluderSlots, config.Size()-r.colluderSlots
+	honest := slices.DeleteFunc(slices.Clone(config.Members), func(member ring.Member) bool { return r.monitor.IsColluder(member.ID) })
+	honestIndex, honestCount := slices.IndexFunc(honest, func(member ring.Member) bool { return member.ID == id }), len(honest)
 	return honestIndex >= 0 && (honestIndex+int(config.Epoch)+int(write.Records[0].ValueHash[0]))%honestCount < r.getFaultLimit()
 }

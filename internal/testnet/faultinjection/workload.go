@@ -1,6 +1,7 @@
 package faultinjection
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,18 +22,22 @@ const (
 	clientCount = 3
 	// keyCount keys give each of the smallest ranges two.
 	keyCount          = 2 << maxDepth
+	blobCount         = 2
 	operationInterval = 300 * time.Millisecond
 )
 
 // workload is the clients and the records of one owner.
 type workload struct {
 	owner   *identity.Key
-	names   []string
+	keys    []keyspace.Key
+	drafts  map[keyspace.Key]record.Record
 	clients [clientCount]*client
 	// oldRoutes are the cached routes of a client from earlier in the run.
 	oldRoutes []*ring.Proof
 	// attempted holds every version that a client has sent.
 	attempted map[record.Version]bool
+	// watched holds the latest version that each watch has reported.
+	watched map[keyspace.Key]record.Version
 }
 
 type client struct {
@@ -45,20 +50,27 @@ func listTargetKeys() []keyspace.Key { return []keyspace.Key{{}} }
 
 func (r *run) startWorkload() env.Cancel {
 	r.owner, r.attempted = identity.GenerateKey(r.control.Random()), map[record.Version]bool{}
-	for attempt := 0; len(r.names) < keyCount; attempt++ {
-		prefix := keyspace.Prefix{}.Extend(uint64(len(r.names)%(1<<maxDepth)), maxDepth)
-		if name := strconv.Itoa(attempt); prefix.Contains(r.deriveKey(name)) {
-			r.names = append(r.names, name)
+	r.drafts, r.watched = map[keyspace.Key]record.Record{}, map[keyspace.Key]record.Version{}
+	for attempt := 0; len(r.keys) < keyCount+blobCount; attempt++ {
+		draft := record.Record{Name: strconv.Itoa(attempt)}
+		key := record.DeriveKey(r.owner.ID(), draft.Name)
+		if len(r.keys) >= keyCount {
+			draft = record.Record{Kind: record.KindBlob, Value: []byte(draft.Name)}
+			key = record.DeriveBlobKey(r.owner.ID(), sha256.Sum256(draft.Value))
+		}
+		if (keyspace.Prefix{}).Extend(uint64(len(r.keys)%(1<<maxDepth)), maxDepth).Contains(key) {
+			r.keys, r.drafts[key] = append(r.keys, key), draft
 		}
 	}
 	for index := range r.clients {
 		r.restartClient(index, nil)
 	}
+	for _, key := range r.keys[:keyCount/2] {
+		r.watch(r.clients[1], key)
+	}
 	env.Repeat(r.control, heartbeat/2, r.saveDiskImage)
 	return env.Repeat(r.control, operationInterval, r.startOperation)
 }
-
-func (r *run) deriveKey(name string) keyspace.Key { return record.DeriveKey(r.owner.ID(), name) }
 
 func (r *run) restartClient(index int, routes []*ring.Proof) {
 	options := r.buildPeerOptions(fmt.Sprintf("client-%d", index), firstClientIndex+index)
@@ -67,7 +79,7 @@ func (r *run) restartClient(index int, routes []*ring.Proof) {
 }
 
 func (r *run) startOperation() {
-	c, name := pickRandom(r.random, r.clients[:]...), pickRandom(r.random, r.names...)
+	c, key := pickRandom(r.random, r.clients[:]...), pickRandom(r.random, r.keys...)
 	switch choice := r.random.IntN(40); {
 	case choice == 0:
 		// The client dies during its writes, and returns with routes that have become stale.
@@ -75,14 +87,14 @@ func (r *run) startOperation() {
 		r.oldRoutes = r.clients[0].Node.Router.Routes()
 		r.restartClient(0, routes)
 	case choice < 16:
-		r.read(c, name, func(error) {})
+		r.read(c, key, func(error) {})
 	default:
-		r.write(c, name, func(error) {})
+		r.write(c, key, func(error) {})
 	}
 }
 
-func (r *run) read(c *client, name string, onDone func(error)) {
-	key := r.deriveKey(name)
+func (r *run) read(c *client, key keyspace.Key, onDone func(error)) {
+	startedAt := r.network.WallTime()
 	checkFreshness, newest := r.monitor.BeginRead(key), c.newest[key]
 	c.Node.Client.Get(key, lookup.GetOptions{}, func(result lookup.GetResult) {
 		defer onDone(result.Err)
@@ -90,30 +102,35 @@ func (r *run) read(c *client, name string, onDone func(error)) {
 			c.Host.Logger().Debug("read failed", "key", key, "error", result.Err)
 			return
 		}
-		var version record.Version
-		if found := result.Record; found != nil {
-			if version = found.Version(); !r.attempted[version] || found.Key() != key || found.Verify(r.ring.ID) != nil || result.Expired {
-				r.monitor.ReportViolation("forged read: key %.8s returned sequence %d, which its owner did not write", key, version.Sequence)
-			}
-		}
+		version := r.checkResult(key, result, startedAt)
 		if checkFreshness(version); version.Compare(newest) < 0 {
-			r.monitor.ReportViolation("non-monotonic read: key %.8s returned sequence %d after %d", key, version.Sequence, newest.Sequence)
+			r.reportKeyViolation(key, "non-monotonic read: key %.8s returned sequence %d after %d", key, version.Sequence, newest.Sequence)
 		}
 		r.result.ReadCount++
 		c.rememberVersion(key, version)
 	})
 }
 
-func (r *run) write(c *client, name string, onDone func(error)) {
-	draft := record.Record{Name: name, Value: binary.BigEndian.AppendUint64(nil, r.random.Uint64())}
+func (r *run) write(c *client, key keyspace.Key, onDone func(error)) {
+	draft := r.drafts[key]
 	options := lookup.WriteOptions{OnAttempt: func(signed *record.Record) { r.attempted[signed.Version()] = true }}
+	switch choice := r.random.IntN(8); {
+	case draft.Kind == record.KindBlob:
+	case choice == 0:
+		draft.Kind = record.KindTombstone
+	case choice < 4 && r.hasExpiry:
+		options.Lifetime = time.Second + r.drawDuration(2*heartbeat)
+		fallthrough
+	default:
+		draft.Value = binary.BigEndian.AppendUint64(nil, r.random.Uint64())
+	}
 	c.Node.Client.Put(r.owner, draft, options, func(saved *record.Record, err error) {
 		defer onDone(err)
 		if errors.Is(err, lookup.ErrQuota) {
-			r.monitor.ReportViolation("false refusal: %v", err)
+			r.reportKeyViolation(key, "false refusal: %v", err)
 		}
 		if err != nil {
-			c.Host.Logger().Debug("write failed", "key", r.deriveKey(name), "error", err)
+			c.Host.Logger().Debug("write failed", "key", key, "error", err)
 			return
 		}
 		c.Host.Logger().Debug("write saved", "key", saved.Key(), "sequence", saved.Sequence)
@@ -130,31 +147,38 @@ func (c *client) rememberVersion(key keyspace.Key, version record.Version) {
 	}
 }
 
-// runAudit has a client without state read and then write every key, and returns the ranges in which
-// that did not succeed in time.
-func (r *run) runAudit() (failed []keyspace.Prefix) {
+// runAudit has a client without state read and then write every key outside the skipped ranges, and
+// waits for the watches to report those writes. It returns the ranges in which that did not succeed in time.
+func (r *run) runAudit(skipped []keyspace.Prefix) (failed []keyspace.Prefix) {
 	r.log("audit starts")
 	r.restartClient(0, nil)
-	pending := slices.Clone(r.names)
-	for _, name := range r.names {
-		r.retry(r.read, name, func() {
-			r.retry(r.write, name, func() { pending = slices.DeleteFunc(pending, func(other string) bool { return other == name }) })
-		})
+	pending := slices.DeleteFunc(slices.Clone(r.keys), func(key keyspace.Key) bool { return slices.Contains(skipped, key.Prefix(maxDepth)) })
+	written := map[keyspace.Key]record.Version{}
+	for _, key := range pending {
+		r.retry(r.read, key, func() { r.retry(r.write, key, func() { written[key] = r.clients[0].newest[key] }) })
 	}
-	r.waitUntil(auditTimeout, func() bool { return len(pending) == 0 })
-	for _, name := range pending {
-		failed = append(failed, r.deriveKey(name).Prefix(maxDepth))
+	r.waitUntil(auditTimeout, func() bool {
+		pending = slices.DeleteFunc(pending, func(key keyspace.Key) bool {
+			version, isWritten := written[key]
+			reported, isWatched := r.watched[key]
+			return isWritten && (!isWatched || reported.Compare(version) >= 0)
+		})
+		return len(pending) == 0
+	})
+	for _, key := range pending {
+		r.log("audit incomplete", "key", key, "written", written[key].Sequence, "watched", r.watched[key].Sequence)
+		failed = append(failed, key.Prefix(maxDepth))
 	}
 	return failed
 }
 
 // retry repeats operation until it succeeds.
-func (r *run) retry(operation func(*client, string, func(error)), name string, onSuccess func()) {
-	operation(r.clients[0], name, func(err error) {
+func (r *run) retry(operation func(*client, keyspace.Key, func(error)), key keyspace.Key, onSuccess func()) {
+	operation(r.clients[0], key, func(err error) {
 		if err == nil {
 			onSuccess()
 		} else {
-			r.network.After(time.Second, func() { r.retry(operation, name, onSuccess) })
+			r.network.After(time.Second, func() { r.retry(operation, key, onSuccess) })
 		}
 	})
 }

@@ -79,9 +79,9 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 			areDecisions := config.Origin != ring.OriginRecovery && other.Origin != ring.OriginRecovery
 			areChained := slices.Contains(config.Predecessors, other.hash) || slices.Contains(other.Predecessors, config.hash)
 			if areDecisions && config.DecisionHash() != other.DecisionHash() {
-				m.recordViolation("two successors: %s and %s were decided from one configuration", config.Ref, other.Ref)
+				m.recordViolation(config.Prefix, "two successors: %s and %s were decided from one configuration", config.Ref, other.Ref)
 			} else if config.isActive && other.isActive && config.Prefix.Overlaps(other.Prefix) && !areChained {
-				m.recordViolation("two successors: %s and %s became active from one configuration", config.Ref, other.Ref)
+				m.recordViolation(config.Prefix, "two successors: %s and %s became active from one configuration", config.Ref, other.Ref)
 			}
 		}
 	}
@@ -91,10 +91,10 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 // A recovery may complete with a bare majority of survivors, so that is the number assumed.
 func (m *Monitor) checkAssumptions(config *observedConfig) {
 	if faultyCount := m.countFaulty(config.Config); faultyCount > computeFaultLimit(config.Config) {
-		m.ReportBrokenAssumption("%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}
 	if config.Origin == ring.OriginReopening {
-		m.ReportBrokenAssumption("%s was reopened", config.Ref)
+		m.ReportBrokenAssumption(config.Prefix, "%s was reopened", config.Ref)
 	}
 	for _, hash := range config.Predecessors {
 		predecessor := m.configs[hash]
@@ -102,7 +102,7 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 			continue
 		}
 		if faultyCount := m.countFaulty(predecessor.Config); faultyCount > ComputeRecoveryFaultLimit(predecessor.Size()) {
-			m.ReportBrokenAssumption("%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
+			m.ReportBrokenAssumption(predecessor.Prefix, "%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package invariant
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,22 +21,23 @@ const keysPerSweep = 32
 
 // Findings is the result of a run so far.
 type Findings struct {
-	// Violation describes the first broken invariant, or is empty.
+	// Violation describes the first broken invariant in a range whose assumptions held, or is empty.
 	Violation string
-	// BrokenAssumption describes the first fault beyond the protocol's assumptions. It is empty if
-	// there was none before Violation.
-	BrokenAssumption string
+	// BrokenAssumption describes the first fault beyond the protocol's assumptions, and ExcusedViolation
+	// the first broken invariant in the range of such a fault. Each may be empty.
+	BrokenAssumption, ExcusedViolation string
 	// ConfigCounts counts the configurations that became active, by origin.
 	ConfigCounts map[ring.Origin]int
 }
 
 // IsFailure reports whether an invariant broke while the assumptions held.
-func (f Findings) IsFailure() bool { return f.Violation != "" && f.BrokenAssumption == "" }
+func (f Findings) IsFailure() bool { return f.Violation != "" }
 
 // Monitor observes the peers of one run. It changes nothing in them.
 type Monitor struct {
-	getTime  func() time.Duration
-	findings Findings
+	getTime         func() time.Duration
+	findings        Findings
+	excusedPrefixes []keyspace.Prefix
 
 	peers     []*peer
 	peersByID map[identity.ID]*peer
@@ -105,26 +107,38 @@ func (m *Monitor) Sweep() {
 	}
 }
 
-// ReportViolation records a broken invariant, unless there is an earlier one.
-func (m *Monitor) ReportViolation(format string, arguments ...any) {
-	if m.findings.Violation == "" {
+// ReportViolation records a broken invariant in the range prefix.
+func (m *Monitor) ReportViolation(prefix keyspace.Prefix, format string, arguments ...any) {
+	if m.findings.Violation == "" && !m.isExcused(prefix) {
 		// A configuration beyond the assumptions may have appeared since the last sweep.
 		m.observePeers()
-		m.recordViolation(format, arguments...)
+	}
+	m.recordViolation(prefix, format, arguments...)
+}
+
+// ReportDefect records a violation that no fault excuses.
+func (m *Monitor) ReportDefect(format string, arguments ...any) {
+	m.findings.Violation = cmp.Or(m.findings.Violation, m.describe(format, arguments...))
+}
+
+func (m *Monitor) recordViolation(prefix keyspace.Prefix, format string, arguments ...any) {
+	if m.isExcused(prefix) {
+		m.findings.ExcusedViolation = cmp.Or(m.findings.ExcusedViolation, m.describe(format, arguments...))
+	} else {
+		m.ReportDefect(format, arguments...)
 	}
 }
 
-func (m *Monitor) recordViolation(format string, arguments ...any) {
-	if m.findings.Violation == "" {
-		m.findings.Violation = m.describe(format, arguments...)
+// ReportBrokenAssumption records that later violations in the range prefix are not defects of the protocol.
+func (m *Monitor) ReportBrokenAssumption(prefix keyspace.Prefix, format string, arguments ...any) {
+	if !slices.Contains(m.excusedPrefixes, prefix) {
+		m.excusedPrefixes = append(m.excusedPrefixes, prefix)
+		m.findings.BrokenAssumption = cmp.Or(m.findings.BrokenAssumption, m.describe(format, arguments...))
 	}
 }
 
-// ReportBrokenAssumption records that later violations are not defects of the protocol.
-func (m *Monitor) ReportBrokenAssumption(format string, arguments ...any) {
-	if m.findings.BrokenAssumption == "" && m.findings.Violation == "" {
-		m.findings.BrokenAssumption = m.describe(format, arguments...)
-	}
+func (m *Monitor) isExcused(prefix keyspace.Prefix) bool {
+	return slices.ContainsFunc(m.excusedPrefixes, prefix.Overlaps)
 }
 
 func (m *Monitor) describe(format string, arguments ...any) string {

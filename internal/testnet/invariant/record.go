@@ -4,6 +4,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
 
 // RecordSaved notes that a client was told that version of key is saved, and checks the key.
@@ -23,7 +24,7 @@ func (m *Monitor) BeginRead(key keyspace.Key) (checkResult func(record.Version))
 	saved := m.saved[key]
 	return func(version record.Version) {
 		if version.Compare(saved) < 0 {
-			m.ReportViolation("stale read: key %.8s returned sequence %d after %d was saved", key, version.Sequence, saved.Sequence)
+			m.ReportViolation(key.Prefix(ring.MaxDepth), "stale read: key %.8s returned sequence %d after %d was saved", key, version.Sequence, saved.Sequence)
 		}
 	}
 }
@@ -47,7 +48,7 @@ func (m *Monitor) checkKey(key keyspace.Key) {
 			return answers && membership.Config.Ref == config.Ref && entry.Version.Compare(saved) < 0
 		})
 		if staleCount >= config.Quorum() {
-			m.ReportViolation("saved write lost: %d of %d members of %s would vote below sequence %d of key %.8s",
+			m.ReportViolation(key.Prefix(ring.MaxDepth), "saved write lost: %d of %d members of %s would vote below sequence %d of key %.8s",
 				staleCount, config.Size(), config.Ref, saved.Sequence, key)
 			return
 		}

@@ -1,0 +1,54 @@
+package faultinjection
+
+import (
+	"fmt"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// productSupervisor is the durable state of the product's supervisor. It samples fairly, so a run
+// with it has no more colluders in all than one group tolerates.
+type productSupervisor struct {
+	key  *identity.Key
+	disk *store.MemoryDisk
+}
+
+// createProductRing starts the product's supervisor, and runs without faults until the ring exists.
+func (r *run) createProductRing(key *identity.Key) {
+	r.product = &productSupervisor{key, store.NewMemoryDisk(r.control)}
+	r.startProductSupervisor(coordinator.AllowGenesis)
+	r.isCalm = true
+	r.waitUntil(convergenceTimeout, func() bool { return len(r.monitor.ListCurrent()) == 1<<r.genesisDepth })
+	r.isCalm = false
+}
+
+func (r *run) startProductSupervisor(prepare func(*store.Store)) {
+	r.supervisorHost = r.network.AddHost("supervisor", virtual.MakeAddress(supervisorIndex))
+	r.product.disk.SetEnv(r.supervisorHost)
+	opened, err := store.Open(r.product.disk)
+	if err != nil {
+		panic(fmt.Sprintf("open the disk of the supervisor: %v", err))
+	}
+	prepare(opened)
+	started, err := coordinator.New(coordinator.Options{Env: r.supervisorHost, Network: r.ring, Key: r.product.key, Store: opened})
+	if err != nil {
+		panic(fmt.Sprintf("start the supervisor: %v", err))
+	}
+	r.supervisorHost.SetReceiver(started.Receive)
+}
+
+// crashSupervisor restarts the product's supervisor from its disk, or from its key alone.
+func (r *run) crashSupervisor() bool {
+	if r.product == nil || !r.supervisorHost.IsRunning() {
+		return false
+	}
+	r.supervisorHost.Kill()
+	if r.product.disk.Crash(); r.random.IntN(4) == 0 {
+		r.product.disk.Restore(store.Snapshot{})
+	}
+	r.repairLater(func() { r.startProductSupervisor(func(*store.Store) {}) })
+	return true
+}
