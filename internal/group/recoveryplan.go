@@ -117,6 +117,13 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 		voidOrders = append(voidOrders, m.ordered.hash)
 	}
 	isIncomplete := func(v *view) bool { return v.config.Origin == ring.OriginMerge && v != m.view && !v.isComplete() }
+	if m.config.Prefix.Length == 0 && filled.unfilled.Count() > next.FaultLimit() {
+		// The single group of a small ring need not wait for a list that lets it shrink.
+		for _, slot := range slices.Backward(slices.Collect(filled.unfilled.All())) {
+			next.Members = slices.Delete(next.Members, slot, slot+1)
+		}
+		filled.unfilled = 0
+	}
 	if filled.unfilled.Count() > next.FaultLimit() || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
 		return nil
 	}

@@ -168,3 +168,14 @@ func TestSupervisorWaitsForTheArbiterAndThenExcludesARivalOrder(t *testing.T) {
 	}))
 	require.Equal(t, stalled.Quorum(), route.Steps[0].Recovery.Order.Threshold(stalled), "all members answer")
 }
+
+func TestSingleGroupWithoutSparePeersShrinksInItsRecovery(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0)
+	n.RunFor(time.Minute)
+	crashPeers(n.peers[:7])
+	require.Equal(t, 9, n.waitUntilHealthy(time.Minute)[0].Size())
+	n.serveFor(time.Second)
+	n.restartPeers(n.peers[:7])
+	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
+	n.requireAllSaved()
+}
