@@ -3,6 +3,7 @@ module pollen.example/pollen
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/cloudflare/circl v1.7.0
 	github.com/consensys/gnark-crypto v0.21.0

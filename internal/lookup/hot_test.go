@@ -315,7 +315,7 @@ func TestCongestedMemberSendsNoWholeRouteWhileItSheds(t *testing.T) {
 	member, reader := h.members[0], h.addReader()
 	fetchRoute := func() error {
 		for member.endpoint.GetQueueDelay() < 300*time.Millisecond {
-			member.endpoint.Send(h.proofs[1].Config().Contact(0), &message.AttestAck{})
+			member.endpoint.Send(h.proofs[1].Config().Contact(0), &message.RouteReply{Delta: make([]byte, 1000)})
 		}
 		return await(h.cluster, func(onDone func(error)) {
 			request, options := &message.RouteRequest{Target: saved.Key().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}

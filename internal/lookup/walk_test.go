@@ -39,7 +39,7 @@ func TestWalkFetchesOnlyTheLastRoute(t *testing.T) {
 	reader := c.addReader()
 	c.requireRecord(reader, saved)
 	require.Equal(t, []string{proofs[index].Config().String()}, listRefs(reader.router))
-	require.EqualValues(t, 1, reader.endpoint.Stats().Sent["read"].Datagrams)
+	require.EqualValues(t, 1, reader.endpoint.Stats().Sent["read"].Messages)
 }
 
 func TestReadSurvivesFalseReferrals(t *testing.T) {

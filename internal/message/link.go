@@ -22,6 +22,7 @@ func init() {
 	register[IntroductionRequest](11, "introduction_request", PriorityMembership)
 	register[Introduction](12, "introduction", PriorityMembership)
 	register[Busy](13, "busy", PriorityControl)
+	register[PathTest](14, "path_test", PriorityMembership)
 }
 
 // Ping is a request that the transport itself answers with Pong.
@@ -30,14 +31,25 @@ type Ping struct{}
 // Code implements wire.Value.
 func (*Ping) Code(*wire.Codec) {}
 
+// PathTest is a request that the transport answers with the same message. It pads both to full datagrams.
+type PathTest struct{}
+
+// Code implements wire.Value.
+func (*PathTest) Code(*wire.Codec) {}
+
 // Pong answers Ping.
 type Pong struct {
 	// Observed is the source address of the Ping, or zero if it was relayed.
 	Observed netip.AddrPort
+	// DelayMillis is the time that the Ping has waited for the processor of its receiver.
+	DelayMillis uint32
 }
 
 // Code implements wire.Value.
-func (m *Pong) Code(c *wire.Codec) { c.Address(&m.Observed) }
+func (m *Pong) Code(c *wire.Codec) {
+	c.Address(&m.Observed)
+	wire.Uint(c, &m.DelayMillis)
+}
 
 // Heartbeat is a one-way message that shows liveness and keeps a NAT mapping open. The
 // transport consumes it.

@@ -108,7 +108,7 @@ func (n *Node) startTransport(options Options) {
 		role = tunnel.RoleClient
 	}
 	n.tunnel = tunnel.New(tunnel.Options{Env: options.Env, Network: options.Network, Streams: options.Streams, Role: role})
-	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit})
+	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit, Supervisor: options.Network.Supervisor.ID})
 	n.tunnel.Attach(n.Transport)
 }
 
@@ -193,6 +193,7 @@ func (n *Node) Leave() {
 	if n.Groups != nil {
 		n.Groups.Leave()
 		n.enrollment.Leave()
+		n.Transport.Flush()
 		n.hasLeft = true
 	}
 }

@@ -1,6 +1,11 @@
 package overload
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"pollen.example/pollen/internal/ratelimit"
+)
 
 // Class is a kind of traffic with its own share of the upload.
 type Class uint8
@@ -19,6 +24,8 @@ const (
 	ClassHandoff
 	// ClassBulk is the copy of a range.
 	ClassBulk
+	// ClassCount is the number of classes.
+	ClassCount
 )
 
 // MaxLevel is the highest Work.Level.
@@ -27,7 +34,7 @@ const MaxLevel = 127
 const (
 	// maxReadDelay is the longest wait of an admitted read for the processor or the uplink.
 	maxReadDelay = 400 * time.Millisecond
-	// MaxQueueDelay is that limit for all other work. It bounds every queue.
+	// MaxQueueDelay is that limit for all other work.
 	MaxQueueDelay = time.Second
 )
 
@@ -42,15 +49,34 @@ type Work struct {
 	Level uint8
 }
 
-// GetDelayLimit returns the wait for the processor or the uplink above which w is refused. A source
-// that exceeds its budget has a lower limit than any level, so it cannot displace other sources.
-func (w Work) GetDelayLimit(isWithinBudget bool) time.Duration {
+// Source is a salted hash of the address of a requester. Its range is small, so spoofed addresses
+// cost no memory.
+type Source uint8
+
+// sourceBudget is the admitted work of one source that does not lower its delay limit.
+var sourceBudget = ratelimit.ByteRate{PerSecond: 4 << 10, Burst: 128 << 10}
+
+// minWorkBytes is about the size of a vote.
+const minWorkBytes = 100
+
+// Gate is the admission rule. The zero Gate is ready for use.
+type Gate struct {
+	usage [math.MaxUint8 + 1]ratelimit.Bucket
+}
+
+// Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
+// falls with the level, and with the recent usage of source. Senders choose their levels, so a
+// source that has used up its budget has a lower limit than any level.
+func (g *Gate) Admit(now time.Duration, source Source, work Work, delay time.Duration) bool {
 	limit := MaxQueueDelay
-	if w.Class == ClassRead {
+	if work.Class == ClassRead {
 		limit = maxReadDelay
 	}
-	if !isWithinBudget {
-		return limit / 4
+	usage, maxUsage := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
+	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(maxUsage)*3/4)
+	if float64(delay) > float64(limit)*(1-reduction) {
+		return false
 	}
-	return limit - limit*2/3*time.Duration(min(w.Level, MaxLevel))/MaxLevel
+	g.usage[source].Charge(now, min(sourceBudget.ComputeCost(max(work.Bytes, minWorkBytes)), maxUsage-usage))
+	return true
 }

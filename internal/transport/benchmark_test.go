@@ -3,7 +3,6 @@ package transport
 import (
 	"testing"
 
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -18,12 +17,5 @@ func BenchmarkCall(b *testing.B) {
 	for b.Loop() {
 		client.Call(server.getContact(), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		n.RunFor(testRTT)
-	}
-}
-
-func BenchmarkDeriveKeys(b *testing.B) {
-	deriver, peer := newKeyDeriver(identity.NewKey(identity.Seed{1}), [32]byte{}), identity.NewKey(identity.Seed{2}).ID()
-	for b.Loop() {
-		deriver.deriveKeys(peer)
 	}
 }

@@ -109,7 +109,8 @@ func TestBulkCallsToADeadSourceFailTogether(t *testing.T) {
 	}
 	n.RunFor(time.Second)
 	assert.Equal(t, 9, failureCount)
+	n.RunFor(2 * time.Second)
 	assert.Empty(t, learner.calls)
-	assert.Empty(t, learner.bulk.sources)
-	assert.Zero(t, learner.bulk.activeCount)
+	assert.Empty(t, learner.bulk.waiting)
+	assert.Empty(t, learner.bulk.active)
 }

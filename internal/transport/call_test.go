@@ -31,7 +31,7 @@ func TestCallTakesOneRoundTripAndIsEncrypted(t *testing.T) {
 	assert.False(t, server.requests[0].Verified)
 	assert.Equal(t, testRTT, client.GetLink(server.Self()).RTT)
 	assert.Equal(t, server.host.Address(), client.GetLink(server.Self()).Address)
-	assert.Equal(t, Traffic{uint64(len(n.packets[1].Payload) + 28), 1}, server.Stats().Sent["route_reply"])
+	assert.Equal(t, Traffic{uint64(len(n.packets[1].Payload) + 28), 1, 1}, server.Stats().Sent["route_reply"])
 }
 
 func TestOverheadShrinksAfterFirstCall(t *testing.T) {
@@ -44,7 +44,7 @@ func TestOverheadShrinksAfterFirstCall(t *testing.T) {
 	for index, packet := range n.packets {
 		overheads = append(overheads, len(packet.Payload)-[]int{40, 10}[index%2])
 	}
-	assert.Equal(t, []int{62, 38, 40, 34, 36, 34}, overheads)
+	assert.Equal(t, []int{71, 44, 51, 38, 45, 38}, overheads)
 	assert.True(t, server.requests[1].Verified)
 }
 
@@ -93,10 +93,11 @@ func TestCallTimesOutWithBackoff(t *testing.T) {
 	for once, expectedCount := range map[bool]int{false: 7, true: 1} {
 		n := newTestNetwork(t, 1)
 		client, server := n.addPeer(0), n.addPeer(0)
+		server.host.Kill()
 		result := n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Timeout: 10 * time.Second, Once: once})
 
 		assert.Equal(t, callResult{nil, rpc.ErrTimeout, 10 * time.Second}, result)
-		assert.Len(t, n.packets, expectedCount)
+		assert.EqualValues(t, expectedCount, client.Stats().Sent["ack"].Messages)
 		assert.Equal(t, 1, client.GetLink(server.Self()).FailureCount)
 	}
 }
@@ -115,10 +116,11 @@ func TestCancelledCallLeavesNoTimer(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, server := n.addPeer(0), n.addPeer(1)
 	cancel := client.Call(server.getContact(), &message.Ack{}, rpc.CallOptions{}, func(message.Message, error) { t.Error("callback ran") })
+	client.Flush()
 	cancel()
 	cancel()
 	n.RunFor(time.Minute)
-	assert.Equal(t, uint64(2), n.EventCount(), "only the request and the reply are events")
+	assert.Equal(t, uint64(3), n.EventCount(), "only the request, the server's flush and the reply are events")
 }
 
 func TestStreamDeliversEachReplyAndThenTimesOut(t *testing.T) {

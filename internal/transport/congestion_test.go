@@ -8,35 +8,64 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// limitUplink gives p a physical uplink of rate bytes per second with a queue of 200 ms.
-func (n *testNetwork) limitUplink(p *testPeer, rate float64) {
+// limitUplink gives p a physical uplink of rate bytes per second with a queue of maxDelay.
+func (n *testNetwork) limitUplink(p *testPeer, rate float64, maxDelay time.Duration) {
 	var idleAt time.Duration
-	n.shouldDrop = func(packet virtual.Packet) bool {
-		return packet.From == p.host.Address() && idleAt-n.Now() > 200*time.Millisecond
-	}
-	n.getExtraDelay = func(packet virtual.Packet) time.Duration {
-		if packet.From != p.host.Address() {
+	n.shouldDrop = func(sent virtual.Packet) bool { return sent.From == p.host.Address() && idleAt-n.Now() > maxDelay }
+	n.getExtraDelay = func(sent virtual.Packet) time.Duration {
+		if sent.From != p.host.Address() {
 			return 0
 		}
-		idleAt = max(idleAt, n.Now()) + time.Duration(float64(len(packet.Payload)+ipv4Overhead)/rate*float64(time.Second))
+		idleAt = max(idleAt, n.Now()) + time.Duration(float64(len(sent.Payload)+ipv4Overhead)/rate*float64(time.Second))
 		return idleAt - n.Now()
 	}
 }
 
-func TestBulkTrafficYieldsOnAnUplinkBelowTheLimit(t *testing.T) {
-	const callCount, callInterval, learnerCount = 3000, 40 * time.Millisecond, 4
-	n := newTestNetwork(t, 1)
+// uplinkCase describes the uplink of a peer that serves four learners while it makes lookups.
+type uplinkCase struct {
+	name string
+	// rate is in bytes per second. householdDelay is a constant queue that others cause.
+	rate, lossShare             float64
+	queueLength, householdDelay time.Duration
+	// slowMemberCount members delay their replies ever longer.
+	slowMemberCount int
+	// The limits are the p99 of the delay that the copy adds, the answered share of the lookups, and
+	// the share of the available rate that the copy gets.
+	maxAddedDelay                  time.Duration
+	minAnsweredShare, minBulkShare float64
+}
+
+// runCopyWithLookups returns the sorted delays of the answered lookups, and the bytes copied per second.
+func runCopyWithLookups(t *testing.T, seed uint64, c uplinkCase, callCount int) (delays []time.Duration, bulkRate float64) {
+	const callInterval, peerCount = 100 * time.Millisecond, 4
+	n := newTestNetwork(t, seed)
 	source, copiedBytes := n.addPeer(0), 0
-	batch := new(message.BulkRecordBatch)
-	batch.Records = slices.Repeat([]*record.Record{{Name: "name", Value: make([]byte, 900)}}, bulkReplySize/1000)
-	source.SetHandler(func(request *rpc.Request) { request.Reply(batch) })
-	n.limitUplink(source, 48_000)
+	source.SetHandler(func(request *rpc.Request) {
+		request.Admission.(*servedRequest).class, request.Admission.(*servedRequest).isAdmitted = overload.ClassBulk, true
+		request.Reply(newPayload(bulkReplySize))
+	})
+	var members []ring.Contact
+	for index := range peerCount {
+		members = append(members, n.addPeer(1).getContact())
+		n.runCall(source, members[index], &message.Ping{}, rpc.CallOptions{})
+	}
+	n.limitUplink(source, c.rate, c.queueLength)
+	getQueueDelay := n.getExtraDelay
+	n.lossShare, n.jitter, n.getExtraDelay = c.lossShare, 5*time.Millisecond, func(sent virtual.Packet) time.Duration {
+		switch {
+		case sent.From == source.host.Address():
+			return getQueueDelay(sent) + c.householdDelay
+		case slices.ContainsFunc(members[:c.slowMemberCount], func(member ring.Contact) bool { return member.Address == sent.From }):
+			return n.Now() / 20 % time.Second
+		}
+		return 0
+	}
 	var fetchBatch func(learner *testPeer)
 	fetchBatch = func(learner *testPeer) {
 		learner.Call(source.getContact(), &message.Ack{}, rpc.CallOptions{Bulk: true, Timeout: 15 * time.Second}, func(_ message.Message, err error) {
@@ -46,41 +75,48 @@ func TestBulkTrafficYieldsOnAnUplinkBelowTheLimit(t *testing.T) {
 			fetchBatch(learner)
 		})
 	}
-	var members []ring.Contact
-	for range learnerCount {
-		members = append(members, n.addPeer(1).getContact())
-		n.runCall(source, members[len(members)-1], &message.Ping{}, rpc.CallOptions{})
+	for range peerCount {
+		learner := n.addPeer(0)
+		fetchBatch(learner)
+		fetchBatch(learner)
 	}
-	for range learnerCount {
-		fetchBatch(n.addPeer(0))
-	}
-	var delays []time.Duration
+	n.RunFor(10 * time.Second)
 	for index := range callCount {
 		start := n.Now()
-		source.Call(members[index%len(members)], &message.Read{}, rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
+		source.Call(members[c.slowMemberCount+index%(peerCount-c.slowMemberCount)], newPayload(50), rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
 			if err == nil {
-				delays = append(delays, n.Now()-start-testRTT)
+				delays = append(delays, n.Now()-start-testRTT-c.householdDelay)
 			}
 		})
 		n.RunFor(callInterval)
 	}
+	n.RunFor(2 * time.Second)
 	slices.Sort(delays)
-	bulkRate := float64(copiedBytes) / n.Now().Seconds()
-	t.Logf("%d of %d calls answered, median queueing delay %v, bulk %.0f bytes/s", len(delays), callCount, delays[len(delays)/2], bulkRate)
-	assert.Greater(t, len(delays), callCount*98/100)
-	assert.Less(t, delays[len(delays)/2], targetQueueDelay/2)
-	assert.Greater(t, bulkRate, 0.9*minBulkShare*DefaultUploadLimit)
+	return delays, float64(copiedBytes) / n.Now().Seconds()
 }
 
-func TestOneSlowPeerDoesNotLimitBulkTraffic(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	client, slow := n.addPeer(0), n.addPeer(1)
-	n.runCall(client, slow.getContact(), &message.Ping{}, rpc.CallOptions{})
-	n.getExtraDelay = func(virtual.Packet) time.Duration { return targetQueueDelay }
-	for range 10 * delayedRunLength {
-		n.runCall(client, slow.getContact(), &message.Ping{}, rpc.CallOptions{Once: true})
+func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
+	const callCount, millisecond = 1000, time.Millisecond
+	for _, c := range []uplinkCase{
+		{name: "fast uplink", rate: 2e6, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
+		{name: "384 kbit", rate: 48_000, queueLength: 200 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.99, minBulkShare: 0.6},
+		{name: "bufferbloat", rate: 48_000, queueLength: 5000 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 1, minBulkShare: 0.6},
+		{name: "loss without a queue", rate: 48_000, queueLength: 30 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.75, minBulkShare: 0.4},
+		{name: "household leaves 100 kbit", rate: 13_000, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 250 * millisecond, minAnsweredShare: 0.95, minBulkShare: 0.4},
+		{name: "constant delay", rate: 2e6, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.8},
+		{name: "random loss", rate: 2e6, lossShare: 0.03, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.75},
+		{name: "two faulty references", rate: 2e6, queueLength: 200 * millisecond, slowMemberCount: 2, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				delays, bulkRate := runCopyWithLookups(t, seed, c, callCount)
+				t.Logf("%d of %d answered, delay p50 %v, p99 %v, copy %.0f bytes/s", len(delays), callCount, delays[len(delays)/2], delays[len(delays)*99/100], bulkRate)
+				assert.GreaterOrEqual(t, float64(len(delays))/callCount, c.minAnsweredShare)
+				assert.Less(t, delays[len(delays)*99/100], c.maxAddedDelay)
+				assert.Greater(t, bulkRate/min(c.rate, DefaultUploadLimit), c.minBulkShare)
+			}
+		})
 	}
-	assert.Zero(t, client.uplink.congestion.decreasedAt)
 }
 
 func TestCongestedRelayIsTheLastChoice(t *testing.T) {
@@ -90,7 +126,7 @@ func TestCongestedRelayIsTheLastChoice(t *testing.T) {
 	n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{})
 	server.Send(other.getContact(), &message.Heartbeat{})
 	n.runCall(client, congested.getContact(), &message.Ping{}, rpc.CallOptions{})
-	n.limitUplink(congested, 200)
+	n.limitUplink(congested, 200, 200*time.Millisecond)
 	for range 10 {
 		n.runCall(client, congested.getContact(), &message.Ping{}, rpc.CallOptions{Once: true})
 	}

@@ -4,19 +4,24 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 	"time"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
+	// maxFrameSize is the space that a datagram always has beside its cookies.
+	maxFrameSize = packet.MaxSize - packet.MaxOverhead - 2*cookieFrameSize
 	// maxDirectPayload is the largest message in one direct datagram.
-	maxDirectPayload = MaxDatagramSize - longHeaderSize - tagSize - 1 - 2*cookieSize
+	maxDirectPayload = maxFrameSize - frameHeaderSize
+	// envelopeSize is what a frame grows by on its way to a relay.
+	envelopeSize = frameHeaderSize + packet.IDSize + packet.MaxOverhead
 	// fragmentSize lets a fragment fit a relay envelope, so that a message can change its path.
-	fragmentSize     = maxDirectPayload - idSize - longHeaderSize - tagSize - 1 - fragmentHeaderSize
-	maxFragmentCount = (rpc.MaxMessageSize + fragmentSize - 1) / fragmentSize
+	fragmentSize     = maxDirectPayload - envelopeSize - fragmentHeaderSize
+	maxFragmentCount = (rpc.MaxMessageSize + narrowFragmentSize - 1) / narrowFragmentSize
 
 	maxRequestAssemblyBytes = 1 << 20
 	maxReplyAssemblyBytes   = 2 << 20
@@ -32,45 +37,55 @@ var allFragments = fragmentSet(bytes.Repeat([]byte{0xff}, len(fragmentSet{})))
 func (s *fragmentSet) add(index int)           { s[index/8] |= 1 << (index % 8) }
 func (s *fragmentSet) contains(index int) bool { return s[index/8]>>(index%8)&1 == 1 }
 
-func (s *fragmentSet) countFragments() (count int) {
-	for _, octet := range s {
-		count += bits.OnesCount8(octet)
+// parseMissing reads a repair frame for x, whose payload omits trailing zero bytes. It selects all
+// fragments if their size has changed since.
+func (t *Endpoint) parseMissing(in *incoming, x *transfer) (set fragmentSet) {
+	if int(in.fragment.count) != countFragments(len(x.payload), t.applyMTU(in.peer, in.via)) {
+		return allFragments
 	}
-	return count
-}
-
-// parseFragmentSet reads the payload of a repair frame, which omits trailing zero bytes.
-func parseFragmentSet(payload []byte) (set fragmentSet) {
-	copy(set[:], payload)
+	copy(set[:], in.payload)
 	return set
 }
 
 // transfer is an outgoing message.
 type transfer struct {
-	class
-	kind     frameKind
-	exchange exchangeID
+	label
+	kind frameKind
+	// argument is that of its frames.
+	argument uint8
+	exchange packet.Exchange
 	payload  []byte
 	// digest is set when the message is first fragmented.
 	digest uint32
 	// replySize is the size of the expected replies, for padding.
 	replySize int
+	// isFullSize pads its datagram to the largest size.
+	isFullSize bool
 	// longHeader forbids the short header.
 	longHeader bool
-	// queuedCount is the number of its datagrams that wait for the uplink or for validation.
+	// queuedCount is the number of its frames that wait for the uplink or for validation.
 	queuedCount int
 	// sentAt is the time at which its latest datagram left.
 	sentAt time.Duration
-	// cancelled makes the uplink discard its datagrams.
-	cancelled bool
+	// deadline is the time at which the uplink discards its frames.
+	deadline time.Duration
+	// isAdmitted marks a message of a request that has passed admission.
+	isAdmitted bool
+	// wasBundled is set if it left in a datagram whose header has another exchange.
+	wasBundled bool
+}
+
+// isStateTransfer reports whether x is a message of a handoff or a copy.
+func (x *transfer) isStateTransfer() bool {
+	return x.flow.Class >= overload.ClassHandoff && x.payload != nil
 }
 
 // countFragments returns 1 if a message of size bytes needs no fragmentation on via.
 func countFragments(size int, via path) int {
-	if via.relay == nil && size <= maxDirectPayload {
+	if via.relay == nil && !via.isNarrow && size <= maxDirectPayload {
 		return 1
 	}
-	return max(1, (size+fragmentSize-1)/fragmentSize)
+	return max(1, (size+via.getFragmentSize()-1)/via.getFragmentSize())
 }
 
 // selectLastFragment returns the set with which a sender polls for missing fragments.
@@ -79,11 +94,11 @@ func (x *transfer) selectLastFragment(via path) (set fragmentSet) {
 	return set
 }
 
-// split returns the frames of the selected fragments, or one frame if the message fits it.
-func (x *transfer) split(via path, selected fragmentSet) (frames []frame) {
-	count := countFragments(len(x.payload), via)
+// appendFrames appends the frames of the selected fragments, or one frame if the message fits it.
+func (x *transfer) appendFrames(frames []frame, via path, selected fragmentSet) []frame {
+	count, size := countFragments(len(x.payload), via), via.getFragmentSize()
 	if count == 1 {
-		return []frame{{kind: x.kind, payload: x.payload}}
+		return append(frames, frame{kind: x.kind, argument: x.argument, exchange: x.exchange, payload: x.payload})
 	}
 	if x.digest == 0 {
 		digest := sha256.Sum256(x.payload)
@@ -92,8 +107,8 @@ func (x *transfer) split(via path, selected fragmentSet) (frames []frame) {
 	for index := range count {
 		if selected.contains(index) {
 			frames = append(frames, frame{
-				kind: x.kind, fragment: fragmentHeader{x.digest, uint8(index), uint8(count)},
-				payload: x.payload[index*fragmentSize : min((index+1)*fragmentSize, len(x.payload))],
+				kind: x.kind, argument: x.argument, exchange: x.exchange, fragment: fragmentHeader{x.digest, uint8(index), uint8(count)},
+				payload: x.payload[index*size : min((index+1)*size, len(x.payload))],
 			})
 		}
 	}
@@ -105,7 +120,7 @@ func (x *transfer) split(via path, selected fragmentSet) (frames []frame) {
 
 type exchangeKey struct {
 	peer     identity.ID
-	exchange exchangeID
+	exchange packet.Exchange
 }
 
 type assemblyKey struct {
@@ -156,5 +171,5 @@ func (a *assembly) buildRepairFrame(kind frameKind) frame {
 			missing.add(index)
 		}
 	}
-	return frame{kind: kind, fragment: fragmentHeader{digest: a.key.digest, count: a.key.count}, payload: bytes.TrimRight(missing[:], "\x00")}
+	return frame{kind: kind, exchange: a.key.exchange, fragment: fragmentHeader{digest: a.key.digest, count: a.key.count}, payload: bytes.TrimRight(missing[:], "\x00")}
 }

@@ -16,7 +16,10 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-const testRTT = 100 * time.Millisecond
+const (
+	testRTT      = 100 * time.Millisecond
+	ipv4Overhead = 28
+)
 
 // testNetwork is a virtual network that records every datagram.
 type testNetwork struct {

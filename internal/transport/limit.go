@@ -2,41 +2,35 @@ package transport
 
 import (
 	"encoding/binary"
-	"hash/fnv"
+	"math"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 )
 
 var (
-	// linkRate limits the datagrams of one peer, other than responses.
+	// linkRate limits the frames of one peer, other than responses.
 	linkRate = ratelimit.Rate{Interval: time.Second / 2000, Burst: 2000}
 	// sourceRate limits the key derivations and stateless answers for one IPv4 address or one
-	// IPv6 /56. Many peers can share an address behind carrier-source state NAT.
+	// IPv6 /56. Many peers can share an address behind carrier-grade NAT.
 	sourceRate = ratelimit.Rate{Interval: time.Second / minUnknownSendersPerSecond, Burst: 1000}
-	// forwardRate limits the datagrams relayed for one sender.
-	forwardRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 400}
-	// largeForwardRate is the part of that for which full datagrams keep normal priority.
-	largeForwardRate = ratelimit.Rate{Interval: time.Second / 2, Burst: 24}
 )
 
-const (
-	minUnknownSendersPerSecond = 250
-	sourceBucketCount          = 256
-	ipv6PrefixBytes            = 7
-)
+const minUnknownSendersPerSecond = 250
 
 // limits holds the rate limiters that are not part of a link. Sources share a fixed number of
 // buckets by a salted hash, so spoofed addresses cost no memory.
 type limits struct {
-	env                            env.Env
-	salt                           uint64
-	sources, shedReads, admissions [sourceBucketCount]ratelimit.Bucket
-	unknownSenders                 ratelimit.Bucket
-	unknownSenderRate              ratelimit.Rate
-	punches                        ratelimit.Bucket
+	env               env.Env
+	salt              uint64
+	sources           [math.MaxUint8 + 1]ratelimit.Bucket
+	unknownSenders    ratelimit.Bucket
+	unknownSenderRate ratelimit.Rate
+	punches           ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
@@ -50,11 +44,8 @@ func (l *limits) admitUnknownSender(source netip.AddrPort) bool {
 	return l.sources[l.hashSource(source)].Take(now, sourceRate) && l.unknownSenders.Take(now, l.unknownSenderRate)
 }
 
-// hashSource returns the index of the buckets of source.
-func (l *limits) hashSource(source netip.AddrPort) uint64 {
-	prefix := source.Addr().AsSlice()
-	digest := fnv.New64a()
-	_, _ = digest.Write(append(binary.LittleEndian.AppendUint64(nil, l.salt), prefix[:min(len(prefix), ipv6PrefixBytes)]...))
-	sum := digest.Sum64()
-	return (sum ^ sum>>32) % sourceBucketCount
+func (l *limits) hashSource(address netip.AddrPort) overload.Source {
+	prefix := ratelimit.GetSource(address).Addr().As16()
+	// An IPv4 address is in the second half, and an IPv6 prefix in the first.
+	return overload.Source(rand.NewPCG(l.salt, l.salt^binary.BigEndian.Uint64(prefix[:])^binary.BigEndian.Uint64(prefix[8:])).Uint64() >> 56)
 }

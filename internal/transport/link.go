@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ratelimit"
 )
 
@@ -15,18 +16,19 @@ const shortHeaderLifetime = 2 * time.Minute
 // link is the cached state for one peer. Times are zero for never.
 type link struct {
 	id   identity.ID
-	keys pairKeys
+	keys packet.Keys
 
 	lastReceived, lastSent time.Duration
 	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
-	knewLinkAt       time.Duration
-	rtt              rttEstimate
-	failureCount     int
-	requestRate      ratelimit.Bucket
-	forwardRate      ratelimit.Bucket
-	largeForwardRate ratelimit.Bucket
-	// queuedBytes is the size of the datagrams for this peer in the uplink queues.
-	queuedBytes int
+	knewLinkAt   time.Duration
+	rtt          rttEstimate
+	mtu          linkMTU
+	failureCount int
+	requestRate  ratelimit.Bucket
+	// firstQueued is the oldest frame in the uplink queue whose next hop is this peer, or nil.
+	firstQueued, lastQueued *queueEntry
+	// hasBundledRequests is set if a reset may concern more calls than the one that it names.
+	hasBundledRequests bool
 
 	// address is the latest verified address, verifiedAt the time of its latest proof, and
 	// addressSeenAt the time of the latest datagram from it.
@@ -50,16 +52,16 @@ type link struct {
 
 // linkTable is the LRU cache of links.
 type linkTable struct {
-	deriver  *keyDeriver
+	deriver  *packet.KeyDeriver
 	byID     *lru.Cache[identity.ID, *link]
-	byLinkID map[linkID]*link
+	byLinkID map[packet.LinkID]*link
 }
 
-func newLinkTable(deriver *keyDeriver, capacity int) *linkTable {
-	table := &linkTable{deriver: deriver, byLinkID: map[linkID]*link{}}
+func newLinkTable(deriver *packet.KeyDeriver, capacity int) *linkTable {
+	table := &linkTable{deriver: deriver, byLinkID: map[packet.LinkID]*link{}}
 	table.byID = lru.NewWithEviction(capacity, func(_ identity.ID, evicted *link) {
-		if table.byLinkID[evicted.keys.linkID] == evicted {
-			delete(table.byLinkID, evicted.keys.linkID)
+		if table.byLinkID[evicted.keys.LinkID] == evicted {
+			delete(table.byLinkID, evicted.keys.LinkID)
 		}
 	})
 	return table
@@ -73,7 +75,7 @@ func (t *linkTable) find(id identity.ID) *link {
 
 // derive returns a new link that is not cached, or nil if id is invalid.
 func (t *linkTable) derive(id identity.ID) *link {
-	if keys, valid := t.deriver.deriveKeys(id); valid {
+	if keys, err := t.deriver.DeriveKeys(id); err == nil {
 		return &link{id: id, keys: keys}
 	}
 	return nil
@@ -85,8 +87,8 @@ func (t *linkTable) retain(peer *link) *link {
 		return cached
 	}
 	t.byID.Add(peer.id, peer)
-	if t.byLinkID[peer.keys.linkID] == nil {
-		t.byLinkID[peer.keys.linkID] = peer
+	if t.byLinkID[peer.keys.LinkID] == nil {
+		t.byLinkID[peer.keys.LinkID] = peer
 	}
 	return peer
 }

@@ -13,6 +13,9 @@ import (
 // ranks below the paths of a contact.
 const pathLifetime = 30 * time.Second
 
+// maxRelayDelay is the round-trip time above the minimum at which a relay counts as congested.
+const maxRelayDelay = 100 * time.Millisecond
+
 // path is a way to a peer.
 type path struct {
 	// address is the next hop: the relay, or else the peer.
@@ -20,6 +23,15 @@ type path struct {
 	relay   *link
 	// isReturn marks an address that was read from an incoming datagram and so may be spoofed.
 	isReturn bool
+	// isNarrow is set by applyMTU.
+	isNarrow bool
+}
+
+func (p path) getFragmentSize() int {
+	if p.isNarrow {
+		return narrowFragmentSize
+	}
+	return fragmentSize
 }
 
 // relayedPath is the path of the latest relayed datagram from a peer.
@@ -45,7 +57,7 @@ func (p path) getNextHop(peer *link) *link {
 // getPenalty is 1 for a relay whose round trips show a queue, and else 0. So a peer on a slow or
 // busy uplink relays only where no other can.
 func (p path) getPenalty() int {
-	if p.relay != nil && p.relay.rtt.smoothed-p.relay.rtt.minimum > targetQueueDelay {
+	if p.relay != nil && p.relay.rtt.smoothed-p.relay.rtt.minimum > maxRelayDelay {
 		return 1
 	}
 	return 0

@@ -89,13 +89,18 @@ func TestHeartbeatsKeepTheAddressVerified(t *testing.T) {
 	assert.Equal(t, server.host.Address(), relay.GetLink(server.Self()).Address)
 }
 
-func TestRelayLimitsOneSender(t *testing.T) {
-	n, client, relay, server, contact := newRelayedSetup(t, 0)
-	client.SetUploadLimit(100 << 20)
-	for range 1000 {
-		client.Send(contact, &message.Ack{})
+func TestOneSenderCannotDelayOthersAtARelay(t *testing.T) {
+	n, flooder, relay, server, contact := newRelayedSetup(t, 0)
+	server.SetHandler(func(request *rpc.Request) { request.Reply(newPayload(1)) })
+	n.shouldDrop = func(sent virtual.Packet) bool {
+		return sent.From != relay.host.Address() && sent.To != relay.host.Address()
 	}
-	n.RunFor(5 * time.Second)
-	assert.Len(t, server.requests, forwardRate.Burst)
-	assert.Equal(t, uint64(1000-forwardRate.Burst), relay.Stats().Drops[dropRateLimit])
+	flooder.SetUploadLimit(100 << 20)
+	for range 1000 {
+		flooder.Send(contact, newPayload(1000))
+	}
+	n.RunFor(testRTT)
+	result := n.runCall(n.addPeer(0), contact, newPayload(1), rpc.CallOptions{Once: true})
+	assert.Positive(t, relay.Stats().Drops[dropQueueFull])
+	assert.Less(t, result.elapsed, 2*testRTT+50*time.Millisecond)
 }

@@ -6,6 +6,8 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -32,10 +34,10 @@ type punchState struct {
 	requestedAt, probedAt       time.Duration
 }
 
-// recordRelayedDatagram remembers the relay of in, and asks it for an introduction if the
+// recordRelayedDatagram remembers the relay of via, and asks it for an introduction if the
 // sender's traffic is sustained.
-func (t *Endpoint) recordRelayedDatagram(in *incoming) {
-	now, peer := t.env.Now(), in.peer
+func (t *Endpoint) recordRelayedDatagram(peer *link, via path) {
+	now := t.env.Now()
 	if peer.relayed == nil {
 		peer.relayed = new(relayedPath)
 	}
@@ -46,13 +48,13 @@ func (t *Endpoint) recordRelayedDatagram(in *incoming) {
 	if peer.addressSeenAt > state.requestedAt {
 		state.failureCount = 0
 	}
-	peer.relayed.path, peer.relayed.seenAt = in.via, now
+	peer.relayed.path, peer.relayed.seenAt = via, now
 	if env.IsRecent(peer.addressSeenAt, now, minPunchInterval) || env.IsRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
 		return
 	}
 	if state.datagramCount++; state.datagramCount >= punchThreshold<<(2*state.failureCount) {
 		state.datagramCount, state.failureCount, state.requestedAt = 0, min(state.failureCount+1, maxPunchBackoff), now
-		t.Send(ring.Contact{ID: in.via.relay.id}, &message.IntroductionRequest{Target: peer.id})
+		t.Send(ring.Contact{ID: via.relay.id}, &message.IntroductionRequest{Target: peer.id})
 	}
 }
 
@@ -63,7 +65,7 @@ func (t *Endpoint) introducePeers(request *rpc.Request, targetID identity.ID) {
 	if !request.Verified || requester == nil || target == nil || !target.isVerifiedAt(target.address, now) {
 		return
 	}
-	if requester.forwardRate.Take(now, forwardRate) {
+	if request.Admit(overload.Work{Class: overload.ClassRead}) {
 		t.Send(ring.Contact{ID: target.id}, &message.Introduction{Peer: ring.Member{ID: requester.id, Address: requester.address}})
 		t.Send(ring.Contact{ID: requester.id}, &message.Introduction{Peer: ring.Member{ID: target.id, Address: target.address}})
 	}
@@ -80,6 +82,6 @@ func (t *Endpoint) sendPunchProbe(request *rpc.Request, introduced ring.Member) 
 	if state := &peer.relayed.punch; !env.IsRecent(state.probedAt, now, minPunchInterval) && t.limits.punches.Take(now, punchRate) {
 		state.probedAt, peer.lastSent = now, now
 		// The long header earns the credit for an answer and for a challenge in return.
-		t.queueChallenge(peer, introduced.Address, t.buildHeader(peer, kindControl, t.newExchangeID(), true))
+		t.queueChallenge(peer, introduced.Address, packet.FormLong)
 	}
 }

@@ -19,7 +19,7 @@ func TestBulkTransferLeavesTheRelay(t *testing.T) {
 	for range 20 {
 		require.NoError(t, n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{Bulk: true}).err)
 	}
-	assert.Less(t, relay.Stats().Sent[classRelay.name].Bytes, uint64(4*bulkReplySize))
+	assert.Less(t, relay.Stats().Sent[nameRelay].Bytes, uint64(4*bulkReplySize))
 }
 
 func TestIntroductionDrawsAtMostOneSmallerDatagram(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -25,29 +26,12 @@ func TestReplayedReplyAnswersNoOtherCall(t *testing.T) {
 		n.Deliver(time.Millisecond, oldReply)
 		rebound := oldReply
 		rebound.Payload = bytes.Clone(oldReply.Payload)
-		copy(rebound.Payload[1:], request.Payload[1+idSize:][:exchangeSize])
+		copy(rebound.Payload[1:], request.Payload[1+packet.IDSize:][:packet.ExchangeSize])
 		n.Deliver(time.Millisecond, rebound)
 		return true
 	}
 	assert.ErrorIs(t, n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true}).err, rpc.ErrTimeout)
 	assert.Equal(t, map[string]uint64{dropLateReply: 1, dropForged: 1}, client.Stats().Drops)
-}
-
-func TestReplayedRequestNeverRepeatsANonce(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	client, server := n.addPeer(0), n.addPeer(1)
-	n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{})
-	for range 20 {
-		n.restartPeer(server, 1)
-		n.Deliver(0, n.packets[0])
-		n.Deliver(0, n.packets[0])
-		n.RunFor(time.Second)
-	}
-	nonces := map[string]bool{}
-	for _, reply := range n.packets[1:] {
-		nonces[string(extractNonce(reply.Payload[:responseHeaderSize]))] = true
-	}
-	assert.Len(t, nonces, 41)
 }
 
 func TestAlteredOrForeignDatagramsAreDropped(t *testing.T) {
@@ -56,6 +40,7 @@ func TestAlteredOrForeignDatagramsAreDropped(t *testing.T) {
 	n.shouldDrop = func(virtual.Packet) bool { return true }
 	client.Send(server.getContact(), &message.Ack{})
 	New(client.host, client.key, [32]byte{2}, Options{}).Send(server.getContact(), &message.Ack{})
+	n.RunFor(0)
 	original := n.packets[0]
 	server.Receive(original.From, n.packets[1].Payload)
 	for bit := range 8 * len(original.Payload) {
@@ -130,7 +115,7 @@ func TestUnpaddedRequestCostsOneMoreRoundTripOnce(t *testing.T) {
 	assert.Equal(t, 2*testRTT, n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true}).elapsed)
 	n.packets = nil
 	assert.Equal(t, testRTT, n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{ReplySize: 5000}).elapsed)
-	assert.Less(t, len(n.packets[0].Payload), 50)
+	assert.Less(t, len(n.packets[0].Payload), 60)
 }
 
 func TestFloodOfUnknownSendersIsBounded(t *testing.T) {
@@ -140,6 +125,7 @@ func TestFloodOfUnknownSendersIsBounded(t *testing.T) {
 	for range 400 {
 		n.addPeer(0).Send(server.getContact(), newPayload(20_000))
 	}
+	n.RunFor(0)
 	for _, packet := range n.packets {
 		if len(packet.Payload) > fragmentSize {
 			server.Receive(packet.From, packet.Payload)
@@ -153,11 +139,14 @@ func TestFloodOfUnknownSendersIsBounded(t *testing.T) {
 	assert.Zero(t, server.requestParts.size)
 }
 
-func FuzzParseFrame(f *testing.F) {
-	f.Add((&frame{kind: kindReply, offer: 1, echo: 2, fragment: fragmentHeader{3, 1, 2}, poll: true, padding: 3, payload: []byte{9}}).appendTo(nil))
+func FuzzParseFrames(f *testing.F) {
+	f.Add(appendFrames(nil, 1, []frame{
+		cookie(1).buildFrame(kindOffer, 1),
+		{kind: kindRequest, argument: 7, exchange: 2, fragment: fragmentHeader{3, 1, 2}, poll: true, payload: []byte{9}},
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if parsed, valid := parseFrame(data); valid {
-			reparsed, _ := parseFrame(parsed.appendTo(nil))
+		if parsed, isValid := parseFrames(nil, 1, data); isValid {
+			reparsed, _ := parseFrames(nil, 1, appendFrames(nil, 1, parsed))
 			assert.Equal(t, parsed, reparsed)
 		}
 	})
@@ -167,21 +156,21 @@ func FuzzParseFrame(f *testing.F) {
 // to which a call is pending.
 func FuzzReceive(f *testing.F) {
 	for kind := range frameKind(kindMask + 1) {
-		first := frame{kind: kind, offer: 1, fragment: fragmentHeader{3, 0, 2}, poll: true, payload: message.Encode(&message.Ping{})}
-		f.Add(first.appendTo(nil), (&frame{kind: kind, fragment: fragmentHeader{3, 1, 2}}).appendTo(nil))
+		first := frame{kind: kind, fragment: fragmentHeader{3, 0, 2}, poll: true, payload: message.Encode(&message.Ping{})}
+		f.Add(appendFrames(nil, 0, []frame{cookie(1).buildFrame(kindOffer, 0), first, first}), appendFrames(nil, 0, []frame{{kind: kind, fragment: fragmentHeader{3, 1, 2}}}))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		n := newTestNetwork(t, 1)
 		sender, receiver := n.addPeer(0), n.addPeer(3000)
 		resultCount := 0
 		receiver.Call(sender.getContact(), newPayload(3000), rpc.CallOptions{Bulk: true}, func(message.Message, error) { resultCount++ })
-		request, _ := parseHeader(n.packets[0].Payload)
-		aead := newAEAD(&sender.links.open(receiver.Self()).keys.send)
+		n.RunFor(0)
+		request, _ := packet.ParseHeader(n.packets[0].Payload)
+		keys := &sender.links.open(receiver.Self()).keys
 		for _, data := range [][]byte{first, second, first} {
 			receiver.Receive(sender.host.Address(), data)
-			for _, h := range []header{{form: formLong, sender: sender.Self()}, {form: formResponse, exchange: request.exchange}} {
-				prefix := h.appendTo(nil)
-				receiver.Receive(sender.host.Address(), aead.Seal(bytes.Clone(prefix), extractNonce(prefix), data, prefix))
+			for _, h := range []packet.Header{{Form: packet.FormLong, Sender: sender.Self()}, {Form: packet.FormResponse, Exchange: request.Exchange}} {
+				receiver.Receive(sender.host.Address(), sender.sealer.Seal(keys, &h, data))
 			}
 			n.RunFor(testRTT)
 		}

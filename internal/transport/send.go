@@ -1,111 +1,117 @@
 package transport
 
 import (
+	"net/netip"
+	"slices"
+
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 )
 
-// class is the statistics label and the priority of a datagram.
-type class struct {
-	name     string
-	priority message.Priority
+// label names the statistics and the queue of a message.
+type label struct {
+	name string
+	flow overload.Flow
 }
 
-func getClass(m message.Message) class {
-	messageType := message.GetType(m)
-	return class{messageType.Name, messageType.Priority}
+// priorityClasses holds the class of a message that the local peer sends for itself.
+var priorityClasses = [...]overload.Class{
+	message.PriorityMembership: overload.ClassMembership,
+	message.PriorityControl:    overload.ClassOwn,
+	message.PriorityNormal:     overload.ClassOwn,
+	message.PriorityReconcile:  overload.ClassHandoff,
+	message.PriorityBulk:       overload.ClassBulk,
 }
 
-// The classes of the transport's own datagrams.
-var (
-	classRepair     = class{"repair", message.PriorityMembership}
-	classValidation = class{"validation", message.PriorityMembership}
-	classDiscovery  = class{"discovery", message.PriorityNormal}
-	classRelay      = class{"relay", message.PriorityNormal}
-)
+// getLocalLabel gives each message type its own flow, so that a burst of one delays no other.
+func getLocalLabel(messageType *message.Type) label {
+	return label{messageType.Name, overload.Flow{Class: priorityClasses[messageType.Priority], Source: overload.Source(messageType.Kind), IsLocal: true}}
+}
 
-const paddingClassName = "padding"
+// getRemoteFlow returns the flow of work for source. Only the local peer's lookups are in ClassOwn.
+func getRemoteFlow(class overload.Class, source overload.Source) overload.Flow {
+	if class == overload.ClassOwn || class >= overload.ClassCount {
+		class = overload.ClassRead
+	}
+	return overload.Flow{Class: class, Source: source}
+}
 
-// sendTransfer queues the selected fragments of x. It returns false if the uplink sheds them.
+// getLabel returns the label of one of the transport's own datagrams, which requester has caused.
+func (t *Endpoint) getLabel(name string, class overload.Class, requester netip.AddrPort) label {
+	return label{name, getRemoteFlow(class, t.limits.hashSource(requester))}
+}
+
+// sendTransfer queues the selected fragments of x. It returns false if the uplink refuses them.
 func (t *Endpoint) sendTransfer(peer *link, via path, x *transfer, selected fragmentSet) bool {
-	hop := via.getNextHop(peer)
-	if !t.uplink.admit(x.class, hop) {
+	if !t.admitTransfer(x) {
 		return false
 	}
-	frames := x.split(via, selected)
-	if x.replySize > 0 && len(frames) > 0 && !hop.isAccepted(t.env.Now()) {
-		t.padRequest(hop, via, x, &frames[0])
+	via = t.applyMTU(peer, via)
+	frames, padding := x.appendFrames(make([]frame, 0, 1), via, selected), 0
+	if hop := via.getNextHop(peer); x.replySize > 0 && len(frames) > 0 && !hop.isAccepted(t.env.Now()) {
+		padding = t.padRequest(hop, via, x, &frames[0])
+	} else if x.isFullSize && via.relay == nil {
+		padding = maxFrameSize - paddingHeaderSize - frames[0].getSize()
 	}
 	for _, f := range frames {
-		t.sendFrame(peer, via, x, f)
+		t.sendFrame(peer, via, x, f, padding)
+		padding = 0
 	}
 	return true
 }
 
-// padRequest earns the credit for the replies to x. Padding that does not fit the first frame
-// goes to hop in separate datagrams ahead of it.
-func (t *Endpoint) padRequest(hop *link, via path, x *transfer, first *frame) {
-	const maxPadding = maxDirectPayload - paddingHeaderSize
-	capacity := maxPadding - len(first.payload)
-	if via.relay != nil || first.isFragment() {
-		capacity = fragmentSize - paddingHeaderSize - len(first.payload)
+// padRequest earns the credit for the replies to x. It returns the padding that fits beside the
+// first frame, and sends the rest to hop in separate datagrams ahead of it.
+func (t *Endpoint) padRequest(hop *link, via path, x *transfer, first *frame) (padding int) {
+	capacity := t.getFrameLimit(hop) - paddingHeaderSize - first.getSize()
+	if via.relay != nil {
+		capacity -= envelopeSize
 	}
-	padding := computePadding(via, len(x.payload), x.replySize)
-	for padding > max(capacity, 0) {
-		size := min(padding, maxPadding)
-		filler := &transfer{class: class{paddingClassName, x.priority}, exchange: t.newExchangeID(), longHeader: x.longHeader}
-		t.sendFrame(hop, path{address: via.address, isReturn: via.isReturn}, filler, frame{kind: kindControl, padding: size})
+	for padding = computePadding(via, len(x.payload), x.replySize); padding > max(capacity, 0); {
+		size := min(padding, t.getFrameLimit(hop)-frameHeaderSize)
+		filler := &transfer{label: label{namePadding, x.flow}, deadline: x.deadline, longHeader: x.longHeader}
+		t.sendFrame(hop, path{address: via.address, isReturn: via.isReturn}, filler, buildPadding(t.newExchange(), size), 0)
 		padding -= size
 	}
-	first.padding = padding
+	return padding
 }
 
-// sendSingleFrame sends a frame that is not part of a message, unless the uplink sheds it.
-func (t *Endpoint) sendSingleFrame(peer *link, via path, c class, exchange exchangeID, f frame) {
-	if t.uplink.admit(c, via.getNextHop(peer)) {
-		t.sendFrame(peer, via, &transfer{class: c, exchange: exchange}, f)
+// sendSingleFrame sends a frame that is not part of a message, unless the uplink refuses it.
+func (t *Endpoint) sendSingleFrame(peer *link, via path, label label, f frame) {
+	if x := (&transfer{label: label, deadline: noDeadline}); t.admitTransfer(x) {
+		t.sendFrame(peer, via, x, f, 0)
 	}
 }
 
-// sendFrame seals f for peer, wraps it for the relay of via if there is one, and queues it.
-func (t *Endpoint) sendFrame(peer *link, via path, x *transfer, f frame) {
-	now, hop, exchange := t.env.Now(), via.getNextHop(peer), x.exchange
+// sendFrame queues f for peer, in an envelope for the relay of via if there is one.
+func (t *Endpoint) sendFrame(peer *link, via path, x *transfer, f frame, padding int) {
+	now, hop := t.env.Now(), via.getNextHop(peer)
 	peer.lastSent, hop.lastSent = now, now
 	if via.relay != nil {
-		inner := t.seal(peer, t.buildHeader(peer, f.kind, exchange, true), f)
-		// The poll flag asks the relay for membership priority.
-		f, exchange = frame{kind: kindForward, poll: x.priority == message.PriorityMembership, payload: append(peer.id[:idSize:idSize], inner...)}, t.newExchangeID()
+		inner := t.sealFrames(peer, hop, t.chooseForm(peer, f.kind, true), f)
+		f = frame{kind: kindForward, argument: uint8(x.flow.Class), exchange: t.newExchange(), payload: slices.Concat(peer.id[:], inner)}
 	}
-	if via.isReturn && hop.needsProofAt(via.address, now) {
-		f.offer = t.cookies.compute(hop.id, via.address, 0)
-	}
-	if hop.isAccepted(now) {
-		f.echo = hop.cookie
-	}
-	datagram := t.seal(hop, t.buildHeader(hop, f.kind, exchange, x.longHeader), f)
 	x.queuedCount++
-	p := packet{class: x.class, address: via.address, datagram: datagram, hop: hop, transfer: x}
+	entry := &queueEntry{Value: outgoing{
+		frame: f, padding: padding, transfer: x, address: via.address, hop: hop, form: t.chooseForm(hop, f.kind, x.longHeader), isReturn: via.isReturn,
+	}}
 	if via.isReturn {
-		t.sendWithinCredit(p)
+		t.sendWithinCredit(entry)
 	} else {
-		t.uplink.send(p)
+		t.queueEntry(entry)
 	}
 }
 
-// buildHeader returns the shortest header from which peer can tell the sender.
-func (t *Endpoint) buildHeader(peer *link, kind frameKind, exchange exchangeID, forceLong bool) header {
+// chooseForm returns the shortest form from which peer can tell the sender.
+func (t *Endpoint) chooseForm(peer *link, kind frameKind, forceLong bool) packet.Form {
 	switch {
 	case kind.isResponse():
-		return header{form: formResponse, exchange: exchange}
+		return packet.FormResponse
 	case !forceLong && env.IsRecent(peer.knewLinkAt, t.env.Now(), shortHeaderLifetime):
-		return header{form: formShort, linkID: peer.keys.linkID, exchange: exchange}
+		return packet.FormShort
 	default:
-		return header{form: formLong, sender: t.self, exchange: exchange}
+		return packet.FormLong
 	}
-}
-
-func (t *Endpoint) seal(peer *link, h header, f frame) []byte {
-	t.counter++
-	h.counter = t.counter
-	return sealDatagram(&peer.keys.send, &h, &f)
 }

@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -21,7 +22,7 @@ func (t *Endpoint) handleRequest(in *incoming) {
 	if replies, found := t.sentReplies.get(exchangeKey{in.peer.id, in.exchange}); found {
 		// The caller has no fragment yet. The last one makes it fetch the others.
 		latest := replies[len(replies)-1]
-		t.resendFragments(in, latest, latest.selectLastFragment(in.via))
+		t.resendFragments(in, latest, latest.selectLastFragment(t.applyMTU(in.peer, in.via)))
 		return
 	}
 	if !in.isFragment() {
@@ -47,7 +48,7 @@ func (t *Endpoint) reportMissing(peer *link, via path, parts *assembly) {
 	t.env.After(reorderDelay, func() {
 		if parts, found := t.requestParts.get(key); found && !parts.isComplete() {
 			parts.reportPending = false
-			t.sendSingleFrame(peer, via, classRepair, key.exchange, parts.buildRepairFrame(kindMissing))
+			t.sendSingleFrame(peer, via, t.getLabel(nameRepair, overload.ClassMembership, via.address), parts.buildRepairFrame(kindMissing))
 		}
 	})
 }
@@ -58,17 +59,22 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		t.stats.Drops[dropMalformed]++
 		return
 	}
-	peer, via, exchange := in.peer, in.via, in.exchange
-	request := &rpc.Request{From: peer.id, Message: m, Reply: discardReply, Admission: &admission{t, via.address}}
-	if via.relay == nil {
-		request.Address, request.Verified = via.address, peer.isVerifiedAt(via.address, t.env.Now())
+	now := t.env.Now()
+	s := &servedRequest{
+		endpoint: t, peer: in.peer, via: in.via, exchange: in.exchange,
+		deadline: in.getDeadline(now - t.env.GetReceiveDelay()), source: t.limits.hashSource(in.via.address),
+	}
+	if _, isPing := m.(*message.Ping); isPing {
+		s.deadline = noDeadline
+	}
+	s.request = rpc.Request{From: in.peer.id, Message: m, Reply: discardReply, Admission: s}
+	if in.via.relay == nil {
+		s.request.Address, s.request.Verified = in.via.address, in.peer.isVerifiedAt(in.via.address, now)
 	}
 	if in.kind == kindRequest {
-		request.Reply = func(reply message.Message) { t.sendReply(peer, via, exchange, reply) }
+		s.request.Reply = s.sendReply
 	}
-	if !t.shedRequest(request) {
-		t.runHandler(request)
-	}
+	t.runHandler(&s.request)
 }
 
 // deliverLocally passes a message from the local peer to the handler, after the current callback.
@@ -83,7 +89,9 @@ func (t *Endpoint) deliverLocally(payload []byte, reply func(message.Message)) {
 func (t *Endpoint) runHandler(request *rpc.Request) {
 	switch m := request.Message.(type) {
 	case *message.Ping:
-		request.Reply(&message.Pong{Observed: request.Address})
+		request.Reply(&message.Pong{Observed: request.Address, DelayMillis: uint32(t.env.GetReceiveDelay().Milliseconds())})
+	case *message.PathTest:
+		answerPathTest(request)
 	case *message.Heartbeat:
 	case *message.IntroductionRequest:
 		t.introducePeers(request, m.Target)
@@ -96,11 +104,14 @@ func (t *Endpoint) runHandler(request *rpc.Request) {
 
 // sendReply sends m. It keeps a fragmented reply for repair, and a queued one so that a repeated
 // request queues no second copy. Lookups rarely repeat requests, so they run the handler again.
-func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m message.Message) {
+func (s *servedRequest) sendReply(m message.Message) {
+	t, peer, via, exchange := s.endpoint, s.peer, s.via, s.exchange
 	reply, err := t.newTransfer(kindReply, exchange, m)
 	if err != nil {
 		return
 	}
+	s.assignFlow(reply)
+	reply.deadline = s.deadline
 	// A late reply can outlive the cached links of its request.
 	if peer = t.links.retain(peer); via.relay != nil {
 		via.relay = t.links.retain(via.relay)
@@ -108,8 +119,8 @@ func (t *Endpoint) sendReply(peer *link, via path, exchange exchangeID, m messag
 	if !t.sendTransfer(peer, via, reply, allFragments) {
 		return
 	}
-	isLookup := reply.priority == message.PriorityControl || reply.priority == message.PriorityNormal
-	if countFragments(len(reply.payload), via) > 1 || !isLookup && reply.queuedCount > 0 {
+	isLookup := reply.flow.Class <= overload.ClassWrite
+	if countFragments(len(reply.payload), t.applyMTU(peer, via)) > 1 || !isLookup && t.estimateDelay(reply.flow, 0) > 0 {
 		key := exchangeKey{peer.id, exchange}
 		replies, _ := t.sentReplies.get(key)
 		t.keepReplies(key, append(slices.Delete(replies, 0, max(0, len(replies)+1-maxStreamReplies)), reply))
@@ -129,11 +140,7 @@ func (t *Endpoint) handleFetch(in *incoming) {
 	key := exchangeKey{in.peer.id, in.exchange}
 	replies, _ := t.sentReplies.get(key)
 	if index := slices.IndexFunc(replies, func(reply *transfer) bool { return reply.digest == in.fragment.digest }); index >= 0 {
-		reply, missing := replies[index], parseFragmentSet(in.payload)
-		if reply.priority == message.PriorityBulk && reply.queuedCount == 0 && isHeavyLoss(missing.countFragments(), int(in.fragment.count)) {
-			t.uplink.congestion.halveBulkShare(t.env.Now())
-		}
-		t.resendFragments(in, reply, missing)
+		t.resendFragments(in, replies[index], t.parseMissing(in, replies[index]))
 		t.keepReplies(key, replies)
 	}
 }

@@ -6,6 +6,7 @@ import "maps"
 type Stats struct {
 	// Sent is keyed by message type name. The transport's own datagrams are under "relay"
 	// (forwarded for other peers), "repair", "validation", "padding", "discovery" and "tunnel".
+	// A datagram with several messages counts for the first, and its bytes for each.
 	Sent map[string]Traffic
 	// Received covers all incoming datagrams.
 	Received Traffic
@@ -16,7 +17,19 @@ type Stats struct {
 // Traffic counts datagrams and their bytes at the IP layer.
 type Traffic struct {
 	Bytes, Datagrams uint64
+	// Messages counts the sent messages and fragments, several of which can share a datagram.
+	Messages uint64
 }
+
+// The keys of Stats.Sent that are not message types.
+const (
+	nameRelay      = "relay"
+	nameRepair     = "repair"
+	nameValidation = "validation"
+	namePadding    = "padding"
+	nameDiscovery  = "discovery"
+	nameTunnel     = "tunnel"
+)
 
 // The keys of Stats.Drops.
 const (
@@ -28,6 +41,7 @@ const (
 	dropOverload    = "overload"
 	dropRateLimit   = "rate_limit"
 	dropQueueFull   = "queue_full"
+	dropExpired     = "expired"
 	dropNoPath      = "no_path"
 )
 
@@ -47,6 +61,7 @@ func (s Stats) TotalSent() (total Traffic) {
 	return total
 }
 
-func (t Traffic) addDatagram(size int) Traffic {
-	return Traffic{t.Bytes + uint64(size), t.Datagrams + 1}
+func (s Stats) countSent(name string, byteCount int, datagramCount, messageCount uint64) {
+	traffic := s.Sent[name]
+	s.Sent[name] = Traffic{traffic.Bytes + uint64(byteCount), traffic.Datagrams + datagramCount, traffic.Messages + messageCount}
 }

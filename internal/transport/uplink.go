@@ -2,176 +2,213 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 )
 
-const (
-	// minBurstBytes lets a read from all 64 members leave at once, even during bulk transfer,
-	// which may use only the top third of the bucket.
-	minBurstBytes = 24 << 10
-	// burstDuration sets the burst at upload limits above minBurstBytes / burstDuration.
-	burstDuration = 100 * time.Millisecond
-	// maxQueueDelay is the wait at which a class sheds new messages. Later messages of other classes may
-	// double it. A reply that waited much longer would arrive after the timeout of its call.
-	maxQueueDelay = time.Second
-	// maxLinkQueueBytes is the backlog for one peer at which its non-control messages are shed.
-	maxLinkQueueBytes = 64 << 10
-	// minPacingInterval limits the wake-ups while datagrams wait.
-	minPacingInterval = 10 * time.Millisecond
-	// bulkPacingInterval replaces it while only bulk datagrams wait. Three then leave together at
-	// the default limit, and share the wake-ups of the sender, a relay and the receiver.
-	bulkPacingInterval = 30 * time.Millisecond
-)
+// maxTransferDelay replaces overload.MaxQueueDelay for work that is mostly done: the replies of state
+// transfer, and the messages of an admitted request.
+const maxTransferDelay = 8 * time.Second
 
-// packet is a sealed datagram on its way out.
-type packet struct {
-	class
-	address  netip.AddrPort
-	datagram []byte
-	// hop and transfer are nil for a datagram that belongs to no message.
-	hop      *link
+// outgoing is a frame on its way out. It is sealed when it leaves, together with other frames for its hop.
+type outgoing struct {
+	frame frame
+	// padding is the size of a padding frame in the same datagram.
+	padding  int
 	transfer *transfer
+	address  netip.AddrPort
+	// hop is nil if the payload of frame is a complete datagram.
+	hop  *link
+	form packet.Form
+	// isReturn is that of the path.
+	isReturn bool
+	// nextForHop links the entries from link.firstQueued to link.lastQueued.
+	nextForHop *queueEntry
 }
 
-func (p *packet) getSize() int { return getIPSize(p.address, len(p.datagram)) }
+type queueEntry = overload.Entry[outgoing]
 
-func (p *packet) discard() {
-	if p.transfer != nil {
-		p.transfer.queuedCount--
+// getSize returns an upper bound of the size, at the IP layer, of a datagram with only o.
+func (o *outgoing) getSize() int {
+	if o.transfer.isFullSize {
+		return packet.GetIPSize(o.address, packet.MaxSize)
 	}
-}
-
-func discardPackets(packets []packet) {
-	for _, p := range packets {
-		p.discard()
+	if o.hop == nil {
+		return packet.GetIPSize(o.address, len(o.frame.payload))
 	}
+	return packet.GetIPSize(o.address, o.form.GetOverhead()+2*cookieFrameSize+o.getFrameSize())
 }
 
-// uplink enforces the upload limit with a token bucket and a fairQueue.
+func (o *outgoing) getFrameSize() int {
+	if o.padding > 0 {
+		return o.frame.getSize() + paddingHeaderSize + o.padding
+	}
+	return o.frame.getSize()
+}
+
+// uplink holds what waits for the upload rate, or for the end of the current callback.
 type uplink struct {
-	env   env.Env
-	stats *Stats
-	// rate is in bytes per second. tokens goes below zero by at most one datagram.
-	rate, burst, tokens float64
-	refilledAt          time.Duration
-
-	// overload is set by shedRead.
-	overload   ratelimit.RateDetector
-	queued     fairQueue
-	congestion congestion
-	stopTimer  env.Cancel
-	wakeAt     time.Duration
+	pacer     overload.Pacer
+	queue     overload.Queue[outgoing]
+	stopTimer env.Cancel
+	wakeAt    time.Duration
+	// flush is Endpoint.Flush, bound once.
+	flush func()
 }
 
-func (u *uplink) setRate(bytesPerSecond int) {
-	u.rate = float64(bytesPerSecond)
-	u.burst = max(minBurstBytes, u.rate*burstDuration.Seconds())
-	u.tokens, u.refilledAt = u.burst, u.env.Now()
+// estimateDelay returns how long size further bytes of flow would wait for those already queued.
+func (t *Endpoint) estimateDelay(flow overload.Flow, size int) time.Duration {
+	if t.uplink.queue.IsEmpty() {
+		return 0
+	}
+	return t.uplink.pacer.EstimateDelay(t.env.Now(), t.uplink.queue.CountBytesAhead(flow, size))
 }
 
-// admit reports whether a new message for hop, which may be nil, can be queued. A message is
-// queued whole or not at all.
-func (u *uplink) admit(c class, hop *link) bool {
-	isLinkFull := hop != nil && c.priority > message.PriorityControl && hop.queuedBytes >= maxLinkQueueBytes
-	lowest, highest := u.queued.countBytesAhead(c, 0)
-	if isLinkFull || u.getDuration(max(lowest, highest/2)) >= maxQueueDelay {
-		u.stats.Drops[dropQueueFull]++
+// GetQueueDelay implements rpc.Transport.
+func (t *Endpoint) GetQueueDelay() time.Duration {
+	size := t.uplink.pacer.GetRate()
+	return max(t.estimateDelay(overload.Flow{Class: overload.ClassOwn}, size), t.estimateDelay(overload.Flow{Class: overload.ClassRead}, size))
+}
+
+// admitTransfer reports whether x can leave before its deadline. It is queued whole or not at all.
+func (t *Endpoint) admitTransfer(x *transfer) bool {
+	limit := overload.MaxQueueDelay
+	if x.isStateTransfer() || x.isAdmitted {
+		limit = maxTransferDelay
+	}
+	if t.estimateDelay(x.flow, len(x.payload)) >= min(limit, x.deadline-t.env.Now()) {
+		t.stats.Drops[dropQueueFull]++
 		return false
 	}
 	return true
 }
 
-// estimateDelay returns the least time for which the queues delay size further bytes of c.
-func (u *uplink) estimateDelay(c class, size int) time.Duration {
-	byteCount, _ := u.queued.countBytesAhead(c, size)
-	return u.getDuration(byteCount)
-}
-
-// GetQueueDelay implements rpc.Transport. It counts only the queues of lookups, which pass the others.
-func (t *Endpoint) GetQueueDelay() time.Duration {
-	byteCounts := &t.uplink.queued.byteCounts
-	return t.uplink.getDuration(float64(byteCounts[message.PriorityControl] + byteCounts[message.PriorityNormal]))
-}
-
-func (u *uplink) sendIfAdmitted(p packet) {
-	if u.admit(p.class, p.hop) {
-		u.send(p)
+// queueDatagram queues a complete datagram, unless the queue of label is full. It retains the slice.
+func (t *Endpoint) queueDatagram(label label, to netip.AddrPort, datagram []byte) {
+	if x := (&transfer{label: label, deadline: noDeadline}); t.admitTransfer(x) {
+		x.queuedCount++
+		t.queueEntry(&queueEntry{Value: outgoing{frame: frame{payload: datagram}, transfer: x, address: to}})
 	}
 }
 
-// send transmits p now or queues it.
-func (u *uplink) send(p packet) {
-	u.refillTokens()
-	if len(u.queued.busy) == 0 && u.getWait(p.priority == message.PriorityBulk) <= 0 {
-		u.transmit(&p)
-		return
+func (t *Endpoint) queueEntry(entry *queueEntry) {
+	o := &entry.Value
+	t.uplink.queue.Push(entry, o.transfer.flow, o.getSize())
+	if hop := o.hop; hop != nil && hop.firstQueued == nil {
+		hop.firstQueued, hop.lastQueued = entry, entry
+	} else if hop != nil {
+		hop.lastQueued.Value.nextForHop, hop.lastQueued = entry, entry
 	}
-	u.queued.addPacket(p)
-	u.drainQueues()
+	t.scheduleFlush()
 }
 
-func (u *uplink) refillTokens() {
-	now := u.env.Now()
-	u.queued.isOverloaded = u.overload.IsSet(now)
-	u.tokens, u.refilledAt = min(u.burst, u.tokens+u.rate*(now-u.refilledAt).Seconds()), now
-}
-
-func (u *uplink) getDuration(byteCount float64) time.Duration {
-	return time.Duration(byteCount / u.rate * float64(time.Second))
-}
-
-// getWait returns the time until a datagram may leave, which is not positive if it may now.
-func (u *uplink) getWait(isBulkOnly bool) time.Duration {
-	if isBulkOnly {
-		return max(u.getDuration(u.burst*2/3-u.tokens), u.congestion.bulkReadyAt-u.env.Now())
+func (t *Endpoint) scheduleFlush() {
+	u, now := &t.uplink, t.env.Now()
+	if wait := u.pacer.GetWait(now, u.queue.IsBulkOnly()); u.stopTimer == nil || u.wakeAt > now+wait {
+		u.stopTimer.Stop()
+		u.wakeAt, u.stopTimer = now+wait, t.env.After(wait, u.flush)
 	}
-	return u.getDuration(-u.tokens)
 }
 
-func (u *uplink) drainQueues() {
-	for len(u.queued.busy) > 0 {
-		isBulkOnly := u.queued.countInteractiveBytes() == 0
-		if wait := u.getWait(isBulkOnly); wait > 0 {
-			if isBulkOnly {
-				wait = max(bulkPacingInterval, wait)
-			}
-			u.scheduleDrain(max(minPacingInterval, wait))
-			return
+// Flush sends what the upload rate allows. It runs by itself after each callback that has sent a
+// message, so only a host that is about to stop calls it.
+func (t *Endpoint) Flush() {
+	u, now := &t.uplink, t.env.Now()
+	for !u.queue.IsEmpty() && u.pacer.GetWait(now, u.queue.IsBulkOnly()) == 0 {
+		if entry := u.queue.Peek(); t.dequeueEntry(entry, now) {
+			t.transmit(&entry.Value, now)
 		}
-		p := u.queued.removePacket(u.congestion.bulkReadyAt > u.env.Now())
-		u.transmit(&p)
-	}
-}
-
-func (u *uplink) scheduleDrain(delay time.Duration) {
-	if u.stopTimer != nil && u.wakeAt <= u.env.Now()+delay {
-		return
 	}
 	u.stopTimer.Stop()
-	u.wakeAt = u.env.Now() + delay
-	u.stopTimer = u.env.After(delay, func() {
-		u.stopTimer = nil
-		u.refillTokens()
-		u.drainQueues()
-	})
+	if u.stopTimer = nil; !u.queue.IsEmpty() {
+		t.scheduleFlush()
+	}
+	t.startProbeIfDue()
 }
 
-func (u *uplink) transmit(p *packet) {
-	if x := p.transfer; x != nil {
-		x.queuedCount--
-		if x.cancelled {
-			return
+// dequeueEntry removes entry from the queue, and reports whether it is still worth sending.
+func (t *Endpoint) dequeueEntry(entry *queueEntry, now time.Duration) (isUseful bool) {
+	x := entry.Value.transfer
+	isUseful = now < x.deadline
+	t.uplink.queue.Remove(entry, isUseful)
+	if hop := entry.Value.hop; hop != nil {
+		for hop.firstQueued != nil && !hop.firstQueued.IsQueued() {
+			hop.firstQueued = hop.firstQueued.Value.nextForHop
 		}
-		x.sentAt = u.env.Now()
+		if hop.firstQueued == nil {
+			hop.lastQueued = nil
+		}
 	}
-	u.tokens -= float64(p.getSize())
-	if p.priority == message.PriorityBulk {
-		u.congestion.chargeBulk(u.env.Now(), u.getDuration(float64(p.getSize())))
+	x.queuedCount--
+	if isUseful {
+		// The caller extends its deadline while fragments arrive.
+		x.sentAt, x.deadline = now, noDeadline
+	} else {
+		t.stats.Drops[dropExpired]++
 	}
-	u.stats.Sent[p.name] = u.stats.Sent[p.name].addDatagram(p.getSize())
-	u.env.Send(p.address, p.datagram)
+	return isUseful
+}
+
+func (t *Endpoint) transmit(first *outgoing, now time.Duration) {
+	datagram, bundledBytes := first.frame.payload, 0
+	if first.hop != nil {
+		datagram, bundledBytes = t.sealBundle(first, now)
+	}
+	size := packet.GetIPSize(first.address, len(datagram))
+	t.uplink.pacer.ChargeBytes(now, size)
+	t.probe.sentBytes += size
+	t.stats.countSent(first.transfer.name, size-bundledBytes, 1, 1)
+	t.env.Send(first.address, datagram)
+}
+
+// sealBundle returns a datagram with first and with the oldest other frames for its hop that fit,
+// and the size of those others. The bundle passes a narrow path, as each small message would.
+func (t *Endpoint) sealBundle(first *outgoing, now time.Duration) (datagram []byte, bundledBytes int) {
+	hop, form, exchange := first.hop, first.form, first.frame.exchange
+	frames, isReturn := append(make([]frame, 0, 4), first.frame), first.isReturn
+	// A request to a peer that has not verified the local address needs its own header, which earns credit.
+	for entry := hop.firstQueued; entry != nil && (isReturn && entry.Value.isReturn || hop.isAccepted(now)); entry = hop.firstQueued {
+		next := &entry.Value
+		size := next.frame.getSize()
+		// A frame of another class would exceed the share of that class.
+		isCompatible := next.address == first.address && next.transfer.flow.Class == first.transfer.flow.Class && next.padding == 0
+		if !isCompatible || first.getFrameSize()+bundledBytes+size+len(frames)*bundleOverhead > narrowFrameSize {
+			break
+		}
+		if t.dequeueEntry(entry, now) {
+			// FormResponse would lose all frames if the first call has ended.
+			frames, form, isReturn = append(frames, next.frame), min(form, next.form, packet.FormShort), isReturn || next.isReturn
+			next.transfer.wasBundled, hop.hasBundledRequests = true, hop.hasBundledRequests || next.frame.kind == kindRequest
+			bundledBytes += size
+			t.stats.countSent(next.transfer.name, size, 0, 1)
+		}
+	}
+	prefix := make([]frame, 0, 6)
+	if isReturn && hop.needsProofAt(first.address, now) {
+		prefix = append(prefix, t.cookies.compute(hop.id, first.address, 0).buildFrame(kindOffer, exchange))
+	}
+	if hop.cookie != 0 && hop.isAccepted(now) {
+		prefix = append(prefix, hop.cookie.buildFrame(kindEcho, exchange))
+	}
+	if first.transfer.isFullSize && first.padding > 0 {
+		first.padding += packet.MaxOverhead - form.GetOverhead() + (2-len(prefix))*cookieFrameSize
+	}
+	if first.padding > 0 {
+		prefix = append(prefix, buildPadding(exchange, first.padding))
+	}
+	return t.sealFrames(hop, hop, form, append(prefix, frames...)...), bundledBytes
+}
+
+// sealFrames returns a datagram for peer, through hop, that is valid until the next call.
+func (t *Endpoint) sealFrames(peer, hop *link, form packet.Form, frames ...frame) []byte {
+	h := packet.Header{Form: form, Sender: t.self, LinkID: peer.keys.LinkID, Exchange: frames[0].exchange}
+	t.plaintext = appendFrames(t.plaintext[:0], h.Exchange, frames)
+	if (t.hasNarrowPath(peer) || t.hasNarrowPath(hop)) && len(t.plaintext) < fragmentSize {
+		t.plaintext = slices.Insert(t.plaintext, 0, byte(kindNarrow|flagLength), 0)
+	}
+	return t.sealer.Seal(&peer.keys, &h, t.plaintext)
 }

@@ -1,21 +1,24 @@
 package transport
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// offerLoad queues a datagram of 1,000 bytes for each priority every millisecond.
-func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities ...message.Priority) {
+// offerLoad queues a datagram of 1,000 bytes for each flow every millisecond.
+func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, flows ...overload.Flow) {
 	for range duration / time.Millisecond {
-		for _, priority := range priorities {
-			c := class{[]string{"membership", "control", "normal", "reconcile", "bulk"}[priority], priority}
-			p.uplink.sendIfAdmitted(packet{class: c, address: p.host.Address(), datagram: make([]byte, 1000-ipv4Overhead)})
+		for _, flow := range flows {
+			p.queueDatagram(label{fmt.Sprint(flow), flow}, virtual.MakeAddress(999), make([]byte, 1000-ipv4Overhead))
 		}
 		n.RunFor(time.Millisecond)
 	}
@@ -24,53 +27,145 @@ func offerLoad(n *testNetwork, p *testPeer, duration time.Duration, priorities .
 func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	p := n.addPeer(0)
-	offerLoad(n, p, 10*time.Second, message.PriorityMembership, message.PriorityControl, message.PriorityNormal, message.PriorityReconcile, message.PriorityBulk)
+	flows := []overload.Flow{
+		{Class: overload.ClassMembership, IsLocal: true}, {Class: overload.ClassMembership, Source: 1}, {Class: overload.ClassMembership, Source: 2},
+		{Class: overload.ClassHandoff}, {Class: overload.ClassOwn}, {Class: overload.ClassBulk}, {Class: overload.ClassWrite}, {Class: overload.ClassRead},
+	}
+	offerLoad(n, p, 10*time.Second, flows...)
 	stats := p.Stats()
 	total := float64(stats.TotalSent().Bytes)
 
-	assert.InDelta(t, 10*DefaultUploadLimit+minBurstBytes, total, 3000)
-	for name, expectedShare := range map[string]float64{"membership": 0.3, "control": 0.2, "normal": 0.1, "reconcile": 0.3, "bulk": 0.1} {
-		assert.InDelta(t, expectedShare, float64(stats.Sent[name].Bytes)/total, 0.02, name)
-	}
-	assert.Positive(t, stats.Drops[dropQueueFull])
-	for c := range p.uplink.queued.byClass {
-		assert.InDelta(t, maxQueueDelay, p.uplink.estimateDelay(c, 0), float64(100*time.Millisecond), c.name)
+	assert.InDelta(t, 10.2*DefaultUploadLimit, total, 3000)
+	for index, expectedShare := range []float64{0.18, 0.06, 0.06, 0.25, 0.15, 0.12, 0.06, 0.12} {
+		assert.InDelta(t, expectedShare, float64(stats.Sent[fmt.Sprint(flows[index])].Bytes)/total, 0.01, flows[index])
+		assert.InDelta(t, overload.MaxQueueDelay, p.estimateDelay(flows[index], 0), float64(200*time.Millisecond), flows[index])
 	}
 }
 
 func TestQueuedMembershipReplyIsSentOnce(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, server := n.addPeer(0), n.addPeer(10)
-	for range 140 {
-		server.uplink.send(packet{class: getClass(&message.Pong{}), address: server.host.Address(), datagram: make([]byte, 1000)})
-	}
+	offerLoad(n, server, 150*time.Millisecond, server.getLabel("", overload.ClassMembership, client.host.Address()).flow)
 	assert.NoError(t, n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
 	n.RunFor(time.Second)
 	assert.Greater(t, client.Stats().Sent["ping"].Datagrams, uint64(1))
-	assert.Equal(t, uint64(141), server.Stats().Sent["pong"].Datagrams)
+	assert.Less(t, server.Stats().Sent["pong"].Bytes, uint64(90))
 }
 
-func TestQuorumReadIsNotDelayedByBulkTraffic(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	client := n.addPeer(0)
-	offerLoad(n, client, 3*time.Second, message.PriorityBulk)
-	replyCount := 0
-	for range 64 {
-		client.Call(n.addPeer(10).getContact(), &message.Read{}, rpc.CallOptions{Once: true}, func(message.Message, error) { replyCount++ })
+func TestQuorumReadKeepsItsShare(t *testing.T) {
+	for flow, maxDelay := range map[overload.Flow]time.Duration{
+		{Class: overload.ClassBulk}:               0,
+		{Class: overload.ClassRead}:               170 * time.Millisecond,
+		{Class: overload.ClassOwn, IsLocal: true}: 180 * time.Millisecond,
+	} {
+		n := newTestNetwork(t, 1)
+		client, replyCount := n.addPeer(0), 0
+		offerLoad(n, client, 3*time.Second, flow)
+		for range 64 {
+			client.Call(n.addPeer(10).getContact(), newPayload(40), rpc.CallOptions{Once: true}, func(message.Message, error) { replyCount++ })
+		}
+		n.RunFor(testRTT + maxDelay)
+		assert.Equal(t, 64, replyCount, flow)
 	}
-	n.RunFor(testRTT)
-	assert.Equal(t, 64, replyCount)
 }
 
-func TestReadIsNotDelayedByAnotherTypeOfItsPriority(t *testing.T) {
+// serveWork makes server answer an Ack as a write and anything else as a read, with 1,000 bytes.
+func serveWork(server *testPeer) {
+	server.SetHandler(func(request *rpc.Request) {
+		work := overload.Work{Class: overload.ClassRead, Bytes: 1000}
+		if _, isWrite := request.Message.(*message.Ack); isWrite {
+			work.Class = overload.ClassWrite
+		}
+		if request.Admit(work) {
+			request.Reply(newPayload(work.Bytes))
+		}
+	})
+}
+
+// countTimelyReplies sends m 100 times while floodCount other hosts offer reads at 8 times the capacity.
+func countTimelyReplies(t *testing.T, floodCount int, m message.Message) (replyCount int) {
 	n := newTestNetwork(t, 1)
-	client, replyCount := n.addPeer(0), 0
-	offerLoad(n, client, time.Second, message.PriorityControl)
-	for range 32 {
-		client.Call(n.addPeer(10).getContact(), &message.Read{}, rpc.CallOptions{Once: true}, func(message.Message, error) { replyCount++ })
+	server, client, flooders := n.addPeer(0), n.addPeer(0), make([]*testPeer, floodCount)
+	serveWork(server)
+	for index := range flooders {
+		flooders[index] = n.addPeer(0)
 	}
-	n.RunFor(2 * testRTT)
-	assert.Equal(t, 32, replyCount)
+	for index := range 10_000 {
+		flooders[index%floodCount].Call(server.getContact(), newPayload(1), rpc.CallOptions{Once: true, ReplySize: 1010}, func(message.Message, error) {})
+		if index >= 2000 && index < 9500 && index%75 == 0 {
+			client.Call(server.getContact(), m, rpc.CallOptions{Once: true, ReplySize: 1010, Timeout: 2 * testRTT}, func(_ message.Message, err error) {
+				if err == nil {
+					replyCount++
+				}
+			})
+		}
+		n.RunFor(time.Millisecond)
+	}
+	assert.Greater(t, server.Stats().Drops[dropOverload], uint64(8000))
+	return replyCount
+}
+
+func TestReadFloodFromManyHostsDoesNotDelayWrites(t *testing.T) {
+	assert.Equal(t, 100, countTimelyReplies(t, 100, &message.Ack{}))
+}
+
+func TestReadFloodFromFewHostsDoesNotDelayOtherReads(t *testing.T) {
+	assert.Equal(t, 100, countTimelyReplies(t, 3, newPayload(1)))
+}
+
+func TestQueuedReplyIsDroppedAtTheDeadlineOfItsCall(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	client.mtu.fullArrivedAt = client.host.Now()
+	offerLoad(n, server, 60*time.Millisecond, server.getLabel("", overload.ClassRead, client.host.Address()).flow)
+	client.Call(server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true, Timeout: 500 * time.Millisecond}, func(message.Message, error) {})
+	n.RunFor(testRTT / 2)
+	offerLoad(n, server, 3*time.Second, overload.Flow{Class: overload.ClassMembership})
+	assert.Equal(t, uint64(1), server.Stats().Drops[dropExpired])
+	assert.Zero(t, server.Stats().Sent["route_reply"])
+}
+
+func TestRequestThatWaitedTooLongForTheProcessorIsDropped(t *testing.T) {
+	for _, test := range []struct {
+		request               message.Message
+		timeout, receiveDelay time.Duration
+		expected              error
+	}{
+		{&message.Ack{}, 5 * time.Second, overload.MaxQueueDelay, nil},
+		{&message.Ack{}, 5 * time.Second, 2 * overload.MaxQueueDelay, rpc.ErrTimeout},
+		{&message.Ack{}, 300 * time.Millisecond, 500 * time.Millisecond, rpc.ErrTimeout},
+		{&message.Ping{}, 5 * time.Second, time.Minute, nil},
+	} {
+		n := newTestNetwork(t, 1)
+		client, server := n.addPeer(0), n.addPeer(10)
+		server.host.SetReceiveDelay(test.receiveDelay)
+		result := n.runCall(client, server.getContact(), test.request, rpc.CallOptions{Timeout: test.timeout})
+		assert.Equal(t, test.expected, result.err, "%+v", test)
+	}
+}
+
+func TestSmallMessagesForOnePeerShareADatagram(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		n := newTestNetwork(t, 1)
+		client, server, replyCount := n.addPeer(0), n.addPeer(20), 0
+		n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
+		if n.packets = nil; hasRestarted {
+			n.restartPeer(server, 20)
+		}
+		var cancels []env.Cancel
+		for range 10 {
+			cancels = append(cancels, client.Call(server.getContact(), newPayload(40), rpc.CallOptions{Once: true}, func(reply message.Message, _ error) {
+				assert.Equal(t, newPayload(20), reply)
+				replyCount++
+			}))
+		}
+		n.After(time.Millisecond, cancels[0])
+		n.RunFor(2 * testRTT)
+		assert.Equal(t, 9, replyCount)
+		if !hasRestarted {
+			assert.Len(t, n.packets, 2)
+		}
+	}
 }
 
 func TestQueuedAndShedRequestsAreSentOnce(t *testing.T) {
@@ -85,5 +180,5 @@ func TestQueuedAndShedRequestsAreSentOnce(t *testing.T) {
 	n.RunFor(5 * time.Second)
 	assert.Equal(t, 64, successCount)
 	assert.Positive(t, client.Stats().Drops[dropQueueFull])
-	assert.Equal(t, uint64(64*4), client.Stats().TotalSent().Datagrams)
+	assert.Equal(t, uint64(64*4), client.Stats().Sent["route_reply"].Datagrams)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -10,6 +11,8 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 )
 
 const (
@@ -23,11 +26,24 @@ const (
 	// verificationLifetime is the validity of an address proof. Renewal starts halfway.
 	verificationLifetime = time.Hour
 	challengeInterval    = 200 * time.Millisecond
-	challengeSize        = shortHeaderSize + 1 + 2*cookieSize + tagSize
 )
+
+var challengeSize = packet.FormShort.GetOverhead() + cookieFrameSize
 
 // cookie is a MAC of a peer and an address. Echoing it proves reception there. Zero is absent.
 type cookie uint32
+
+func (c cookie) buildFrame(kind frameKind, exchange packet.Exchange) frame {
+	return frame{kind: kind, exchange: exchange, payload: binary.LittleEndian.AppendUint32(nil, uint32(c))}
+}
+
+// parseCookie returns zero if the payload of f is no cookie.
+func parseCookie(f *frame) cookie {
+	if len(f.payload) != cookieSize {
+		return 0
+	}
+	return cookie(binary.LittleEndian.Uint32(f.payload))
+}
 
 // cookieIssuer computes cookies without state per peer.
 type cookieIssuer struct {
@@ -38,7 +54,7 @@ type cookieIssuer struct {
 
 func newCookieIssuer(e env.Env) *cookieIssuer {
 	var secret []byte
-	for len(secret) < keySize {
+	for len(secret) < sha256.Size {
 		secret = binary.LittleEndian.AppendUint64(secret, e.Random().Uint64())
 	}
 	return &cookieIssuer{env: e, mac: hmac.New(sha256.New, secret)}
@@ -81,14 +97,26 @@ func (l *link) spendCredit(address netip.AddrPort, size, reserve int) bool {
 }
 
 // validateSource updates the address state of the sender of a direct datagram of size bytes.
-func (t *Endpoint) validateSource(in *incoming, size int) {
-	now, peer, address := t.env.Now(), in.peer, in.via.address
-	if in.offer != 0 || in.kind.isResponse() || in.kind == kindForwarded {
-		peer.cookie, peer.acceptedAt = in.offer, now
+func (t *Endpoint) validateSource(peer *link, address netip.AddrPort, frames []frame, size int) {
+	var offer, echo cookie
+	var isAnswer, completesRoundTrip bool
+	for index := range frames {
+		switch f := &frames[index]; {
+		case f.kind == kindOffer:
+			offer = parseCookie(f)
+		case f.kind == kindEcho:
+			echo = parseCookie(f)
+		case f.kind.isResponse() || f.kind == kindForwarded:
+			c := t.findCall(peer, f)
+			isAnswer, completesRoundTrip = true, completesRoundTrip || c != nil && c.onlyAddress == address
+		}
 	}
-	completesRoundTrip := in.call != nil && in.call.onlyAddress == address
+	now := t.env.Now()
+	if offer != 0 || isAnswer {
+		peer.cookie, peer.acceptedAt = offer, now
+	}
 	switch {
-	case completesRoundTrip || peer.needsProofAt(address, now) && t.cookies.verify(in.echo, peer.id, address):
+	case completesRoundTrip || peer.needsProofAt(address, now) && t.cookies.verify(echo, peer.id, address):
 		peer.address, peer.verifiedAt, peer.addressSeenAt = address, now, now
 		t.releaseDeferred(peer)
 	case peer.isVerifiedAt(address, now):
@@ -104,14 +132,13 @@ func (t *Endpoint) validateSource(in *incoming, size int) {
 // challengeIfUseful asks the sender of a direct datagram to prove its address if it probably
 // expects unsolicited datagrams there, if datagrams wait for the proof, or if the proof replaces
 // a relay. An ordinary client is not challenged.
-func (t *Endpoint) challengeIfUseful(in *incoming) {
-	peer, address := in.peer, in.via.address
+func (t *Endpoint) challengeIfUseful(peer *link, address netip.AddrPort, hasOneWayMessage bool) {
 	if !peer.needsProofAt(address, t.env.Now()) {
 		return
 	}
 	_, hasDeferred := t.deferred.get(peer.id)
 	hasMoved := peer.address.IsValid() && peer.address != address
-	if in.kind == kindMessage || hasDeferred || hasMoved || peer.isRelayed(t.env.Now()) {
+	if hasOneWayMessage || hasDeferred || hasMoved || peer.isRelayed(t.env.Now()) {
 		t.sendChallenge(peer, address)
 	}
 }
@@ -121,72 +148,79 @@ func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
 	if env.IsRecent(peer.challengedAt, now, challengeInterval) {
 		return
 	}
-	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, getIPSize(address, challengeSize), 0) {
+	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, packet.GetIPSize(address, challengeSize), 0) {
 		peer.challengedAt = now
-		t.queueChallenge(peer, address, header{form: formShort, linkID: peer.keys.linkID, exchange: t.newExchangeID()})
+		t.queueChallenge(peer, address, packet.FormShort)
 	}
 }
 
-func (t *Endpoint) queueChallenge(peer *link, address netip.AddrPort, h header) {
-	challenge := frame{kind: kindControl, poll: true, offer: t.cookies.compute(peer.id, address, 0)}
-	t.uplink.sendIfAdmitted(packet{class: classValidation, address: address, datagram: t.seal(peer, h, challenge)})
+func (t *Endpoint) queueChallenge(peer *link, address netip.AddrPort, form packet.Form) {
+	challenge := t.cookies.compute(peer.id, address, 0).buildFrame(kindOffer, t.newExchange())
+	challenge.poll = true
+	t.queueValidation(peer, address, form, challenge)
+}
+
+func (t *Endpoint) queueValidation(peer *link, address netip.AddrPort, form packet.Form, f frame) {
+	t.queueDatagram(t.getLabel(nameValidation, overload.ClassMembership, address), address, bytes.Clone(t.sealFrames(peer, peer, form, f)))
 }
 
 // answerChallenge echoes the cookie to the challenger. The answer is no larger than the challenge.
+// It spends credit like any other, but may use the reserve for a challenge.
 func (t *Endpoint) answerChallenge(in *incoming) {
-	if in.poll && in.offer != 0 && in.via.relay == nil {
-		h := header{form: formShort, linkID: in.peer.keys.linkID, exchange: t.newExchangeID()}
-		answer := t.seal(in.peer, h, frame{kind: kindControl, echo: in.offer})
-		// The answer spends credit like any other, but may use the reserve for a challenge.
-		address := in.via.address
-		if in.peer.isVerifiedAt(address, t.env.Now()) || in.peer.spendCredit(address, getIPSize(address, len(answer)), 0) {
-			t.uplink.sendIfAdmitted(packet{class: classValidation, address: address, datagram: answer})
-		}
+	address, offer := in.via.address, parseCookie(&in.frame)
+	if !in.poll || offer == 0 || in.via.relay != nil {
+		return
+	}
+	if in.peer.isVerifiedAt(address, t.env.Now()) || in.peer.spendCredit(address, packet.GetIPSize(address, challengeSize), 0) {
+		t.queueValidation(in.peer, address, packet.FormShort, offer.buildFrame(kindEcho, t.newExchange()))
 	}
 }
 
-// sendWithinCredit sends p to an address that may be spoofed. What exceeds the credit waits
+// sendWithinCredit sends entry to an address that may be spoofed. What exceeds the credit waits
 // for the answer to a challenge.
-func (t *Endpoint) sendWithinCredit(p packet) {
-	if p.hop.isVerifiedAt(p.address, t.env.Now()) || p.hop.spendCredit(p.address, p.getSize(), getIPSize(p.address, challengeSize)) {
-		t.uplink.send(p)
+func (t *Endpoint) sendWithinCredit(entry *queueEntry) {
+	hop, address := entry.Value.hop, entry.Value.address
+	if hop.isVerifiedAt(address, t.env.Now()) || hop.spendCredit(address, entry.Value.getSize(), packet.GetIPSize(address, challengeSize)) {
+		t.queueEntry(entry)
 		return
 	}
-	packets, _ := t.deferred.get(p.hop.id)
-	if len(packets) > maxFragmentCount {
+	if entries, _ := t.deferred.get(hop.id); len(entries) > maxFragmentCount {
 		t.stats.Drops[dropQueueFull]++
-		p.discard()
+		entry.Value.transfer.queuedCount--
 	} else {
-		t.deferred.put(p.hop.id, append(packets, p), (len(packets)+1)*MaxDatagramSize)
+		t.deferred.put(hop.id, append(entries, entry), (len(entries)+1)*MaxDatagramSize)
 	}
-	t.sendChallenge(p.hop, p.address)
+	t.sendChallenge(hop, address)
 }
 
-// releaseDeferred sends the datagrams that waited for the verified address of peer.
+// releaseDeferred sends the frames that waited for the verified address of peer.
 func (t *Endpoint) releaseDeferred(peer *link) {
-	packets := t.deferred.remove(peer.id)
-	if len(packets) > 0 && !t.uplink.admit(packets[0].class, peer) {
-		discardPackets(packets)
-		return
-	}
-	for _, p := range packets {
-		if p.address == peer.address {
-			t.uplink.send(p)
+	entries := t.deferred.remove(peer.id)
+	isAdmitted := len(entries) > 0 && t.admitTransfer(entries[len(entries)-1].Value.transfer)
+	for _, entry := range entries {
+		if isAdmitted && entry.Value.address == peer.address {
+			t.queueEntry(entry)
 		} else {
-			p.discard()
+			entry.Value.transfer.queuedCount--
 		}
+	}
+}
+
+func discardEntries(entries []*queueEntry) {
+	for _, entry := range entries {
+		entry.Value.transfer.queuedCount--
 	}
 }
 
 // computePadding returns the bytes that a request of requestSize bytes lacks to earn the credit
 // for replies of replySize bytes. It is zero if the credit would exceed its limit anyway.
 func computePadding(via path, requestSize, replySize int) int {
-	requestOverhead, replyOverhead := shortHeaderSize+tagSize, responseHeaderSize+maxFrameOverhead+tagSize
+	requestOverhead, replyOverhead := packet.FormShort.GetOverhead(), packet.FormResponse.GetOverhead()+2*cookieFrameSize+frameHeaderSize+fragmentHeaderSize
 	if via.relay != nil {
-		requestOverhead += idSize + longHeaderSize + tagSize
-		replyOverhead += shortHeaderSize + 1 + tagSize
+		requestOverhead += envelopeSize
+		replyOverhead += packet.FormShort.GetOverhead() + frameHeaderSize
 	}
-	required := replySize + countFragments(replySize, via)*getIPSize(via.address, replyOverhead) + getIPSize(via.address, challengeSize)
+	required := replySize + countFragments(replySize, via)*packet.GetIPSize(via.address, replyOverhead) + packet.GetIPSize(via.address, challengeSize)
 	if replySize <= 0 || required > maxCredit {
 		return 0
 	}

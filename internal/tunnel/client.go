@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 )
 
 const (
@@ -110,7 +112,7 @@ func (c *client) detectSilence(to netip.AddrPort) {
 
 func (c *client) startCheck(timeout time.Duration, probeQuota int) {
 	c.state, c.probeQuota = udpChecking, probeQuota
-	c.cancelCheck = c.After(timeout, func() {
+	c.cancelCheck = overload.StartTimer(c.Env, c.endpoint, timeout, overload.Reply, func() {
 		// An open stream would otherwise keep a wrong verdict for recoveryInterval.
 		c.state, c.probedAt = udpBlocked, c.Now()-recoveryInterval
 		for _, entry := range c.backlog {
@@ -128,7 +130,7 @@ func (c *client) probeIfDue(to netip.AddrPort) {
 
 func (c *client) sendProbe(to netip.AddrPort) {
 	c.probedAt = c.Now()
-	c.Env.Send(to, []byte{byte(kindProbe)})
+	c.Env.Send(to, []byte{byte(packet.FormProbe)})
 }
 
 // handleOpen uses a new stream. Its remote end is alive, so a probe there tests only UDP.

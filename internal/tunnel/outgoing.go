@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/packet"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *outgoingStream) write(frame []byte) {
 	s.idle.usedAt = s.Now()
 	if s.cancelTimeout == nil && (s.probedAt == 0 || s.Now()-s.probedAt > probeInterval) {
 		s.probedAt = s.Now()
-		s.writeFrame(s.stream, []byte{byte(kindProbe)})
+		s.writeFrame(s.stream, []byte{byte(packet.FormProbe)})
 		s.cancelTimeout = s.After(s.handshakeTime+maxQueueDelay, func() {
 			s.isCongested = true
 			s.cancelTimeout = s.After(echoTimeout, s.HandleClose)
@@ -71,12 +72,12 @@ func (s *outgoingStream) HandleOpen() {
 }
 
 func (s *outgoingStream) HandleFrame(frame []byte) {
-	switch p, isPacket := parsePacket(frame); {
-	case !isPacket:
+	switch p, isEnvelope := parseEnvelope(frame); {
+	case !isEnvelope:
 		s.deliverDatagram(s.remote, frame)
-	case p.kind == kindAddressed:
+	case p.kind == packet.FormAddressed:
 		s.deliverDatagram(p.address, p.datagram)
-	case p.kind == kindEcho:
+	case p.kind == packet.FormEcho:
 		s.isCongested = s.Now()-s.probedAt > s.handshakeTime+maxQueueDelay
 		s.clearTimeout()
 	}

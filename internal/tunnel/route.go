@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"pollen.example/pollen/internal/packet"
 )
 
 const (
@@ -40,7 +42,7 @@ func (p *pool) send(to netip.AddrPort, datagram []byte) bool {
 	case stream.remote == to:
 		stream.write(datagram)
 	default:
-		stream.write((&packet{kind: kindAddressed, address: to, datagram: datagram}).encode())
+		stream.write((&envelope{kind: packet.FormAddressed, address: to, datagram: datagram}).encode())
 	}
 	return true
 }

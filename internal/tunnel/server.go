@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -22,6 +23,9 @@ const (
 	// idleTimeout closes a stream on which the dialling end has sent nothing.
 	idleTimeout = time.Minute
 )
+
+// circuitRate limits what a gateway forwards for one client in one direction.
+var circuitRate = ratelimit.ByteRate{PerSecond: 64 << 10, Burst: 256 << 10}
 
 // server accepts the streams of blocked processes, and is their gateway.
 type server struct {
@@ -38,7 +42,7 @@ type incomingStream struct {
 	remote            netip.AddrPort
 	circuit           circuitID
 	idle              idleTimer
-	outbound, inbound meter
+	outbound, inbound ratelimit.Bucket
 }
 
 func newServer(t *Tunnel) *server {
@@ -78,15 +82,15 @@ func (s *server) evictIdleStream() bool {
 }
 
 // forwardInbound passes a datagram from a destination to the client of its circuit.
-func (s *server) forwardInbound(from netip.AddrPort, p *packet) {
+func (s *server) forwardInbound(from netip.AddrPort, p *envelope) {
 	if incoming := s.byCircuit[p.circuit]; incoming != nil {
-		s.queuePacket(&incoming.inbound, incoming.remote, &packet{kind: kindAddressed, address: from, datagram: p.datagram})
+		incoming.queueEnvelope(&incoming.inbound, incoming.remote, &envelope{kind: packet.FormAddressed, address: from, datagram: p.datagram})
 	}
 }
 
-func (s *server) queuePacket(m *meter, to netip.AddrPort, p *packet) {
-	if priority, isAdmitted := m.admit(s.Now(), len(p.datagram)); isAdmitted {
-		s.endpoint.QueueDatagram(to, p.encode(), priority)
+func (i *incomingStream) queueEnvelope(budget *ratelimit.Bucket, to netip.AddrPort, p *envelope) {
+	if budget.TakeBytes(i.Now(), len(p.datagram)+streamOverheadBytes, circuitRate) {
+		i.endpoint.QueueDatagram(to, p.encode(), i.remote)
 	}
 }
 
@@ -94,13 +98,13 @@ func (i *incomingStream) HandleOpen() {}
 
 func (i *incomingStream) HandleFrame(frame []byte) {
 	i.idle.usedAt = i.Now()
-	switch p, isPacket := parsePacket(frame); {
-	case !isPacket:
+	switch p, isEnvelope := parseEnvelope(frame); {
+	case !isEnvelope:
 		i.endpoint.Receive(i.remote, frame)
-	case p.kind == kindProbe:
-		i.queuePacket(&i.inbound, i.remote, &packet{kind: kindEcho})
-	case p.kind == kindAddressed && i.options.Role == RolePeer && rpc.IsInScope(i.remote.Addr(), p.address.Addr()):
-		i.queuePacket(&i.outbound, p.address, &packet{kind: kindOutbound, circuit: i.circuit, datagram: p.datagram})
+	case p.kind == packet.FormProbe:
+		i.queueEnvelope(&i.inbound, i.remote, &envelope{kind: packet.FormEcho})
+	case p.kind == packet.FormAddressed && i.options.Role == RolePeer && rpc.IsInScope(i.remote.Addr(), p.address.Addr()):
+		i.queueEnvelope(&i.outbound, p.address, &envelope{kind: packet.FormOutbound, circuit: i.circuit, datagram: p.datagram})
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 	"net/netip"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -32,10 +33,11 @@ const (
 
 // Endpoint is the transport above a Tunnel.
 type Endpoint interface {
+	overload.Signal
 	// Receive handles one datagram.
 	Receive(from netip.AddrPort, datagram []byte)
-	// QueueDatagram passes datagram to Tunnel.Send within the upload limit, or drops it.
-	QueueDatagram(to netip.AddrPort, datagram []byte, priority message.Priority)
+	// QueueDatagram passes datagram to Tunnel.Send within the upload share of requester, or drops it.
+	QueueDatagram(to netip.AddrPort, datagram []byte, requester netip.AddrPort)
 	// ChargeOverhead counts byteCount bytes against the upload limit.
 	ChargeOverhead(byteCount int)
 }
@@ -89,7 +91,7 @@ func (t *Tunnel) Send(to netip.AddrPort, datagram []byte) {
 		t.writeFrame(incoming.stream, datagram)
 	case isAlias(to):
 		if circuit, found := t.aliases.resolve(to); found {
-			t.Env.Send(circuit.gateway, (&packet{kind: kindInbound, circuit: circuit.id, datagram: datagram}).encode())
+			t.Env.Send(circuit.gateway, (&envelope{kind: packet.FormInbound, circuit: circuit.id, datagram: datagram}).encode())
 		}
 	case t.client != nil:
 		t.client.send(to, datagram)
@@ -103,14 +105,14 @@ func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
 	if t.client != nil {
 		t.client.confirmUDP(from)
 	}
-	switch p, isPacket := parsePacket(datagram); {
-	case !isPacket:
+	switch p, isEnvelope := parseEnvelope(datagram); {
+	case !isEnvelope:
 		t.endpoint.Receive(from, datagram)
-	case p.kind == kindProbe:
-		t.endpoint.QueueDatagram(from, []byte{byte(kindEcho)}, message.PriorityNormal)
-	case p.kind == kindOutbound && t.options.Role == RolePeer:
+	case p.kind == packet.FormProbe:
+		t.endpoint.QueueDatagram(from, []byte{byte(packet.FormEcho)}, from)
+	case p.kind == packet.FormOutbound && t.options.Role == RolePeer:
 		t.endpoint.Receive(t.aliases.add(circuit{from, p.circuit}), p.datagram)
-	case p.kind == kindInbound:
+	case p.kind == packet.FormInbound:
 		t.server.forwardInbound(from, &p)
 	}
 }

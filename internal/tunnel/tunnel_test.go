@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
@@ -149,25 +150,26 @@ func TestGatewayLimitsTheRateOfOneClient(t *testing.T) {
 	peers := n.addPeers(2)
 	peers[0].transport.SetUploadLimit(100 << 20)
 	handler := peers[0].accept(virtual.MakeAddress(9), &testStream{})
-	frame := (&packet{kind: kindAddressed, address: peers[1].host.Address(), datagram: make([]byte, 1000)}).encode()
+	frame := (&envelope{kind: packet.FormAddressed, address: peers[1].host.Address(), datagram: make([]byte, 1000)}).encode()
 	for range 10_000 {
 		handler.HandleFrame(frame)
 	}
+	n.RunFor(0)
 	assert.InEpsilon(t, circuitRate.Burst, peers[0].transport.Stats().TotalSent().Bytes, 0.1)
 }
 
 func TestLargestDatagramFitsAFrame(t *testing.T) {
-	p := packet{kind: kindAddressed, address: makeIPv6Address(1), datagram: make([]byte, transport.MaxDatagramSize)}
+	p := envelope{kind: packet.FormAddressed, address: makeIPv6Address(1), datagram: make([]byte, transport.MaxDatagramSize)}
 	assert.LessOrEqual(t, len(p.encode()), env.MaxFrameSize)
 }
 
 func FuzzPacket(f *testing.F) {
-	for kind := kindProbe; kind <= kindInbound; kind++ {
-		f.Add((&packet{kind: kind, address: virtual.MakeAddress(1), circuit: 7, datagram: []byte{0x20, 1}}).encode())
+	for kind := packet.FormProbe; kind <= packet.FormInbound; kind++ {
+		f.Add((&envelope{kind: kind, address: virtual.MakeAddress(1), circuit: 7, datagram: []byte{0x20, 1}}).encode())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if p, isPacket := parsePacket(data); isPacket {
-			again, _ := parsePacket(p.encode())
+		if p, isEnvelope := parseEnvelope(data); isEnvelope {
+			again, _ := parseEnvelope(p.encode())
 			assert.Equal(t, p, again)
 		}
 		peer := newTestNetwork(virtual.MakeAddress).addProcess(RolePeer)

@@ -139,7 +139,7 @@ func (a *Agent) getStatus() *driver.Status {
 		})
 	}
 	for name, traffic := range a.node.Transport.Stats().Sent {
-		status.Messages[name] = driver.Traffic(traffic)
+		status.Messages[name] = driver.Traffic{Bytes: traffic.Bytes, Datagrams: traffic.Datagrams}
 	}
 	return status
 }

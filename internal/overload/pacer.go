@@ -1,0 +1,83 @@
+package overload
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/ratelimit"
+)
+
+const (
+	// burstDuration lets a read from all 64 members leave at once at the default limit.
+	burstDuration = 200 * time.Millisecond
+	// bulkBurstDuration is the part of that which bulk traffic uses, and so what it adds to a lookup.
+	bulkBurstDuration = 20 * time.Millisecond
+	// minPacingInterval limits the wake-ups while datagrams wait.
+	minPacingInterval = 10 * time.Millisecond
+	// minRate, in bytes per second, lets repair make progress whatever the probes report.
+	minRate = 8000
+)
+
+// Pacer limits the upload to a configured rate, or to the lower one that the uplink has available.
+type Pacer struct {
+	// limit and confirmedRate are in bytes per second.
+	limit, confirmedRate int
+	rate                 ratelimit.ByteRate
+	bucket               ratelimit.Bucket
+	bulkResumesAt        time.Duration
+}
+
+// NewPacer returns a Pacer that starts at its limit.
+func NewPacer(bytesPerSecond int) Pacer {
+	return Pacer{limit: bytesPerSecond, confirmedRate: bytesPerSecond, rate: ratelimit.ByteRate{PerSecond: bytesPerSecond}}
+}
+
+// GetRate returns the current rate in bytes per second.
+func (p *Pacer) GetRate() int { return p.rate.PerSecond }
+
+// ChargeBytes counts bytes that were sent.
+func (p *Pacer) ChargeBytes(now time.Duration, byteCount int) {
+	p.bucket.Charge(now, p.rate.ComputeCost(byteCount))
+}
+
+// EstimateDelay returns how long a datagram waits behind byteCount queued bytes.
+func (p *Pacer) EstimateDelay(now time.Duration, byteCount int) time.Duration {
+	return max(p.bucket.GetBacklog(now)+p.rate.ComputeCost(byteCount)-burstDuration, 0)
+}
+
+// GetWait returns zero if a datagram may leave now, and else the time until several may.
+func (p *Pacer) GetWait(now time.Duration, isBulkOnly bool) time.Duration {
+	switch backlog := p.bucket.GetBacklog(now); {
+	case isBulkOnly && now < p.bulkResumesAt:
+		return p.bulkResumesAt - now
+	case isBulkOnly && backlog > bulkBurstDuration:
+		return backlog
+	case backlog > burstDuration:
+		return max(backlog-burstDuration, minPacingInterval)
+	}
+	return 0
+}
+
+// DecreaseRate handles loss, or a queue of queueDelay, while sentRate bytes per second were leaving.
+// A peer that hardly sends cannot be the cause. Bulk traffic pauses until the queue has drained.
+func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
+	if sentRate <= minRate {
+		return
+	}
+	decrease := p.rate.PerSecond / 4
+	if queueDelay > burstDuration*3/4 {
+		decrease *= 2
+	}
+	p.rate.PerSecond, p.bulkResumesAt = max(p.rate.PerSecond-decrease, min(minRate, p.limit)), now+min(queueDelay, MaxQueueDelay)
+}
+
+// IncreaseRate handles a probe that met no queue. The step is small, so that a new queue grows slowly.
+func (p *Pacer) IncreaseRate() {
+	p.rate.PerSecond = min(p.rate.PerSecond+p.rate.PerSecond/100, p.limit)
+	p.ConfirmRate()
+}
+
+// ConfirmRate makes the decreases so far final.
+func (p *Pacer) ConfirmRate() { p.confirmedRate = p.rate.PerSecond }
+
+// RestoreRate reverts the decreases that are not final, because others have caused the delay.
+func (p *Pacer) RestoreRate() { p.rate.PerSecond = p.confirmedRate }

@@ -1,0 +1,154 @@
+package overload
+
+// classWeights are the shares of the upload, in percent, while all classes are busy. Lookups can be
+// repeated, but a group that cannot replace its members loses its records.
+var classWeights = [ClassCount]int{
+	ClassMembership: 30,
+	ClassHandoff:    25,
+	ClassOwn:        15,
+	ClassBulk:       12,
+	ClassRead:       12,
+	ClassWrite:      6,
+}
+
+// quantum is the number of bytes that a flow sends in its turn.
+const quantum = 1280
+
+// Flow names the traffic that shares one queue: that of one requester in one class.
+type Flow struct {
+	Class  Class
+	Source Source
+	// IsLocal marks traffic that no other peer has asked for. Such a flow gets as much as all
+	// other flows of its class together, and Source only separates it from other local flows.
+	IsLocal bool
+}
+
+// Entry is an element of a Queue.
+type Entry[T any] struct {
+	Value T
+	size  int
+	// flow is nil unless the entry is queued.
+	flow *flowQueue[T]
+	next *Entry[T]
+}
+
+// IsQueued reports whether e was pushed and not removed.
+func (e *Entry[T]) IsQueued() bool { return e.flow != nil }
+
+// Queue orders outgoing traffic. Classes share the upload by start-time fair queueing, and the
+// flows of a class by deficit round robin. The zero Queue is empty.
+type Queue[T any] struct {
+	classes [ClassCount]classQueue[T]
+	flows   map[Flow]*flowQueue[T]
+	// virtualTime is the virtual start time of the entry that Peek returned last.
+	virtualTime int64
+	byteCount   int
+}
+
+type classQueue[T any] struct {
+	// flows take turns. The first one is sending.
+	flows       []*flowQueue[T]
+	byteCount   int
+	virtualTime int64
+}
+
+type flowQueue[T any] struct {
+	key Flow
+	// The list from first to last may contain removed entries.
+	first, last        *Entry[T]
+	byteCount, deficit int
+}
+
+// Push appends a new entry of size bytes, which must be positive, to flow.
+func (q *Queue[T]) Push(entry *Entry[T], flow Flow, size int) {
+	class, f := &q.classes[flow.Class], q.flows[flow]
+	if class.byteCount == 0 {
+		class.virtualTime = max(class.virtualTime, q.virtualTime)
+	}
+	if f == nil {
+		if q.flows == nil {
+			q.flows = map[Flow]*flowQueue[T]{}
+		}
+		f = &flowQueue[T]{key: flow, deficit: quantum}
+		q.flows[flow], class.flows = f, append(class.flows, f)
+	}
+	if f.byteCount == 0 {
+		f.first = entry
+	} else {
+		f.last.next = entry
+	}
+	f.last, entry.flow, entry.size = entry, f, size
+	q.countBytes(f, size)
+}
+
+// Peek returns the entry to send next. The queue must not be empty.
+func (q *Queue[T]) Peek() *Entry[T] {
+	var class *classQueue[T]
+	for index := range q.classes {
+		if other := &q.classes[index]; other.byteCount > 0 && (class == nil || other.virtualTime < class.virtualTime) {
+			class = other
+		}
+	}
+	q.virtualTime = class.virtualTime
+	f := class.flows[0]
+	for ; f.byteCount == 0 || f.deficit <= 0; f = class.flows[0] {
+		class.flows[0], class.flows = nil, class.flows[1:]
+		if f.byteCount == 0 {
+			delete(q.flows, f.key)
+			continue
+		}
+		if f.deficit += quantum; f.key.IsLocal {
+			f.deficit += quantum * len(class.flows)
+		}
+		class.flows = append(class.flows, f)
+	}
+	for !f.first.IsQueued() {
+		f.first = f.first.next
+	}
+	return f.first
+}
+
+// Remove takes a queued entry out, in or out of its turn. If isSent, it counts against the shares
+// of its flow and class.
+func (q *Queue[T]) Remove(entry *Entry[T], isSent bool) {
+	f := entry.flow
+	entry.flow = nil
+	if q.countBytes(f, -entry.size); f.byteCount == 0 {
+		f.first, f.last = nil, nil
+	}
+	if isSent {
+		f.deficit -= entry.size
+		q.classes[f.key.Class].virtualTime += int64(100 * entry.size / classWeights[f.key.Class])
+	}
+}
+
+func (q *Queue[T]) countBytes(f *flowQueue[T], sizeChange int) {
+	f.byteCount += sizeChange
+	q.classes[f.key.Class].byteCount += sizeChange
+	q.byteCount += sizeChange
+}
+
+// IsEmpty reports whether no entry is queued.
+func (q *Queue[T]) IsEmpty() bool { return q.byteCount == 0 }
+
+// IsBulkOnly reports whether all entries belong to ClassBulk.
+func (q *Queue[T]) IsBulkOnly() bool { return q.byteCount == q.classes[ClassBulk].byteCount }
+
+// CountBytesAhead returns the queued bytes that would leave before the last of size further bytes of flow.
+func (q *Queue[T]) CountBytesAhead(flow Flow, size int) (total int) {
+	if own := q.flows[flow]; own != nil {
+		size += own.byteCount
+	}
+	classBytes, flows := 0, q.classes[flow.Class].flows
+	for _, f := range flows {
+		share := size
+		if flow.IsLocal && !f.key.IsLocal {
+			share /= len(flows)
+		}
+		classBytes += min(f.byteCount, max(share, quantum))
+	}
+	for index := range q.classes {
+		total += min(q.classes[index].byteCount, classBytes*classWeights[index]/classWeights[flow.Class])
+	}
+	return total
+}

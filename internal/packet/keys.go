@@ -1,0 +1,94 @@
+package packet
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+
+	"filippo.io/edwards25519"
+
+	"pollen.example/pollen/internal/identity"
+)
+
+const (
+	keyDomain   = "pollen pair keys v1\x00"
+	nonceDomain = "pollen nonce key v1\x00"
+	keySize     = 32
+)
+
+// LinkID names a pair of peers in a short header.
+type LinkID [6]byte
+
+// Keys are the secrets that two peers share.
+type Keys struct {
+	send, receive [keySize]byte
+	// Vote authenticates the votes that pass through a forwarder.
+	Vote   [keySize]byte
+	LinkID LinkID
+}
+
+// KeyDeriver computes Keys from the local identity.
+type KeyDeriver struct {
+	self      identity.ID
+	secret    *ecdh.PrivateKey
+	networkID [32]byte
+}
+
+// NewKeyDeriver returns a KeyDeriver whose keys are valid only in the network with networkID.
+func NewKeyDeriver(key *identity.Key, networkID [32]byte) *KeyDeriver {
+	seed := key.Seed()
+	// The first half of this digest is the Ed25519 secret scalar (RFC 8032, section 5.1.5).
+	digest := sha512.Sum512(seed[:])
+	secret, err := ecdh.X25519().NewPrivateKey(digest[:keySize])
+	if err != nil {
+		panic(err) // The key size is constant.
+	}
+	return &KeyDeriver{self: key.ID(), secret: secret, networkID: networkID}
+}
+
+// NewSealer returns the Sealer of the peer that holds key.
+func NewSealer(key *identity.Key) *Sealer {
+	seed := key.Seed()
+	return &Sealer{nonceMAC: hmac.New(sha256.New, append([]byte(nonceDomain), seed[:]...))}
+}
+
+// DeriveKeys fails if peer is not a curve point or has low order.
+func (d *KeyDeriver) DeriveKeys(peer identity.ID) (Keys, error) {
+	shared, err := d.computeSharedSecret(peer)
+	if err != nil {
+		return Keys{}, err
+	}
+	lower, higher := d.self, peer
+	isHigher := bytes.Compare(d.self[:], peer[:]) > 0
+	if isHigher {
+		lower, higher = higher, lower
+	}
+	info := keyDomain + string(lower[:]) + string(higher[:])
+	material, err := hkdf.Key(sha256.New, shared, d.networkID[:], info, 3*keySize+len(LinkID{}))
+	if err != nil {
+		return Keys{}, err
+	}
+	keys := Keys{
+		send: [keySize]byte(material), receive: [keySize]byte(material[keySize:]),
+		Vote: [keySize]byte(material[2*keySize:]), LinkID: LinkID(material[3*keySize:]),
+	}
+	if isHigher {
+		keys.send, keys.receive = keys.receive, keys.send
+	}
+	return keys, nil
+}
+
+func (d *KeyDeriver) computeSharedSecret(peer identity.ID) ([]byte, error) {
+	point, err := new(edwards25519.Point).SetBytes(peer[:])
+	if err != nil {
+		return nil, err
+	}
+	public, err := ecdh.X25519().NewPublicKey(point.BytesMontgomery())
+	if err != nil {
+		return nil, err
+	}
+	return d.secret.ECDH(public)
+}

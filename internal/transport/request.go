@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// servedRequest is a request of another peer, with what its replies need. It implements rpc.Admission.
+type servedRequest struct {
+	request  rpc.Request
+	endpoint *Endpoint
+	peer     *link
+	via      path
+	exchange packet.Exchange
+	deadline time.Duration
+	source   overload.Source
+	// class is valid if isAdmitted.
+	class      overload.Class
+	isAdmitted bool
+}
+
+// Admit implements rpc.Admission.
+func (s *servedRequest) Admit(work overload.Work) bool {
+	t := s.endpoint
+	delay := t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
+	now := t.env.Now()
+	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
+	if !canFinish || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay())) {
+		t.stats.Drops[dropOverload]++
+		return false
+	}
+	s.class, s.isAdmitted = work.Class, true
+	return true
+}
+
+// assignFlow charges x, a reply or a call on behalf of s, to the share of the requester.
+func (s *servedRequest) assignFlow(x *transfer) {
+	if x.isAdmitted = s.isAdmitted; s.isAdmitted {
+		x.flow.Class = s.class
+	}
+	x.flow = getRemoteFlow(x.flow.Class, s.source)
+}
