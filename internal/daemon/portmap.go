@@ -16,7 +16,7 @@ func (d *Daemon) maintainPortMapping(ctx context.Context) {
 	}
 	portmap.Maintain(ctx, portmap.Options{
 		Discovery: portmap.SystemDiscovery{}, Port: d.address.Port(), Logger: d.logger,
-		OnMapped: func() { d.Do((*node.Node).RecheckReachability) },
+		OnMapped: func(port uint16) { d.Do(func(n *node.Node) { n.SetMappedPort(port) }) },
 	})
 }
 

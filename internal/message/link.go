@@ -68,10 +68,15 @@ func (*Ack) Code(*wire.Codec) {}
 // request. The reply is a DialReply.
 type DialRequest struct {
 	Dialer ring.Member
+	// Port, unless it is zero, replaces the source port: the sender's router forwards that one.
+	Port uint16
 }
 
 // Code implements wire.Value.
-func (m *DialRequest) Code(c *wire.Codec) { m.Dialer.Code(c) }
+func (m *DialRequest) Code(c *wire.Codec) {
+	m.Dialer.Code(c)
+	wire.Uint(c, &m.Port)
+}
 
 // DialOrder passes a DialRequest on to the dialer. The reply is a DialReply.
 type DialOrder struct {

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -32,13 +33,15 @@ const (
 // check is one run of the procedure: observe the address, request dial-backs, select relays.
 type check struct {
 	*Monitor
-	// seed peers are all known seed peers, starting with the current partners.
+	// seedPeers are all known seed peers, starting with the current partners.
 	seedPeers    []ring.Contact
 	dialers      []dialer
 	observations []observation
 	address      netip.AddrPort
 	// isDialing is true while dial-backs are awaited.
 	isDialing bool
+	// isLastResort publishes address if no relay accepts the peer.
+	isLastResort bool
 }
 
 // dialer is a seed peer to which no NAT mapping can exist.
@@ -63,7 +66,7 @@ func (m *Monitor) startCheck() {
 	collectObservations(m, c.assignRoles(), &message.Ping{}, getObservedAddress, c.evaluateAddress)
 }
 
-// assignRoles picks the dialers and returns the observers. SeedPeers without a NAT mapping are
+// assignRoles picks the dialers and returns the observers. Seed peers without a NAT mapping are
 // scarce in a small network, so at most half of all seed peers are spent as observers.
 func (c *check) assignRoles() (observers []ring.Contact) {
 	var unmapped, failed []ring.Contact
@@ -107,8 +110,16 @@ func collectObservations[R message.Message](m *Monitor, seedPeers []ring.Contact
 	}
 }
 
-func filterByAddress(observations []observation, address netip.AddrPort) []observation {
-	return slices.DeleteFunc(slices.Clone(observations), func(o observation) bool { return o.address != address })
+// getExternalAddress returns the address at which o suggests that the peer is reachable.
+func (c *check) getExternalAddress(o observation) netip.AddrPort {
+	if c.mappedPort != 0 && o.address.Addr().Is4() {
+		return netip.AddrPortFrom(o.address.Addr(), c.mappedPort)
+	}
+	return o.address
+}
+
+func (c *check) filterByAddress(address netip.AddrPort) []observation {
+	return slices.DeleteFunc(slices.Clone(c.observations), func(o observation) bool { return c.getExternalAddress(o) != address })
 }
 
 // evaluateAddress continues with the address that most observers report. Without a majority,
@@ -125,8 +136,8 @@ func (c *check) evaluateAddress(observations []observation) {
 		return
 	}
 	for _, o := range observations {
-		if agreeing := filterByAddress(observations, o.address); 2*len(agreeing) > len(observations) {
-			c.address = o.address
+		if agreeing := c.filterByAddress(c.getExternalAddress(o)); 2*len(agreeing) > len(observations) {
+			c.address = c.getExternalAddress(o)
 			c.requestDialBacks(agreeing)
 			return
 		}
@@ -147,17 +158,21 @@ func (c *check) selectFamily(observations []observation) []observation {
 func (c *check) requestDialBacks(observers []observation) {
 	pendingCount := len(c.dialers)
 	c.isDialing = true
-	if pendingCount == 0 || c.settled && c.address == c.contact.Address {
+	isConfirmed := c.address == c.contact.Address && env.IsRecent(c.confirmedAt, c.env.Now(), settledCheckInterval/2)
+	if pendingCount == 0 || isConfirmed {
 		c.evaluateDialBacks()
 		return
 	}
 	for index := range c.dialers {
 		d := &c.dialers[index]
 		request := &message.DialRequest{Dialer: ring.Member{ID: d.ID, Address: d.Address}}
+		if c.mappedPort != 0 {
+			request.Port = c.address.Port()
+		}
 		rpc.Call(c.transport, observers[index%len(observers)].seedPeer, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.DialReply, err error) {
 			d.dialed = err == nil && reply.Dialed
 			if pendingCount--; pendingCount == 0 {
-				c.env.After(dialBackDelay, c.evaluateDialBacks)
+				overload.StartTimer(c.env, c.transport, dialBackDelay, overload.Reply, c.evaluateDialBacks)
 			}
 		})
 	}
@@ -206,12 +221,22 @@ func (c *check) evaluateDialBacks() {
 		c.retryCheck(maxCheckInterval)
 		return
 	}
-	if dialedCount == 0 {
+	switch {
+	case dialedCount == 0:
 		isReachable = !c.determined || c.contact.IsReachable()
 		settled = c.settled && (!isReachable || c.address == c.contact.Address)
+		// Most NATs filter, so a translated address that was never dialed is the last resort.
+		c.isLastResort = !c.wasDialed && !c.contact.IsReachable() && c.mappedPort == 0 && c.isTranslated(c.address)
+		isReachable = (isReachable || !c.wasDialed && c.mappedPort != 0) && !c.isLastResort
+	case isReachable && settled:
+		c.confirmedAt = c.env.Now()
+	case !isReachable && c.settled && c.address == c.contact.Address:
+		// Faulty dialers can spoil one check, and a withdrawn address costs each group an epoch.
+		isReachable, settled = true, false
 	}
+	c.wasDialed = c.wasDialed || dialedCount > 0
 	if isReachable {
-		c.finishCheck(c.address, filterByAddress(c.observations, c.address), settled)
+		c.finishCheck(c.address, c.filterByAddress(c.address), settled)
 	} else {
 		c.selectRelays(settled)
 	}
@@ -235,7 +260,11 @@ func (c *check) selectRelays(settled bool) {
 		}
 	}
 	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAcceptedAddress, func(relays []observation) {
-		c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
+		if len(relays) == 0 && c.isLastResort {
+			c.finishCheck(c.address, c.filterByAddress(c.address), false)
+		} else {
+			c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
+		}
 	})
 }
 

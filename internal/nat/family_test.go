@@ -69,7 +69,7 @@ func TestRecheckFindsANewPortMapping(t *testing.T) {
 	n := newTestNetwork(1, 60)
 	p := n.addPeer(link.PortRestricted)
 	n.RunFor(100 * time.Millisecond)
-	p.Recheck()
+	p.SetMappedPort(p.link.Address().Port())
 	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
 	require.False(t, p.contact.IsReachable())
 	p.link = link.New(n.topology, link.Profile{Site: p.site}, 1)

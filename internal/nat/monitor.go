@@ -48,6 +48,11 @@ type Monitor struct {
 	determined bool
 	// settled reports whether the reachability of the contact rests on enough evidence.
 	settled bool
+	// confirmedAt is the time of the latest dial-backs that have settled the address.
+	confirmedAt time.Duration
+	mappedPort  uint16
+	// wasDialed is set once any check has had a dialer.
+	wasDialed, hasLostAddress bool
 	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
 	partners []observation
 
@@ -92,15 +97,28 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 // Contact returns the contact to publish, and false until the first seed peer has answered.
 func (m *Monitor) Contact() (contact ring.Contact, determined bool) { return m.contact, m.determined }
 
-// Recheck repeats the check, because the router's behaviour has changed.
-func (m *Monitor) Recheck() {
+// SetMappedPort reports the external port that the router forwards, or zero. A new mapping repeats
+// the check, and so does the first renewal after the peer has lost its reachability.
+func (m *Monitor) SetMappedPort(port uint16) {
+	if port != m.mappedPort || port != 0 && m.hasLostAddress {
+		m.mappedPort, m.hasLostAddress = port, false
+		m.repeatCheck()
+	}
+}
+
+func (m *Monitor) repeatCheck() {
 	switch {
 	case m.options.PublicAddress.IsValid():
 	case m.check != nil:
-		m.env.After(callTimeout, m.Recheck)
+		m.env.After(callTimeout, m.repeatCheck)
 	default:
+		m.confirmedAt = 0
 		m.requestCheck()
 	}
+}
+
+func (m *Monitor) isTranslated(address netip.AddrPort) bool {
+	return m.options.IsLocalAddress != nil && !m.options.IsLocalAddress(address.Addr())
 }
 
 func (m *Monitor) scheduleCheck(delay time.Duration) {
@@ -128,8 +146,9 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	contact := ring.Contact{ID: m.contact.ID, Address: address}
 	if !contact.IsReachable() {
 		contact.Relays = listSeedPeers(partners)
-	} else if m.options.IsLocalAddress != nil {
-		contact.IsTranslated = !m.options.IsLocalAddress(address.Addr())
+		m.hasLostAddress = m.hasLostAddress || m.contact.IsReachable()
+	} else {
+		contact.IsTranslated = m.isTranslated(address)
 	}
 	if settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays) {
 		m.check, m.checkInterval = nil, 0

@@ -40,6 +40,8 @@ type testPeer struct {
 	mux         *rpc.Mux
 	nat         link.NAT
 	changeCount int
+	// forwarded is an external address that passes the NAT.
+	forwarded netip.AddrPort
 }
 
 func newTestNetwork(seed uint64, seedPeerCount int) *testNetwork {
@@ -53,7 +55,7 @@ func newTestNetwork(seed uint64, seedPeerCount int) *testNetwork {
 		if found && isSent && site.Host < len(n.peers) {
 			payload := slices.Clone(sent.Payload)
 			n.After(packet.ArrivesAt-n.Now(), func() {
-				if receiver := n.peers[site.Host]; receiver.link.Receive(packet) {
+				if receiver := n.peers[site.Host]; sent.To == receiver.forwarded || receiver.link.Receive(packet) {
 					receiver.host.Receive(packet.From, payload)
 				}
 			})

@@ -1,6 +1,8 @@
 package nat
 
 import (
+	"cmp"
+	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -38,7 +40,8 @@ func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRe
 		return
 	}
 	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
-	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: request.Address}}
+	target := netip.AddrPortFrom(request.Address.Addr(), cmp.Or(m.Port, request.Address.Port()))
+	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: target}}
 	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
 		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
 	})

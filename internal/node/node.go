@@ -181,10 +181,10 @@ func (n *Node) Receive(from netip.AddrPort, datagram []byte) {
 	}
 }
 
-// RecheckReachability repeats the NAT detection of a peer, for example after a port mapping.
-func (n *Node) RecheckReachability() {
+// SetMappedPort reports the external port that the router forwards to a peer, or zero.
+func (n *Node) SetMappedPort(port uint16) {
 	if n.monitor != nil {
-		n.monitor.Recheck()
+		n.monitor.SetMappedPort(port)
 	}
 }
 

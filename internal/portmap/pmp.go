@@ -11,23 +11,23 @@ import (
 // pmpRouter speaks NAT-PMP. The library takes no context, so only requestTimeout ends a request.
 type pmpRouter struct{ client *natpmp.Client }
 
-func findPMPRouters(_ context.Context, discovery Discovery) ([]router, error) {
+// findGatewayRouters prefers NAT-PMP, whose mappings a restarted process can take over without a nonce.
+func findGatewayRouters(_ context.Context, discovery Discovery) ([]router, error) {
 	gateway, err := discovery.FindGateway()
 	if err != nil {
 		return nil, fmt.Errorf("find the default gateway: %w", err)
 	}
-	return []router{pmpRouter{natpmp.NewClientWithTimeout(gateway, requestTimeout)}}, nil
+	return []router{pmpRouter{natpmp.NewClientWithTimeout(gateway, requestTimeout)}, newPCPRouter(gateway)}, nil
 }
 
-func (r pmpRouter) addMapping(_ context.Context, p protocol, port uint16) (time.Duration, error) {
-	result, err := r.client.AddPortMappingWithDuration(string(p), int(port), int(port), mappingLifetime)
-	if err != nil {
-		return 0, fmt.Errorf("NAT-PMP: %w", err)
+func (r pmpRouter) requestMapping(_ context.Context, m mapping) (mapping, error) {
+	if m.lifetime == 0 {
+		m.externalPort = 0
 	}
-	return time.Duration(result.PortMappingLifetimeInSeconds) * time.Second, nil
-}
-
-func (r pmpRouter) deleteMapping(_ context.Context, p protocol, port uint16) error {
-	_, err := r.client.AddPortMappingWithDuration(string(p), int(port), 0, 0)
-	return err
+	result, err := r.client.AddPortMappingWithDuration(string(m.protocol), int(m.localPort), int(m.externalPort), m.lifetime)
+	if err != nil {
+		return m, fmt.Errorf("NAT-PMP: %w", err)
+	}
+	m.externalPort, m.lifetime = result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds)*time.Second
+	return m, nil
 }

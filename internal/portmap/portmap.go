@@ -1,5 +1,5 @@
-// Package portmap asks the home router to forward a port, with NAT-PMP or UPnP. A mapping is only
-// a hint: package reach finds out whether the peer has become reachable.
+// Package portmap asks the home router to forward a port, with NAT-PMP, PCP or UPnP. A mapping is
+// only a hint: package nat finds out whether the peer has become reachable.
 package portmap
 
 import (
@@ -9,14 +9,17 @@ import (
 	"net"
 	"net/url"
 	"time"
+
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
 	// mappingLifetime bounds how long a mapping outlives a crashed process.
-	mappingLifetime  = time.Hour
-	minRenewInterval = time.Minute
-	// retryInterval follows an attempt that no router accepted.
-	retryInterval = 10 * time.Minute
+	mappingLifetime = time.Hour
+	// renewInterval is far below the lifetime, because a router forgets its mappings when it restarts.
+	renewInterval = time.Minute
+	// maxRetryInterval limits the backoff while no router accepts the mapping.
+	maxRetryInterval = 10 * time.Minute
 	// requestTimeout applies to one request to the router.
 	requestTimeout = 2 * time.Second
 )
@@ -37,11 +40,17 @@ const (
 	protocolTCP protocol = "tcp"
 )
 
-// router maps a local port to the same external port, if it can.
+// mapping forwards externalPort to localPort.
+type mapping struct {
+	protocol                protocol
+	localPort, externalPort uint16
+	lifetime                time.Duration
+}
+
 type router interface {
-	// addMapping creates or renews a mapping, and returns the lifetime that was granted.
-	addMapping(ctx context.Context, p protocol, port uint16) (time.Duration, error)
-	deleteMapping(ctx context.Context, p protocol, port uint16) error
+	// requestMapping creates or renews m, or deletes it if its lifetime is zero. It returns what the
+	// router has granted.
+	requestMapping(ctx context.Context, m mapping) (mapping, error)
 }
 
 // Options configure Maintain.
@@ -50,8 +59,8 @@ type Options struct {
 	// Port is mapped for UDP and, if the router allows it, for TCP.
 	Port   uint16
 	Logger *slog.Logger
-	// OnMapped runs when a mapping is created, but not when it is renewed.
-	OnMapped func()
+	// OnMapped runs after each attempt, with the granted UDP port, or with zero after a failure.
+	OnMapped func(externalPort uint16)
 }
 
 // Maintain creates and renews the mappings until ctx ends, and then deletes them.
@@ -68,53 +77,67 @@ func Maintain(ctx context.Context, options Options) {
 
 type mapper struct {
 	Options
-	// router holds the mappings. It is nil if there are none.
-	router router
+	// router has granted mappings, of which the first is for UDP.
+	router       router
+	mappings     []mapping
+	failureCount int
 }
 
 // refreshMappings renews or creates the mappings, and returns the delay until the next call.
 func (m *mapper) refreshMappings(ctx context.Context) time.Duration {
-	if m.router != nil {
-		if delay, err := m.addMappings(ctx, m.router); err == nil || ctx.Err() != nil {
-			return delay
+	if m.router == nil || m.addMappings(ctx, m.router) != nil && ctx.Err() == nil {
+		if err := m.findRouter(ctx); err != nil {
+			m.Logger.Info("no router forwards the port", "port", m.Port, "error", err)
+			m.OnMapped(0)
+			m.failureCount++
+			return ratelimit.ComputeBackoff(2*requestTimeout, maxRetryInterval, m.failureCount)
 		}
-		m.router = nil
+		m.Logger.Info("router forwards the port", "port", m.Port, "external_port", m.mappings[0].externalPort)
 	}
-	var failures error
-	for _, findRouters := range []func(context.Context, Discovery) ([]router, error){findPMPRouters, findUPnPRouters} {
+	m.failureCount = 0
+	m.OnMapped(m.mappings[0].externalPort)
+	return max(min(m.mappings[0].lifetime/2, renewInterval), requestTimeout)
+}
+
+func (m *mapper) findRouter(ctx context.Context) (failures error) {
+	for _, findRouters := range []func(context.Context, Discovery) ([]router, error){findGatewayRouters, findUPnPRouters} {
 		routers, err := findRouters(ctx, m.Discovery)
 		failures = errors.Join(failures, err)
 		for _, r := range routers {
-			delay, err := m.addMappings(ctx, r)
+			err := m.addMappings(ctx, r)
 			if failures = errors.Join(failures, err); err == nil {
-				m.router = r
-				m.Logger.Info("router forwards the port", "port", m.Port)
-				m.OnMapped()
-				return delay
+				return nil
 			}
 		}
 	}
-	m.Logger.Info("no router forwards the port", "port", m.Port, "error", failures)
-	return retryInterval
+	return failures
 }
 
-// addMappings returns the delay until the mappings must be renewed.
-func (m *mapper) addMappings(ctx context.Context, r router) (time.Duration, error) {
-	lifetime, err := r.addMapping(ctx, protocolUDP, m.Port)
-	if err != nil {
-		return 0, err
+// addMappings asks r for the external port that was granted last, so that the published address stays.
+func (m *mapper) addMappings(ctx context.Context, r router) error {
+	request := mapping{protocol: protocolUDP, localPort: m.Port, externalPort: m.Port, lifetime: mappingLifetime}
+	if len(m.mappings) > 0 {
+		request.externalPort = m.mappings[0].externalPort
 	}
-	if _, err := r.addMapping(ctx, protocolTCP, m.Port); err != nil {
+	granted, err := r.requestMapping(ctx, request)
+	if err != nil {
+		return err
+	}
+	m.router, m.mappings = r, []mapping{granted}
+	request.protocol, request.externalPort = protocolTCP, granted.externalPort
+	if granted, err = r.requestMapping(context.WithoutCancel(ctx), request); err == nil {
+		m.mappings = append(m.mappings, granted)
+	} else {
 		m.Logger.Debug("router refused the TCP mapping", "error", err)
 	}
-	return max(min(lifetime, mappingLifetime)/2, minRenewInterval), nil
+	return nil
 }
 
 func (m *mapper) deleteMappings(ctx context.Context) {
-	if m.router == nil {
-		return
-	}
-	if err := errors.Join(m.router.deleteMapping(ctx, protocolUDP, m.Port), m.router.deleteMapping(ctx, protocolTCP, m.Port)); err != nil {
-		m.Logger.Debug("router kept a mapping", "error", err)
+	for _, granted := range m.mappings {
+		granted.lifetime = 0
+		if _, err := m.router.requestMapping(ctx, granted); err != nil {
+			m.Logger.Debug("router kept a mapping", "error", err)
+		}
 	}
 }

@@ -11,11 +11,17 @@ import (
 
 	"github.com/huin/goupnp"
 	"github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/soap"
 )
 
 const (
 	maxDevices         = 4
 	mappingDescription = "Pollen"
+	maxUPnPAttempts    = 8
+	minExternalPort    = 1024
+
+	errorPortConflict        = 718
+	errorOnlyPermanentLeases = 725
 )
 
 // upnpService is what the three kinds of WAN connection service have in common.
@@ -71,19 +77,29 @@ func appendRouters[S upnpService](routers []router, services []S, localAddress s
 	return routers
 }
 
-func (r upnpRouter) addMapping(ctx context.Context, p protocol, port uint16) (time.Duration, error) {
+func (r upnpRouter) requestMapping(ctx context.Context, m mapping) (mapping, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err := r.service.AddPortMappingCtx(ctx, "", port, strings.ToUpper(string(p)), port, r.localAddress, true,
-		mappingDescription, uint32(mappingLifetime/time.Second))
-	if err != nil {
-		return 0, fmt.Errorf("UPnP: %w", err)
+	name, leaseSeconds := strings.ToUpper(string(m.protocol)), uint32(m.lifetime/time.Second)
+	if m.lifetime == 0 {
+		return m, r.service.DeletePortMappingCtx(ctx, "", m.externalPort, name)
 	}
-	return mappingLifetime, nil
-}
-
-func (r upnpRouter) deleteMapping(ctx context.Context, p protocol, port uint16) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return r.service.DeletePortMappingCtx(ctx, "", port, strings.ToUpper(string(p)))
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.service.AddPortMappingCtx(ctx, "", m.externalPort, name, m.localPort, r.localAddress, true, mappingDescription, leaseSeconds)
+		errorCode := 0
+		if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && attemptCount < maxUPnPAttempts {
+			errorCode = fault.Detail.UPnPError.Errorcode
+		}
+		switch {
+		case err == nil:
+			return m, nil
+		case errorCode == errorOnlyPermanentLeases:
+			leaseSeconds = 0
+		case errorCode == errorPortConflict:
+			// The same sequence after a restart finds the earlier mapping again.
+			m.externalPort = max(m.externalPort+1, minExternalPort)
+		default:
+			return m, fmt.Errorf("UPnP: %w", err)
+		}
+	}
 }

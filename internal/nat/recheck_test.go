@@ -1,0 +1,50 @@
+package nat
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/link"
+)
+
+func TestRestartedHomePeerOfASmallNetworkDoesNotClaimToBePublic(t *testing.T) {
+	n := newTestNetwork(1, 4)
+	for range 8 {
+		p := n.addPeer(link.PortRestricted)
+		n.RunFor(time.Minute)
+		n.startEndpoint(p)
+		n.startMonitor(p)
+		assert.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
+		assert.True(t, n.pingFromNewClient(p))
+	}
+}
+
+func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
+	n := newTestNetwork(1, 30)
+	p := n.addPeer(link.Public)
+	n.RunFor(time.Minute)
+	require.True(t, p.settled && p.contact.IsReachable())
+	p.host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
+		if site, _ := link.FindSite(from); isMappingPossible(p.host, p.endpoint.GetLink(n.peers[site.Host].endpoint.Self()).LastSent) {
+			p.endpoint.Receive(from, datagram)
+		}
+	})
+	n.RunFor(settledCheckInterval * 3 / 2)
+	assert.Len(t, p.contact.Relays, ring.MaxRelays)
+}
+
+func TestPeerPublishesTheGrantedPort(t *testing.T) {
+	n := newTestNetwork(1, 30)
+	p := n.addPeer(link.Symmetric)
+	n.RunFor(time.Minute)
+	require.False(t, p.contact.IsReachable())
+	p.forwarded = p.link.Address()
+	p.SetMappedPort(p.forwarded.Port())
+	n.RunFor(decisionTimeout)
+	assert.Equal(t, p.forwarded, p.contact.Address)
+}
