@@ -75,9 +75,11 @@ func (m *Meter) computeRoundTripDelay(now time.Duration) time.Duration {
 		return 0
 	}
 	slices.Sort(delays)
-	shared, median := delays[(len(delays)-1)/4], delays[(len(delays)-1)/2]
-	// The mean of an exponential distribution is 2.5 times the distance between these quantiles.
-	return (shared+min(shared, usualDelay))/time.Duration(Reply) + (median-shared)*5/2
+	lastIndex := len(delays) - 1
+	median := delays[lastIndex/2]
+	// A minority can move one quartile, but not both. For an exponential distribution, the result is the mean.
+	spread := min(median-delays[lastIndex/4], delays[lastIndex*3/4]-median)
+	return (median+min(median, usualDelay))/time.Duration(Reply) + spread*2
 }
 
 func (s sample) getDelay(now time.Duration) time.Duration {

@@ -36,7 +36,8 @@ func TestReplyTimeoutIncludesAConstantDelayOnceAndAVaryingDelaySeveralTimes(t *t
 	const delay = 650 * time.Millisecond
 	var constant, varying Meter
 	for peer := range uint64(maxPeerCount) {
-		constant.AddRoundTrip(testTime, peer, delay)
+		// The shortest round trip to every third peer already includes the delay.
+		constant.AddRoundTrip(testTime, peer, delay*time.Duration(min(peer%3, 1)))
 		varying.AddRoundTrip(testTime, peer, 2*delay*time.Duration(peer)/maxPeerCount)
 	}
 	assert.Equal(t, delay, ExtendTimeout(new(fixedSignal(constant.GetDelay(testTime))), 0, Reply))

@@ -15,15 +15,17 @@ const (
 	minPacingInterval = 10 * time.Millisecond
 	// minRate, in bytes per second, lets repair make progress whatever the probes report.
 	minRate = 8000
+	// rateLifetime is above the time in which small steps undo a decrease.
+	rateLifetime = 40 * time.Second
 )
 
 // Pacer limits the upload to a configured rate, or to the lower one that the uplink has available.
 type Pacer struct {
 	// limit and confirmedRate are in bytes per second.
-	limit, confirmedRate int
-	rate                 ratelimit.ByteRate
-	bucket               ratelimit.Bucket
-	bulkResumesAt        time.Duration
+	limit, confirmedRate     int
+	rate                     ratelimit.ByteRate
+	bucket                   ratelimit.Bucket
+	bulkResumesAt, doublesAt time.Duration
 }
 
 // NewPacer returns a Pacer that starts at its limit.
@@ -63,6 +65,7 @@ func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
 	if sentRate <= minRate {
 		return
 	}
+	p.doublesAt = now + rateLifetime
 	decrease := p.rate.PerSecond / 4
 	if queueDelay > burstDuration*3/4 {
 		decrease *= 2
@@ -71,8 +74,13 @@ func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
 }
 
 // IncreaseRate handles a probe that met no queue. The step is small, so that a new queue grows slowly.
-func (p *Pacer) IncreaseRate() {
-	p.rate.PerSecond = min(p.rate.PerSecond+p.rate.PerSecond/100, p.limit)
+// After a long time without congestion, the uplink may have changed, and the rate doubles.
+func (p *Pacer) IncreaseRate(now time.Duration) {
+	increase := p.rate.PerSecond / 100
+	if now > p.doublesAt {
+		increase, p.doublesAt = p.rate.PerSecond, now+rateLifetime/4
+	}
+	p.rate.PerSecond = min(p.rate.PerSecond+increase, p.limit)
 	p.ConfirmRate()
 }
 

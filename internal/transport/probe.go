@@ -131,7 +131,7 @@ func (t *Endpoint) pingReference(round *probeRound) {
 		case round != p.round:
 		case isTimely:
 			p.round = nil
-			t.uplink.pacer.IncreaseRate()
+			t.uplink.pacer.IncreaseRate(t.env.Now())
 			t.bulk.increaseWindow()
 		case !isAnswered && bits.OnesCount8(p.losses) >= referenceCount:
 			// Consecutive losses show a full queue.
