@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -19,7 +21,9 @@ const (
 
 // Operation is a call on the event loop. Operations start in the order of their creation.
 type Operation[T any] struct {
-	host     *host
+	host *host
+	// node is nil at the supervisor.
+	node     *node.Node
 	outcomes chan outcome[T]
 	// cancel is used only on the event loop.
 	cancel env.Cancel
@@ -34,7 +38,19 @@ type outcome[T any] struct {
 
 // Begin queues start for the event loop of d, unless ctx ends first. start may call finish once.
 func Begin[T any](ctx context.Context, d *Daemon, start func(n *node.Node, finish func(T, error)) env.Cancel) *Operation[T] {
-	return begin(ctx, d.host, func(finish func(T, error)) env.Cancel { return start(d.node, finish) })
+	o := begin(ctx, d.host, func(finish func(T, error)) env.Cancel { return start(d.node, finish) })
+	o.node = d.node
+	return o
+}
+
+// explainTimeout adds a peer's incompatible version, if n has met one, to an error of a timeout.
+func explainTimeout(n *node.Node, err error) error {
+	if n != nil && (errors.Is(err, lookup.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)) {
+		if versionErr := n.Transport.GetVersionError(); versionErr != nil {
+			return fmt.Errorf("%w: %w", err, versionErr)
+		}
+	}
+	return err
 }
 
 // Await is Begin followed by Wait.
@@ -45,7 +61,10 @@ func Await[T any](ctx context.Context, d *Daemon, start func(n *node.Node, finis
 // Get looks key up. It returns at the end of ctx, even while the event loop is blocked.
 func (d *Daemon) Get(ctx context.Context, key keyspace.Key, options lookup.GetOptions) (lookup.GetResult, error) {
 	return Await(ctx, d, func(n *node.Node, finish func(lookup.GetResult, error)) env.Cancel {
-		return n.Client.Get(key, options, func(found lookup.GetResult) { finish(found, nil) })
+		return n.Client.Get(key, options, func(found lookup.GetResult) {
+			found.Err = explainTimeout(n, found.Err)
+			finish(found, nil)
+		})
 	})
 }
 
@@ -84,7 +103,7 @@ func (h *host) runOperations() {
 func (o *Operation[T]) Wait(ctx context.Context) (result T, err error) {
 	select {
 	case finished := <-o.outcomes:
-		return finished.value, finished.err
+		return finished.value, explainTimeout(o.node, finished.err)
 	case <-o.host.stopped:
 		return result, ErrClosed
 	case <-ctx.Done():
@@ -99,5 +118,5 @@ func (o *Operation[T]) Wait(ctx context.Context) (result T, err error) {
 	case <-time.After(cancelTimeout):
 		o.MayBeRunning = true
 	}
-	return result, ctx.Err()
+	return result, explainTimeout(o.node, ctx.Err())
 }

@@ -101,7 +101,11 @@ func (t *Endpoint) testMTU(c *call) {
 // that hedges needs no test while the local access link passes full datagrams.
 func (t *Endpoint) isMTUSuspect(c *call) bool {
 	isAccessWide := env.IsRecent(t.mtu.fullArrivedAt, c.startedAt, mtuLifetime)
-	if c.attemptCount == 0 || c.answered || c.isInternal || c.hasTestedMTU || isAccessWide && (c.options.Once || c.silenceCount+c.repairCount < 2) {
+	mayTest := !c.isInternal && !c.options.IsNamedByRequester && !c.hasTestedMTU
+	if !mayTest || c.attemptCount == 0 || c.answered {
+		return false
+	}
+	if isAccessWide && (c.options.Once || c.silenceCount+c.repairCount < 2) {
 		return false
 	}
 	isLarge := c.responded || max(len(c.request.payload), c.options.ReplySize) > narrowFragmentSize

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -13,14 +14,16 @@ const versionInterval = time.Minute
 
 // versionState explains the silence of peers that drop the datagrams of this version.
 type versionState struct {
-	err                           *packet.VersionError
-	checkedAt, failedAt, loggedAt time.Duration
+	err                 atomic.Pointer[packet.VersionError]
+	checkedAt, loggedAt time.Duration
+	stopExpiry          env.Cancel
 }
 
-// GetVersionError returns a *packet.VersionError if a peer has recently reported another version.
+// GetVersionError returns a *packet.VersionError if a peer has recently reported another version. It
+// is safe on any goroutine.
 func (t *Endpoint) GetVersionError() error {
-	if env.IsRecent(t.version.failedAt, t.env.Now(), 2*versionInterval) {
-		return t.version.err
+	if err := t.version.err.Load(); err != nil {
+		return err
 	}
 	return nil
 }
@@ -38,7 +41,9 @@ func (t *Endpoint) checkVersionIfSilent(c *call) {
 
 func (t *Endpoint) recordVersionError(err *packet.VersionError) {
 	v, now := &t.version, t.env.Now()
-	v.err, v.failedAt = err, now
+	v.err.Store(err)
+	v.stopExpiry.Stop()
+	v.stopExpiry = t.env.After(2*versionInterval, func() { v.err.Store(nil) })
 	if !env.IsRecent(v.loggedAt, now, versionInterval) {
 		v.loggedAt = now
 		t.env.Logger().Warn("incompatible peer", "error", err)
