@@ -178,10 +178,6 @@ func (m *membership) pullHandoffFacts() {
 		}
 		m.notifyUnreadyMember(replacement)
 	}
-	// The predecessors stop at the activation, which needs only a quorum.
-	if m.isActive() && len(m.predecessors) > 0 && m.env.Now()-m.createdAt < m.timing.batch {
-		m.notifyUnreadyMember(m.view)
-	}
 }
 
 // notifyUnreadyMember tells one member of v that has not announced ready about its slot.
