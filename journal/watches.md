@@ -23,7 +23,8 @@ With 128 peers, home NAT, 5% colluders and 60 watches each, the delay from the w
 | Record fetched | p50 | p90 | p99 |
 |---|--:|--:|--:|
 | After the second notification, seed 1 | 269 ms | 902 ms | 1,129 ms |
-| At the first, seeds 1 and 2 | 159, 161 ms | 307, 316 ms | 894, 897 ms |
+| From the first notifier only, seeds 1 and 2 | 179, 193 ms | 926, 973 ms | 1,366, 1,472 ms |
+| From each notifier until one answers (chosen), seeds 1 and 2 | 159, 161 ms | 307, 316 ms | 894, 897 ms |
 
 Up to a fifth of the updates still end in a quorum read there, mostly because only one notification comes within 600 ms.
 When 200 peers started 300 watches each at once, 70% of the first reads timed out, so a client now runs 32 at a time.

@@ -180,6 +180,13 @@ func (c *cluster) countSentBytes() (byteCount uint64) {
 	return byteCount
 }
 
+func (c *cluster) countSentReads() (readCount uint64) {
+	for _, p := range c.peers {
+		readCount += p.endpoint.Stats().Sent["read"].Messages
+	}
+	return readCount
+}
+
 func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
 	c := newCluster(t)
 	proof := c.startGroup("*", 1, c.addMembers(64))
@@ -189,10 +196,10 @@ func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
 	for index := range updateCount {
 		saved := c.signValue(fmt.Sprint(index), 1)
 		require.NoError(t, c.write(writer, saved))
-		readCount := watcher.endpoint.Stats().Sent["read"].Datagrams
+		readCount := c.countSentReads()
 		c.RunFor(time.Second)
 		require.Equal(t, GetResult{Record: saved}, latest[index])
-		require.LessOrEqual(t, watcher.endpoint.Stats().Sent["read"].Datagrams, readCount+1)
+		require.LessOrEqual(t, c.countSentReads(), readCount+3, "only the notifying members are asked")
 	}
 	const idleSeconds = 6000
 	c.RunFor(idleSeconds * time.Second)

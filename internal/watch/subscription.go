@@ -181,17 +181,13 @@ func (w *watch) startReview(s *subscription) {
 	})
 }
 
-// fetchPushed obtains the record of the notification of s from its member, unless another member was asked.
+// fetchPushed obtains the record of the notification of s from its member, unless the watch holds it.
 func (w *watch) fetchPushed(s *subscription) {
 	version := s.notification.Version
 	if w.pushed != nil && w.pushed.Version() == version {
 		w.acceptPushed()
 		return
 	}
-	if w.fetched == version {
-		return
-	}
-	w.fetched = version
 	read := &message.Read{Key: w.key, NeedsValue: true, Known: w.version, IsFallback: true}
 	s.cancelFetch.Stop()
 	s.cancelFetch = w.set.transport.Call(s.member, read, rpc.CallOptions{Timeout: callTimeout, ReplySize: recordReplySize}, func(reply message.Message, _ error) {

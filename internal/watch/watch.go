@@ -42,8 +42,6 @@ type watch struct {
 	subscriptions [subscriptionCount]subscription
 	// pushed is the latest authentic record that a notification has named, or nil.
 	pushed *record.Record
-	// fetched is the version of the latest request for such a record.
-	fetched record.Version
 }
 
 // listener is one call of Set.Add.
