@@ -28,3 +28,6 @@ With 128 peers, home NAT, 5% colluders and 60 watches each, the delay from the w
 
 Up to a fifth of the updates still end in a quorum read there, mostly because only one notification comes within 600 ms.
 When 200 peers started 300 watches each at once, 70% of the first reads timed out, so a client now runs 32 at a time.
+
+At first the writer confirmed only if a voter had subscribers. In a group without NAT, all three are among the 21 late voters
+for 3% of the writes. It now always tells ten members that depend on the key.

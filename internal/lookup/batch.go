@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/watch"
 )
 
 const (
@@ -157,8 +158,7 @@ func (b *batch) evaluate() bool {
 	for _, t := range b.call.tallies {
 		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
 			b.call.succeed(t)
-			b.announceStored(t)
-			b.handleQuorum(t.Config(), outcome)
+			b.handleQuorum(t.route, outcome)
 			return false
 		}
 	}
@@ -182,24 +182,15 @@ func (b *batch) listUseful(t *tally) ring.Slots {
 
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 
-// announceStored lets the members push a write that the quorum t has acknowledged to its watchers.
-// Watchers of a bulk write make a quorum read instead.
-func (b *batch) announceStored(t *tally) {
-	route, isWatched := b.client.router.FindRef(t.Config().Ref), t.Filter(func(vote *message.Vote) bool { return vote.IsWatched }) != 0
-	if route == nil || !isWatched || len(b.entries) > 1 || t.DecideWrite() != quorum.WriteSaved {
-		return
-	}
-	stored := &message.WriteStored{Key: b.entries[0].key, Version: b.entries[0].record.Version()}
-	for slot := range route.Frontends.All() {
-		b.client.transport.Send(route.Config.Contact(slot), stored)
-	}
-}
-
-// handleQuorum runs when a quorum of config holds the records of b, or newer versions.
-func (b *batch) handleQuorum(config *ring.Config, outcome quorum.WriteOutcome) {
+// handleQuorum runs when a quorum of route holds the records of b, or newer versions.
+func (b *batch) handleQuorum(route *routing.Route, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
 	b.client.writeLatency += (b.client.env.Now() - b.call.startedAt - b.client.writeLatency) / 4
-	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+config.CommitWait())
+	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+route.Config.CommitWait())
+	// The watchers of a bulk write make a quorum read instead.
+	if first := b.entries[0].record; outcome == quorum.WriteSaved && len(b.entries) == 1 && first.Kind != record.KindBlob {
+		watch.AnnounceStored(b.client.transport, route, first)
+	}
 	if outcome == quorum.WriteSaved || b.job.options.IsReserved {
 		b.finish()
 		return

@@ -50,8 +50,6 @@ type Vote struct {
 	IsPastDeadline bool
 	// WorkBits is set with VoteNeedsWork.
 	WorkBits uint8
-	// IsWatched is set with VoteSaved if a record has subscribers. It asks for WriteStored.
-	IsWatched bool
 }
 
 // Code implements wire.Value.
@@ -68,9 +66,6 @@ func (v *Vote) Code(c *wire.Codec) {
 		if hasDeadline {
 			wire.Uint(c, &v.Deadline)
 		}
-	}
-	if v.Status == VoteSaved {
-		c.Flags(&v.IsWatched)
 	}
 	if v.Status == VoteNeedsWork {
 		wire.Uint(c, &v.WorkBits)

@@ -78,8 +78,6 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
-	isWatched := func(r *record.Record) bool { return v.subscriptions.byKey[r.Key()] != nil }
-	vote.IsWatched = vote.Status == message.VoteSaved && slices.ContainsFunc(write.Records, isWatched)
 	return vote, nil
 }
 

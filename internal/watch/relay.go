@@ -44,7 +44,7 @@ func startRelays(set *Set, route *routing.Route) *relaySet {
 	excluded := []identity.ID{set.transport.Self()}
 	for index := range s.relays {
 		r := &s.relays[index]
-		r.contact = chooseMember(set.env, route, excluded)
+		r.contact = chooseMember(set.env, route, route.Frontends, excluded)
 		excluded = append(excluded, r.contact.ID)
 		s.ping(r)
 	}

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -89,7 +87,7 @@ func (w *watch) subscribe(s *subscription, shareCount int) {
 		}
 	}
 	w.endLease(*s)
-	s.member, s.notification = chooseMember(set.env, route, excluded), message.Notification{}
+	s.member, s.notification = chooseMember(set.env, route, listNotifiers(route, w.key, notifierCount), excluded), message.Notification{}
 	duration := set.scaleInterval(minLease, leasePerKey) * time.Duration(shareCount) / subscriptionCount
 	s.renewAt = set.env.Now() + duration
 	request := &message.Subscribe{
@@ -124,18 +122,6 @@ func (w *watch) retrySubscription(s *subscription) {
 	}
 	delay := ratelimit.ComputeBackoff(minPollDelay, w.set.scaleInterval(minLease, leasePerKey), s.failureCount-1)
 	s.cancelStep = w.set.env.After(overload.ExtendTimeout(w.set.transport, delay, overload.Fallback), func() { w.subscribe(s, subscriptionCount) })
-}
-
-// chooseMember returns a random frontend of route, if possible one that is not excluded.
-func chooseMember(e env.Env, route *routing.Route, excluded []identity.ID) ring.Contact {
-	candidates := route.Frontends
-	for slot := range candidates.All() {
-		if slices.Contains(excluded, route.Config.Members[slot].ID) {
-			candidates = candidates.Without(slot)
-		}
-	}
-	slots := slices.Collect(cmp.Or(candidates, route.Frontends, route.Config.AllSlots()).All())
-	return route.Config.Contact(slots[e.Random().IntN(len(slots))])
 }
 
 // isNewer reports whether r, which may be nil, is an authentic version above the current one.

@@ -1,0 +1,53 @@
+package watch
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// The watchers of a key subscribe at notifierCount members. A writer tells spareNotifierCount more,
+// because their routes may be older than its own.
+const notifierCount, spareNotifierCount = 8, 2
+
+// listNotifiers returns the count frontends of route whose IDs are nearest to key. A reconfiguration changes few of them.
+func listNotifiers(route *routing.Route, key keyspace.Key, count int) (slots ring.Slots) {
+	computeDistance := func(slot int) uint64 {
+		// The keys of one range share their first bits.
+		return binary.BigEndian.Uint64(route.Config.Members[slot].ID[:]) ^ binary.BigEndian.Uint64(key[len(key)/2:])
+	}
+	ranked := slices.SortedFunc(route.Frontends.All(), func(a, b int) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
+	for _, slot := range ranked[:min(count, len(ranked))] {
+		slots = slots.With(slot)
+	}
+	return slots
+}
+
+// AnnounceStored lets the members push stored, which a quorum of route has acknowledged, to its watchers.
+func AnnounceStored(t rpc.Transport, route *routing.Route, stored *record.Record) {
+	announcement := &message.WriteStored{Key: stored.Key(), Version: stored.Version()}
+	for slot := range listNotifiers(route, announcement.Key, notifierCount+spareNotifierCount).All() {
+		t.Send(route.Config.Contact(slot), announcement)
+	}
+}
+
+// chooseMember returns a random one of the slots of route, if possible one that is not excluded.
+func chooseMember(e env.Env, route *routing.Route, slots ring.Slots, excluded []identity.ID) ring.Contact {
+	preferred := slots
+	for slot := range slots.All() {
+		if slices.Contains(excluded, route.Config.Members[slot].ID) {
+			preferred = preferred.Without(slot)
+		}
+	}
+	candidates := slices.Collect(cmp.Or(preferred, slots, route.Config.AllSlots()).All())
+	return route.Config.Contact(candidates[e.Random().IntN(len(candidates))])
+}
