@@ -9,6 +9,10 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+// minStrictGroupCount is the ring size from which some group may well have more colluders than a
+// recovery from a majority tolerates. In an even partition, those could fork its range.
+const minStrictGroupCount = 128
+
 // arbitration is the supervisor's state as the arbiter of last resort for one group.
 // docs/recovery.md gives the rules.
 type arbitration struct {
@@ -75,7 +79,10 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		return
 	}
 	minThreshold := s.computeMinThreshold(request)
-	if minThreshold == stalled.Majority() && 2*slots.answerCount <= slots.sentCount {
+	if minThreshold == stalled.Majority() {
+		minThreshold = computePartitionThreshold(stalled, len(s.groups), slots)
+	}
+	if request.Reports.Signers.Count() < minThreshold {
 		s.env.Logger().Debug("recovery postponed", "config", stalled.Ref, "probe_count", slots.sentCount, "answer_count", slots.answerCount)
 		return
 	}
@@ -93,6 +100,19 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
 		}
 	})
+}
+
+// computePartitionThreshold returns the fewest promises that are safe if the slots that did not answer
+// are behind a partition. On its smaller side no number is, and the result exceeds the group's size.
+func computePartitionThreshold(stalled *ring.Config, groupCount int, slots *probe) int {
+	switch {
+	case 2*slots.answerCount <= slots.sentCount:
+		return stalled.Size() + 1
+	case groupCount >= minStrictGroupCount && 5*slots.answerCount < 3*slots.sentCount:
+		return stalled.StrictMajority()
+	default:
+		return stalled.Majority()
+	}
 }
 
 // computeMinThreshold returns the fewest promises that an automatic order for request may need. That is
