@@ -46,7 +46,7 @@ func (m *membership) applyDecision(decision ring.Step) {
 		predecessors = append(predecessors, m.yielded.predecessors[0].config)
 	}
 	m.log("successor decided", "successor", decision.Config.Ref, "round", decision.Certificate.Round)
-	m.applyDescription(&message.Description{
+	m.manager.applyDescription(&message.Description{
 		Succession: ring.Succession{Config: decision.Config, Predecessors: predecessors},
 		Proof:      m.proof.Extend(decision),
 	})

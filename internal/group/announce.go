@@ -44,7 +44,7 @@ func (m *membership) announce() {
 			return
 		}
 		hadSteps := len(m.proof.Steps) > 0
-		m.acceptAssignment(assignment)
+		m.manager.acceptAssignment(assignment)
 		if hadSteps && len(m.proof.Steps) == 0 {
 			m.sendToMembers([]*ring.Config{m.config}, &message.Update{Tag: m.tag, Countersignature: &m.proof.Signature})
 		}

@@ -26,7 +26,7 @@ func (m *membership) publish(claim ring.Claim) {
 	m.store.Sync(func() {
 		if !m.dropped {
 			m.push(ring.SignStatement(m.key, m.hash, m.slot, claim))
-			m.Manager.advance()
+			m.manager.advance()
 		}
 	})
 }
@@ -90,13 +90,13 @@ func (m *membership) PullFrom(slot int, kind ring.ClaimKind) {
 	for later := kind + 1; kind != ring.ClaimReport && later <= ring.ClaimPrecommit; later++ {
 		kinds = append(kinds, later)
 	}
-	m.pullFrom(m.config.Contact(slot), m.view, kinds)
+	m.manager.pullFrom(m.config.Contact(slot), m.view, kinds)
 }
 
 // sendToMembers sends m once to every other peer that is a member of one of configs.
-func (g *Manager) sendToMembers(configs []*ring.Config, m message.Message) {
-	for config, slot := range gossip.ListMembers(configs, g.key.ID()) {
-		g.transport.Send(config.Contact(slot), m)
+func (s *services) sendToMembers(configs []*ring.Config, m message.Message) {
+	for config, slot := range gossip.ListMembers(configs, s.key.ID()) {
+		s.transport.Send(config.Contact(slot), m)
 	}
 }
 
@@ -109,7 +109,7 @@ func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	g.applyUpdate(buildSenderContact(request), update)
 	// A member that expects no proposal has missed the reports that precede it.
 	if isFirstProposal && m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1)) && m.pendingSince == 0 {
-		m.pull(m.view, ring.ClaimReport)
+		m.manager.pull(m.view, ring.ClaimReport)
 	}
 }
 
@@ -143,31 +143,31 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 }
 
 // acceptStatements adds the statements and certificates in update to v.
-func (g *Manager) acceptStatements(v *view, from identity.ID, update *message.Update) {
+func (s *services) acceptStatements(v *view, from identity.ID, update *message.Update) {
 	accepted := v.pool.Accept(v.config, v.hash, update)
 	if m := v.member; m != nil {
 		m.channel.Forward(v.config.FindSlot(from), accepted)
 		if slices.ContainsFunc(accepted.Statements, func(s *ring.Statement) bool { return s.Kind == ring.ClaimReport }) {
-			m.scheduleTick(g.timing.debounce)
+			m.scheduleTick(s.timing.debounce)
 		}
 	}
 }
 
 // notify tells the members in slots of config about the configuration v. All members of a group
 // call it, so each picks a random share of the recipients.
-func (g *Manager) notify(config *ring.Config, slots ring.Slots, v *view) {
-	slots &= g.listOtherSlots(config)
+func (s *services) notify(config *ring.Config, slots ring.Slots, v *view) {
+	slots &= s.listOtherSlots(config)
 	for range min(1+slots.Count()*notifierCount/config.Size(), slots.Count()) {
-		slot := g.pickSlot(slots)
+		slot := s.pickSlot(slots)
 		slots = slots.Without(slot)
-		g.transport.Send(config.Contact(slot), &message.Update{Tag: v.tag, Related: []message.Tag{v.tag}})
+		s.transport.Send(config.Contact(slot), &message.Update{Tag: v.tag, Related: []message.Tag{v.tag}})
 	}
 }
 
 // notifyOne is notify for one random element of slots.
-func (g *Manager) notifyOne(config *ring.Config, slots ring.Slots, v *view) {
-	if slots &^= g.detector.ListSuspects(config); slots != 0 {
-		g.notify(config, ring.Slots(0).With(g.pickSlot(slots)), v)
+func (s *services) notifyOne(config *ring.Config, slots ring.Slots, v *view) {
+	if slots &^= s.detector.ListSuspects(config); slots != 0 {
+		s.notify(config, ring.Slots(0).With(s.pickSlot(slots)), v)
 	}
 }
 

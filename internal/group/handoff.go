@@ -40,7 +40,7 @@ func (m *membership) freeze(successor *view) {
 	m.successors = append(m.successors, successor)
 	m.frozenAt = m.env.Now()
 	m.log("frozen", "successor", successor.config.Ref)
-	m.acceptList(m.deferredList)
+	m.manager.acceptList(m.deferredList)
 	m.startServing()
 	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
 }
@@ -91,7 +91,7 @@ func (m *membership) updateCheckpointOffer() {
 // mayDiscardUnsavedRecords reports whether the store holds nothing on behalf of a later configuration,
 // in which a record that this one never saved may have been saved.
 func (m *membership) mayDiscardUnsavedRecords() bool {
-	return !slices.ContainsFunc(m.memberships, func(other *membership) bool {
+	return !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
 		return other.config.Supersedes(m.config.Ref) && (other.ready || !slices.Contains(m.successors, other.view))
 	})
 }
@@ -135,7 +135,7 @@ func (m *membership) advanceHandoff() {
 		m.reportedActive = true
 		m.inheritRecoveryPlans()
 		m.save()
-		m.counters.count(m.config.Origin)
+		m.manager.counters.count(m.config.Origin)
 		m.log("active")
 		if m.proof != nil && len(m.proof.Steps) > 0 && m.isFirstAnnouncer() {
 			m.announce()
@@ -160,21 +160,21 @@ func (m *membership) retireIfSuccessorsAreReady() {
 // pullHandoffFacts repairs the lost statements and notifications of a handoff.
 func (m *membership) pullHandoffFacts() {
 	if m.yielded != nil && len(m.successors) == 0 && !m.isMergeReleaseConfirmed() {
-		m.pull(m.yielded.predecessors[0], ring.ClaimMergeRelease)
+		m.manager.pull(m.yielded.predecessors[0], ring.ClaimMergeRelease)
 	}
 	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
 		for _, predecessor := range m.predecessors {
 			if predecessor.member == nil || predecessor.member.retired {
-				m.pull(predecessor, ring.ClaimRetire)
+				m.manager.pull(predecessor, ring.ClaimRetire)
 			}
 		}
 	}
 	for _, replacement := range m.listReplacements() {
-		if !m.isFullyKnown(replacement.tag) {
-			m.completeView(replacement)
+		if !m.manager.isFullyKnown(replacement.tag) {
+			m.manager.completeView(replacement)
 		}
 		if replacement.member == nil {
-			m.pull(replacement, ring.ClaimReady)
+			m.manager.pull(replacement, ring.ClaimReady)
 		}
 		m.notifyUnreadyMember(replacement)
 	}

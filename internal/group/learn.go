@@ -90,10 +90,10 @@ func (g *Manager) applyProven(v *view) {
 
 // publishRoute hands v to the router once it can answer reads in place of its predecessors.
 // A client that learned it earlier would wait for the handoff although they still answer.
-func (g *Manager) publishRoute(v *view) {
+func (s *services) publishRoute(v *view) {
 	if v.proof != nil && v.proof != v.routedProof && (v.isActive() || v.config.Origin == ring.OriginRecovery || v.certifyReady() != nil) {
 		v.routedProof = v.proof
-		g.router.Add(v.proof)
+		s.router.Add(v.proof)
 	}
 }
 

@@ -18,7 +18,8 @@ const maxLearners = 64
 
 // learner copies a range that the peer expects to hold soon, and keeps the copy current.
 type learner struct {
-	*Manager
+	*services
+	manager  *Manager
 	source   *view
 	inviters ring.Slots
 	// renewedAt is the time of the latest invitation.
@@ -90,7 +91,7 @@ func (g *Manager) findLearner(v *view) *learner {
 	if len(g.learners) >= maxLearners {
 		return nil
 	}
-	l := &learner{Manager: g, source: v, renewedAt: g.env.Now()}
+	l := &learner{services: &g.services, manager: g, source: v, renewedAt: g.env.Now()}
 	l.cancelTick = env.Repeat(g.env, g.timing.tick, l.tick)
 	g.learners = append(g.learners, l)
 	return l
@@ -109,7 +110,7 @@ func (l *learner) renew() {
 		for slot := range l.inviters.All() {
 			l.transport.Send(l.source.config.Contact(slot), &message.LearnerStatus{Tag: l.source.tag, Copied: true})
 		}
-		l.scheduleReviews()
+		l.manager.scheduleReviews()
 	})
 }
 
@@ -124,14 +125,14 @@ func (l *learner) buildSource() (*ring.Config, statesync.Scope) {
 
 func (l *learner) tick() {
 	prefix := l.source.config.Prefix
-	hasJoined := slices.ContainsFunc(l.memberships, func(m *membership) bool {
+	hasJoined := slices.ContainsFunc(l.manager.memberships, func(m *membership) bool {
 		return m.caughtUp && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
 	})
 	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
 		l.log("learner stopped", "has_joined", hasJoined)
 		l.cancelTick()
 		l.cancelCopy.Stop()
-		l.learners = slices.DeleteFunc(l.learners, func(other *learner) bool { return other == l })
+		l.manager.learners = slices.DeleteFunc(l.manager.learners, func(other *learner) bool { return other == l })
 		return
 	}
 	if l.cancelCopy != nil {

@@ -23,7 +23,7 @@ func getListNumber(list *ring.CandidateList) uint64 {
 // findList returns the newest candidate list that the member may use, or nil. After a split or
 // merge, the list of a predecessor serves until the supervisor sends one for the new prefix.
 func (m *membership) findList() (newest *ring.CandidateList) {
-	for _, list := range m.lists {
+	for _, list := range m.manager.lists {
 		if list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > getListNumber(newest) {
 			newest = list
 		}
@@ -95,7 +95,7 @@ func (m *membership) fetchList() {
 	rpc.Call(m.transport, m.config.Contact(slot), &message.ListRequest{Tag: m.tag}, options, func(reply *message.ListReply, err error) {
 		m.fetchingList = false
 		if err == nil {
-			m.acceptList(reply.List)
+			m.manager.acceptList(reply.List)
 		}
 		if m.findList() == list {
 			if m.listFailures = m.listFailures.With(slot); m.listFailures.Count() < fastListRequestCount {

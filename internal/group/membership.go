@@ -15,9 +15,10 @@ import (
 
 // membership is the local peer's slot in one configuration.
 type membership struct {
-	*Manager
+	*services
 	*view
-	slot int
+	manager *Manager
+	slot    int
 
 	handoff
 	resumption
@@ -42,7 +43,7 @@ type membership struct {
 // addMembership starts the local peer's membership in v.
 func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
-	m := &membership{Manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
+	m := &membership{services: &g.services, manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
 	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
@@ -61,13 +62,13 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 	m.cancelTick.Stop()
 	m.channel.Close()
 	m.stopTransfers()
-	m.memberships = slices.DeleteFunc(m.memberships, func(other *membership) bool { return other == m })
+	m.manager.memberships = slices.DeleteFunc(m.manager.memberships, func(other *membership) bool { return other == m })
 	// A void order may outrank the configurations that serve the rest of its range.
 	dropped := m.config.Ref
 	if m.proof == nil && dropped.Prefix.Covers(replaced) {
 		dropped.Prefix = replaced
 	}
-	m.markDropped(dropped)
+	m.manager.markDropped(dropped)
 	m.store.SetState(m.buildStateName(), nil)
 	m.log("membership dropped")
 }
@@ -130,7 +131,7 @@ func (m *membership) tick() {
 	if m.proof != nil && !m.isReplaced() {
 		m.runPeriodicChecks()
 	}
-	m.Manager.advance()
+	m.manager.advance()
 	delay := m.timing.tick
 	if m.isBusy() {
 		delay = min(delay, max(overload.ExtendTimeout(m.transport, fastTick, overload.Reply), (m.env.Now()-m.busySince)/8))
@@ -161,8 +162,8 @@ func (m *membership) runPeriodicChecks() {
 	m.publishReport()
 }
 
-func (g *Manager) tryStartInterval(last *time.Duration, interval time.Duration) bool {
-	return env.TryStartInterval(g.env, last, interval)
+func (s *services) tryStartInterval(last *time.Duration, interval time.Duration) bool {
+	return env.TryStartInterval(s.env, last, interval)
 }
 
 // checkForNewerConfiguration asks other groups whether the range has moved on, while the
@@ -173,7 +174,7 @@ func (m *membership) checkForNewerConfiguration() {
 	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
 		m.router.Resolve(m.config.Prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
 			if err == nil {
-				m.Learn(proof)
+				m.manager.Learn(proof)
 			}
 		})
 	}

@@ -24,13 +24,13 @@ func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
 }
 
 // pickSlot returns a random element of slots, which is not empty.
-func (g *Manager) pickSlot(slots ring.Slots) int {
-	return slices.Collect(slots.All())[g.env.Random().IntN(slots.Count())]
+func (s *services) pickSlot(slots ring.Slots) int {
+	return slices.Collect(slots.All())[s.env.Random().IntN(slots.Count())]
 }
 
 // listOtherSlots returns the slots of config without that of the local peer.
-func (g *Manager) listOtherSlots(config *ring.Config) ring.Slots {
-	if own := config.FindSlot(g.key.ID()); own >= 0 {
+func (s *services) listOtherSlots(config *ring.Config) ring.Slots {
+	if own := config.FindSlot(s.key.ID()); own >= 0 {
 		return config.AllSlots().Without(own)
 	}
 	return config.AllSlots()

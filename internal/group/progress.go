@@ -70,13 +70,13 @@ func (g *Manager) handleTakeoverProgress(request *rpc.Request, progress *message
 	}
 }
 
-func (g *Manager) recordProgressReport(successor *view, from identity.ID) {
+func (s *services) recordProgressReport(successor *view, from identity.ID) {
 	for _, predecessor := range successor.predecessors {
 		if m := predecessor.member; m != nil {
 			if m.progressReports == nil {
 				m.progressReports = map[identity.ID]time.Duration{}
 			}
-			m.progressReports[from] = g.env.Now()
+			m.progressReports[from] = s.env.Now()
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (m *membership) advanceRecovery() {
 	}
 	for _, successor := range m.listUnprovenRecoveries() {
 		if recoveryProof := buildRecoveryProof(successor); recoveryProof != nil && m.proof != nil && successor.proof == nil {
-			m.applyDescription(&message.Description{
+			m.manager.applyDescription(&message.Description{
 				Succession: ring.Succession{Config: successor.config},
 				Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
 			})
@@ -125,7 +125,7 @@ func (m *membership) pullRecoveryFacts() {
 	for _, successor := range m.listUnprovenRecoveries() {
 		m.checkOtherHalves(successor)
 		for _, predecessor := range successor.predecessors {
-			m.pull(predecessor, ring.ClaimPromise)
+			m.manager.pull(predecessor, ring.ClaimPromise)
 			missing := predecessor.config.AllSlots() &^ predecessor.pool.ListSigners(buildPromiseClaim(successor))
 			m.notifyOne(predecessor.config, missing, successor)
 		}

@@ -31,14 +31,14 @@ func (m *membership) pullFacts() {
 	if m.isAgreeing() {
 		kinds = append(kinds, ring.ClaimPrevote, ring.ClaimPrecommit)
 	}
-	m.pull(m.view, kinds...)
+	m.manager.pull(m.view, kinds...)
 	m.pullHandoffFacts()
 	m.pullRecoveryFacts()
 }
 
 // delayPulls leaves the next step of a transition to the channels, on both sides of a handoff.
 func (m *membership) delayPulls() {
-	for _, other := range m.memberships {
+	for _, other := range m.manager.memberships {
 		if other.config.Prefix.Overlaps(m.config.Prefix) {
 			other.pulledAt = m.env.Now() + voteTimeout
 		}

@@ -69,7 +69,7 @@ func (m *membership) listRecoveryPredecessors() []*view {
 // merge for good and has not retired for it, which is all that a promise there would say.
 func (m *membership) listViableSuccessors() []*view {
 	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
-		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.retired && v.member == nil && m.isDropped(v.config.Ref)
+		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.retired && v.member == nil && m.manager.isDropped(v.config.Ref)
 		return v.config.Origin == ring.OriginMergeRelease || isSuperseded
 	})
 }

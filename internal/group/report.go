@@ -153,6 +153,6 @@ func (m *membership) SummarizeReports() (summary uint64) {
 
 // buildCounter returns a counter above previous. It follows the wall clock, so that it is
 // usually above the counters from before a restart; otherwise a pull returns those.
-func (g *Manager) buildCounter(previous uint64) uint64 {
-	return max(previous+1, uint64(max(0, g.env.WallTime().Unix())))
+func (s *services) buildCounter(previous uint64) uint64 {
+	return max(previous+1, uint64(max(0, s.env.WallTime().Unix())))
 }

@@ -45,7 +45,7 @@ func (g *Manager) IsResigning() bool { return g.disk.hasFailed }
 // addResignation changes the report of a resigning member. It asks for no recovery: it could not
 // store its promise, and would only stop answering reads.
 func (m *membership) addResignation(report *ring.Report) {
-	if m.IsResigning() {
+	if m.manager.IsResigning() {
 		report.Suspects, report.Stall = report.Suspects.With(m.slot), nil
 	}
 }

@@ -62,7 +62,7 @@ func (m *membership) prepareMerge() {
 	if m.awaitsMerge() {
 		m.notifyOne(m.sibling, m.sibling.AllSlots(), m.successors[0])
 	} else if !prefix.IsUpperHalf() {
-		if l := m.findLearner(m.internView(m.sibling)); l != nil {
+		if l := m.manager.findLearner(m.manager.internView(m.sibling)); l != nil {
 			l.renew()
 		}
 	}
@@ -132,7 +132,7 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 		if m.config.MergePrepared || prefix.IsUpperHalf() {
 			return lacksReservation && (m.config.MergePrepared || isMergeable)
 		}
-		return isMergeable && m.holdsCopy(prefix.Sibling())
+		return isMergeable && m.manager.holdsCopy(prefix.Sibling())
 	case message.TransitionMergeRelease:
 		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
 		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&

@@ -16,11 +16,11 @@ type stallDetection struct {
 }
 
 // trackCondition keeps in *since the time at which a condition began to hold, or zero.
-func (g *Manager) trackCondition(since *time.Duration, holds bool) {
+func (s *services) trackCondition(since *time.Duration, holds bool) {
 	if !holds {
 		*since = 0
 	} else if *since == 0 {
-		*since = g.env.Now()
+		*since = s.env.Now()
 	}
 }
 

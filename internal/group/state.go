@@ -48,8 +48,8 @@ func (s *savedMembership) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &s.recoveryPlans, maxRecoveryPlans, wire.Ref[recoveryPlan])
 }
 
-func (g *Manager) writeState(name string, value wire.Value) {
-	g.store.EncodeState(name, stateFormatVersion, value)
+func (s *services) writeState(name string, value wire.Value) {
+	s.store.EncodeState(name, stateFormatVersion, value)
 }
 
 func (g *Manager) readState(name string, value wire.Value) error {

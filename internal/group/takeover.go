@@ -28,7 +28,7 @@ func (m *membership) acquireState() {
 		m.startLateTakeover()
 	}
 	if m.ready && m.cancelCatchUp == nil {
-		m.cancelCatchUp = m.mergeSources(statesync.Merge{
+		m.cancelCatchUp = m.manager.mergeSources(statesync.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
 			OnCompared: func(slot int, difference statesync.Difference) {
 				if difference.SourceState >= statesync.SourceRunning {
@@ -56,7 +56,7 @@ func (m *membership) startTakeover() {
 		cancels = append(cancels, m.takeOverFrom(predecessor, func() {
 			if remainingCount--; remainingCount == 0 {
 				m.finishTakeover()
-				m.Manager.advance()
+				m.manager.advance()
 			}
 		}))
 	}
@@ -72,7 +72,7 @@ func (m *membership) startTakeover() {
 func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	buildScope := func() statesync.Scope { return statesync.Scope{Source: predecessor.tag, Successor: m.tag} }
 	if m.config.Origin != ring.OriginRecovery {
-		return m.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
+		return m.manager.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
 			return m.checkpoints.TakeOver(predecessor.config, m.config, onDone)
 		})
 	}
@@ -92,7 +92,7 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	if merge.Prefix.Covers(predecessor.config.Prefix) {
 		merge.Prefix = predecessor.config.Prefix
 	}
-	return m.mergeSources(merge, onDone)
+	return m.manager.mergeSources(merge, onDone)
 }
 
 // isLate reports whether enough other members finished their takeover a while ago.
@@ -107,12 +107,12 @@ func (m *membership) isLate() bool {
 // predecessors. Checkpoints are kept only for a while, and in memory. An active configuration has
 // enough ready members even if FaultLimit of them have failed.
 func (m *membership) startLateTakeover() {
-	m.cancelLateTakeover = m.mergeSources(statesync.Merge{
+	m.cancelLateTakeover = m.manager.mergeSources(statesync.Merge{
 		Sources: m.config, BuildScope: func() statesync.Scope { return buildCopyScope(m.view) },
 		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1,
 	}, func() {
 		m.finishTakeover()
-		m.Manager.advance()
+		m.manager.advance()
 	})
 }
 
@@ -132,7 +132,7 @@ func (m *membership) finishCatchUp() {
 	m.log("caught up")
 	m.announceCatchUp()
 	m.stopTransfers()
-	m.Manager.advance()
+	m.manager.advance()
 }
 
 func (m *membership) stopTransfers() {

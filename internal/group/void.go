@@ -42,9 +42,9 @@ func (m *membership) checkOtherHalves(ordered *view) {
 			continue
 		}
 		// One honest member that is ready shows that the handoff had its sources.
-		current := m.internView(route.Config())
+		current := m.manager.internView(route.Config())
 		if !current.isActive() && current.pool.ListSigners(current.buildReadyClaim()).Count() <= current.config.FaultLimit() {
-			m.pull(current, ring.ClaimReady)
+			m.manager.pull(current, ring.ClaimReady)
 			continue
 		}
 		for _, v := range append(slices.Clone(ordered.predecessors), ordered) {

@@ -39,9 +39,9 @@ func (v *view) listNewMembers() ring.Slots {
 }
 
 // listHeardSince returns the members of config from which a datagram has arrived after since.
-func (g *Manager) listHeardSince(config *ring.Config, since time.Duration) (heard ring.Slots) {
+func (s *services) listHeardSince(config *ring.Config, since time.Duration) (heard ring.Slots) {
 	for slot, member := range config.Members {
-		if g.transport.GetLink(member.ID).LastReceived > max(since, 0) {
+		if s.transport.GetLink(member.ID).LastReceived > max(since, 0) {
 			heard = heard.With(slot)
 		}
 	}
