@@ -177,6 +177,11 @@ func (r *recorder) exerciseMembership() {
 	}
 	r.RunFor(5 * time.Minute)
 	stalled := r.waitUntilHealthy(time.Minute)[1]
+	// Members send this only if their probes happen to be overdue together.
+	for slot := range stalled.Members {
+		notice := &message.FailureNotice{Tag: message.NewTag(stalled.Hash()), Overdue: stalled.AllSlots()}
+		r.listMembers(stalled)[stalled.Size()-1].Transport.Send(stalled.Contact(slot), notice)
+	}
 	crashPeers(r.listMembers(stalled)[:stalled.FaultLimit()+1])
 	for range 200 {
 		r.supervisor.Recover(stalled.Prefix, 0, func(ring.Ref, error) {})
