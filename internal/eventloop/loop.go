@@ -24,6 +24,10 @@ const (
 	// maxCallbacksPerTurn limits the timers and posted callbacks that run before the mutex is
 	// released, so that they cannot starve the socket.
 	maxCallbacksPerTurn = 256
+	// A datagram that has waited for minBacklogDelay probably has others behind it. Timers then wait
+	// for up to maxBatchDuration, so that no timeout precedes its reply and replies share datagrams.
+	minBacklogDelay  = 5 * time.Millisecond
+	maxBatchDuration = 10 * time.Millisecond
 	// maxReadErrorCount is the number of consecutive read errors that stop the loop. Single
 	// errors are normal on Windows, which reports ICMP messages through the next read.
 	maxReadErrorCount = 10_000
@@ -94,7 +98,11 @@ type Loop struct {
 	timerCount uint64
 	// receiveDelay is zero unless a datagram from the socket is being handled.
 	receiveDelay time.Duration
-	// wake timer is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
+	// turnTime is the start of the running callback, or zero.
+	turnTime time.Duration
+	// batchStart is the time since which timers wait for a backlog of datagrams, or zero.
+	batchStart time.Duration
+	// wakeTimer is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
 	wakeTimer WakeTimer
 	wakeAt    time.Duration
 }
@@ -124,7 +132,10 @@ func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagr
 	_ = l.Do(func() { l.wakeTimer = wakeTimer })
 	go func() {
 		for wakeTimer.Wait() {
-			_ = l.Do(func() { l.wakeAt = 0 })
+			_ = l.runTurn(func() (delay time.Duration) {
+				delay, l.wakeAt = l.turnTime-l.wakeAt, 0
+				return delay
+			})
 		}
 	}()
 	err := l.readDatagrams(receive)
@@ -143,10 +154,11 @@ func (l *Loop) readDatagrams(receive func(netip.AddrPort, []byte)) error {
 		size, from, err := l.socket.ReadFromUDPAddrPort(buffer)
 		if err == nil {
 			errorCount = 0
-			_ = l.Do(func() {
+			_ = l.runTurn(func() (delay time.Duration) {
 				l.receiveDelay = GetReceiveDelay(l.socket)
 				receive(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:size])
-				l.receiveDelay = 0
+				delay, l.receiveDelay = l.receiveDelay, 0
+				return delay
 			})
 		} else if errorCount++; errorCount == maxReadErrorCount || errors.Is(err, net.ErrClosed) {
 			return err
@@ -164,23 +176,39 @@ func (l *Loop) stop() {
 // Do runs callback as a callback of the loop and waits for it, also before Run starts. It
 // deadlocks if it is called from inside a callback.
 func (l *Loop) Do(callback func()) error {
+	return l.runTurn(func() time.Duration {
+		callback()
+		return 0
+	})
+}
+
+// runTurn runs handleEvent, which returns how long its event has waited for the processor.
+func (l *Loop) runTurn(handleEvent func() time.Duration) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
 		return ErrStopped
 	}
 	l.posted.beginTurn()
-	callback()
-	if l.wakeTimer != nil {
+	l.turnTime = l.options.Clock.Now()
+	switch delay := handleEvent(); {
+	case l.wakeTimer == nil:
+	case delay < minBacklogDelay || l.batchStart != 0 && l.turnTime-l.batchStart > maxBatchDuration:
 		l.finishTurn()
+	case l.batchStart == 0:
+		l.batchStart = l.turnTime
+		l.requestTurn()
 	}
+	l.turnTime = 0
 	return nil
 }
 
 // finishTurn runs the posted callbacks and due timers, and schedules the next wake-up.
 func (l *Loop) finishTurn() {
+	l.batchStart = 0
 	for range maxCallbacksPerTurn {
 		hasRunPosted := l.runPosted()
+		l.turnTime = l.options.Clock.Now()
 		if !l.runDueTimer() && !hasRunPosted {
 			break
 		}
@@ -191,8 +219,13 @@ func (l *Loop) finishTurn() {
 	}
 }
 
-// Now implements env.Env.
-func (l *Loop) Now() time.Duration { return l.options.Clock.Now() }
+// Now implements env.Env. It is constant during a callback.
+func (l *Loop) Now() time.Duration {
+	if l.turnTime != 0 {
+		return l.turnTime
+	}
+	return l.options.Clock.Now()
+}
 
 // WallTime implements env.Env. The result has no monotonic reading, so differences between
 // results include the time for which the machine was suspended.

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 )
 
@@ -35,6 +36,7 @@ func (l *Loop) serveTurnRequests(finished <-chan struct{}) {
 	for {
 		select {
 		case <-l.turnRequests:
+			runtime.Gosched() // The socket goes first.
 			_ = l.Do(func() {})
 		case <-finished:
 			return
@@ -45,6 +47,7 @@ func (l *Loop) serveTurnRequests(finished <-chan struct{}) {
 func (l *Loop) runPosted() bool {
 	callback := l.posted.pop()
 	if callback != nil {
+		l.turnTime = l.options.Clock.Now()
 		callback()
 	}
 	return callback != nil
