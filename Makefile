@@ -3,10 +3,11 @@ VERSION ?= $(shell git describe --tags --always 2>/dev/null || echo dev)
 LINT_VERSION := v2.16.0
 LINT := $(CURDIR)/bin/tools/$(LINT_VERSION)/golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
+TEST_JOBS ?= $(shell echo $$(($$(nproc 2>/dev/null || echo 2) / 6 + 2)))
 BUILD := CGO_ENABLED=0 $(GO) build -trimpath
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
-.PHONY: build run test test-js test-browser test-readme test-bench test-mutation bench lint release clean
+.PHONY: build run test test-short test-race test-js test-browser test-readme test-bench test-mutation bench lint release clean
 
 # Write pollen and pollen-testnet to bin/.
 build:
@@ -16,10 +17,19 @@ build:
 run: build
 	bin/pollen-testnet demo
 
-# Needs only Go. Packages run two at a time, because many tests start whole networks.
+# Needs only Go. Few packages run at a time, because many tests start whole networks.
 # Some tests build the programs, which the test cache does not track.
 test:
-	$(GO) test -count=1 -p 2 -timeout 20m ./...
+	$(GO) test -count=1 -p $(TEST_JOBS) -timeout 20m ./...
+
+# Skip the packages whose tests start whole networks.
+test-short:
+	$(GO) test -short ./...
+
+# Needs a C compiler. Protocol code is single-threaded, so this covers the packages with goroutines.
+test-race:
+	$(GO) test -race -count=1 -p $(TEST_JOBS) . ./peer ./pollentest ./supervisor \
+		$(addprefix ./internal/,daemon eventloop httpapi identity netfile portmap store)
 
 # Needs Node.js 20 or later.
 test-js: build

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -35,7 +36,7 @@ var sharedNetwork = sync.OnceValue(func() *pollentest.Network {
 })
 
 func TestMain(m *testing.M) {
-	m.Run()
+	slowtest.Run(m)
 	if err := closeSharedNetwork(); err != nil {
 		log.Fatal(err)
 	}

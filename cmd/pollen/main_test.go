@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -33,7 +34,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	m.Run()
+	slowtest.Run(m)
 }
 
 // shell runs the program as a user with an empty home directory, which is also the working directory.

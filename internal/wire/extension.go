@@ -61,7 +61,5 @@ func (x Extensions) With(tag uint16, value Value) Extensions {
 // DecodePrefix is like Decode, but ignores the bytes after the encoding: the fields that a newer
 // build has appended.
 func DecodePrefix(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
-	value.Code(&c)
-	return c.err
+	return runCodec(Codec{buffer: data, decoding: true}, value).err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -40,16 +41,26 @@ func Encode(value Value) []byte { return Append(make([]byte, 0, 128), value) }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	c := Codec{buffer: buffer}
-	value.Code(&c)
-	return c.buffer
+	return runCodec(Codec{buffer: buffer}, value).buffer
+}
+
+// codecs saves an allocation for each value: a Codec escapes through the interface call.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+// runCodec passes value through a Codec with the given state, and returns its final state.
+func runCodec(state Codec, value Value) Codec {
+	c := codecs.Get().(*Codec)
+	*c = state
+	value.Code(c)
+	state, *c = *c, Codec{}
+	codecs.Put(c)
+	return state
 }
 
 // Decode fills the zero value from data, which must hold exactly one encoding. The value does
 // not alias data.
 func Decode(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
-	value.Code(&c)
+	c := runCodec(Codec{buffer: data, decoding: true}, value)
 	c.Require(len(c.buffer) == 0, "trailing bytes")
 	return c.err
 }

@@ -19,6 +19,7 @@ import (
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 func TestMain(m *testing.M) {
 	if len(os.Args) != 2 || os.Args[1] != childArgument {
-		m.Run()
+		slowtest.Run(m)
 	} else if RunChild(os.Stdin, os.Stdout) != nil {
 		os.Exit(1)
 	}
