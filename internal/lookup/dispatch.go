@@ -21,6 +21,8 @@ const (
 	// forwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
 	// full group, and two forwarders can fail without a hedge.
 	forwarderFanout = 8
+	// During a pause, a write probes the members that answer silentPenaltyFactor times as often as the others.
+	silentPenaltyFactor = 4
 )
 
 // dispatch names the missing members, as far as the window allows, if too few votes are pending for a quorum.
@@ -73,8 +75,12 @@ func (c *call) dispatch(useful ring.Slots) {
 // countFirstMembers returns the number of members that a read names at first: a quorum and some spares.
 func countFirstMembers(config *ring.Config) int { return min(config.Quorum()*6/5+1, config.Size()) }
 
-// computeReusePenalty makes hedges and retries prefer the members that the call has asked least.
+// computeReusePenalty makes hedges and retries prefer the members that the call has asked least,
+// and those that have answered: a pause for a handoff usually means that the others are dead.
 func (t *tally) computeReusePenalty(slot int) time.Duration {
+	if t.IncludesHonestMember(t.paused) && !t.paused.Has(slot) {
+		return time.Duration(t.askCounts[slot]) * fanout.Penalty * silentPenaltyFactor
+	}
 	return time.Duration(t.askCounts[slot]) * fanout.Penalty
 }
 

@@ -196,3 +196,31 @@ func TestCommitWaitsOverlapAndFollowTheAcknowledgingConfiguration(t *testing.T) 
 	require.Positive(t, late.storedAt)
 	require.Equal(t, testCommitWait, late.doneAt)
 }
+
+func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
+	c := newCluster(t)
+	peers := c.addMembers(77)
+	members := slices.Clone(peers[:64])
+	previous := c.startGroup("*", 1, members)
+	addMemberships(previous, members, false)
+	for index, spare := range peers[64:] {
+		members[5*index].Kill()
+		members[5*index] = spare
+	}
+	const writerCount, spacing = 20, 100 * time.Millisecond
+	var outcomes []*putOutcome
+	for index := range writerCount {
+		outcomes = append(outcomes, c.startPut(c.addReader(previous), c.owner, record.Record{Name: fmt.Sprint(index)}, WriteOptions{}))
+		c.RunFor(spacing)
+	}
+	removeMemberships(previous, peers)
+	c.startGroup("*", 2, members)
+	c.awaitPuts(outcomes...)
+	var delays []time.Duration
+	for index, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+		delays = append(delays, outcome.storedAt-time.Duration(writerCount-index)*spacing)
+	}
+	slices.Sort(delays)
+	require.Less(t, delays[writerCount*9/10-1], 1300*time.Millisecond)
+}

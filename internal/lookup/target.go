@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
@@ -17,6 +18,8 @@ type tally struct {
 	route *routing.Route
 	// declined holds the members that have answered in this round with a vote elsewhere, or with none.
 	declined ring.Slots
+	// paused holds the members that have refused a write for the time being in an earlier round.
+	paused ring.Slots
 	// named holds the members that the call has named in this round, and hedged those that it has
 	// named twice. With isProbing it names each only once.
 	named, hedged ring.Slots
@@ -73,6 +76,7 @@ func (c *call) startRound(minWindow int) {
 	// Members that have voted are not asked again, so they cannot show that the range has moved on.
 	c.adoptNewestRoute()
 	for _, t := range c.tallies {
+		t.paused |= t.FilterStatus(message.VotePaused)
 		t.Retain(c.operation.listUseful(t))
 		t.declined, t.named = 0, 0
 		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true
