@@ -1,0 +1,145 @@
+package detector_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/detector"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+const (
+	heartbeat    = 20 * time.Second
+	probeTimeout = 5 * time.Second
+	// ownSlot is not a monitor.
+	ownSlot = ring.MaxGroupSize - 1
+	noReply = time.Hour
+)
+
+// member runs the detector of ownSlot, and is its transport.
+type member struct {
+	rpc.Transport
+	*virtual.Network
+	host     env.Env
+	config   *ring.Config
+	detector *detector.Detector
+	watcher  *detector.Watcher
+
+	accused ring.Slots
+	// sending holds the members from which other datagrams arrive all the time.
+	sending     ring.Slots
+	replyDelays [ring.MaxGroupSize]time.Duration
+	loadDelay   time.Duration
+
+	pingCount, noticeCount int
+}
+
+func startMember() *member {
+	m := &member{Network: virtual.New(1), config: &ring.Config{}}
+	for slot := range ring.MaxGroupSize {
+		m.config.Members = append(m.config.Members, ring.Member{ID: identity.ID{byte(slot)}, Address: virtual.MakeAddress(slot)})
+	}
+	m.host = m.AddHost("member", virtual.MakeAddress(ownSlot))
+	m.detector = detector.New(detector.Options{
+		Env: m.host, Transport: m, Heartbeat: heartbeat, OverdueDelay: probeTimeout / 4, ProbeTimeout: probeTimeout,
+		OnChange: func() {}, OnOverdue: func() { m.watcher.HandleOverdue() },
+	}, new(rpc.Mux))
+	m.watcher = m.detector.NewWatcher(m.config, ownSlot)
+	env.Repeat(m.host, 500*time.Millisecond, func() { m.watcher.ProbeMembers(m.accused, 0) })
+	m.RunFor(time.Second)
+	return m
+}
+
+func (m *member) GetLink(id identity.ID) (link rpc.Link) {
+	if m.sending.Has(int(id[0])) {
+		link.LastReceived = m.host.Now()
+	}
+	return link
+}
+
+func (m *member) GetLoadDelay() time.Duration        { return m.loadDelay }
+func (m *member) Send(ring.Contact, message.Message) { m.noticeCount++ }
+
+func (m *member) Call(to ring.Contact, _ message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	m.pingCount++
+	if delay := m.replyDelays[to.ID[0]]; delay < options.Timeout {
+		return m.After(delay, func() { onReply(nil, nil) })
+	}
+	return m.After(options.Timeout, func() { onReply(nil, rpc.ErrTimeout) })
+}
+
+func (m *member) setReplyDelay(slots ring.Slots, delay time.Duration) {
+	for slot := range slots.All() {
+		m.replyDelays[slot] = delay
+	}
+}
+
+// collectSuspects returns every member that is a suspect at some time within duration.
+func (m *member) collectSuspects(duration time.Duration) (suspects ring.Slots) {
+	m.RunUntil(duration, func() bool {
+		suspects |= m.detector.ListSuspects(m.config)
+		return false
+	})
+	return suspects
+}
+
+func TestNoticeOfAMassFailureCostsOneProbeForEachVictim(t *testing.T) {
+	const failed ring.Slots = 0x1111_1111_1111_1111
+	m := startMember()
+	m.setReplyDelay(failed, noReply)
+	m.watcher.HandleNotice(failed)
+	require.Equal(t, failed, m.collectSuspects(probeTimeout*3/2))
+	require.LessOrEqual(t, m.pingCount, failed.Count()+4)
+	require.Zero(t, m.noticeCount)
+}
+
+func TestFailureOfAllMonitorsIsFoundFromOneFailedCall(t *testing.T) {
+	m := startMember()
+	m.setReplyDelay(m.config.Monitors(), noReply)
+	m.detector.Probe(m.config.Contact(0))
+	require.Equal(t, m.config.Monitors(), m.collectSuspects(2*probeTimeout))
+	require.Equal(t, ring.MaxGroupSize-ring.MaxMonitors-1, m.noticeCount)
+}
+
+func TestFalseClaimsAndLateAnswersCauseFewProbes(t *testing.T) {
+	const heartbeatCount = 30
+	m := startMember()
+	m.accused = m.config.AllSlots()
+	m.setReplyDelay(1<<m.config.FaultLimit()-1, probeTimeout/2)
+	for range heartbeatCount * heartbeat / time.Second {
+		m.watcher.HandleNotice(m.config.AllSlots())
+		require.Zero(t, m.collectSuspects(time.Second))
+	}
+	require.Less(t, m.pingCount, heartbeatCount*ring.MaxGroupSize/4)
+}
+
+func TestSlowMemberIsNoSuspect(t *testing.T) {
+	for name, prepare := range map[string]func(*member){
+		"it sends other datagrams": func(m *member) { m.sending = 1 },
+		"all others are slow too":  func(m *member) { m.setReplyDelay(m.config.AllSlots(), 8*time.Second) },
+		"the load signal is high":  func(m *member) { m.loadDelay, m.sending, m.replyDelays[0] = 400*time.Millisecond, 1, 34*time.Second },
+	} {
+		m := startMember()
+		m.accused, m.replyDelays[0] = 1, 8*time.Second
+		prepare(m)
+		require.Zero(t, m.collectSuspects(5*time.Minute), name)
+		require.Positive(t, m.pingCount, name)
+	}
+}
+
+func TestMemberThatSendsAndNeverAnswersStaysASuspect(t *testing.T) {
+	m := startMember()
+	m.accused, m.sending, m.replyDelays[0] = 1, 1, noReply
+	m.RunFor(4 * probeTimeout)
+	require.False(t, m.RunUntil(time.Minute, func() bool { return m.detector.ListSuspects(m.config) != 1 }))
+	m.replyDelays[0] = 0
+	m.RunFor(2 * probeTimeout)
+	require.Zero(t, m.detector.ListSuspects(m.config))
+}

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+func TestFailuresShareAnEpoch(t *testing.T) {
+	const groupSize = 3 * ring.ListsPerTerm
+	n := startNetwork(t, groupSize+12, groupSize, 0)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	requireOneEpoch := func(timeout time.Duration, reason string) {
+		next := n.waitUntilHealthy(timeout)[0]
+		require.Equal(t, config.Epoch+1, next.Epoch, reason)
+		config = next
+	}
+	for _, peer := range n.listMembers(config)[:3] {
+		n.RunFor(90 * time.Second)
+		crashPeers([]*testPeer{peer})
+	}
+	requireOneEpoch(time.Minute, "a full batch")
+
+	crashPeers(n.listMembers(config)[:1])
+	listNumber := config.ListNumber
+	requireOneEpoch(n.parameters.Timing.ListInterval, "the next list")
+	require.Greater(t, config.ListNumber, listNumber)
+
+	n.supervisorHost.Kill()
+	crashPeers(n.listMembers(config)[:1])
+	requireOneEpoch(16*time.Minute, "the longest wait")
+	n.requireAllSaved()
+}
