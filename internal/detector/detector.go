@@ -102,7 +102,7 @@ func (d *Detector) watch(config *ring.Config, slot int, maxSilence time.Duration
 		d.setSuspect(peer, false)
 	}
 	remainingSilence = maxSilence - (now - max(lastReceived, peer.watchedSince))
-	isDue := remainingSilence <= 0 || link.FailureCount > 1 && sinceCheck >= o.Heartbeat
+	isDue := remainingSilence <= 0 || link.FailureCount > 1 && now-lastReceived > o.ProbeTimeout && sinceCheck >= o.Heartbeat
 	if peer.isSuspect() {
 		interval := min(max(o.Heartbeat, (now-peer.suspectSince)/4), 3*o.Heartbeat)
 		isDue = sinceCheck >= interval || lastReceived > peer.checkedAt

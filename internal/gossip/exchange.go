@@ -12,6 +12,8 @@ import (
 type Accepted struct {
 	Statements   []*ring.Statement
 	Certificates []*ring.Certificate
+	// shard is Update.Shard.
+	shard uint8
 }
 
 // Accept verifies and adds what is new in update. config is that of the pool, and hash its hash.
@@ -20,11 +22,12 @@ func (p *Pool) Accept(config *ring.Config, hash ring.Hash, update *message.Updat
 	isReplay := func(claim ring.Claim) bool {
 		return claim.Kind == ring.ClaimReady && claim != ring.Claim{Kind: ring.ClaimReady, Subject: hash}
 	}
+	accepted.shard = update.Shard
 	for _, certificate := range update.Certificates {
 		if !p.isNewerCertificate(certificate) || isReplay(certificate.Claim) {
 			continue
 		}
-		if certificate.Verify(config, certificate.Kind, certificate.Subject, config.Quorum()) != nil {
+		if certificate.VerifyInOwnGroup(config) != nil {
 			return accepted
 		}
 		p.addCertificate(certificate)

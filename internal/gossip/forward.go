@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 type batch struct {
 	// collected holds the signers that sent their statement directly, and relayed the others.
 	collected, relayed ring.Slots
+	extraShard         uint8
 	dueAt              time.Duration
 	cancel             env.Cancel
 	startCounts        [ring.MaxGroupSize]uint8
@@ -46,15 +48,16 @@ func (c *Channel) isBatchedNow(statement *ring.Statement) bool {
 // Forward passes on what the pool has just accepted from the member in senderSlot, which may be -1.
 func (c *Channel) Forward(senderSlot int, accepted Accepted) {
 	for _, certificate := range accepted.Certificates {
-		c.sendToShards(certificate.Claim, c.packCertificate(certificate))
+		c.sendToShards(certificate.Claim, accepted.shard, c.packCertificate(certificate))
 	}
 	for _, statement := range accepted.Statements {
 		if c.isBatchedNow(statement) {
 			c.addToBatch(statement, int(statement.Slot) == senderSlot)
+			c.batches[statement.Kind].extraShard = cmp.Or(accepted.shard, c.batches[statement.Kind].extraShard)
 		} else if certificate := c.options.Pool.Certify(statement.Claim, c.options.Config.Quorum()); c.options.Pool.isNewerCertificate(certificate) {
 			c.options.Pool.addCertificate(certificate)
 			c.sendToDistributors(certificate.Claim, c.packCertificate(certificate))
-			c.sendToShards(certificate.Claim, c.packCertificate(certificate))
+			c.sendToShards(certificate.Claim, 0, c.packCertificate(certificate))
 		}
 	}
 }
@@ -110,31 +113,48 @@ func (c *Channel) sendBatch(claim ring.Claim) {
 	}
 	c.sendToDistributors(claim, pack(b.collected))
 	if slices.Contains(roles.listDistributors(), c.options.Slot) {
-		c.sendToShards(claim, pack(b.collected|b.relayed))
+		c.sendToShards(claim, b.extraShard, pack(b.collected|b.relayed))
 	}
-	if b.collected, b.relayed, b.cancel = 0, 0, nil; claim.Kind == ring.ClaimReport {
+	if b.collected, b.relayed, b.extraShard, b.cancel = 0, 0, 0, nil; claim.Kind == ring.ClaimReport {
 		c.reportSummary = c.options.Host.SummarizeReports()
 	}
 }
 
+// sendToDistributors also has random signers distribute updates if the member collected them from
+// retries. The earlier collectors have then failed, and so may the distributors.
 func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update) {
-	for _, slot := range c.buildTree(claim).listDistributors() {
-		c.send(c.options.Config, slot, updates)
+	o, roles := c.options, c.buildTree(claim)
+	distributors := roles.listDistributors()
+	for _, slot := range distributors {
+		c.send(o.Config, slot, updates)
+	}
+	if slices.Index(roles.listCollectors(), o.Slot) <= getRedundancy(claim.Kind) {
+		return
+	}
+	signers := slices.Collect(o.Pool.ListPresent(claim.Kind).Without(o.Slot).All())
+	for shard, index := range o.Env.Random().Perm(len(signers))[:min(len(signers), len(distributors))] {
+		for _, update := range updates {
+			request := *update
+			request.Shard = uint8(shard + 1)
+			c.send(o.Config, signers[index], []*message.Update{&request})
+		}
 	}
 }
 
-// sendToShards sends updates to the recipients whose distributor is the member, if there are any.
-func (c *Channel) sendToShards(claim ring.Claim, updates []*message.Update) {
+// sendToShards sends updates to the recipients whose distributor is the member, and to
+// extraShard, which is an Update.Shard.
+func (c *Channel) sendToShards(claim ring.Claim, extraShard uint8, updates []*message.Update) {
 	o := c.options
 	distributors := c.buildTree(claim).listDistributors()
-	if !slices.Contains(distributors, o.Slot) {
+	if !slices.Contains(distributors, o.Slot) && extraShard == 0 {
 		return
 	}
 	recipients := append([]*ring.Config{o.Config}, o.Host.ListRecipients(claim.Kind)...)
 	for offset := range getRedundancy(claim.Kind) {
 		for config, slot := range ListMembers(recipients, o.Transport.Self()) {
 			isDistributor := config == o.Config && slices.Contains(distributors, slot)
-			if distributors[(slot+offset)%len(distributors)] == o.Slot && !isDistributor {
+			shard := (slot + offset) % len(distributors)
+			if distributors[shard] == o.Slot && !isDistributor || shard+1 == int(extraShard) && offset == 0 {
 				c.send(config, slot, updates)
 			}
 		}

@@ -52,7 +52,12 @@ func (m *membership) invite(index uint16) {
 		state = &candidateState{}
 		m.candidates.states[index] = state
 	}
-	if state.pending || !m.tryStartInterval(&state.invitedAt, m.timing.heartbeat*3/4) {
+	interval := m.timing.heartbeat * 3 / 4
+	if state.answered && !m.isBusy() {
+		// A learner reports its copy by itself, so this only renews it.
+		interval = m.timing.batch * 2 / 3
+	}
+	if state.pending || !m.tryStartInterval(&state.invitedAt, interval) {
 		return
 	}
 	state.pending = true

@@ -79,7 +79,12 @@ func (m *membership) fetchList() {
 		holders = m.config.AllSlots()
 	}
 	holders = holders.Without(m.slot) &^ m.detector.ListSuspects(m.config) &^ m.listFailures
-	if holders == 0 && m.tryStartInterval(&m.listFailuresResetAt, m.timing.heartbeat) {
+	// Up to FaultLimit claims of a newer list may be false.
+	retryInterval := m.timing.heartbeat
+	if list != nil && m.listFailures.Count() <= m.config.FaultLimit() {
+		retryInterval = m.timing.retention
+	}
+	if holders == 0 && m.tryStartInterval(&m.listFailuresResetAt, retryInterval) {
 		m.listFailures = 0
 	}
 	if direct := holders & m.config.Reachable(); direct != 0 {

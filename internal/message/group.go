@@ -42,6 +42,8 @@ type Update struct {
 	Statements []*ring.Statement
 	// Certificates each hold a quorum.
 	Certificates []*ring.Certificate
+	// Shard, unless it is 0, asks the receiver to distribute this update to shard Shard - 1.
+	Shard uint8
 	// Proposal is the content of the current proposer's prevote.
 	Proposal *Proposal
 	// Lock is the value with the highest prevote certificate.
@@ -59,6 +61,7 @@ func (m *Update) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	codeStatements(c, &m.Statements)
 	wire.SliceFunc(c, &m.Certificates, int(ring.ClaimKindCount), wire.Ref[ring.Certificate])
+	wire.Uint(c, &m.Shard)
 	wire.Optional(c, &m.Proposal)
 	wire.Optional(c, &m.Lock)
 	wire.SliceFunc(c, &m.Activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])

@@ -158,6 +158,16 @@ type Certificate struct {
 // Verify checks that at least threshold members of config signed a claim of the given kind
 // and subject. It is safe to call on a nil certificate.
 func (t *Certificate) Verify(config *Config, kind ClaimKind, subject Hash, threshold int) error {
+	return t.verify(identity.Batch{}, config, kind, subject, threshold)
+}
+
+// VerifyInOwnGroup checks that a quorum of config signed the claim of t. It caches the members' keys,
+// which pays off only for a group whose statements the peer verifies often.
+func (t *Certificate) VerifyInOwnGroup(config *Config) error {
+	return t.verify(identity.Batch{HasRecurringSigners: true}, config, t.Kind, t.Subject, config.Quorum())
+}
+
+func (t *Certificate) verify(batch identity.Batch, config *Config, kind ClaimKind, subject Hash, threshold int) error {
 	if t == nil || t.Kind != kind || t.Subject != subject {
 		return fmt.Errorf("%w: certificate of %s is missing or has another claim", ErrUnproven, config.Ref)
 	}
@@ -165,7 +175,6 @@ func (t *Certificate) Verify(config *Config, kind ClaimKind, subject Hash, thres
 		return fmt.Errorf("%w: certificate of %s has %d signatures, expected %d distinct members",
 			ErrUnproven, config.Ref, len(t.Signatures), threshold)
 	}
-	var batch identity.Batch
 	message, index := t.buildSignedMessage(config.Hash()), 0
 	for slot := range t.Signers.All() {
 		batch.Add(config.Members[slot].ID, message, t.Signatures[index])
