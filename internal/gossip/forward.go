@@ -112,7 +112,7 @@ func (c *Channel) sendBatch(claim ring.Claim) {
 		b.collected = 0
 	}
 	c.sendToDistributors(claim, pack(b.collected))
-	if slices.Contains(roles.listDistributors(), c.options.Slot) {
+	if b.extraShard != 0 || slices.Contains(roles.listDistributors(), c.options.Slot) {
 		c.sendToShards(claim, b.extraShard, pack(b.collected|b.relayed))
 	}
 	if b.collected, b.relayed, b.extraShard, b.cancel = 0, 0, 0, nil; claim.Kind == ring.ClaimReport {

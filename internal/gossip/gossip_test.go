@@ -106,7 +106,7 @@ func (g *group) publish(t *testing.T, claim ring.Claim, timeout time.Duration) {
 	}
 	g.RunFor(timeout)
 	for slot := range honest.All() {
-		require.True(t, g.members[slot].hasQuorum(claim), "slot %d in epoch %d", slot, g.config.Epoch)
+		require.True(t, g.members[slot].hasQuorum(claim), "kind %d at slot %d in epoch %d", claim.Kind, slot, g.config.Epoch)
 	}
 	g.RunFor(time.Hour)
 }

@@ -39,7 +39,7 @@ func (m *membership) push(statement *ring.Statement) {
 		})
 	}
 	m.delayPulls()
-	m.channel.Publish(statement, voteTimeout)
+	m.channel.Publish(statement, fastTick)
 }
 
 // ListRecipients implements gossip.Host.

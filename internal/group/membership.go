@@ -77,14 +77,6 @@ func (m *membership) log(event string, attributes ...any) {
 	m.env.Logger().Debug(event, append([]any{"configuration", m.config.Ref}, attributes...)...)
 }
 
-// answersReads reports whether the member may vote on reads.
-func (m *membership) answersReads() bool { return m.caughtUp && !m.retired && m.promised == nil }
-
-// isOpen reports whether the member may acknowledge writes and vote on a successor.
-func (m *membership) isOpen() bool {
-	return m.answersReads() && m.isActive() && len(m.successors) == 0
-}
-
 // listRelatedViews returns the other configurations that the member waits for or acts on.
 func (m *membership) listRelatedViews() []*view {
 	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.yielded, m.outdatedOrder)
@@ -101,14 +93,6 @@ func (m *membership) advance() {
 		m.delayPulls()
 		m.scheduleTick(fastTick)
 	}
-}
-
-// isBusy reports whether a transition waits for other members.
-func (m *membership) isBusy() bool {
-	if m.isReplaced() || m.proof == nil {
-		return false
-	}
-	return !m.isOpen() || m.isAgreeing() || m.stalled || m.ordered != nil
 }
 
 // scheduleTick runs tick within delay.

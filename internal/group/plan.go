@@ -52,7 +52,8 @@ func (m *membership) reviewPlan() {
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	if m.followsSlowHandoff() && proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() {
+	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal)
+	if m.followsSlowHandoff() && canWait {
 		return
 	}
 	var laggingCount int

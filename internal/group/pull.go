@@ -40,7 +40,7 @@ func (m *membership) pullFacts() {
 func (m *membership) delayPulls() {
 	for _, other := range m.manager.memberships {
 		if other.config.Prefix.Overlaps(m.config.Prefix) {
-			other.pulledAt = m.env.Now() + voteTimeout
+			other.pulledAt = m.env.Now() + fastTick
 		}
 	}
 }

@@ -37,28 +37,11 @@ func (g *Manager) Statuses() (statuses []Status) {
 	for _, m := range g.memberships {
 		if m.proof != nil {
 			statuses = append(statuses, Status{
-				Config: m.config, Slot: m.slot, State: m.describeState(),
+				Config: m.config, Slot: m.slot, State: m.getState().String(),
 				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
-				Retired: m.retired || m.isReplaced(), Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
+				Retired: m.getState() == stateRetired, Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}
 	return statuses
-}
-
-func (m *membership) describeState() string {
-	switch {
-	case m.retired || m.isReplaced():
-		return "retired"
-	case m.promised != nil:
-		return "promised"
-	case len(m.successors) > 0:
-		return "frozen"
-	case !m.caughtUp:
-		return "catching_up"
-	case m.isActive():
-		return "active"
-	default:
-		return "ready"
-	}
 }

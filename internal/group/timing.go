@@ -4,10 +4,8 @@ import "time"
 
 // Intervals that depend on round-trip times and not on the heartbeat.
 const (
-	// fastTick is the pull interval during a transition.
+	// fastTick is the time that one step of a transition normally takes.
 	fastTick = 400 * time.Millisecond
-	// voteTimeout is the time within which a statement normally returns as a certificate.
-	voteTimeout = 450 * time.Millisecond
 	// describeDelay gives a pushed fact time to arrive before the peer asks for it.
 	describeDelay = 100 * time.Millisecond
 	// roundTimeout is the duration of the first agreement round. Each round adds half of it.
@@ -40,8 +38,6 @@ type timing struct {
 	stall time.Duration
 	// linger is how long a replaced membership stays a source: 30 s.
 	linger time.Duration
-	// maintenance separates two garbage collections: 60 s.
-	maintenance time.Duration
 	// retention is how long records outlive the membership that needed them: 5 min.
 	retention time.Duration
 }
@@ -49,18 +45,17 @@ type timing struct {
 func newTiming(heartbeat time.Duration) timing {
 	probe, overdue := max(heartbeat/4, 2*time.Second), max(heartbeat/16, time.Second)
 	return timing{
-		heartbeat:   heartbeat,
-		tick:        heartbeat / 4,
-		debounce:    heartbeat / 40,
-		probe:       probe,
-		overdue:     overdue,
-		repair:      heartbeat / 2,
-		grace:       max(heartbeat/4, time.Second),
-		batch:       3 * heartbeat,
-		vacancy:     45 * heartbeat,
-		stall:       max(2*heartbeat, 8*roundTimeout),
-		linger:      heartbeat * 3 / 2,
-		maintenance: 3 * heartbeat,
-		retention:   15 * heartbeat,
+		heartbeat: heartbeat,
+		tick:      heartbeat / 4,
+		debounce:  heartbeat / 40,
+		probe:     probe,
+		overdue:   overdue,
+		repair:    heartbeat / 2,
+		grace:     max(heartbeat/4, time.Second),
+		batch:     3 * heartbeat,
+		vacancy:   45 * heartbeat,
+		stall:     max(2*heartbeat, 8*roundTimeout),
+		linger:    heartbeat * 3 / 2,
+		retention: 15 * heartbeat,
 	}
 }

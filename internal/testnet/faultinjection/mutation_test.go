@@ -59,8 +59,8 @@ var campaignMutations = []mutation{
 		[]string{"m.activation, m.ready, m.retired = saved", "m.caughtUp = saved.ready; m.activation, m.ready, m.retired = saved"}, lostWrite,
 	},
 	{
-		"reads_after_retirement", "internal/group/membership.go",
-		[]string{"return m.caughtUp && !m.retired &&", "return m.caughtUp &&"}, lostWrite,
+		"reads_after_retirement", "internal/group/lifecycle.go",
+		[]string{"m.getState() <= stateFrozen", "m.promised == nil"}, lostWrite,
 	},
 }
 

@@ -170,6 +170,7 @@ func (r *run) log(event string, attributes ...any) { r.control.Logger().Info(eve
 
 func (r *run) logMemberships() {
 	for _, m := range r.listRunning() {
+		m.peer.Host.Logger().Info("load", "signal", m.peer.Node.Transport.GetLoadDelay(), "queue_delay", m.peer.Node.Transport.GetQueueDelay())
 		for _, status := range m.peer.Node.Groups.Statuses() {
 			m.peer.Host.Logger().Info("membership", "configuration", status.Config.Ref, "slot", status.Slot,
 				"state", status.State, "active", status.Active, "stalled", status.Stalled, "suspects", slices.Collect(status.Suspects.All()))
