@@ -60,14 +60,14 @@ type Channel struct {
 	options  Options
 	tag      message.Tag
 	isClosed bool
-	batches  [ring.ClaimKindCount]batch
+	batches  map[batchKey]*batch
 	// reportSummary is the result of SummarizeReports at the latest batch of reports.
 	reportSummary uint64
 }
 
 // NewChannel returns the channel of one membership.
 func NewChannel(options Options) *Channel {
-	return &Channel{options: options, tag: message.NewTag(options.Config.Hash())}
+	return &Channel{options: options, tag: message.NewTag(options.Config.Hash()), batches: map[batchKey]*batch{}}
 }
 
 // Close ends all transmissions.
@@ -77,7 +77,7 @@ func (c *Channel) Close() { c.isClosed = true }
 // lacks support, first after timeout.
 func (c *Channel) Publish(own *ring.Statement, timeout time.Duration) {
 	c.options.Pool.Add(own)
-	c.Forward(c.options.Slot, Accepted{Statements: []*ring.Statement{own}})
+	c.Forward(Accepted{Statements: []*ring.Statement{own}})
 	if c.options.Pool.findCertificate(own.Claim) == nil || c.isBatchedNow(own) {
 		c.sendToCollectors(own, timeout, 0)
 	}
@@ -87,8 +87,13 @@ func (c *Channel) Publish(own *ring.Statement, timeout time.Duration) {
 func (c *Channel) sendToCollectors(own *ring.Statement, timeout time.Duration, attempt int) {
 	o := c.options
 	collectors, updates := c.buildTree(own.Claim).listCollectors(), c.packStatements([]*ring.Statement{own})
+	updates[0].Hop = message.HopCollector
 	for offset := range min(getRedundancy(own.Kind)+1, len(collectors)) {
-		c.send(o.Config, collectors[(attempt+offset)%len(collectors)], updates)
+		if slot := collectors[(attempt+offset)%len(collectors)]; slot == o.Slot {
+			c.addToBatch(own, message.HopCollector, 0)
+		} else {
+			c.send(o.Config, slot, updates)
+		}
 	}
 	delay := ratelimit.ComputeBackoff(timeout, maxRetryInterval, attempt/attemptsPerDoubling)
 	overload.StartTimer(o.Env, o.Transport, delay, overload.Reply*3, func() {

@@ -12,7 +12,10 @@ import (
 type Accepted struct {
 	Statements   []*ring.Statement
 	Certificates []*ring.Certificate
-	// shard is Update.Shard.
+	// repeated holds the statements that the pool already had, and may not have forwarded.
+	repeated []*ring.Statement
+	// hop and shard are those of the update.
+	hop   message.Hop
 	shard uint8
 }
 
@@ -22,7 +25,7 @@ func (p *Pool) Accept(config *ring.Config, hash ring.Hash, update *message.Updat
 	isReplay := func(claim ring.Claim) bool {
 		return claim.Kind == ring.ClaimReady && claim != ring.Claim{Kind: ring.ClaimReady, Subject: hash}
 	}
-	accepted.shard = update.Shard
+	accepted.hop, accepted.shard = update.Hop, update.Shard
 	for _, certificate := range update.Certificates {
 		if !p.isNewerCertificate(certificate) || isReplay(certificate.Claim) {
 			continue
@@ -32,6 +35,11 @@ func (p *Pool) Accept(config *ring.Config, hash ring.Hash, update *message.Updat
 		}
 		p.addCertificate(certificate)
 		accepted.Certificates = append(accepted.Certificates, certificate)
+	}
+	for _, statement := range update.Statements {
+		if held := p.Get(statement.Kind, int(statement.Slot)); held != nil && held.Signature == statement.Signature {
+			accepted.repeated = append(accepted.repeated, held)
+		}
 	}
 	statements := slices.DeleteFunc(slices.Clone(update.Statements), func(s *ring.Statement) bool { return !p.isNewer(s) || isReplay(s.Claim) })
 	if ring.AreValid(statements, config, hash) {

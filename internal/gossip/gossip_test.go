@@ -73,7 +73,7 @@ func (m *member) transmit(slot int, deliver func(*member)) {
 
 func (m *member) Send(to ring.Contact, update message.Message) {
 	m.transmit(m.group.config.FindSlot(to.ID), func(receiver *member) {
-		receiver.channel.Forward(m.slot, receiver.pool.Accept(m.group.config, m.group.hash, update.(*message.Update)))
+		receiver.channel.Forward(receiver.pool.Accept(m.group.config, m.group.hash, update.(*message.Update)))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/gossip"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -102,7 +101,7 @@ func (s *services) sendToMembers(configs []*ring.Config, m message.Message) {
 
 func (g *Manager) handleUpdate(request *rpc.Request, update *message.Update) {
 	m := g.findMembership(update.Tag)
-	if m != nil && m.fetchPromisedOrder(request.From, update) {
+	if m != nil && m.fetchPromisedOrder(update) {
 		return
 	}
 	isFirstProposal := m != nil && update.Proposal != nil && !m.pool.ListPresent(ring.ClaimPrevote).Has(m.config.FindProposer(1))
@@ -131,7 +130,7 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	if v == nil {
 		return
 	}
-	g.acceptStatements(v, from.ID, update)
+	g.acceptStatements(v, update)
 	v.acceptActivation(update.Activation)
 	if update.Countersignature != nil && v.proof != nil && len(v.proof.Steps) > 0 {
 		g.acceptCountersigned(&ring.Proof{Base: v.config, Signature: *update.Countersignature})
@@ -143,10 +142,10 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 }
 
 // acceptStatements adds the statements and certificates in update to v.
-func (s *services) acceptStatements(v *view, from identity.ID, update *message.Update) {
+func (s *services) acceptStatements(v *view, update *message.Update) {
 	accepted := v.pool.Accept(v.config, v.hash, update)
 	if m := v.member; m != nil {
-		m.channel.Forward(v.config.FindSlot(from), accepted)
+		m.channel.Forward(accepted)
 		if slices.ContainsFunc(accepted.Statements, func(s *ring.Statement) bool { return s.Kind == ring.ClaimReport }) {
 			m.scheduleTick(s.timing.debounce)
 		}

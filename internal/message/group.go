@@ -35,6 +35,16 @@ func NewTag(hash ring.Hash) Tag { return Tag(hash[:8]) }
 // Code implements wire.Value.
 func (t *Tag) Code(c *wire.Codec) { c.Fixed(t[:]) }
 
+// Hop is the role that the sender of an Update expects of its receiver; see package gossip.
+type Hop uint8
+
+// The roles.
+const (
+	HopRecipient Hop = iota
+	HopCollector
+	HopDistributor
+)
+
 // Update carries self-certifying facts about the configuration Tag. It is pushed one-way, and
 // it is the reply to Pull.
 type Update struct {
@@ -42,6 +52,7 @@ type Update struct {
 	Statements []*ring.Statement
 	// Certificates each hold a quorum.
 	Certificates []*ring.Certificate
+	Hop          Hop
 	// Shard, unless it is 0, asks the receiver to distribute this update to shard Shard - 1.
 	Shard uint8
 	// Proposal is the content of the current proposer's prevote.
@@ -61,6 +72,7 @@ func (m *Update) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	codeStatements(c, &m.Statements)
 	wire.SliceFunc(c, &m.Certificates, int(ring.ClaimKindCount), wire.Ref[ring.Certificate])
+	wire.Uint(c, &m.Hop)
 	wire.Uint(c, &m.Shard)
 	wire.Optional(c, &m.Proposal)
 	wire.Optional(c, &m.Lock)
