@@ -1,6 +1,7 @@
 package certified_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,10 +14,24 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func (f *fixture) fetchReply() *message.CertifiedReply {
 	return callProcess[*message.CertifiedReply](f, f.client, f.members[groupSize-1], &message.CertifiedRead{})
+}
+
+// listProposers returns the slots from which the last member receives proposals in five periods.
+func (f *fixture) listProposers() (slots []int) {
+	f.members[groupSize-1].filterRequest = func(request *rpc.Request) bool {
+		if _, isProposal := request.Message.(*message.StateProposal); isProposal {
+			slots = append(slots, f.config.FindSlot(request.From))
+		}
+		return true
+	}
+	f.RunFor(2 * lifetime)
+	f.members[groupSize-1].filterRequest = nil
+	return slots
 }
 
 func (f *fixture) replaceMembers(slots ...int) {
@@ -29,13 +44,28 @@ func (f *fixture) replaceMembers(slots ...int) {
 
 func TestStandbysReplaceFailedCollectorsWithoutAGap(t *testing.T) {
 	f := newFixture(t)
-	f.members[0].Kill()
-	f.members[1].Kill()
+	slot := f.listProposers()[0]
+	f.members[slot].Kill()
+	f.members[slot+1].Kill()
 	f.requireSequence("a", 0, 2*lifetime)
-	proposalCount := 0
-	rewriteReplies(f.members[6:], func(vote *message.StateVote) *message.StateVote { proposalCount++; return vote })
-	f.RunFor(2 * lifetime)
-	require.Equal(t, 5, proposalCount, "one proposal in each period")
+	require.Equal(t, slices.Repeat([]int{slot + 2}, 5), f.listProposers())
+}
+
+func TestSlowRoundsLeaveOneCollector(t *testing.T) {
+	f := newFixture(t)
+	f.SetLink(func(_ *virtual.Host, packet virtual.Packet) { f.Deliver(450*time.Millisecond, packet) })
+	f.RunFor(4 * lifetime)
+	require.Len(t, slices.Compact(f.listProposers()), 1)
+}
+
+func TestOneMonitorAtATimeTriesUntilTheQuorumReturns(t *testing.T) {
+	f := newFixture(t)
+	dropRequests[*message.StateProposal](f.members[:3]...)
+	f.RunFor(4 * lifetime)
+	require.LessOrEqual(t, len(f.listProposers()), 6)
+	dropRequests[*message.Ping](f.members[:3]...)
+	f.RunFor(lifetime)
+	f.requireSequence("a", 0, lifetime)
 }
 
 func TestCollectorExcludesInvalidShares(t *testing.T) {
@@ -54,7 +84,7 @@ func TestWritesToSingleMembersDoNotStopCertificates(t *testing.T) {
 		f.storeRecord(strconv.Itoa(writeCount), 1, f.members[writeCount%groupSize])
 	})
 	f.requireSequence("a", 0, 2*lifetime)
-	f.members[0].Kill()
+	f.members[f.listProposers()[0]].Kill()
 	f.requireSequence("a", 0, 2*lifetime)
 }
 
@@ -77,7 +107,7 @@ func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
 	f.storeRecord("a", 1, f.members...)
 	invented := f.storeRecord("a", 2)
 	invented.Signature[0]++
-	_, err := f.members[0].store.Put(invented)
+	_, err := f.members[f.listProposers()[0]].store.Put(invented)
 	require.NoError(t, err)
 	f.RunFor(lifetime)
 	f.requireNoAnswer("invented version")

@@ -121,7 +121,7 @@ func (c *Certifier) reviewGroups() []*ring.Config {
 	})
 	for _, g := range c.groups {
 		if g.confirmedAt == now && !g.schedule.isRunning {
-			c.startSchedule(g)
+			c.scheduleRound(g, 0)
 		}
 	}
 	return configs
@@ -132,6 +132,7 @@ func (c *Certifier) addGroup(config *ring.Config) *group {
 		config: config, afterComparison: map[identity.ID]func(){},
 		keys: keyState{credentials: map[identity.ID]*certificate.Credential{}},
 	}
+	g.schedule.dueAt = c.Env.Now() + c.getPeriod(config)
 	// The halves of a split continue with the signers and the state of their parent.
 	for _, parent := range c.groups {
 		if parent.config.Prefix.Covers(config.Prefix) {

@@ -21,6 +21,8 @@ const (
 	adoptionInterval = time.Second
 	adoptionBurst    = 8
 	adoptionPenalty  = 30 * time.Second
+	// maxAdoptedCount is the number of extras that one proposal adds, so that its changes fit a message.
+	maxAdoptedCount = message.MaxStateChanges / 2
 	// maxRevertCount is the number of inherited entries without a record that one round removes.
 	maxRevertCount = 8
 	// A monitor audits one entry in each auditInterval. Each failure counts for auditPenalty, and the
@@ -126,9 +128,12 @@ func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 			state, revertCount = state.With(store.Entry{Key: entry.Key, Version: held.Version}), revertCount-1
 		}
 	}
+	addedCount := 0
 	g.records.extras = slices.DeleteFunc(g.records.extras, func(x extraRecord) bool {
 		entries := []statesync.Entry{x.entry}
-		state = statesync.ApplyChanges(state, statesync.ListNewer(entries, state))
+		if addedCount < maxAdoptedCount && len(statesync.ListNewer(entries, state)) > 0 {
+			state, addedCount = statesync.ApplyChanges(state, entries), addedCount+1
+		}
 		return len(statesync.ListNewer(entries, stored)) == 0
 	})
 	return state

@@ -40,7 +40,7 @@ func (c *Certifier) refreshKeys(g *group) {
 			}
 			k.addTable(next, config)
 			if !g.current.isServable(c.Env.Now()) {
-				c.scheduleRound(g, 0)
+				c.startRound(g)
 			}
 		})
 	})

@@ -29,6 +29,8 @@ type round struct {
 	group     *group
 	config    *ring.Config
 	startedAt time.Duration
+	// isTakeover is set if another monitor was the collector at the start.
+	isTakeover bool
 
 	proposal *message.StateProposal
 	shares   *shareSet
@@ -48,7 +50,7 @@ func (c *Certifier) startRound(g *group) {
 	if !found || g.schedule.round != nil || g.keys.chooseTable(g.config).ListMembers(g.config).Count() < g.config.Quorum() {
 		return
 	}
-	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now()}
+	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now(), isTakeover: g.schedule.collector != c.Key.ID()}
 	g.schedule.round = r
 	r.proposeState(c.buildState(g, maxRevertCount), certificate.Claim{
 		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(c.Time.GetWallTime().Unix(), 0)),
@@ -123,7 +125,12 @@ func (r *round) closeRound() {
 	r.stop()
 	statement := certificate.NewStatement(r.proposal.Claim, r.config)
 	c.Env.Logger().Debug("state certified", "configuration", r.config.Ref, "signer_count", r.shares.signers.Count(), "duration", g.schedule.roundDuration)
+	previous := g.schedule
 	c.acceptCertificate(g, c.Key.ID(), &certificate.Certificate{Statement: statement, Signature: signature}, r.shares.table)
+	if r.isTakeover && previous.dueAt > r.startedAt && previous.hasCollectorStarted() {
+		// The previous collector has finished and begun its next round, so this one is no faster.
+		c.followCollector(g, previous.collector, g.schedule.dueAt)
+	}
 	notice := &message.StateCertificate{Statement: statement, Header: r.shares.table.GetHeader().ComputeTag(), Signers: r.shares.signers, Signature: signature.Sum}
 	for slot := range r.config.Monitors().Without(r.config.FindSlot(c.Key.ID())).All() {
 		c.Transport.Call(r.config.Contact(slot), notice, rpc.CallOptions{Timeout: c.getPeriod(r.config)}, func(message.Message, error) {})
@@ -139,7 +146,7 @@ func (r *round) startNextPass() {
 	}
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
 	// Refusals of colluders alone must not discard the shares of a slow quorum.
-	isBlocked := r.refused.Count() > r.config.FaultLimit()/2 || r.refused != 0 && c.Env.Now()-r.startedAt > maxTakeoverTimeout
+	isBlocked := r.refused.Count() > r.config.FaultLimit()/2 || r.refused != 0 && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
 	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != r.proposal.Claim.Root {
 		r.proposeState(state, r.proposal.Claim)
 	} else {
@@ -152,8 +159,8 @@ func (r *round) abandon(isRetired bool) {
 	r.stop()
 	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", r.shares.signers.Count(), "refusal_count", r.refused.Count())
 	switch {
-	case isRetired:
-		c.scheduleRound(r.group, 0)
+	case isRetired && c.findConfig(r.group.config.Ref) != nil:
+		c.startRound(r.group)
 	case r.refused.Count() > r.config.FaultLimit():
 		// The local wall clock may be wrong.
 		c.Time.SuggestSurvey()

@@ -10,27 +10,53 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// A standby starts its own round if the certificate is late by the takeover timeout, which follows the
-// duration of its own last round within these limits.
 const (
-	minTakeoverTimeout = 800 * time.Millisecond
-	maxTakeoverTimeout = 1200 * time.Millisecond
+	// takeoverTimeout is the length of the first shortTurnCount turns.
+	takeoverTimeout = 800 * time.Millisecond
+	shortTurnCount  = 3
+	// Later turns double, up to maxTurnPerMember for each member. Without a recent certificate, every
+	// member may have to compare its index with the collector's, and competing collectors would all fail.
+	maxTurnPerMember = 500 * time.Millisecond
 )
 
-// schedule decides when a monitor starts a round. The sender of the newest certificate is the
-// collector, and the monitors after it stand by in slot order. So a fast collector stays, a slow or
-// faulty one is replaced, and no agreement is needed.
+// schedule decides when a monitor starts a round. Once a certificate is due, the monitors take turns in
+// slot order, starting with the collector of the last one. So a fast collector stays, a slow or faulty
+// one is replaced, and no agreement is needed.
 type schedule struct {
-	// isRunning is set while the timer or a round is pending.
+	// isRunning is set while the timer is pending.
 	isRunning   bool
 	cancelTimer env.Cancel
-	// round is the running one, or nil.
-	round         *round
-	roundDuration time.Duration
+	// collector has the first turn, which starts at dueAt. Its last proposal arrived at proposedAt.
+	collector         identity.ID
+	dueAt, proposedAt time.Duration
+	// round is the running one, or nil. roundDuration is that of the last one, which ended at roundEndedAt.
+	round                       *round
+	roundDuration, roundEndedAt time.Duration
 }
 
-func (s *schedule) getTakeoverTimeout() time.Duration {
-	return min(max(s.roundDuration*5/4, minTakeoverTimeout), maxTakeoverTimeout)
+func (s *schedule) hasCollectorStarted() bool { return s.proposedAt >= s.dueAt-expiryMargin }
+
+// getExtension returns how much longer the first turn lasts if the collector is working on a round. A
+// standby whose own last round was slow would only add to the load.
+func (s *schedule) getExtension(now time.Duration) time.Duration {
+	if !s.hasCollectorStarted() || !env.IsRecent(s.roundEndedAt, now, time.Minute) {
+		return 0
+	}
+	return max(s.roundDuration*3/2-takeoverTimeout, 0)
+}
+
+// computeTurnDelay returns the time until a turn of rank, when elapsed has passed since the first turn began.
+func computeTurnDelay(elapsed time.Duration, rank int, config *ring.Config) time.Duration {
+	monitorCount, maxLength := config.Monitors().Count(), time.Duration(config.Size())*maxTurnPerMember
+	for turn, length := 0, takeoverTimeout; ; turn++ {
+		if turn >= shortTurnCount {
+			length = min(2*length, maxLength)
+		}
+		if turn%monitorCount == rank%monitorCount && elapsed < length {
+			return max(-elapsed, 0)
+		}
+		elapsed -= length
+	}
 }
 
 func (c *Certifier) getPeriod(config *ring.Config) time.Duration {
@@ -51,39 +77,33 @@ func (c *Certifier) findRank(config *ring.Config, collector identity.ID) int {
 	return own - first
 }
 
-// startSchedule starts the timer of a monitor that knows no collector. The turns are far apart, because
-// the first round may have to build the key table.
-func (c *Certifier) startSchedule(g *group) {
-	if rank := c.findRank(g.config, identity.ID{}); rank >= 0 {
-		spacing := g.schedule.getTakeoverTimeout()
-		if g.keys.chooseTable(g.config).Chain == nil {
-			spacing = g.config.CertificateLifetime()
-		}
-		c.scheduleRound(g, time.Duration(rank)*spacing)
-	}
+// followCollector restarts the turns at dueAt, from collector.
+func (c *Certifier) followCollector(g *group, collector identity.ID, dueAt time.Duration) {
+	g.schedule.collector, g.schedule.dueAt = collector, dueAt
+	c.scheduleRound(g, 0)
 }
 
-// followCollector schedules the next round after g.current, which came from collector.
-func (c *Certifier) followCollector(g *group, collector identity.ID) {
-	if rank := c.findRank(g.config, collector); rank >= 0 {
-		proposedAt := g.current.expiresAt - g.config.CertificateLifetime() + expiryMargin
-		c.scheduleRound(g, proposedAt+c.getPeriod(g.config)+time.Duration(rank)*g.schedule.getTakeoverTimeout()-c.Env.Now())
-	}
-}
-
-func (c *Certifier) scheduleRound(g *group, delay time.Duration) {
-	s := &g.schedule
+// scheduleRound starts a round in the local peer's first turn after minDelay, if it is a monitor.
+func (c *Certifier) scheduleRound(g *group, minDelay time.Duration) {
+	s, now, rank := &g.schedule, c.Env.Now(), c.findRank(g.config, g.schedule.collector)
 	s.cancelTimer.Stop()
-	s.isRunning = true
-	s.cancelTimer = c.Env.After(max(delay, 0), func() {
-		if !slices.Contains(c.reviewGroups(), g.config) || c.findRank(g.config, c.Key.ID()) < 0 {
+	if s.isRunning = rank >= 0; !s.isRunning {
+		return
+	}
+	var extension time.Duration
+	if rank > 0 {
+		extension = s.getExtension(now)
+	}
+	s.cancelTimer = c.Env.After(minDelay+computeTurnDelay(now+minDelay-s.dueAt-extension, rank, g.config), func() {
+		switch {
+		case !slices.Contains(c.reviewGroups(), g.config):
 			s.isRunning = false
-			return
+		case rank > 0 && s.getExtension(c.Env.Now()) > extension:
+			c.scheduleRound(g, 0)
+		default:
+			c.scheduleRound(g, c.getPeriod(g.config))
+			c.refreshKeys(g)
+			c.startRound(g)
 		}
-		// Unless a certificate arrives, all other monitors have their turn first. So a group without a
-		// quorum costs about two rounds in each period.
-		c.scheduleRound(g, max(time.Duration(g.config.Monitors().Count())*s.getTakeoverTimeout(), c.getPeriod(g.config)))
-		c.refreshKeys(g)
-		c.startRound(g)
 	})
 }

@@ -68,7 +68,7 @@ func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified 
 	g.current = held
 	g.keys.addTable(table, g.config)
 	g.serveCurrentCertificate()
-	c.followCollector(g, collector)
+	c.followCollector(g, collector, held.expiresAt-verified.Lifetime+expiryMargin+c.getPeriod(g.config))
 }
 
 // serveCurrentCertificate starts to serve g.current once its state is reconstructed, which may be after its arrival.

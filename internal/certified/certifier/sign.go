@@ -26,6 +26,9 @@ func (c *Certifier) handleProposal(request *rpc.Request, proposal *message.State
 		request.Reply(&message.StateVote{})
 		return
 	}
+	if request.From == g.schedule.collector {
+		g.schedule.proposedAt = c.Env.Now()
+	}
 	c.Time.FindBounds(claim.Origin)
 	c.reconstructState(g, config.Contact(config.FindSlot(request.From)), proposal, func() { request.Reply(c.voteOnClaim(g, claim)) })
 }
