@@ -21,17 +21,11 @@ func (f *fixture) fetchReply() *message.CertifiedReply {
 	return callProcess[*message.CertifiedReply](f, f.client, f.members[groupSize-1], &message.CertifiedRead{})
 }
 
-// listProposers returns the slots from which the last member receives proposals in five periods.
-func (f *fixture) listProposers() (slots []int) {
-	f.members[groupSize-1].filterRequest = func(request *rpc.Request) bool {
-		if _, isProposal := request.Message.(*message.StateProposal); isProposal {
-			slots = append(slots, f.config.FindSlot(request.From))
-		}
-		return true
-	}
+// listProposers returns the slot of the sender of each proposal in five periods.
+func (f *fixture) listProposers() []int {
+	f.proposers = nil
 	f.RunFor(2 * lifetime)
-	f.members[groupSize-1].filterRequest = nil
-	return slots
+	return f.proposers
 }
 
 func (f *fixture) replaceMembers(slots ...int) {
@@ -46,9 +40,9 @@ func TestStandbysReplaceFailedCollectorsWithoutAGap(t *testing.T) {
 	f := newFixture(t)
 	slot := f.listProposers()[0]
 	f.members[slot].Kill()
-	f.members[slot+1].Kill()
+	f.members[(slot+1)%groupSize].Kill()
 	f.requireSequence("a", 0, 2*lifetime)
-	require.Equal(t, slices.Repeat([]int{slot + 2}, 5), f.listProposers())
+	require.Equal(t, slices.Repeat([]int{(slot + 2) % groupSize}, 5), f.listProposers())
 }
 
 func TestSlowRoundsLeaveOneCollector(t *testing.T) {
@@ -102,15 +96,21 @@ func TestStoresThatDifferFromTheStartAreCertified(t *testing.T) {
 	f.requireSequence("saved", 1, lifetime)
 }
 
-func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
-	f := newFixture(t)
+// inventVersion makes the collector certify a version of "a" that its owner has not signed, and returns the collector.
+func (f *fixture) inventVersion() *process {
 	f.storeRecord("a", 1, f.members...)
-	invented := f.storeRecord("a", 2)
+	collector, invented := f.members[f.listProposers()[0]], f.storeRecord("a", 2)
 	invented.Signature[0]++
-	_, err := f.members[f.listProposers()[0]].store.Put(invented)
-	require.NoError(t, err)
+	_, err := collector.store.Put(invented)
+	require.NoError(f.t, err)
 	f.RunFor(lifetime)
 	f.requireNoAnswer("invented version")
+	return collector
+}
+
+func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
+	f := newFixture(t)
+	f.inventVersion()
 	for range 20 {
 		_, _ = f.readSequence("a")
 		f.RunFor(2 * time.Second)
@@ -153,6 +153,13 @@ func TestOldKeyTablesDoNotDisplaceTheCurrentOne(t *testing.T) {
 	})
 	f.supervisor.Kill()
 	f.requireSequence("a", 0, 2*lifetime)
+}
+
+func TestNextCollectorRevertsAnInventedVersion(t *testing.T) {
+	f := newFixture(t)
+	f.inventVersion().Kill()
+	f.RunFor(2 * lifetime)
+	f.requireSequence("a", 1, 0)
 }
 
 func TestBurstOfWritesIsCertified(t *testing.T) {

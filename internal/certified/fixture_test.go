@@ -43,6 +43,8 @@ type fixture struct {
 	members      []*process
 	client       *process
 	processCount int
+	// proposers holds the slot of the sender of each proposal.
+	proposers []int
 }
 
 type process struct {
@@ -100,6 +102,9 @@ func (f *fixture) startProcess() *process {
 	p.transport = transport.New(p.Host, p.key, f.network.ID, transport.Options{})
 	p.SetReceiver(p.transport.Receive)
 	p.transport.SetHandler(func(request *rpc.Request) {
+		if _, isProposal := request.Message.(*message.StateProposal); isProposal && request.From == p.key.ID() {
+			f.proposers = append(f.proposers, f.config.FindSlot(request.From))
+		}
 		if p.filterRequest == nil || p.filterRequest(request) {
 			p.mux.Dispatch(request)
 		}

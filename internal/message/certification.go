@@ -34,12 +34,18 @@ type StateProposal struct {
 	Claim certificate.Claim
 	// Changes lead from the previous proposal to this one. There are none if they exceed the limit.
 	Changes []EntrySummary
+	// Holders are the members that had the state of the previous proposal. The others compare with them.
+	Holders ring.Slots
+	// CertifiedTag is the start of the last certified root. Members keep that state for the next collector.
+	CertifiedTag [4]byte
 }
 
 // Code implements wire.Value.
 func (m *StateProposal) Code(c *wire.Codec) {
 	m.Claim.Code(c)
 	wire.Slice(c, &m.Changes, MaxStateChanges)
+	wire.Uint(c, &m.Holders)
+	c.Fixed(m.CertifiedTag[:])
 }
 
 // StateVote answers a StateProposal or a StepRequest.
@@ -48,12 +54,15 @@ type StateVote struct {
 	Share *bls.Share
 	// Missing are versions without which the member cannot sign.
 	Missing []EntrySummary
+	// LacksState means that the member could not reconstruct the proposed state.
+	LacksState bool
 }
 
 // Code implements wire.Value.
 func (m *StateVote) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Share)
 	wire.Slice(c, &m.Missing, MaxMissingEntries)
+	c.Flags(&m.LacksState)
 }
 
 // StateCertificate gives a monitor a new certificate. The reply is Ack.

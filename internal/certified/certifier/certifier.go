@@ -63,8 +63,7 @@ type group struct {
 	config      *ring.Config
 	confirmedAt time.Duration
 	states      stateHistory
-	// afterComparison holds what waits for the running comparison with each collector.
-	afterComparison map[identity.ID]func()
+	comparisons comparisonState
 	// requestBuckets limit the work that the holder of each slot can cause.
 	requestBuckets [ring.MaxGroupSize]ratelimit.Bucket
 
@@ -74,6 +73,8 @@ type group struct {
 	records  recordState
 	// baseState is the last state that the peer has proposed or served. Its next proposal continues it.
 	baseState store.Index
+	// holders are the members that have reconstructed its last proposal.
+	holders ring.Slots
 	// current is the certificate that expires last, and served the last one whose state the peer
 	// holds. Either may be nil.
 	current, served *heldCertificate
@@ -129,7 +130,7 @@ func (c *Certifier) reviewGroups() []*ring.Config {
 
 func (c *Certifier) addGroup(config *ring.Config) *group {
 	g := &group{
-		config: config, afterComparison: map[identity.ID]func(){},
+		config: config, comparisons: comparisonState{waiting: map[identity.ID][]waitingProposal{}},
 		keys: keyState{credentials: map[identity.ID]*certificate.Credential{}},
 	}
 	g.schedule.dueAt = c.Env.Now() + c.getPeriod(config)
@@ -137,7 +138,7 @@ func (c *Certifier) addGroup(config *ring.Config) *group {
 	for _, parent := range c.groups {
 		if parent.config.Prefix.Covers(config.Prefix) {
 			g.keys.tables, g.baseState = slices.Clone(parent.keys.tables), parent.baseState
-			g.states.add(identity.ID{}, config.Prefix, parent.states.findLast(identity.ID{}))
+			c.addState(g, identity.ID{}, parent.states.findLast(identity.ID{}))
 		}
 	}
 	c.groups = append(c.groups, g)
@@ -166,9 +167,9 @@ func (c *Certifier) findConfig(ref ring.Ref) *ring.Config {
 // admitRequest reports whether sender holds one of slots in config, and has not exceeded its budget. cost
 // is the time in which the budget recovers from this request.
 func (c *Certifier) admitRequest(g *group, config *ring.Config, slots ring.Slots, sender identity.ID, cost time.Duration) bool {
-	const maxBacklog = 8 * time.Second
+	const maxRequestBacklog = 8 * time.Second
 	slot := config.FindSlot(sender)
-	if !slots.Has(slot) || g.requestBuckets[slot].GetBacklog(c.Env.Now()) > maxBacklog {
+	if !slots.Has(slot) || g.requestBuckets[slot].GetBacklog(c.Env.Now()) > maxRequestBacklog {
 		return false
 	}
 	g.requestBuckets[slot].Charge(c.Env.Now(), cost)

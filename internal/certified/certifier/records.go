@@ -21,10 +21,11 @@ const (
 	adoptionInterval = time.Second
 	adoptionBurst    = 8
 	adoptionPenalty  = 30 * time.Second
-	// maxAdoptedCount is the number of extras that one proposal adds, so that its changes fit a message.
-	maxAdoptedCount = message.MaxStateChanges / 2
+	maxExtraRecords  = 1024
+	// maxBacklog is the number of changes above which the members compare their indexes instead.
+	maxBacklog = 8 * message.MaxStateChanges
 	// maxRevertCount is the number of inherited entries without a record that one round removes.
-	maxRevertCount = 8
+	maxRevertCount = 4
 	// A monitor audits one entry in each auditInterval. Each failure counts for auditPenalty, and the
 	// monitor ignores a collector while more than maxAuditFailures count.
 	auditInterval    = 5 * time.Second
@@ -90,7 +91,7 @@ func (c *Certifier) fetchRecord(g *group, source ring.Contact, entry statesync.E
 		r := reply.Records[0]
 		isValid := r.Key() == entry.Key && r.Version().Compare(entry.Version) >= 0 && r.Verify(c.Network.ID) == nil
 		if isValid {
-			s.extras = slices.Delete(s.extras, 0, max(0, len(s.extras)+1-maxUnstoredCount))
+			s.extras = slices.Delete(s.extras, 0, max(0, len(s.extras)+1-maxExtraRecords))
 			s.extras = append(s.extras, extraRecord{statesync.Entry{Key: entry.Key, Version: r.Version()}, r})
 		}
 		onDone(isValid)
@@ -113,9 +114,9 @@ func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missin
 	}
 }
 
-// buildState returns the base state with the newer versions of the store and the extras. It reverts up to
-// revertCount entries whose records the collector lacks. Reverting all that it has inherited would
-// make most members refuse.
+// buildState returns the base state with the newer versions of the store and the extras, or with as
+// many of them as one proposal can list. It reverts up to revertCount entries whose records the
+// collector lacks. Reverting all that it has inherited would make most members refuse.
 func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 	stored, prefix := c.Store.Snapshot(), g.config.Prefix
 	state := stored
@@ -128,14 +129,14 @@ func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 			state, revertCount = state.With(store.Entry{Key: entry.Key, Version: held.Version}), revertCount-1
 		}
 	}
-	addedCount := 0
 	g.records.extras = slices.DeleteFunc(g.records.extras, func(x extraRecord) bool {
 		entries := []statesync.Entry{x.entry}
-		if addedCount < maxAdoptedCount && len(statesync.ListNewer(entries, state)) > 0 {
-			state, addedCount = statesync.ApplyChanges(state, entries), addedCount+1
-		}
+		state = statesync.ApplyChanges(state, statesync.ListNewer(entries, state))
 		return len(statesync.ListNewer(entries, stored)) == 0
 	})
+	if changes := statesync.ListChanges(g.baseState, state, prefix); len(changes) > message.MaxStateChanges && len(changes) <= maxBacklog+len(g.records.extras) {
+		return statesync.ApplyChanges(g.baseState, changes[:message.MaxStateChanges])
+	}
 	return state
 }
 

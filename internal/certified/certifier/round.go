@@ -52,7 +52,13 @@ func (c *Certifier) startRound(g *group) {
 	}
 	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now(), isTakeover: g.schedule.collector != c.Key.ID()}
 	g.schedule.round = r
-	r.proposeState(c.buildState(g, maxRevertCount), certificate.Claim{
+	revertCount := 0
+	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
+		g.holders = 0
+	} else if !r.isTakeover && g.current.isServable(r.startedAt) {
+		revertCount = maxRevertCount
+	}
+	r.proposeState(c.buildState(g, revertCount), certificate.Claim{
 		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(c.Time.GetWallTime().Unix(), 0)),
 		ExpiresAt: (bounds.Earliest + g.config.CertificateLifetime() - expiryMargin).Truncate(time.Millisecond),
 	})
@@ -62,13 +68,17 @@ func (c *Certifier) startRound(g *group) {
 // proposeState asks all members to sign claim with the root of state.
 func (r *round) proposeState(state store.Index, claim certificate.Claim) {
 	c, g, prefix := r.certifier, r.group, r.config.Prefix
+	holders := g.holders
 	claim.Root = state.Digest(prefix)
-	r.proposal = &message.StateProposal{Claim: claim}
+	r.proposal, g.holders = &message.StateProposal{Claim: claim}, 0
 	if changes := statesync.ListChanges(g.baseState, state, prefix); len(changes) <= message.MaxStateChanges {
-		r.proposal.Changes = changes
+		r.proposal.Changes, r.proposal.Holders = changes, holders
+	}
+	if g.current != nil {
+		r.proposal.CertifiedTag = [4]byte(g.current.Root[:])
 	}
 	g.baseState = state
-	g.states.add(c.Key.ID(), prefix, state).cancelPublication = c.Sync.Publish(message.CheckpointRoot{Root: ring.Hash(claim.Root)}, state, nil)
+	c.addState(g, c.Key.ID(), state)
 	statement, table := certificate.NewStatement(claim, r.config), g.keys.chooseTable(r.config)
 	r.shares = &shareSet{
 		table: table, message: statement.BuildSignedMessage(c.Network.ID),
@@ -92,7 +102,10 @@ func (r *round) askMembers(slots ring.Slots) {
 
 func (r *round) addVote(slot int, vote *message.StateVote) {
 	r.shares.addShare(r.config.Members[slot].ID, vote.Share)
-	if vote.Share == nil {
+	if vote.Share != nil || len(vote.Missing) > 0 {
+		r.group.holders = r.group.holders.With(slot)
+	}
+	if vote.Share == nil && !vote.LacksState {
 		r.refused = r.refused.With(slot)
 		r.certifier.adoptRecords(r.group, r.config, slot, vote.Missing)
 	}
@@ -127,8 +140,8 @@ func (r *round) closeRound() {
 	c.Env.Logger().Debug("state certified", "configuration", r.config.Ref, "signer_count", r.shares.signers.Count(), "duration", g.schedule.roundDuration)
 	previous := g.schedule
 	c.acceptCertificate(g, c.Key.ID(), &certificate.Certificate{Statement: statement, Signature: signature}, r.shares.table)
-	if r.isTakeover && previous.dueAt > r.startedAt && previous.hasCollectorStarted() {
-		// The previous collector has finished and begun its next round, so this one is no faster.
+	if r.isTakeover && previous.dueAt > r.startedAt && previous.dueAt < c.Env.Now()+g.schedule.roundDuration/2 {
+		// The previous collector has finished too, and begins its next round before this certificate reaches it.
 		c.followCollector(g, previous.collector, g.schedule.dueAt)
 	}
 	notice := &message.StateCertificate{Statement: statement, Header: r.shares.table.GetHeader().ComputeTag(), Signers: r.shares.signers, Signature: signature.Sum}
@@ -172,5 +185,6 @@ func (r *round) stop() {
 	for _, cancel := range r.cancelCalls {
 		cancel.Stop()
 	}
-	r.group.schedule.round, r.group.schedule.roundDuration = nil, r.certifier.Env.Now()-r.startedAt
+	s, now := &r.group.schedule, r.certifier.Env.Now()
+	s.round, s.roundDuration, s.roundEndedAt = nil, now-r.startedAt, now
 }

@@ -42,7 +42,7 @@ func (s *schedule) getExtension(now time.Duration) time.Duration {
 	if !s.hasCollectorStarted() || !env.IsRecent(s.roundEndedAt, now, time.Minute) {
 		return 0
 	}
-	return max(s.roundDuration*3/2-takeoverTimeout, 0)
+	return max(2*s.roundDuration-takeoverTimeout, 0)
 }
 
 // computeTurnDelay returns the time until a turn of rank, when elapsed has passed since the first turn began.
@@ -100,6 +100,9 @@ func (c *Certifier) scheduleRound(g *group, minDelay time.Duration) {
 			s.isRunning = false
 		case rank > 0 && s.getExtension(c.Env.Now()) > extension:
 			c.scheduleRound(g, 0)
+		case g.served != g.current && g.current.isServable(c.Env.Now()):
+			// It lacks the certified state, so every member would have to compare indexes with it.
+			c.scheduleRound(g, takeoverTimeout)
 		default:
 			c.scheduleRound(g, c.getPeriod(g.config))
 			c.refreshKeys(g)

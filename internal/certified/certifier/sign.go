@@ -30,14 +30,14 @@ func (c *Certifier) handleProposal(request *rpc.Request, proposal *message.State
 		g.schedule.proposedAt = c.Env.Now()
 	}
 	c.Time.FindBounds(claim.Origin)
-	c.reconstructState(g, config.Contact(config.FindSlot(request.From)), proposal, func() { request.Reply(c.voteOnClaim(g, claim)) })
+	c.reconstructState(g, request.From, proposal, func() { request.Reply(c.voteOnClaim(g, claim)) })
 }
 
 // voteOnClaim signs claim if the signing rule allows it.
 func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.StateVote {
 	vote, config := new(message.StateVote), c.findConfig(claim.Ref)
 	state, found := g.states.find(claim.Root)
-	if config == nil || !found || errors.Is(c.Store.Err(), store.ErrCorrupt) {
+	if vote.LacksState = !found; config == nil || !found || errors.Is(c.Store.Err(), store.ErrCorrupt) {
 		return vote
 	}
 	if !claim.MatchesWallTime(c.Time.GetWallTime()) {

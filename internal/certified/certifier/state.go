@@ -13,21 +13,20 @@ import (
 )
 
 const (
-	maxStates = 12
+	maxStates = 24
 	// maxStatesPerProposer keeps faulty monitors from displacing the states of the collector.
-	maxStatesPerProposer = 3
+	maxStatesPerProposer = 6
 	// maxUnstoredCount limits the entries of a state that are newer than the local store.
-	maxUnstoredCount = 512
+	maxUnstoredCount = 2048
 )
 
 // stateHistory holds the recently proposed states of one prefix, in the order of their arrival.
 type stateHistory []*proposedState
 
 type proposedState struct {
-	root     store.Digest
-	index    store.Index
-	proposer identity.ID
-	// cancelPublication is set if the local peer has proposed the state.
+	root              store.Digest
+	index             store.Index
+	proposer          identity.ID
 	cancelPublication env.Cancel
 }
 
@@ -56,8 +55,11 @@ func (h *stateHistory) truncate(count int) {
 }
 
 func (h *stateHistory) remove(position int) {
-	(*h)[position].cancelPublication.Stop()
+	removed := (*h)[position]
 	*h = slices.Delete(*h, position, position+1)
+	if _, isShared := h.find(removed.root); !isShared {
+		removed.cancelPublication()
+	}
 }
 
 func (h stateHistory) find(root store.Digest) (store.Index, bool) {
@@ -97,54 +99,8 @@ func listNewer(index, base store.Index, prefix keyspace.Prefix, limit int) (newe
 	return newer
 }
 
-// reconstructState runs onDone, possibly at once, when the history of g holds the state of proposal or
-// the attempt has failed. While a comparison runs, only the collector's last proposal waits for it.
-func (c *Certifier) reconstructState(g *group, collector ring.Contact, proposal *message.StateProposal, onDone func()) {
-	prefix := g.config.Prefix
-	if collector.ID == c.Key.ID() || c.reconstructLocally(g, collector.ID, proposal) {
-		onDone()
-		return
-	}
-	if _, isComparing := g.afterComparison[collector.ID]; isComparing {
-		g.afterComparison[collector.ID] = func() { c.reconstructState(g, collector, proposal, onDone) }
-		return
-	}
-	g.afterComparison[collector.ID] = onDone
-	base := statesync.ApplyChanges(mergeState(c.Store.Snapshot(), g.states.findLast(collector.ID), prefix), proposal.Changes)
-	c.Sync.Compare(statesync.Comparison{
-		Source: collector, Prefix: prefix, Base: base, Root: new(ring.Hash(proposal.Claim.Root)), MaxNewerCount: maxUnstoredCount, FailureCount: 2,
-	}, func(difference statesync.Difference, err error) {
-		if err == nil {
-			c.admitState(g, collector.ID, statesync.ApplyChanges(base, difference.Changes))
-		}
-		resume := g.afterComparison[collector.ID]
-		delete(g.afterComparison, collector.ID)
-		resume()
-	})
-}
-
-// reconstructLocally reports whether the changes of proposal turn some local index into its state.
-func (c *Certifier) reconstructLocally(g *group, proposer identity.ID, proposal *message.StateProposal) bool {
-	var bases []store.Index
-	for _, s := range slices.Backward(g.states) {
-		bases = append(bases, s.index)
-	}
-	bases = append(bases, c.Store.Snapshot())
-	for _, p := range c.checkpoints[max(0, len(c.checkpoints)-maxStates):] {
-		bases = append(bases, p.index)
-	}
-	for _, base := range bases {
-		if state := statesync.ApplyChanges(base, proposal.Changes); state.Digest(g.config.Prefix) == proposal.Claim.Root {
-			c.admitState(g, proposer, state)
-			return true
-		}
-	}
-	return false
-}
-
-// admitState adds state to the history, unless too many of its entries may be invented.
-func (c *Certifier) admitState(g *group, proposer identity.ID, state store.Index) {
-	if len(listNewer(state, c.Store.Snapshot(), g.config.Prefix, maxUnstoredCount+1)) <= maxUnstoredCount {
-		g.states.add(proposer, g.config.Prefix, state)
-	}
+// addState adds index to the history of g, and lets other members compare with it.
+func (c *Certifier) addState(g *group, proposer identity.ID, index store.Index) {
+	added := g.states.add(proposer, g.config.Prefix, index)
+	added.cancelPublication = c.Sync.Publish(message.CheckpointRoot{Root: ring.Hash(added.root)}, index, nil)
 }
