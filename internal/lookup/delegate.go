@@ -93,21 +93,16 @@ func (c *call) delegate(useful ring.Slots) {
 	if !d.isProbing {
 		ready |= c.listKnownForwarders() &^ d.probed
 	}
+	if c.client.transport.GetLoadDelay() > rpc.TimeoutMargin || d.refusalCount+c.round > 0 {
+		// Busy members drop probes, and their distance hardly matters.
+		ready = t.route.Monitors
+	}
 	monitors := c.rankForwarders(t.route.Monitors&^d.used&^(d.probed&^ready), func(slot int) time.Duration {
-		switch {
-		case c.round > 0:
-			return t.computeReusePenalty(slot)
-		case !ready.Has(slot) && (len(c.exchanges) > 0 || c.isPartOfBurst()):
-			return fanout.Penalty
-		case c.client.ranker.HasForwarded(t.Config().Members[slot].ID):
-			return 0
-		}
-		// The first query goes to an untested monitor, after probes, only if that is much nearer.
-		return rpc.AssumedRTT * 3 / 4
+		return c.computeDelegatePenalty(slot, ready.Has(slot))
 	})
 	switch {
 	case len(monitors) == 0:
-	case ready.Has(monitors[0]) || d.refusalCount+c.round > 0 || d.probeAttempt == maxProbeAttempts && d.responsive != 0:
+	case ready.Has(monitors[0]) || d.probeAttempt == maxProbeAttempts && d.responsive != 0:
 		c.askForwarders(monitors, useful, d)
 	case !d.isProbing && d.probeAttempt < maxProbeAttempts:
 		monitors = monitors[:min(len(monitors), max(c.policy.probeCount, d.probeAttempt+1))]
@@ -116,6 +111,19 @@ func (c *call) delegate(useful ring.Slots) {
 			c.askSlot(slot, assignment{probeAttempt: d.probeAttempt + 1})
 		}
 	}
+}
+
+func (c *call) computeDelegatePenalty(slot int, isReady bool) time.Duration {
+	switch {
+	case c.round > 0:
+		return c.target.computeReusePenalty(slot)
+	case !isReady && (len(c.exchanges) > 0 || c.isPartOfBurst()):
+		return fanout.Penalty
+	case c.client.ranker.HasForwarded(c.target.Config().Members[slot].ID):
+		return 0
+	}
+	// The first query goes to an untested monitor, after probes, only if that is much nearer.
+	return rpc.AssumedRTT * 3 / 4
 }
 
 // listKnownForwarders returns the monitors that need no probe: those that have delivered votes before

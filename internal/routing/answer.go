@@ -71,7 +71,8 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 // with the route held, which may be nil. All members of a group can leave long before its finger is due.
 func (r *Router) repairRoute(target keyspace.Prefix, held *ring.Ref) {
 	known, now := r.table.find(target), r.env.Now()
-	isCurrent := known != nil && (known.IsConfirmedSince(now-SearchInterval) || env.IsRecent(known.searchedAt, now, SearchInterval) ||
+	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
+	isCurrent := known != nil && (known.IsConfirmedSince(now-interval) || env.IsRecent(known.searchedAt, now, interval) ||
 		held != nil && known.Config.Compare(*held) > 0)
 	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
 	if r.options.MaintainFingers && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {

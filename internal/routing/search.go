@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
@@ -136,7 +137,8 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 	}
 	s := &search{router: r, options: options, key: key, onDone: onDone, baseline: r.FindRoute(key)}
 	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(searchTimeout, s.finish)
-	if s.baseline != nil && (options.ConfirmationCount == 0 || options.IsSuspect && env.IsRecent(s.baseline.searchedAt, r.env.Now(), SearchInterval)) {
+	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
+	if s.baseline != nil && (options.ConfirmationCount == 0 || options.IsSuspect && env.IsRecent(s.baseline.searchedAt, r.env.Now(), interval)) {
 		s.finish()
 	} else {
 		r.waiting = append(r.waiting, s)
