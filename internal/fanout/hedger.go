@@ -59,14 +59,14 @@ func NewHedger(e env.Env, signal overload.Signal, onOverdue func()) *Hedger {
 func (h *Hedger) Add(timeout time.Duration) *Request {
 	r := &Request{dueAt: h.env.Now() + timeout, isPending: true}
 	h.requests = append(h.requests, r)
-	h.scheduleWake(r.dueAt + h.getExtension())
+	h.scheduleWake(r.dueAt + ComputeLoadExtension(h.signal))
 	return r
 }
 
 // Shorten makes r overdue after timeout, unless it would be sooner.
 func (h *Hedger) Shorten(r *Request, timeout time.Duration) {
 	if r.dueAt = min(r.dueAt, h.env.Now()+timeout); r.isPending {
-		h.scheduleWake(r.dueAt + h.getExtension())
+		h.scheduleWake(r.dueAt + ComputeLoadExtension(h.signal))
 	}
 }
 
@@ -82,8 +82,9 @@ func (h *Hedger) Stop() {
 	h.cancelWake.Stop()
 }
 
-func (h *Hedger) getExtension() time.Duration {
-	return min(overload.ExtendTimeout(h.signal, 0, overload.Reply), maxLoadExtension)
+// ComputeLoadExtension returns what a Hedger adds to each timeout at the current load.
+func ComputeLoadExtension(signal overload.Signal) time.Duration {
+	return min(overload.ExtendTimeout(signal, 0, overload.Reply), maxLoadExtension)
 }
 
 func (h *Hedger) scheduleWake(at time.Duration) {
@@ -95,7 +96,7 @@ func (h *Hedger) scheduleWake(at time.Duration) {
 
 func (h *Hedger) expireRequests() {
 	h.wakeAt = 0
-	pendingCount, extension := h.CountPending(), h.getExtension()
+	pendingCount, extension := h.CountPending(), ComputeLoadExtension(h.signal)
 	var nextAt time.Duration
 	for _, r := range h.requests {
 		dueAt := r.dueAt + extension

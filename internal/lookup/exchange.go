@@ -157,9 +157,7 @@ func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
 	if x.call.isDone() {
 		return
 	}
-	if x.voteCount == 0 {
-		x.call.hedger.Shorten(x.request, x.estimateCollectionTimeout()+x.call.policy.latency)
-	}
+	x.awaitForwardedVotes()
 	if !x.countVote(x.receiver.ID, vote) {
 		x.call.locator.addUnresolved(x.receiver, vote)
 	}

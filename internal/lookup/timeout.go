@@ -3,6 +3,7 @@ package lookup
 import (
 	"time"
 
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -11,25 +12,45 @@ import (
 // Nothing that a forwarder merely claims extends them.
 const (
 	// progressTimeout is the time from a forwarder's own vote to its first batch.
-	progressTimeout = 90 * time.Millisecond
+	progressTimeout = 110 * time.Millisecond
 	// The time that it needs for a quorum is measured, within these limits.
 	minCollectionTime = 160 * time.Millisecond
 	maxCollectionTime = time.Second
 )
 
-// estimateTimeout returns the time after which the exchange is overdue without a forwarded vote.
+// estimateTimeout returns the time after which the exchange is overdue without any vote.
 func (x *exchange) estimateTimeout() time.Duration {
-	client, latency := x.call.client, x.call.policy.latency
-	timeout := max(client.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(x.call.fastestReply, maxCollectionTime))) + latency
-	switch {
-	case x.forward == 0:
+	c := x.call
+	timeout := max(c.client.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
+	if x.voteCount == 0 {
 		return timeout << max(x.probeAttempt-1, 0)
-	case x.voteCount == 0:
-		return timeout + x.estimateCollectionTimeout()
 	}
-	// A lower level admits the query to a longer queue.
-	queueDelay := overload.MaxQueueDelay / 3 * time.Duration(overload.MaxLevel-x.level) / overload.MaxLevel
-	return timeout + queueDelay + max(progressTimeout, client.collectionTime-progressTimeout, x.estimateMemberRTT())
+	// The reply carries the value, and a lower level admits the query to a longer queue.
+	return timeout + rpc.TimeoutMargin + overload.MaxQueueDelay/3*time.Duration(overload.MaxLevel-x.level)/overload.MaxLevel
+}
+
+// awaitForwardedVotes gives a forwarder that has voted the time to send its first batch.
+func (x *exchange) awaitForwardedVotes() {
+	c := x.call
+	timeout := max(progressTimeout, c.client.collectionTime-progressTimeout, x.estimateMemberRTT())
+	if x.voteCount == 0 {
+		timeout = x.estimateCollectionTimeout() + c.policy.latency
+	}
+	if !c.policy.isBroadcast {
+		// A read waits for the forwarder's next round.
+		timeout += fanout.ComputeLoadExtension(c.client.transport)
+	}
+	if x.forward != 0 && x.reported == 0 {
+		x.restartTimeout(timeout)
+	}
+}
+
+// restartTimeout does nothing after the final batch, or once the call has replaced the forwarder.
+func (x *exchange) restartTimeout(timeout time.Duration) {
+	if !x.isFinal && !x.isRated {
+		x.request.End()
+		x.request = x.call.hedger.Add(timeout)
+	}
 }
 
 // estimateCollectionTimeout returns how long a forwarder may wait for the members. If a quorum needs
@@ -45,13 +66,11 @@ func (x *exchange) estimateMemberRTT() time.Duration {
 }
 
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
-// members the time to collect the others, unless the call has replaced it.
+// members the time to collect the others.
 func (x *exchange) noteProvenVote() {
 	x.provenCount, x.provenAt = x.provenCount+1, x.call.client.env.Now()
-	isCurrent := x.request.IsPending() || !x.isRated
-	if x.provenCount == 1 && x.voteCount > 0 && !x.isFinal && isCurrent {
-		x.request.End()
-		x.request = x.call.hedger.Add(x.estimateCollectionTimeout())
+	if x.provenCount == 1 && x.voteCount > 0 {
+		x.restartTimeout(x.estimateCollectionTimeout())
 	}
 }
 

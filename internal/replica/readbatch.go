@@ -16,7 +16,6 @@ import (
 // datagram to each. Rounds are further apart under load, when a read would wait in a queue anyway.
 const (
 	minRoundInterval = 10 * time.Millisecond
-	maxRoundInterval = 500 * time.Millisecond
 	// Members send heartbeats to monitors, so one that is silent for maxSilence has probably left.
 	maxSilence = 30 * time.Second
 )
@@ -31,8 +30,8 @@ type memberBatch struct {
 func (f *forwarder) addRead(c *collector) {
 	switch f.waiting = append(f.waiting, c); len(f.waiting) {
 	case 1:
-		// The client's timeouts include twice as much of the load signal.
-		interval := min(minRoundInterval+overload.ExtendTimeout(f.transport, f.transport.GetQueueDelay(), overload.Reply)/2, maxRoundInterval)
+		// The client's timeouts allow for this wait.
+		interval := minRoundInterval + f.transport.GetQueueDelay()/2 + fanout.ComputeLoadExtension(f.transport)
 		f.cancelRound = f.env.After(max(f.roundAt+interval-f.env.Now(), 0), f.startRound)
 	case message.MaxBatchedReads:
 		f.cancelRound()

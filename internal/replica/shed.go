@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	hotReadRate = ratelimit.Rate{Interval: 25 * time.Millisecond, Burst: 16}
+	hotReadRate = ratelimit.Rate{Interval: 10 * time.Millisecond, Burst: 16}
 	// hotUploadRate is the upload that a member spends on all hot keys. Ordinary reads get what
 	// signed votes leave.
 	hotUploadRate = ratelimit.ByteRate{PerSecond: 60_000}
