@@ -105,7 +105,7 @@ func (c *call) delegate(useful ring.Slots) {
 	case ready.Has(monitors[0]) || d.probeAttempt == maxProbeAttempts && d.responsive != 0:
 		c.askForwarders(monitors, useful, d)
 	case !d.isProbing && d.probeAttempt < maxProbeAttempts:
-		monitors = monitors[:min(len(monitors), max(c.policy.probeCount, d.probeAttempt+1))]
+		monitors = monitors[:min(len(monitors), max(c.policy.probeCount/(d.probeAttempt+1), d.probeAttempt+1))]
 		c.trace.Emit(tracing.Query, identity.ID{}, "probe %d monitors", len(monitors))
 		for _, slot := range monitors {
 			c.askSlot(slot, assignment{probeAttempt: d.probeAttempt + 1})

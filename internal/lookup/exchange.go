@@ -121,11 +121,12 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.addBatch(reply)
 	case *message.KeyHot:
 		// The request stays pending, which gives the aggregators a head start over the next forwarder.
-		if x.isRefused = true; c.onHint != nil && !c.isDone() {
+		if x.isRefused = !x.hasVoted; c.onHint != nil && !c.isDone() {
 			c.onHint(x.receiver, reply, x.voteCount > 0)
 		}
 	case *message.Busy:
-		x.isRefused, x.isClosed = true, true
+		// An honest forwarder refuses a read before it votes.
+		x.isRefused, x.isClosed = !x.hasVoted || c.policy.isBroadcast, true
 	default:
 		if errors.Is(err, rpc.ErrTimeout) && !x.hasVoted && !x.isRefused {
 			c.client.ranker.AddOutcome(x.receiver.ID, false)

@@ -28,6 +28,7 @@ func limitProcessor(c *cluster, p *testPeer, cost time.Duration) {
 		next, sentCount := buffered[0], p.endpoint.Stats().TotalSent().Datagrams
 		p.SetReceiveDelay(c.Now() - next.at)
 		p.endpoint.Receive(next.from, next.datagram)
+		p.endpoint.Flush()
 		p.After(cost*time.Duration(1+p.endpoint.Stats().TotalSent().Datagrams-sentCount), func() {
 			if buffered = buffered[1:]; len(buffered) > 0 {
 				processNext()

@@ -62,7 +62,7 @@ func (x *exchange) estimateCollectionTimeout() time.Duration {
 // estimateMemberRTT returns the round-trip time within the group, if queues at all members explain
 // the fastest reply of the call.
 func (x *exchange) estimateMemberRTT() time.Duration {
-	return 2 * min(x.call.fastestReply-rpc.TimeoutMargin, maxCollectionTime)
+	return rpc.AddTimeoutMargin(2 * min(x.call.fastestReply-rpc.TimeoutMargin, maxCollectionTime))
 }
 
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the

@@ -19,7 +19,7 @@ const valueSourceCount = 2
 func (r *read) fetchValue() {
 	c, t := r.call, r.call.target
 	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(r.held.Complete.Version)
-	isEarly := 4*newer.Count() <= t.Voted().Count() || c.state == callDelegating && t.Voted().Count() <= maxProbeCount
+	isEarly := 4*newer.Count() <= t.Voted().Count() || c.state == callDelegating && !t.IncludesHonestMember(t.Voted())
 	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
 		return
 	}

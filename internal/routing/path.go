@@ -140,9 +140,8 @@ func (s *search) addReferral(from hop, referral *message.Referral) {
 func (s *search) followReferral(from hop, referral *message.Referral) {
 	width := 1
 	if referral.Prefix.Contains(s.key) && !s.isOwner(from) {
-		// The first member to answer is a near forwarder, so the first paths to get here ask several.
-		width = max((2*s.options.Width-2)>>len(s.referrers), 1)
-		s.referrers = append(s.referrers, from.Contact)
+		// The first of several members to answer is a near forwarder.
+		s.referrers, width = append(s.referrers, from.Contact), s.options.Width
 	}
 	for _, monitor := range referral.Monitors {
 		next := hop{ring.Contact{ID: monitor.ID, Address: monitor.Address}, from.index + 1, referral.Prefix}
