@@ -16,7 +16,7 @@ var mappingRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 128}
 
 // signer answers root aggregators. One signed vote serves all readers of a batch.
 type signer struct {
-	*Replica
+	replica  *Replica
 	key      *identity.Key
 	mappings ratelimit.Bucket
 }
@@ -25,23 +25,23 @@ type signer struct {
 // readers of hot keys to the aggregators that buildHint names; see docs/hot-keys.md.
 func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
 	v.reads.buildHint = buildHint
-	rpc.Handle(mux, (&signer{Replica: v, key: key}).handleRequest)
+	rpc.Handle(mux, (&signer{replica: v, key: key}).handleRequest)
 }
 
 func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: signedVoteSize}) {
 		return
 	}
-	s.reads.countRead(m.Read.Key, s.env.Now())
-	s.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.env.Now())
-	vote, stored := s.voteOnRead(&m.Read)
+	s.replica.reads.countRead(m.Read.Key, s.replica.env.Now())
+	s.replica.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.replica.env.Now())
+	vote, stored := s.replica.voteOnRead(&m.Read)
 	if vote.Status == message.VoteAbstain {
 		return
 	}
-	signature := s.key.Sign(vote.EncodeForSigning(s.networkID, m.Read.Key, m.Root))
+	signature := s.key.Sign(vote.EncodeForSigning(s.replica.networkID, m.Read.Key, m.Root))
 	request.Reply(&message.SignedVoteReply{Vote: vote, Signature: signature, Record: stored})
 	if isRelayed := !request.Address.IsValid(); isRelayed && m.Address.IsValid() {
-		s.openMapping(ring.Contact{ID: request.From, Address: m.Address}, s.authority.FindConfig(vote.Ref))
+		s.openMapping(ring.Contact{ID: request.From, Address: m.Address}, s.replica.authority.FindConfig(vote.Ref))
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
 			return
 		}
 	}
-	if s.mappings.Take(s.env.Now(), mappingRate) {
-		s.transport.Send(aggregator, &message.Heartbeat{})
+	if s.mappings.Take(s.replica.env.Now(), mappingRate) {
+		s.replica.transport.Send(aggregator, &message.Heartbeat{})
 	}
 }

@@ -153,7 +153,7 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 func (s *search) start() {
 	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
 	s.chooseEntryPeers()
-	s.widening = s.awaitReply(pathTimeout + 3*s.router.transport.GetQueueDelay())
+	s.widening = s.awaitReply(s.estimatePathTimeout())
 	s.advance()
 }
 
@@ -189,8 +189,15 @@ func (s *search) finish() {
 func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
 	if s.options.isBackground && !s.options.IsSuspect {
 		timeout *= 4
+	} else if s.options.Width == 1 {
+		// In a large burst, a needless request costs a NAT mapping.
+		timeout += timeout / 2
 	}
 	return s.hedger.Add(timeout)
+}
+
+func (s *search) estimatePathTimeout() time.Duration {
+	return pathTimeout + 3*s.router.transport.GetQueueDelay()
 }
 
 // advance takes the next steps after a reply or a timeout.
@@ -199,7 +206,7 @@ func (s *search) advance() {
 		return
 	}
 	if !s.widening.IsPending() {
-		s.widening = s.awaitReply(pathTimeout)
+		s.widening = s.awaitReply(s.estimatePathTimeout())
 		s.startPath()
 	}
 	// s.widening is always pending, and is no request.
@@ -263,7 +270,7 @@ func (s *search) askSource(source ring.Contact) {
 
 // estimateFetchTimeout is bounded, because a source can inflate its own round-trip time.
 func (s *search) estimateFetchTimeout(source identity.ID) time.Duration {
-	return min(s.router.ranker.EstimateTimeout(source)+rpc.TimeoutMargin, pathTimeout+2*s.router.transport.GetQueueDelay())
+	return min(s.router.ranker.EstimateTimeout(source)+rpc.TimeoutMargin, s.estimatePathTimeout())
 }
 
 // fetchRoute asks source for the route. A newer route to the key ends the search.
