@@ -162,6 +162,20 @@ func TestNextCollectorRevertsAnInventedVersion(t *testing.T) {
 	f.requireSequence("a", 1, 0)
 }
 
+func TestRoundsPauseDuringSustainedWrites(t *testing.T) {
+	f := newFixture(t)
+	writeCount := 0
+	stopWrites := env.Repeat(f.client, 15*time.Millisecond, func() {
+		writeCount++
+		f.storeRecord(strconv.Itoa(writeCount), 1, f.members...)
+	})
+	f.RunFor(2 * lifetime)
+	require.Empty(t, f.listProposers())
+	stopWrites()
+	f.RunFor(3 * lifetime)
+	f.requireSequence(strconv.Itoa(writeCount), 1, 0)
+}
+
 func TestBurstOfWritesIsCertified(t *testing.T) {
 	f := newFixture(t)
 	for index := range 3 * message.MaxStateChanges {

@@ -110,14 +110,17 @@ func (n *node) split(depth int) {
 	}
 }
 
-// remove deletes the entry of key below n, which is at depth.
+// remove deletes the existing entry of key below n, which is at depth.
 func (n *node) remove(key *keyspace.Key, depth int) {
-	if n.recordCount <= bucketSize+1 {
+	switch n.unshare(); {
+	case n.children == nil:
+		index, _ := n.search(key)
+		n.entries = slices.Delete(n.entries, index, index+1)
+	case n.recordCount == bucketSize+1:
 		n.flatten(func(entry *Entry) bool { return entry.Key != *key })
-		return
+	default:
+		n.children[extractBit(key, depth)].remove(key, depth+1)
 	}
-	n.unshare()
-	n.children[extractBit(key, depth)].remove(key, depth+1)
 	n.refreshTotals()
 }
 

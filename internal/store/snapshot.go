@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"iter"
 
 	"pollen.example/pollen/internal/keyspace"
@@ -62,26 +63,49 @@ func (s Index) With(entries ...Entry) Index {
 // Without returns an Index that has no entry of key.
 func (s Index) Without(key keyspace.Key) Index { return s.With(Entry{Key: key}) }
 
-// Diff iterates over the entries that base.With needs to have the versions of s in prefix. A key
-// that only base has appears with the zero Version. It skips subtrees with equal Digests.
+// Diff iterates, in key order, over the entries that base.With needs to have the versions of s in
+// prefix. A key that only base has appears with the zero Version. It skips subtrees with equal Digests.
 func (s Index) Diff(base Index, prefix keyspace.Prefix) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) { s.walkDiff(base, prefix, yield) }
+	return func(yield func(Entry) bool) {
+		s.root.selectRange(prefix).walkDiff(base.root.selectRange(prefix), int(prefix.Length), yield)
+	}
 }
 
-func (s Index) walkDiff(base Index, prefix keyspace.Prefix, yield func(Entry) bool) bool {
-	if s.Digest(prefix) == base.Digest(prefix) {
+func (n *node) walkDiff(base *node, depth int, yield func(Entry) bool) bool {
+	switch {
+	case n.children == nil && base.children == nil:
+		return walkEntryDiff(n.entries, base.entries, yield)
+	case n.recordCount == base.recordCount && n.computeDigest(depth) == base.computeDigest(depth):
 		return true
 	}
-	if recordCount, _ := s.Usage(prefix); recordCount > bucketSize && prefix.Length < keyspace.MaxPrefixLength {
-		return s.walkDiff(base, prefix.Extend(0, 1), yield) && s.walkDiff(base, prefix.Extend(1, 1), yield)
+	halves, baseHalves := n.getHalves(depth), base.getHalves(depth)
+	return halves[0].walkDiff(&baseHalves[0], depth+1, yield) && halves[1].walkDiff(&baseHalves[1], depth+1, yield)
+}
+
+// getHalves returns the children of n, which is at depth, or read-only halves of its bucket.
+func (n *node) getHalves(depth int) *[2]node {
+	if n.children != nil {
+		return n.children
 	}
-	for entry := range s.Entries(prefix) {
-		if previous, _ := base.Lookup(entry.Key); previous.Version != entry.Version && !yield(entry) {
-			return false
+	halves := new([2]node)
+	for bit, entries := range partitionEntries(n.entries, depth) {
+		halves[bit] = node{entries: entries, recordCount: uint64(len(entries))}
+	}
+	return halves
+}
+
+func walkEntryDiff(entries, base []Entry, yield func(Entry) bool) bool {
+	for len(entries) > 0 || len(base) > 0 {
+		var entry, previous Entry
+		switch {
+		case len(base) == 0 || len(entries) > 0 && bytes.Compare(entries[0].Key[:], base[0].Key[:]) < 0:
+			entry, entries = entries[0], entries[1:]
+		case len(entries) == 0 || entries[0].Key != base[0].Key:
+			entry, previous, base = Entry{Key: base[0].Key}, base[0], base[1:]
+		default:
+			entry, previous, entries, base = entries[0], base[0], entries[1:], base[1:]
 		}
-	}
-	for entry := range base.Entries(prefix) {
-		if _, found := s.Lookup(entry.Key); !found && !yield(Entry{Key: entry.Key}) {
+		if entry.Version != previous.Version && !yield(entry) {
 			return false
 		}
 	}

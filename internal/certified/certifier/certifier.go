@@ -96,6 +96,9 @@ func New(options Options) *Certifier {
 	env.Repeat(c.Env, reviewInterval, func() {
 		c.checkpoints.removeExpired(c.Env.Now())
 		c.reviewGroups()
+		for _, g := range c.groups {
+			g.schedule.measureWriteRate(c.Store.Snapshot(), g.config.Prefix)
+		}
 	})
 	return c
 }

@@ -69,7 +69,8 @@ func (c *Certifier) reconstructLocally(g *group, collector identity.ID, proposal
 
 // admitState adds state to the history, unless too many of its entries may be invented.
 func (c *Certifier) admitState(g *group, collector identity.ID, state store.Index) {
-	if len(listNewer(state, c.Store.Snapshot(), g.config.Prefix, maxUnstoredCount+1)) <= maxUnstoredCount {
+	proposedCount, _ := state.Usage(g.config.Prefix)
+	if storedCount, _ := c.Store.Usage(g.config.Prefix); proposedCount <= storedCount+maxUnstoredCount {
 		c.addState(g, collector, state)
 	}
 }

@@ -7,7 +7,9 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	// Later turns double, up to maxTurnPerMember for each member. Without a recent certificate, every
 	// member may have to compare its index with the collector's, and competing collectors would all fail.
 	maxTurnPerMember = 500 * time.Millisecond
+	// Rounds pause while the range takes maxWritesPerReview in two review intervals in a row. Proposals
+	// cannot list that many changes, and the members would spend their processors on comparisons.
+	maxWritesPerReview = 64
 )
 
 // schedule decides when a monitor starts a round. Once a certificate is due, the monitors take turns in
@@ -32,6 +37,16 @@ type schedule struct {
 	// round is the running one, or nil. roundDuration is that of the last one, which ended at roundEndedAt.
 	round                       *round
 	roundDuration, roundEndedAt time.Duration
+	// reviewedIndex is the store at the last review. busyReviewCount counts the latest reviews with too many writes.
+	reviewedIndex   store.Index
+	busyReviewCount int
+}
+
+func (s *schedule) measureWriteRate(stored store.Index, prefix keyspace.Prefix) {
+	if s.busyReviewCount++; !s.isRunning || len(listNewer(stored, s.reviewedIndex, prefix, maxWritesPerReview)) < maxWritesPerReview {
+		s.busyReviewCount = 0
+	}
+	s.reviewedIndex = stored
 }
 
 func (s *schedule) hasCollectorStarted() bool { return s.proposedAt >= s.dueAt-expiryMargin }
