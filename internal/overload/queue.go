@@ -1,14 +1,14 @@
 package overload
 
-// classWeights are the shares of the upload, in percent, while all classes are busy. Lookups can be
-// repeated, but a group that cannot replace its members loses its records.
+// classWeights divide the upload between the busy classes. Lookups can be repeated, but a group that
+// cannot replace its members loses its records. A copy needs little from each of its many sources.
 var classWeights = [ClassCount]int{
-	ClassMembership: 30,
-	ClassHandoff:    25,
-	ClassOwn:        15,
-	ClassBulk:       12,
-	ClassRead:       12,
-	ClassWrite:      6,
+	ClassMembership: 4,
+	ClassHandoff:    4,
+	ClassOwn:        3,
+	ClassRead:       3,
+	ClassWrite:      1,
+	ClassBulk:       1,
 }
 
 // quantum is the number of bytes that a flow sends in its turn.
@@ -18,9 +18,16 @@ const quantum = 1280
 type Flow struct {
 	Class  Class
 	Source Source
-	// IsLocal marks traffic that no other peer has asked for. Such a flow gets as much as all
-	// other flows of its class together, and Source only separates it from other local flows.
+	// IsLocal marks traffic that no other peer has asked for. It has the weight of its class for
+	// itself, and Source only separates it from other local flows.
 	IsLocal bool
+}
+
+func (f Flow) getClassIndex() int {
+	if f.IsLocal {
+		return int(ClassCount + f.Class)
+	}
+	return int(f.Class)
 }
 
 // Entry is an element of a Queue.
@@ -38,7 +45,7 @@ func (e *Entry[T]) IsQueued() bool { return e.flow != nil }
 // Queue orders outgoing traffic. Classes share the upload by start-time fair queueing, and the
 // flows of a class by deficit round robin. The zero Queue is empty.
 type Queue[T any] struct {
-	classes [ClassCount]classQueue[T]
+	classes [2 * ClassCount]classQueue[T]
 	flows   map[Flow]*flowQueue[T]
 	// virtualTime is the virtual start time of the entry that Peek returned last.
 	virtualTime int64
@@ -61,7 +68,7 @@ type flowQueue[T any] struct {
 
 // Push appends a new entry of size bytes, which must be positive, to flow.
 func (q *Queue[T]) Push(entry *Entry[T], flow Flow, size int) {
-	class, f := &q.classes[flow.Class], q.flows[flow]
+	class, f := &q.classes[flow.getClassIndex()], q.flows[flow]
 	if class.byteCount == 0 {
 		class.virtualTime = max(class.virtualTime, q.virtualTime)
 	}
@@ -97,9 +104,7 @@ func (q *Queue[T]) Peek() *Entry[T] {
 			delete(q.flows, f.key)
 			continue
 		}
-		if f.deficit += quantum; f.key.IsLocal {
-			f.deficit += quantum * len(class.flows)
-		}
+		f.deficit += quantum
 		class.flows = append(class.flows, f)
 	}
 	for !f.first.IsQueued() {
@@ -118,13 +123,13 @@ func (q *Queue[T]) Remove(entry *Entry[T], isSent bool) {
 	}
 	if isSent {
 		f.deficit -= entry.size
-		q.classes[f.key.Class].virtualTime += int64(100 * entry.size / classWeights[f.key.Class])
+		q.classes[f.key.getClassIndex()].virtualTime += int64(100 * entry.size / classWeights[f.key.Class])
 	}
 }
 
 func (q *Queue[T]) countBytes(f *flowQueue[T], sizeChange int) {
 	f.byteCount += sizeChange
-	q.classes[f.key.Class].byteCount += sizeChange
+	q.classes[f.key.getClassIndex()].byteCount += sizeChange
 	q.byteCount += sizeChange
 }
 
@@ -132,23 +137,21 @@ func (q *Queue[T]) countBytes(f *flowQueue[T], sizeChange int) {
 func (q *Queue[T]) IsEmpty() bool { return q.byteCount == 0 }
 
 // IsBulkOnly reports whether all entries belong to ClassBulk.
-func (q *Queue[T]) IsBulkOnly() bool { return q.byteCount == q.classes[ClassBulk].byteCount }
+func (q *Queue[T]) IsBulkOnly() bool {
+	return q.byteCount == q.classes[ClassBulk].byteCount+q.classes[ClassCount+ClassBulk].byteCount
+}
 
 // CountBytesAhead returns the queued bytes that would leave before the last of size further bytes of flow.
 func (q *Queue[T]) CountBytesAhead(flow Flow, size int) (total int) {
 	if own := q.flows[flow]; own != nil {
 		size += own.byteCount
 	}
-	classBytes, flows := 0, q.classes[flow.Class].flows
-	for _, f := range flows {
-		share := size
-		if flow.IsLocal && !f.key.IsLocal {
-			share /= len(flows)
-		}
-		classBytes += min(f.byteCount, max(share, quantum))
+	classBytes := 0
+	for _, f := range q.classes[flow.getClassIndex()].flows {
+		classBytes += min(f.byteCount, max(size, quantum))
 	}
 	for index := range q.classes {
-		total += min(q.classes[index].byteCount, classBytes*classWeights[index]/classWeights[flow.Class])
+		total += min(q.classes[index].byteCount, classBytes*classWeights[Class(index)%ClassCount]/classWeights[flow.Class])
 	}
 	return total
 }

@@ -33,13 +33,13 @@ func (w *bulkWindow) isFull() bool {
 	return countCalls(w.active, func(c *call) bool { return !c.isSilent }) >= w.size
 }
 
-// startWaiting prefers the sources without an active call, and skips the silent ones.
+// startWaiting prefers the sources without an active call, and gives a silent or slow one no second call.
 func (w *bulkWindow) startWaiting() {
 	for sourceLimit := 1; sourceLimit <= sourceWindow && !w.isFull(); {
 		index := slices.IndexFunc(w.waiting, func(c *call) bool {
 			hasSameSource := func(other *call) bool { return other.contact.ID == c.contact.ID }
-			isSilent := slices.ContainsFunc(w.active, func(other *call) bool { return other.isSilent && hasSameSource(other) })
-			return !isSilent && countCalls(w.active, hasSameSource) < sourceLimit
+			isSaturated := slices.ContainsFunc(w.active, func(other *call) bool { return (other.isSilent || other.peer.isSlowSource) && hasSameSource(other) })
+			return !isSaturated && countCalls(w.active, hasSameSource) < sourceLimit
 		})
 		if index < 0 {
 			sourceLimit++

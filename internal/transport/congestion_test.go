@@ -31,8 +31,8 @@ func (n *testNetwork) limitUplink(p *testPeer, rate float64, maxDelay time.Durat
 type uplinkCase struct {
 	name string
 	// rate is in bytes per second. householdDelay is a constant queue that others cause.
-	rate, lossShare             float64
-	queueLength, householdDelay time.Duration
+	rate, lossShare                     float64
+	queueLength, householdDelay, jitter time.Duration
 	// slowMemberCount members delay their replies ever longer.
 	slowMemberCount int
 	// The limits are the p99 of the delay that the copy adds, the answered share of the lookups, and
@@ -57,7 +57,7 @@ func runCopyWithLookups(t *testing.T, seed uint64, c uplinkCase, callCount int) 
 	}
 	n.limitUplink(source, c.rate, c.queueLength)
 	getQueueDelay := n.getExtraDelay
-	n.lossShare, n.jitter, n.getExtraDelay = c.lossShare, 5*time.Millisecond, func(sent virtual.Packet) time.Duration {
+	n.lossShare, n.jitter, n.getExtraDelay = c.lossShare, 5*time.Millisecond+c.jitter, func(sent virtual.Packet) time.Duration {
 		switch {
 		case sent.From == source.host.Address():
 			return getQueueDelay(sent) + c.householdDelay
@@ -101,9 +101,11 @@ func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 		{name: "fast uplink", rate: 2e6, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
 		{name: "384 kbit", rate: 48_000, queueLength: 200 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.99, minBulkShare: 0.6},
 		{name: "bufferbloat", rate: 48_000, queueLength: 5000 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 1, minBulkShare: 0.6},
-		{name: "loss without a queue", rate: 48_000, queueLength: 30 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.75, minBulkShare: 0.4},
+		{name: "loss without a queue", rate: 48_000, queueLength: 30 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.4},
 		{name: "household leaves 100 kbit", rate: 13_000, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 250 * millisecond, minAnsweredShare: 0.95, minBulkShare: 0.4},
 		{name: "constant delay", rate: 2e6, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.8},
+		{name: "jitter of 60 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 60 * millisecond, maxAddedDelay: 140 * millisecond, minAnsweredShare: 1, minBulkShare: 0.7},
+		{name: "jitter of 250 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 250 * millisecond, maxAddedDelay: 520 * millisecond, minAnsweredShare: 1, minBulkShare: 0.5},
 		{name: "random loss", rate: 2e6, lossShare: 0.03, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.75},
 		{name: "two faulty references", rate: 2e6, queueLength: 200 * millisecond, slowMemberCount: 2, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
 	} {

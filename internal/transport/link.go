@@ -20,8 +20,10 @@ type link struct {
 
 	lastReceived, lastSent time.Duration
 	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
-	knewLinkAt   time.Duration
-	rtt          rttEstimate
+	knewLinkAt time.Duration
+	rtt        rttEstimate
+	// isSlowSource is set if the latest bulk reply took so long to arrive that a second one would only queue.
+	isSlowSource bool
 	mtu          linkMTU
 	failureCount int
 	requestRate  ratelimit.Bucket

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -33,9 +34,13 @@ type probeState struct {
 	candidate  reference
 	replacedAt time.Duration
 	excluded   identity.ID
-	pingCount  int
+	roundCount int
 	// losses has one bit for each of the latest pings.
 	losses uint8
+	// pairGaps holds the latest gap between the two other references of each, or zero. pairDifference is
+	// the average change of a gap.
+	pairGaps       [referenceCount]time.Duration
+	pairDifference time.Duration
 
 	// round is nil between rounds.
 	round *probeRound
@@ -44,8 +49,13 @@ type probeState struct {
 	startedAt            time.Duration
 }
 
-// probeRound holds the growth of each late round trip of one round.
-type probeRound []time.Duration
+// probeRound holds the growth of the round trips of one round.
+type probeRound struct {
+	growths    []time.Duration
+	latestRTT  time.Duration
+	firstIndex int
+	hasLoss    bool
+}
 
 type reference struct {
 	contact         ring.Contact
@@ -53,6 +63,8 @@ type reference struct {
 	// lateCount counts the consecutive late or lost pings, and latestRTT is the latest sample.
 	lateCount int
 	latestRTT time.Duration
+	// variation is the average difference between consecutive samples.
+	variation time.Duration
 }
 
 // isDelayConstant reports whether rtt is late by as much as before the latest decreases of the rate.
@@ -62,8 +74,9 @@ func (r *reference) isDelayConstant(rtt time.Duration) bool {
 
 // addSample reports whether rtt is close to the base. A delay that outlasts several decreases
 // of the rate has another cause, such as the household's upload, and becomes the new base.
-func (r *reference) addSample(rtt time.Duration) (isTimely bool) {
-	isTimely = rtt <= r.baseRTT+maxDelayGrowth
+func (r *reference) addSample(rtt, jitter time.Duration) (isTimely bool) {
+	isTimely = rtt <= r.baseRTT+max(maxDelayGrowth, 6*jitter-maxDelayGrowth)
+	r.variation += ((rtt - cmp.Or(r.latestRTT, r.baseRTT)).Abs() - r.variation) / 4
 	r.baseRTT, r.latestRTT = min(r.baseRTT, rtt), rtt
 	if r.lateCount++; isTimely {
 		r.lateCount = 0
@@ -82,7 +95,7 @@ func (p *probeState) offerReference(now time.Duration, contact ring.Contact, rtt
 	for _, r := range p.references {
 		rtt = min(rtt, minRTT+max(r.baseRTT-r.minRTT, 0))
 	}
-	p.candidate = reference{contact: contact, baseRTT: rtt, minRTT: minRTT}
+	p.candidate = reference{contact: contact, baseRTT: rtt, minRTT: minRTT, variation: p.pairDifference}
 	if len(p.references) < referenceCount {
 		p.replaceReference(now, nil)
 	} else if now-p.replacedAt > referenceInterval {
@@ -95,6 +108,7 @@ func (p *probeState) replaceReference(now time.Duration, old *reference) {
 	if p.candidate.contact.IsReachable() && (old == nil || slices.Contains(p.references, old)) {
 		p.references = append(slices.DeleteFunc(p.references, func(r *reference) bool { return r == old }), new(p.candidate))
 		p.candidate, p.replacedAt = reference{}, now
+		clear(p.pairGaps[:])
 	}
 }
 
@@ -102,15 +116,15 @@ func (t *Endpoint) startProbeIfDue() {
 	p := &t.probe
 	hasTraffic := float64(p.sentBytes+p.bulkBytes) >= float64(t.uplink.pacer.GetRate())*probeInterval.Seconds()
 	if hasTraffic && p.round == nil && len(p.references) == referenceCount && t.env.Now()-p.startedAt >= probeInterval {
-		p.sentBytes, p.bulkBytes, p.startedAt, p.round = 0, 0, t.env.Now(), new(probeRound)
-		t.pingReference(p.round)
+		p.sentBytes, p.bulkBytes, p.startedAt, p.round = 0, 0, t.env.Now(), &probeRound{firstIndex: p.roundCount % referenceCount}
+		p.roundCount++
+		t.pingReference(p.round, 0)
 	}
 }
 
-func (t *Endpoint) pingReference(round *probeRound) {
+func (t *Endpoint) pingReference(round *probeRound, offset int) {
 	p, queuedAt := &t.probe, t.env.Now()
-	p.pingCount++
-	r := p.references[p.pingCount%referenceCount]
+	r := p.references[(round.firstIndex+offset)%referenceCount]
 	c := &call{isInternal: true, contact: r.contact, options: rpc.CallOptions{Timeout: r.baseRTT + overload.MaxQueueDelay, Once: true}}
 	c.onReply = func(reply message.Message, _ error) {
 		pong, isAnswered := reply.(*message.Pong)
@@ -127,32 +141,50 @@ func (t *Endpoint) pingReference(round *probeRound) {
 			t.uplink.pacer.RestoreRate()
 		}
 		growth := rtt - r.baseRTT
-		switch isTimely := isAnswered && r.addSample(rtt); {
+		p.recordResult(round, r, rtt, isAnswered)
+		switch isTimely := isAnswered && r.addSample(rtt, t.estimateJitter()); {
 		case round != p.round:
 		case isTimely:
-			p.round = nil
+			if p.round = nil; p.losses == 0 && growth > maxDelayGrowth {
+				t.uplink.pacer.RestoreRate()
+			}
 			t.uplink.pacer.IncreaseRate(t.env.Now())
 			t.bulk.increaseWindow()
 		case !isAnswered && bits.OnesCount8(p.losses) >= referenceCount:
 			// Consecutive losses show a full queue.
 			t.handleCongestion(growth * time.Duration(p.losses>>1&1))
-		default:
-			t.handleLatePing(growth)
+		case len(round.growths) == 1:
+			t.pingReference(round, 1)
+			t.pingReference(round, 2)
+		case len(round.growths) == referenceCount:
+			t.handleCongestion(slices.Min(round.growths))
 		}
 	}
 	t.submitCall(c, &message.Ping{})
 }
 
-func (t *Endpoint) handleLatePing(growth time.Duration) {
-	round := t.probe.round
-	switch *round = append(*round, growth); len(*round) {
-	case 1:
-		for range referenceCount - 1 {
-			t.pingReference(round)
+// recordResult adds the result of a ping to round. The last two pings of a round are simultaneous, so
+// without jitter, the gap between their round trips is the same each time.
+func (p *probeState) recordResult(round *probeRound, r *reference, rtt time.Duration, isAnswered bool) {
+	round.growths, round.hasLoss = append(round.growths, rtt-r.baseRTT), round.hasLoss || !isAnswered
+	if len(round.growths) == referenceCount && !round.hasLoss {
+		gap, previous := (rtt-round.latestRTT).Abs()+1, &p.pairGaps[round.firstIndex]
+		if difference := (gap - *previous).Abs(); *previous != 0 {
+			p.pairDifference = max(difference, p.pairDifference+(difference-p.pairDifference)/4)
 		}
-	case referenceCount:
-		t.handleCongestion(slices.Min(*round))
+		*previous = gap
 	}
+	round.latestRTT = rtt
+}
+
+// estimateJitter returns the variation that the access link adds to each datagram, as Wi-Fi does. A
+// local queue delays simultaneous pings alike, and a remote one affects only one reference.
+func (t *Endpoint) estimateJitter() time.Duration {
+	jitter := t.probe.pairDifference
+	for _, r := range t.probe.references {
+		jitter = min(jitter, r.variation)
+	}
+	return jitter
 }
 
 // handleCongestion ends the round. A round trip does not tell the direction of its queue, so a bulk

@@ -71,7 +71,7 @@ func (t *Endpoint) estimateDelay(flow overload.Flow, size int) time.Duration {
 // GetQueueDelay implements rpc.Transport.
 func (t *Endpoint) GetQueueDelay() time.Duration {
 	size := t.uplink.pacer.GetRate()
-	return max(t.estimateDelay(overload.Flow{Class: overload.ClassOwn}, size), t.estimateDelay(overload.Flow{Class: overload.ClassRead}, size))
+	return max(t.estimateDelay(overload.Flow{Class: overload.ClassOwn, IsLocal: true}, size), t.estimateDelay(overload.Flow{Class: overload.ClassRead}, size))
 }
 
 // admitTransfer reports whether x can leave before its deadline. It is queued whole or not at all.

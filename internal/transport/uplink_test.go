@@ -36,7 +36,7 @@ func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	total := float64(stats.TotalSent().Bytes)
 
 	assert.InDelta(t, 10.2*DefaultUploadLimit, total, 3000)
-	for index, expectedShare := range []float64{0.18, 0.06, 0.06, 0.25, 0.15, 0.12, 0.06, 0.12} {
+	for index, expectedShare := range []float64{0.2, 0.1, 0.1, 0.2, 0.15, 0.05, 0.05, 0.15} {
 		assert.InDelta(t, expectedShare, float64(stats.Sent[fmt.Sprint(flows[index])].Bytes)/total, 0.01, flows[index])
 		assert.InDelta(t, overload.MaxQueueDelay, p.estimateDelay(flows[index], 0), float64(200*time.Millisecond), flows[index])
 	}
@@ -117,7 +117,7 @@ func TestQueuedReplyIsDroppedAtTheDeadlineOfItsCall(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, server := n.addPeer(0), n.addPeer(10)
 	client.mtu.fullArrivedAt = client.host.Now()
-	offerLoad(n, server, 60*time.Millisecond, server.getLabel("", overload.ClassRead, client.host.Address()).flow)
+	offerLoad(n, server, 80*time.Millisecond, server.getLabel("", overload.ClassRead, client.host.Address()).flow)
 	client.Call(server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true, Timeout: 500 * time.Millisecond}, func(message.Message, error) {})
 	n.RunFor(testRTT / 2)
 	offerLoad(n, server, 3*time.Second, overload.Flow{Class: overload.ClassMembership})
