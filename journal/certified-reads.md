@@ -1,0 +1,74 @@
+# Certified reads
+
+## Problem
+
+A quorum read costs over 100 datagrams and waits for the slowest of 43 home uplinks. Tuning cannot change either.
+[Certified reads](../docs/certified-reads.md) let one peer answer, and make writers wait instead.
+
+All figures are simulated, on `peak_and_storm` with 20 records per peer. Small rings have warm links and routes, so they
+understate the cost of first contacts. Simulated time includes no signature work.
+
+## What each choice gains by itself
+
+*Calm* is the first 150 s with 256 peers in 2 groups, without writes and without the `forge` and `corrupt_transfer` strategies, seed 1.
+Costs are those of read, clock, relay, tunnel and routing messages. Latencies leave out logins.
+
+| Calm | Datagrams per lookup | kB per lookup | p50 / p99, ms |
+|---|--:|--:|--:|
+| Quorum reads | 116 | 21.2 | 213 / 723 |
+| Certified, hedging to more servers during the time check | 32.0 | 9.1 | 162 / 379 |
+| **No hedge once a lasting answer has arrived; 8 witnesses** | **26.8** | **5.5** | **160 / 399** |
+| 7 witnesses | 24.5 | 5.1 | 181 / 509 |
+| 10 witnesses | 32.0 | 6.2 | 141 / 349 |
+
+The witnesses decide the latency, and take 21 of the 27 datagrams. Ten are faster, but miss the target of 28 datagrams.
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| Spread a burst over the servers | Calm, p50 of two logins, ms | 948 | 839 |
+| 256 reads in flight instead of 128 | The same | 839 | 689 |
+| No padding in a burst | The same | 689 | 598 |
+| Ask a route's source without waiting for the route | Calm, p50 of cold clients, ms | 321 | 326 |
+| Limit the load signal's share of the hedge timeout to 600 ms | 30% of the uplinks saturated, p99, ms | 4,810 | 2,370 |
+| No load signal in the witnesses' timeouts, and a lower rank for late servers | The same | 2,370 | 2,350 |
+| A lower rank for late servers alone (removed) | The same | 2,370 | 2,740 |
+
+The p99 of those logins rose from 1.5 to 1.8 s over the first three changes. A new client needs a route, a survey and a time check
+before its first answer, which is also why asking the source gains nothing in a small ring.
+
+## Keys outside the configuration
+
+The first design put BLS keys into registrations, candidate lists and configurations. That adds 6 kB to a route of 2.4 kB, and
+changes three stored formats. Headers need no agreement, because any header with only authentic keys is safe. So collectors gather the keys,
+and the supervisor or the previous signers check only the changed slots. Continuing members can also sign under the old header, so a new epoch
+waits for nothing. The price is that a colluder who has just left still counts against f.
+
+Nonces travel in an exchange of their own, not in renewals. A member can then ask for a new origin without a puzzle,
+and a new ring has certificates after about 10 s. It adds one exchange to the supervisor's two for each renewal.
+
+CIRCL marks BLS12-381 as deprecated, because it is not post-quantum. Neither is Ed25519, but a later release may drop the package.
+
+## Writes that reach only some members
+
+Colluders keep hundreds of records at different members, and a root must cover 43 stores. Three guesses were wrong.
+
+1. *Members verify each version that they lack.* At 2.4 such records a second, the collector would upload about 100 kB/s (computed). Readers verify the
+   record anyway, so members now take versions on trust and monitors audit them.
+2. *Standbys with a fixed timeout suffice.* Once rounds took longer than that timeout, four collectors ran at once.
+3. *A member that cannot follow a proposal asks the collector.* All 63 did so together, timed out together, and the group never certified again.
+
+The hardest test has 128 peers in one group, 30% saturated uplinks, partial writes, a request flood and a handoff.
+
+| Version | Seeds | Time without any certificate |
+|---|--:|---|
+| Turns that grow while certification fails | 2 | 0 and about 60 s |
+| Also proposals that catch up in steps, and members that keep the last certified state | 4 | 0 in one; three never recovered |
+| Also comparisons that spread from holder to holder, two for each | 4 | Under 20 s in two; about 30 and 60 s |
+
+In the last version, 0.3, 6, 18 and 28% of the lookups fell back, and p99 was 2.4, 5.0, 7.4 and 7.0 s. With L = 0 it was 3.7 s (a slightly earlier build; seed 1, where certified
+reads had 7.4 s), and 99% of the writes succeeded against 66%. **Certified reads lose this test in the tail**, although their p50 is half as long.
+In the run that was inspected, the outage began at the handoff.
+
+## Not built
+
+Address tokens would save up to 1.1 kB of padding at a first contact. Reply caches at referring peers would serve a hot key. Both need a larger ring to be judged.
