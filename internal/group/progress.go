@@ -81,6 +81,9 @@ func (s *services) recordProgressReport(successor *view, from identity.ID) {
 	}
 }
 
+// getProgressLifetime returns the time for which a TakeoverProgress counts.
+func (m *membership) getProgressLifetime() time.Duration { return m.timing.stall / 2 }
+
 // isProgressing reports whether successor lacks a ready quorum while an honest member's takeover
 // advances. Colluders can claim that for ever, so it takes more claims than a recovery tolerates.
 func (m *membership) isProgressing(successor *view) bool {
@@ -88,7 +91,7 @@ func (m *membership) isProgressing(successor *view) bool {
 	if successor.certifyReady() != nil || now-max(m.frozenAt, m.orderedAt, m.createdAt) > maxProgressHeartbeats*m.timing.heartbeat {
 		return false
 	}
-	hasClaimed := func(id identity.ID) bool { return env.IsRecent(m.progressReports[id], now, m.timing.stall/2) }
+	hasClaimed := func(id identity.ID) bool { return env.IsRecent(m.progressReports[id], now, m.getProgressLifetime()) }
 	claimCount := 0
 	for _, member := range config.Members {
 		if hasClaimed(member.ID) {

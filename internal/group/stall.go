@@ -63,7 +63,8 @@ func (m *membership) detectStall() bool {
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
 	case len(m.successors) > 0:
-		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), m.timing.stall)
+		// The timeout runs from the last announcements of progress, not from their expiry.
+		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt-m.getProgressLifetime()), m.timing.stall)
 	case isDepleted:
 		return hasLasted(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
 	default:

@@ -34,6 +34,15 @@ func carriesReady(m message.Message) bool {
 	return findStatement(m, ring.ClaimReady) != nil || isUpdate && len(update.Certificates) > 0 && update.Certificates[0].Kind == ring.ClaimReady
 }
 
+// withholdReady keeps the selected peers from sending ready statements, and others from pulling them.
+func (n *testNetwork) withholdReady(isSelected func(*testPeer) bool) {
+	n.isWithheld = func(peer *testPeer, m message.Message) bool { return carriesReady(m) && isSelected(peer) }
+	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+		_, isPull := m.(*message.Pull)
+		return isPull && slices.ContainsFunc(n.peers, func(peer *testPeer) bool { return peer.key.ID() == to.ID && isSelected(peer) })
+	}
+}
+
 func TestSlowHandoffThatAdvancesIsNotRecovered(t *testing.T) {
 	n := startNetwork(t, 24, 16, 0)
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
@@ -52,13 +61,7 @@ func TestSlowHandoffThatAdvancesIsNotRecovered(t *testing.T) {
 		return idleAt[peer] - n.Now()
 	}
 	// One source withholds its ready statement, so the next quorum needs a new member.
-	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		return peer == members[5] && carriesReady(m)
-	}
-	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
-		_, isPull := m.(*message.Pull)
-		return isPull && to.ID == members[5].key.ID()
-	}
+	n.withholdReady(func(peer *testPeer) bool { return peer == members[5] })
 	n.stopPeers(members[:5])
 	require.True(t, n.RunUntil(time.Minute, func() bool { return members[6].Groups.Statuses()[0].Frozen }))
 	frozenAt := n.Now()
@@ -73,13 +76,7 @@ func TestFalseProgressDoesNotDelayARecovery(t *testing.T) {
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
 	// The colluders are sources for the handoff, and then send claims of progress in place of their ready statements.
 	colluders, survivors := members[4:6], members[6:]
-	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		isWithheld := !slices.Contains(survivors, peer) && carriesReady(m) && n.findMaxGeneration() == 0
-		if isWithheld {
-			peer.host.SetReceiver(nil)
-		}
-		return isWithheld
-	}
+	n.withholdReady(func(peer *testPeer) bool { return !slices.Contains(survivors, peer) && n.findMaxGeneration() == 0 })
 	n.stopPeers(members[:4])
 	require.True(t, n.RunUntil(time.Minute, func() bool { return len(survivors[0].Groups.Statuses()) == 2 }))
 	claim := &message.TakeoverProgress{Tag: message.NewTag(survivors[0].Groups.Statuses()[1].Config.Hash())}
