@@ -28,6 +28,7 @@ type Colluder struct {
 	key       *identity.Key
 	transport rpc.Transport
 	node      *node.Node
+	keys      keyCache
 	// dispatch is the handler of the honest node.
 	dispatch func(*rpc.Request)
 
@@ -50,7 +51,7 @@ func New(network *ring.Network) *Colluder {
 
 // Wrap returns the transport that the colluder's node must use in place of transport.
 func (c *Colluder) Wrap(e env.Env, key *identity.Key, transport rpc.Transport) rpc.Transport {
-	c.env, c.key, c.transport = e, key, transport
+	c.env, c.key, c.transport, c.keys = e, key, transport, newKeyCache(key, c.network.ID)
 	return interceptor{transport, c}
 }
 
@@ -147,12 +148,14 @@ func (i interceptor) SetHandler(handler func(*rpc.Request)) {
 
 func (i interceptor) Send(to ring.Contact, m message.Message) {
 	c := i.colluder
+	c.rememberLink(to.ID)
 	if !c.applyFirstTactic(c.getRanking(m), func(t *tactic) bool { return t.onSend != nil && t.onSend(c, to, m) }) {
 		i.Transport.Send(to, m)
 	}
 }
 
 func (i interceptor) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	i.colluder.rememberLink(to.ID)
 	if _, isInvitation := m.(*message.Invitation); isInvitation {
 		// Biased proposals depend on which candidates collude.
 		i.colluder.recognize(to)

@@ -10,8 +10,8 @@ import (
 // The tactics in this file feign progress as a forwarder, to keep a reader from asking another one.
 
 func init() {
-	registerTactic(tactic{strategy: "selective_response", name: "empty_batch", occasion: "forwarding", onRequest: sendEmptyBatches})
-	registerTactic(tactic{strategy: "delay", name: "false_queue", occasion: "forwarding", onReply: feignQueue})
+	registerTactic(tactic{strategy: "selective_response", name: "empty_batch", occasion: "forwarded read", onRequest: sendEmptyBatches})
+	registerTactic(tactic{strategy: "delay", name: "false_queue", occasion: "forwarded read", onReply: feignQueue})
 }
 
 const (

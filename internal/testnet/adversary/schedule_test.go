@@ -39,7 +39,7 @@ func TestColludersUseOneTacticAtATimeAndEachInTurn(t *testing.T) {
 }
 
 func TestTacticMustActIfItsCompetitorsOftenDid(t *testing.T) {
-	names := []string{"selective_response", "forge"}
-	require.Contains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 500}), "forged_batch")
-	require.NotContains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 5}), "forged_batch")
+	names := []string{"selective_response", "rollback"}
+	require.Contains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 500}), "filtered_batch")
+	require.NotContains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 5}), "filtered_batch")
 }

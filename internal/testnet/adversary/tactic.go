@@ -19,6 +19,8 @@ type tactic struct {
 	onReply func(c *Colluder, request *rpc.Request, reply message.Message) bool
 	// onSend gets a one-way message of the honest node.
 	onSend func(c *Colluder, to ring.Contact, m message.Message) bool
+	// onDatagram gets an incoming datagram before the transport does.
+	onDatagram func(c *Colluder, d *datagram) bool
 	// onTick runs ticksPerHeartbeat times in each heartbeat, or once in each floodInterval.
 	onTick func(c *Colluder) bool
 	// floodInterval, if positive, is the mean time between the calls of onTick in all colluders together.

@@ -148,8 +148,10 @@ func (c *child) startDaemon() (err error) {
 	if c.Spec.Kind == driver.KindClient {
 		options.ClientOnly, options.DataDirectory = true, ""
 	}
+	filtered := &colluderSocket{emulatedSocket: c.socket}
 	if c.Spec.Profile.Role == link.Colluder {
 		c.colluder = adversary.New(c.Setup.Network)
+		options.Socket, filtered.colluder = filtered, c.colluder
 	}
 	freezes := new(agent.FreezeMeter)
 	options.WrapTransport = func(e env.Env, key *identity.Key, transport rpc.Transport) rpc.Transport {
@@ -162,6 +164,7 @@ func (c *child) startDaemon() (err error) {
 		return err
 	}
 	c.host = c.daemon
+	filtered.daemon.Store(c.daemon)
 	c.daemon.Do(func(n *node.Node) {
 		c.agent = agent.New(n, c.Setup, freezes)
 		if c.colluder != nil {

@@ -2,6 +2,7 @@ package simulate
 
 import (
 	"fmt"
+	"net/netip"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/node"
@@ -61,6 +62,11 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 	p.Host.SetReceiver(p.Node.Receive)
 	if options.IsColluder {
 		p.Colluder.Attach(p.Node)
+		p.Host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
+			if !p.Colluder.InterceptDatagram(from, datagram) {
+				p.Node.Receive(from, datagram)
+			}
+		})
 		options.Monitor.MarkColluder(p.ID())
 	}
 	if options.Disk != nil {

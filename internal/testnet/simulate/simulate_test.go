@@ -73,3 +73,12 @@ func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
 		require.True(t, regexp.MustCompile(pattern).Match(history), pattern)
 	}
 }
+
+func TestColludersRecognizePingsAndRelayedDatagrams(t *testing.T) {
+	t.Parallel()
+	loaded, err := scenario.Load("testdata/datagram_tactics.toml")
+	require.NoError(t, err)
+	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: t.TempDir()})
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.AttackActions)
+}
