@@ -38,11 +38,15 @@ func startProcess(cmd *exec.Cmd) error {
 	return cmd.Start()
 }
 
+// signalSuspension stops or continues process. It waits for a stop, because the threads run on until each has seen the signal.
 func signalSuspension(process *os.Process, isSuspended bool) error {
-	if isSuspended {
-		return process.Signal(syscall.SIGSTOP)
+	if !isSuspended {
+		return process.Signal(syscall.SIGCONT)
 	}
-	return process.Signal(syscall.SIGCONT)
+	if err := process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return unix.Waitid(unix.P_PID, process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 }
 
 // failFileWrites makes every later write of this process to a regular file fail.

@@ -153,9 +153,12 @@ func (r *Ring) assessHealth(poll Poll, configs map[ring.Ref]memberCounts) Health
 		if 3*members.active > 2*g.size {
 			health.WithQuorum++
 		}
-		if members.active >= g.size && g.size >= min(r.FullSize, poll.Peers) {
-			health.Full++
-			g.isRefilled = true
+		if g.size >= min(r.FullSize, poll.Peers) {
+			if members.active >= g.size {
+				health.Full++
+			}
+			// A group replaces failed members in batches of this size.
+			g.isRefilled = g.isRefilled || g.size-members.active < max(1, g.size/ring.ListsPerTerm)
 		}
 		if !g.isRefilled {
 			health.NotRefilled++
