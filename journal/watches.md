@@ -28,6 +28,8 @@ With 128 peers, home NAT, 5% colluders and 60 watches each, the delay from the w
 
 Up to a fifth of the updates still end in a quorum read there, mostly because only one notification comes within 600 ms.
 When 200 peers started 300 watches each at once, 70% of the first reads timed out, so a client now runs 32 at a time.
+With that and the new uplink, 30% do in `scenarios/roster.toml`, and all succeed within 3 minutes. Updates then take 729 ms at p50
+and 1,540 ms at p99, from the start of the put.
 
 At first the writer confirmed only if a voter had subscribers. In a group without NAT, all three are among the 21 late voters
 for 3% of the writes. It now always tells ten members that depend on the key.

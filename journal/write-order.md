@@ -40,3 +40,12 @@ the watch delivered nothing. The third read now ignores that version.
 
 Dropping writes by their running time alone saved 0 writes a second at 100 offered (simulated, 10 members, 4 KiB values,
 4 s commit wait): each started just too late for its wait. With the wait in the estimate it saves 12.5.
+
+## Latency
+
+In `bench/` (real time, 256 nodes on 3 cores of a busy machine), the read raises a calm put from 230 / 362 ms at p50 / p99, as
+published before, to about 365 / 475 ms. Right after 20% of the nodes die, p99 was 2.7, 3.8 and 4.5 s for three seeds; the target
+was 1.3 s. In a traced run, writes before the handoff took at most 1.7 s, and the slower ones all met its pause.
+
+A paused write probed the members that it had asked least, which are the dead ones. Preferring those that answered cut the longest
+delay after the pause from 2.3 to 1.1 s (simulated, 20 writers). Halving the backoff as well gained nothing.

@@ -220,3 +220,13 @@ func TestRosterReportsDisconnectionAndCatchesUp(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Equal(t, append(make([]GetResult, rosterSize-1), GetResult{Record: saved}), latest)
 }
+
+func TestWatchDoesNotWaitForTheCommitWait(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(7), setCommitWait)
+	results := c.startWatch(c.addReader(proof))
+	outcome := c.startPut(c.addReader(proof), c.owner, record.Record{Name: "presence", Value: []byte("online")}, WriteOptions{})
+	c.RunFor(time.Second)
+	require.False(t, outcome.isDone)
+	require.Equal(t, []GetResult{{}, {Record: outcome.attempts[0]}}, *results)
+}
