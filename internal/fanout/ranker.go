@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -92,7 +93,8 @@ func (r *Ranker) GetRTT(id identity.ID) time.Duration {
 func (r *Ranker) EstimateTimeout(id identity.ID) time.Duration {
 	timeout := unknownTimeout
 	if rtt := r.GetRTT(id); rtt != 0 {
-		timeout = rpc.AddTimeoutMargin(rtt)
+		// A faulty peer can inflate its own round-trip time.
+		timeout = rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay))
 	}
 	// Other traffic takes a share of the uplink.
 	return timeout + 2*r.transport.GetQueueDelay() + time.Duration(r.getHistory(id).backlog)*forwardCost

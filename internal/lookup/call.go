@@ -3,6 +3,7 @@ package lookup
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -180,7 +181,10 @@ func (c *call) advance() {
 	} else if canSucceed {
 		c.dispatch(useful)
 	}
-	if c.state != callBackingOff && (c.hedger.CountPending() == 0 || !canSucceed && !c.locator.fetch.IsPending()) {
+	// A request for a proof delays the next round only if an honest member has voted elsewhere.
+	isLocating := c.locator.fetch.IsPending() && len(c.locator.unresolved) > c.target.Config().FaultLimit()
+	isWaiting := canSucceed && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.request.IsPending() })
+	if c.state != callBackingOff && !isLocating && !isWaiting {
 		c.startBackoff()
 	}
 }

@@ -448,3 +448,17 @@ func TestPeerBehindNATDoesNotAggregate(t *testing.T) {
 	require.NotZero(t, countSent(h.members, "relay"))
 	require.Zero(t, countSent(h.members, "sign_request"))
 }
+
+func TestPutOfHotKeyAsksNoAggregator(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	shedAllReads(h.members)
+	writers := []*testPeer{h.addReader(h.proofs...)}
+	h.requireRecord(writers[0], saved)
+	for _, p := range h.members {
+		p.intercept = nil
+	}
+	require.True(t, writers[0].client.aggregation.IsHot(saved.Key()))
+	requestCount := countSent(writers, "attest_request")
+	h.put(writers[0], record.Record{Name: saved.Name})
+	require.Equal(t, requestCount, countSent(writers, "attest_request"))
+}

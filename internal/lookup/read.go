@@ -30,6 +30,9 @@ type GetOptions struct {
 
 	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
 	ignored record.Version
+	// isForWrite asks the members first even if the key is hot, because the puts of a key run one at a
+	// time. The read is then not shared.
+	isForWrite bool
 }
 
 // GetResult is the outcome of a read.
@@ -64,11 +67,12 @@ const (
 
 // read is the operation of Get.
 type read struct {
-	client  *Client
-	call    *call
-	hot     *aggregation.Read
-	state   readState
-	waiters []*waiter
+	client     *Client
+	call       *call
+	hot        *aggregation.Read
+	state      readState
+	waiters    []*waiter
+	isForWrite bool
 	// startedAt is when the read left readWaiting.
 	startedAt time.Duration
 
@@ -104,9 +108,9 @@ func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(ob
 		err := fmt.Errorf("%w: key %.8s: %d reads are already in progress", ErrUnavailable, key, maxReads)
 		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
 	}
-	if options.Trace != nil || options.ignored.Sequence != 0 {
+	if options.Trace != nil || options.ignored.Sequence != 0 || options.isForWrite {
 		r := c.newRead(key, timeout, tracing.New(c.env, options.Trace))
-		r.held.Ignored = options.ignored
+		r.held.Ignored, r.isForWrite = options.ignored, options.isForWrite
 		r.startAfter(0)
 		return r.addWaiter(timeout, onDone)
 	}
@@ -137,7 +141,7 @@ func (r *read) startAfter(delay time.Duration) {
 		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.key, call.deadline, call.trace)
 		call.onHint = r.hot.AddHint
 		call.addCleanup(r.hot.Stop)
-		if !c.aggregation.IsHot(call.key) {
+		if r.isForWrite || !c.aggregation.IsHot(call.key) {
 			r.askMembers()
 			return
 		}
@@ -153,7 +157,7 @@ func (r *read) acceptRoute(target *routing.Route) {
 }
 
 func (r *read) buildQuery(header message.QueryHeader, needsValue bool) message.Query {
-	return &message.Read{QueryHeader: header, Key: r.call.key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.hot.IsFallback()}
+	return &message.Read{QueryHeader: header, Key: r.call.key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.isForWrite || r.hot.IsFallback()}
 }
 
 func (r *read) addRecord(from identity.ID, attachment *record.Record) {

@@ -26,7 +26,7 @@ const (
 // ReserveSequence passes a sequence number to onDone that outranks every saved version of key, and
 // every earlier write and reservation of this client, whatever its outcome.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	return c.readQuorum(key, GetOptions{Timeout: timeout}, func(seen observation) {
+	return c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
 		if seen.Err != nil && !errors.Is(seen.Err, ErrReopened) {
 			onDone(0, seen.Err)
 			return
