@@ -80,8 +80,11 @@ func (c *Channel) computeBatchDelay(claim ring.Claim, role message.Hop) time.Dur
 	case role == message.HopDistributor:
 		// The batches of two collectors are nearly equal, so a distributor does not wait for the second.
 		return 0
-	case claim.Kind == ring.ClaimReport || claim.Kind == ring.ClaimReady:
+	case claim.Kind == ring.ClaimReport:
 		return overload.ExtendTimeout(o.Transport, o.ReportDelay, overload.Reply)
+	case claim.Kind == ring.ClaimReady:
+		// Nothing waits for these, so one batch should hold them all.
+		return 8 * o.ReportDelay
 	case slices.Contains([]int{o.Config.Majority(), o.Config.Quorum()}, o.Pool.ListSigners(claim).Count()):
 		return 0
 	default:

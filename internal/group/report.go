@@ -60,7 +60,7 @@ func (m *membership) publishReport() {
 		self = contact.ToMember()
 	}
 	report := &ring.Report{
-		Suspects:         m.listReportedSuspects(previous.Report),
+		Suspects:         m.listReportedSuspects(),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
 		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Address:          self.Address,
@@ -106,9 +106,10 @@ func (m *membership) publishReport() {
 
 // listReportedSuspects returns the member's suspects if they are worth an epoch, or if one is coming
 // anyway. Until then, only the monitors know of a failure, and it costs no report.
-func (m *membership) listReportedSuspects(previous *ring.Report) ring.Slots {
+func (m *membership) listReportedSuspects() ring.Slots {
 	suspects, batchSize := m.detector.ListSuspects(m.config), max(1, m.config.Size()/ring.ListsPerTerm)
-	isEpochComing := previous.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
+	own := m.pool.Get(ring.ClaimReport, m.slot)
+	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
 	// After a mass failure, some of its victims are found late, and some were candidates.
 	followsMassFailure := m.env.Now()-m.createdAt < 2*m.timing.batch && m.listNewMembers().Count() > 2*batchSize
 	if isEpochComing || followsMassFailure || suspects.Count() >= batchSize || m.detector.ListOldSuspects(m.config, m.timing.vacancy) != 0 {

@@ -25,10 +25,9 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	}
 	requireOneEpoch(time.Minute, "a full batch")
 
-	crashPeers(n.listMembers(config)[:1])
-	listNumber := config.ListNumber
+	crashPeers(n.listMembers(config)[:2])
 	requireOneEpoch(n.parameters.Timing.ListInterval, "the next list")
-	require.Greater(t, config.ListNumber, listNumber)
+	require.WithinDuration(t, n.WallTime(), time.UnixMilli(int64(config.ListNumber)), time.Minute, "the time of the list")
 
 	n.supervisorHost.Kill()
 	crashPeers(n.listMembers(config)[:1])
