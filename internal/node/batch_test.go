@@ -25,7 +25,7 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	}
 	requireOneEpoch(time.Minute, "a full batch")
 
-	crashPeers(n.listMembers(config)[:2])
+	n.stopPeers(n.listMembers(config)[:2])
 	requireOneEpoch(n.parameters.Timing.ListInterval, "the next list")
 	require.WithinDuration(t, n.WallTime(), time.UnixMilli(int64(config.ListNumber)), time.Minute, "the time of the list")
 
