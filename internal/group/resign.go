@@ -42,11 +42,14 @@ func (g *Manager) checkDisk() {
 // IsResigning reports whether the peer must hold no slot, because its disk has failed.
 func (g *Manager) IsResigning() bool { return g.disk.hasFailed }
 
-// addResignation changes the report of a resigning member. It asks for no recovery: it could not
-// store its promise, and would only stop answering reads.
+// addResignation makes a resigning member accuse itself in report. Neither it nor a restored member asks
+// for a recovery: an order that counted on their promises would only stop the reads of the others.
 func (m *membership) addResignation(report *ring.Report) {
 	if m.manager.IsResigning() {
-		report.Suspects, report.Stall = report.Suspects.With(m.slot), nil
+		report.Suspects = report.Suspects.With(m.slot)
+	}
+	if m.manager.IsResigning() || !m.knowsOwnHistory() {
+		report.Stall = nil
 	}
 }
 

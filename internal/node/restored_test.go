@@ -73,7 +73,7 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 	}
 	n.restartPeers(members[6:])
 	n.RunFor(time.Minute)
-	require.True(t, slices.ContainsFunc(members[6].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }))
+	require.False(t, slices.ContainsFunc(members[8].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }), "eight members are no majority")
 	n.restartPeers(members[5:6])
 	n.waitUntilHealthy(3 * time.Minute)
 	n.requireAllSaved()
