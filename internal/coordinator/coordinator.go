@@ -32,6 +32,8 @@ const (
 	censusesPerLease = 20
 	// maxRoutes lets the router hold the whole ring.
 	maxRoutes = 1 << 20
+	// maxUnknownSenderDelay is below the first retransmission of a peer.
+	maxUnknownSenderDelay = 200 * time.Millisecond
 	// callTimeout is the deadline of a request to a member.
 	callTimeout = 5 * time.Second
 )
@@ -96,7 +98,7 @@ func New(options Options) (*Supervisor, error) {
 	}
 	s.tunnel = tunnel.New(tunnel.Options{Env: e, Network: network, Streams: options.Streams, Role: tunnel.RoleSupervisor})
 	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
-		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries,
+		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries, MaxUnknownSenderDelay: maxUnknownSenderDelay,
 	})
 	s.tunnel.Attach(s.Transport)
 	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -48,10 +49,11 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	return g, displaced
 }
 
-// learnFromPeer verifies and learns proof, unless it has nothing new.
+// learnFromPeer verifies and learns proof, unless it has nothing new or the supervisor is overloaded.
 func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
 	config := proof.Config()
-	if config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref) && s.verifyFromPeer(request, s.trimKnownSteps(proof).Verify) {
+	isNew := config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref)
+	if isNew && request.Admit(overload.Work{Class: overload.ClassRead}) && s.verifyFromPeer(request, s.trimKnownSteps(proof).Verify) {
 		s.learn(proof)
 	}
 }

@@ -35,7 +35,7 @@ type taskQueue struct {
 
 func newTaskQueue(e env.Env) *taskQueue { return &taskQueue{env: e, rate: computeTaskRate(0, 0)} }
 
-// computeTaskRate slows down under an overload, but never below neededRate: then registrations are shed instead.
+// computeTaskRate slows down under an overload, but never below neededRate.
 func computeTaskRate(neededRate float64, loadDelay time.Duration) ratelimit.Rate {
 	perSecond := max(baseTaskRate, maxRateFactor*neededRate) / (1 + float64(loadDelay)/float64(halvingLoadDelay))
 	return ratelimit.Rate{Interval: time.Duration(float64(time.Second) / max(perSecond, minRateFactor*neededRate, minTaskRate)), Burst: taskBurst}

@@ -6,13 +6,12 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
+// handlePuzzleRequest refuses nothing for overload, because a retry would cost more than the reply.
 func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *message.PuzzleRequest) {
-	// A renewal that is refused here has time for several retries.
-	if !request.Address.IsValid() || !request.Admit(overload.Work{Class: overload.ClassRead}) {
+	if !request.Address.IsValid() {
 		return
 	}
 	reply := &message.PuzzleReply{Puzzle: *s.gate.IssuePuzzle(request.From, request.Address, s.env.Now())}

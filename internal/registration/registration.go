@@ -19,6 +19,9 @@ const (
 	renewalsPerLease = 3
 	firstRetryDelay  = time.Second
 	callTimeout      = 4 * time.Second
+	// renewalRetriesPerLease sets the first retry of a renewal, which is not urgent. Prompt retries from
+	// all peers would overload a supervisor that returns from a short outage.
+	renewalRetriesPerLease = 10
 	// refreshDelay batches changes of the contact.
 	refreshDelay = 100 * time.Millisecond
 	// hashesPerSlice bounds the proof of work in one callback to about a millisecond, and
@@ -78,6 +81,7 @@ func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
 // Refresh registers again soon, because the contact has changed.
 func (c *Client) Refresh() {
 	if !c.hasLeft {
+		c.retryDelay = firstRetryDelay
 		c.scheduleAttempt(refreshDelay)
 	}
 }
@@ -164,7 +168,7 @@ func (c *Client) sendRegistration(registration *message.Registration) {
 			c.scheduleRetry()
 			return
 		}
-		c.expiresAt, c.source, c.retryDelay = sentAt+lease, reply.Source, firstRetryDelay
+		c.expiresAt, c.source, c.retryDelay = sentAt+lease, reply.Source, lease/renewalRetriesPerLease
 		c.scheduleAttempt(env.AddJitter(c.env, lease/renewalsPerLease))
 	})
 }

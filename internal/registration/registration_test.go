@@ -1,6 +1,7 @@
 package registration_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -81,4 +82,32 @@ func TestNewcomerGetsSeedPeersBeforeItKnowsItsContact(t *testing.T) {
 	isDetermined = true
 	newcomer.Refresh()
 	assert.True(t, n.RunUntil(time.Second, newcomer.IsRegistered))
+}
+
+func TestShortOutageCausesFewRetries(t *testing.T) {
+	n, network := newNetwork()
+	_, host := startSupervisor(t, n, network)
+	client := startClient(n, network, 1, func() bool { return true })
+	n.RunFor(10 * time.Second)
+	datagramCount := 0
+	host.SetReceiver(func(netip.AddrPort, []byte) { datagramCount++ })
+	require.True(t, n.RunUntil(network.Timing.Lease, func() bool { return datagramCount > 0 }))
+	n.RunFor(5 * time.Second)
+	datagramCount = 0
+	n.RunFor(40 * time.Second)
+	require.Zero(t, datagramCount)
+	startSupervisor(t, n, network)
+	require.False(t, n.RunUntil(time.Hour, func() bool { return !client.IsRegistered() }))
+}
+
+func TestOverloadedSupervisorServesKnownPeersFirst(t *testing.T) {
+	n, network := newNetwork()
+	_, host := startSupervisor(t, n, network)
+	known := startClient(n, network, 1, func() bool { return true })
+	n.RunFor(time.Second)
+	host.SetReceiveDelay(500 * time.Millisecond)
+	unknown := startClient(n, network, 2, func() bool { return true })
+	require.False(t, n.RunUntil(time.Hour, func() bool { return !known.IsRegistered() || unknown.IsRegistered() }))
+	host.SetReceiveDelay(0)
+	require.True(t, n.RunUntil(network.Timing.Lease, unknown.IsRegistered))
 }

@@ -25,12 +25,13 @@ const minUnknownSendersPerSecond = 250
 // limits holds the rate limiters that are not part of a link. Sources share a fixed number of
 // buckets by a salted hash, so spoofed addresses cost no memory.
 type limits struct {
-	env               env.Env
-	salt              uint64
-	sources           [math.MaxUint8 + 1]ratelimit.Bucket
-	unknownSenders    ratelimit.Bucket
-	unknownSenderRate ratelimit.Rate
-	punches           ratelimit.Bucket
+	env                   env.Env
+	salt                  uint64
+	sources               [math.MaxUint8 + 1]ratelimit.Bucket
+	unknownSenders        ratelimit.Bucket
+	unknownSenderRate     ratelimit.Rate
+	maxUnknownSenderDelay time.Duration
+	punches               ratelimit.Bucket
 }
 
 func newLimits(e env.Env, maxLinks int) *limits {
@@ -40,6 +41,9 @@ func newLimits(e env.Env, maxLinks int) *limits {
 
 // admitUnknownSender reports whether to spend work on an unauthenticated datagram from source.
 func (l *limits) admitUnknownSender(source netip.AddrPort) bool {
+	if l.maxUnknownSenderDelay != 0 && l.env.GetReceiveDelay() > l.maxUnknownSenderDelay {
+		return false
+	}
 	now := l.env.Now()
 	return l.sources[l.hashSource(source)].Take(now, sourceRate) && l.unknownSenders.Take(now, l.unknownSenderRate)
 }

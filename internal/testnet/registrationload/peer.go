@@ -28,7 +28,7 @@ const (
 	// hashInterval gives proof of work a quarter of a shard's time. Real peers each have a processor,
 	// so they would return faster after an outage.
 	hashInterval   = 500 * time.Nanosecond
-	maxPuzzleDelay = 40 * time.Second
+	maxPuzzleDelay = 2 * time.Second
 )
 
 var relayOptions = transport.Options{UploadLimit: 10 << 20, MaxLinks: 1 << 16}
