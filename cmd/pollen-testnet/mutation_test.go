@@ -44,20 +44,15 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 // The speed of the core follows the product's cost, so that the scenario stays an overload as the product gets cheaper.
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
-	const demandPercent, seedCount, minSuccessShare = 100, 4, 0.75
-	simulateOverload := func(program string, seed int, slowdown float64) report.Report {
-		return simulateAndExpect(t, 0, program,
+	const demandPercent, seedCount = 100, 3
+	simulateOverload := func(expectedCode int, program string, seed int, slowdown float64) report.Report {
+		return simulateAndExpect(t, expectedCode, program,
 			"testdata/overload.toml", "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
 	}
-	slowdown := demandPercent / float64(simulateOverload(testnetPath, 1, 1).Machines.CPUPercent.P50)
-	measureSuccess := func(program string) (share float64) {
-		for seed := range seedCount {
-			share += float64(simulateOverload(program, 1+seed, slowdown).Lookups.SuccessShare) / seedCount
-		}
-		t.Logf("%.3f of the lookups succeed at a slowdown of %.1f", share, slowdown)
-		return share
+	slowdown := demandPercent / float64(simulateOverload(0, testnetPath, 1, 1).Machines.CPUPercent.P50)
+	for seed := range seedCount {
+		simulateOverload(0, testnetPath, 1+seed, slowdown)
 	}
-	assert.Greater(t, measureSuccess(testnetPath), minSuccessShare, "the product")
 	mutant := buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0")
-	assert.Less(t, measureSuccess(mutant), minSuccessShare, "the mutant")
+	assert.Less(t, float64(simulateOverload(exitFailure, mutant, 1, slowdown).Lookups.SuccessShare), 0.75)
 }
