@@ -106,7 +106,7 @@ func TestRetiredMemberDoesNotSign(t *testing.T) {
 	// The member retires while it compares its state with the collector's.
 	rpc.Handle(&f.collector.mux, func(request *rpc.Request, m *message.SummaryRequest) {
 		f.signer.configs = nil
-		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(state, m)})
+		request.Reply(statesync.NewSummarizer().Summarize(state, m))
 	})
 	f.requireRefused(claim)
 	f.signer.configs = []*ring.Config{f.config}

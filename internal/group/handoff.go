@@ -187,7 +187,7 @@ func (m *membership) notifyUnreadyMember(v *view) {
 
 // repair runs anti-entropy with a random member.
 func (m *membership) repair() {
-	if m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, m.timing.repair, overload.Fallback)) {
+	if m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, m.timing.repair, overload.Reply)) {
 		m.startRepairSession()
 	}
 }

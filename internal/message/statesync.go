@@ -1,6 +1,8 @@
 package message
 
 import (
+	"encoding/binary"
+
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -24,6 +26,8 @@ const (
 	MaxSummaryEntries = 256
 	// MaxHintCount limits the hints of a message.
 	MaxHintCount = 1024
+	// MaxSymbolCount is the length of the sketch of an index.
+	MaxSymbolCount = 1408
 	// MaxKeyCount limits the keys of a RecordBatchRequest.
 	MaxKeyCount = 16
 )
@@ -57,6 +61,8 @@ type SummaryRequest struct {
 	// Digest stands for the records that the sender has in Prefix.
 	Digest   Fingerprint
 	Subtrees []keyspace.Prefix
+	// SymbolEnd, if positive, asks for a part of the sketch of Prefix instead of Subtrees.
+	SymbolStart, SymbolEnd uint16
 }
 
 // Code implements wire.Value.
@@ -70,6 +76,9 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 	for _, subtree := range m.Subtrees {
 		c.Require(m.Prefix.Covers(subtree), "subtree outside the prefix")
 	}
+	wire.Uint(c, &m.SymbolStart)
+	wire.Uint(c, &m.SymbolEnd)
+	c.Require(m.SymbolStart <= m.SymbolEnd && m.SymbolEnd <= MaxSymbolCount, "invalid range of symbols")
 }
 
 // Summary answers SummaryRequest.
@@ -82,6 +91,8 @@ type Summary struct {
 	// Hints are the entries of the request's Root that members are known to lack. Only the summary
 	// of the whole Prefix has them.
 	Hints []EntrySummary
+	// Symbols replace Subtrees if the request has asked for them.
+	Symbols []Symbol
 }
 
 // Code implements wire.Value.
@@ -89,6 +100,22 @@ func (m *Summary) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SourceState)
 	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
 	wire.Slice(c, &m.Hints, MaxHintCount)
+	wire.Slice(c, &m.Symbols, MaxSymbolCount)
+}
+
+// Symbol is one element of a sketch: the XOR of some items, and that of their checksums.
+type Symbol struct {
+	Items     uint64
+	Checksums uint32
+}
+
+// Code implements wire.Value. Varints would be longer, since the bits are random.
+func (s *Symbol) Code(c *wire.Codec) {
+	var data [12]byte
+	binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data[:0], s.Items), s.Checksums)
+	if c.Fixed(data[:]); c.IsDecoding() {
+		*s = Symbol{binary.BigEndian.Uint64(data[:]), binary.BigEndian.Uint32(data[8:])}
+	}
 }
 
 // SubtreeSummary describes a prefix by its children or, without any, by all of its entries.

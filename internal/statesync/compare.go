@@ -40,6 +40,8 @@ type Comparison struct {
 	MaxNewerCount int
 	// FailureCount is the number of earlier attempts. It lengthens the timeout.
 	FailureCount int
+	// UsesSketch finds up to about 1,000 differences for a third of the bytes and almost no hashing, but can miss some.
+	UsesSketch bool
 }
 
 // Difference is the result of a comparison. With ErrWorkLimit it covers a part of the prefix.
@@ -61,6 +63,9 @@ type comparison struct {
 	salt    [8]byte
 	// current is Base with the hints, from which the descent starts.
 	current store.Index
+	// symbols are those of the source, and symbolEnd their number after the next reply. It is zero once they are decoded.
+	symbols   sketch
+	symbolEnd uint16
 	// subtrees is a stack of the prefixes that differ.
 	subtrees                 []keyspace.Prefix
 	subtreeCount, newerCount int
@@ -73,7 +78,9 @@ type comparison struct {
 func (s *Service) Compare(options Comparison, onDone func(Difference, error)) env.Cancel {
 	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
 	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
-	c.difference.SourceState = math.MaxUint8
+	if c.difference.SourceState = math.MaxUint8; c.UsesSketch {
+		c.symbolEnd, c.subtrees = firstSymbolCount, nil
+	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
 	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
 	c.cancelTimer = overload.StartTimer(s.Env, s.Transport, timeout, overload.Fallback, func() { c.finish(rpc.ErrTimeout) })
@@ -85,14 +92,14 @@ func (c *comparison) requestSummary() {
 	firstIndex := max(len(c.subtrees)-message.MaxSubtreeCount, 0)
 	request := &message.SummaryRequest{
 		Scope: c.Scope, Root: c.Root, Prefix: c.Prefix, Salt: c.salt,
-		Digest: ComputeFingerprint(c.salt, c.Base.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
+		Digest: computeFingerprint(c.salt, c.Base.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
 	}
-	c.subtrees = c.subtrees[:firstIndex]
+	request.SymbolStart, request.SymbolEnd, c.subtrees = uint16(len(c.symbols)), c.symbolEnd, c.subtrees[:firstIndex]
 	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, rpc.CallOptions{Timeout: maxTimeout}, func(summary *message.Summary, err error) {
 		if err == nil {
 			err = c.handleSummary(request.Subtrees, summary)
 		}
-		if err != nil || len(c.subtrees) == 0 {
+		if err != nil || len(c.subtrees) == 0 && c.symbolEnd == 0 {
 			c.finish(err)
 		} else {
 			c.requestSummary()
@@ -108,9 +115,11 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 		return ErrRefused
 	case len(summary.Subtrees) > len(requested):
 		return fmt.Errorf("%w: %d subtrees, %d requested", ErrInvalidReply, len(summary.Subtrees), len(requested))
+	case len(summary.Symbols) > 0:
+		return c.handleSymbols(summary.Symbols)
 	case len(summary.Subtrees) == 0:
 		// The source equals Base, so it has never held anything newer.
-		c.current, c.subtrees, c.difference.Changes = c.Base, nil, nil
+		c.current, c.subtrees, c.symbolEnd, c.difference.Changes = c.Base, nil, 0, nil
 		return nil
 	case isFirst && c.Root != nil:
 		newer := ListNewer(summary.Hints, c.Base)
@@ -125,6 +134,22 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 		if err := cmp.Or(c.handleSubtree(requested[index], subtree), c.checkLimits()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (c *comparison) handleSymbols(symbols sketch) error {
+	if c.symbols = append(c.symbols, symbols...); len(c.symbols) != int(c.symbolEnd) {
+		return fmt.Errorf("%w: %d symbols, %d requested", ErrInvalidReply, len(c.symbols), c.symbolEnd)
+	}
+	parts, isComplete := decodeDifference(c.symbols, c.service.summarizer.computeSketch(c.Base, c.Prefix), c.Prefix)
+	switch {
+	case isComplete:
+		c.subtrees, c.symbols, c.symbolEnd = parts, nil, 0
+	case c.symbolEnd == message.MaxSymbolCount:
+		return fmt.Errorf("%w: %d symbols do not decode", ErrWorkLimit, c.symbolEnd)
+	default:
+		c.symbolEnd *= 4
 	}
 	return nil
 }
@@ -147,7 +172,7 @@ func (c *comparison) handleSubtree(prefix keyspace.Prefix, summary message.Subtr
 		return fmt.Errorf("%w: prefix %s has %d children", ErrInvalidReply, prefix, len(summary.Children))
 	}
 	for index, fingerprint := range summary.Children {
-		if child := prefix.Extend(uint64(index), bitCount); ComputeFingerprint(c.salt, c.current.Digest(child)) != fingerprint {
+		if child := prefix.Extend(uint64(index), bitCount); computeFingerprint(c.salt, c.current.Digest(child)) != fingerprint {
 			c.subtrees = append(c.subtrees, child)
 		}
 	}

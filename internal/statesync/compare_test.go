@@ -62,6 +62,29 @@ func TestComparisonOfRandomStoresIsExactUnderLoss(t *testing.T) {
 	}
 }
 
+func TestSketchFindsDifferencesInBothDirections(t *testing.T) {
+	g, records, newer := syncgroup.New(t, 1), syncgroup.SignRecords(t, 10_000, 1, 0), syncgroup.SignRecords(t, 3000, 2, 0)
+	source, local := g.AddPeer(records[:9999]...), g.AddPeer(records...)
+	comparison := statesync.Comparison{UsesSketch: true, Prefix: records[9999].Key().Prefix(1)}
+	for _, changeCount := range []int{0, 20, 200, 800, len(newer)} {
+		for index, r := range newer[:changeCount] {
+			syncgroup.PutRecords(g.Peers[index%2:][:1], r)
+		}
+		_, previousBytes := g.CountTraffic()
+		difference, err := runComparison(g, local, source, comparison)
+		_, byteCount := g.CountTraffic()
+		expected := statesync.ListChanges(local.Store.Snapshot(), source.Store.Snapshot(), comparison.Prefix)
+		t.Logf("%d changes: %d bytes", len(expected), byteCount-previousBytes)
+		require.Less(t, int(byteCount-previousBytes), 3000+150*len(expected))
+		if changeCount == len(newer) {
+			require.ErrorIs(t, err, statesync.ErrWorkLimit)
+		} else {
+			require.NoError(t, err)
+			require.ElementsMatch(t, expected, difference.Changes)
+		}
+	}
+}
+
 func TestComparisonVerifiesTheRoot(t *testing.T) {
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
 	source, local := g.AddPeer(records...), g.AddPeer(records[2:]...)

@@ -1,10 +1,10 @@
 package statesync
 
 import (
-	"errors"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -13,8 +13,6 @@ import (
 const (
 	// maxRepairCount limits the records that one session fetches, and so what three colluders can inject.
 	maxRepairCount = 128
-	// maxRepairDepth limits the bits by which a session narrows the range.
-	maxRepairDepth = 10
 	// pushBatchSize is small, because a member refuses a write as a whole.
 	pushBatchSize = 4
 )
@@ -26,11 +24,8 @@ const (
 // write that reached few members is completed, and a member can add no more than any client could.
 type Repairer struct {
 	isRunning bool
-	// depth and part narrow the sessions to a part of the range, while the difference is too large for one.
-	depth uint8
-	part  uint64
-	// candidates are the newer entries of the previous partner.
-	candidates      []Entry
+	// candidates are the keys that were newer at the previous partner.
+	candidates      map[keyspace.Key]bool
 	previousPartner identity.ID
 }
 
@@ -56,22 +51,20 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	partner := picker.PickSlot(listers)
 	comparison := Comparison{
 		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(),
-		Prefix: config.Prefix.Extend(r.part, r.depth), MaxNewerCount: maxRepairCount,
+		Prefix: config.Prefix, MaxNewerCount: message.MaxSymbolCount, UsesSketch: true,
 	}
 	s.Compare(comparison, func(difference Difference, err error) {
 		r.isRunning = false
-		if errors.Is(err, ErrWorkLimit) {
-			r.depth = min(r.depth+1, maxRepairDepth)
-		}
 		if len(difference.Changes) > 0 && options.OnDifference != nil {
 			options.OnDifference()
 		}
+		// A difference that is too large for a sketch lasts until the next checkpoint.
 		if err != nil {
 			return
 		}
 		excess := slices.DeleteFunc(slices.Clone(difference.Changes), func(entry Entry) bool { return compareVersion(entry, comparison.Base) >= 0 })
 		// A partner that lacks more catches up by itself, or the next handoff prunes those records.
-		if options.MayPush && len(excess)<<r.depth <= maxRepairCount {
+		if options.MayPush && len(excess) <= 2*maxRepairCount {
 			s.pushRecords(comparison.Source, config, excess)
 		}
 		confirmed := r.confirmEntries(ListNewer(difference.Changes, s.Store), comparison.Source.ID)
@@ -81,19 +74,15 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	})
 }
 
-// confirmEntries returns those of newer that the previous partner held too, and selects the part for
-// the next session.
-func (r *Repairer) confirmEntries(newer []Entry, partner identity.ID) []Entry {
-	confirmed := slices.DeleteFunc(slices.Clone(newer), func(entry Entry) bool {
-		return !slices.ContainsFunc(r.candidates, func(candidate Entry) bool { return candidate.Key == entry.Key })
-	})
-	if r.depth > 0 && (len(newer) == 0 || len(r.candidates) > 0) {
-		if r.part++; len(newer) < maxRepairCount/4 {
-			r.depth--
+// confirmEntries returns up to maxRepairCount of newer that the previous partner held too.
+func (r *Repairer) confirmEntries(newer []Entry, partner identity.ID) (confirmed []Entry) {
+	previous := r.candidates
+	r.candidates, r.previousPartner = map[keyspace.Key]bool{}, partner
+	for _, entry := range newer {
+		if r.candidates[entry.Key] = true; previous[entry.Key] && len(confirmed) < maxRepairCount {
+			confirmed = append(confirmed, entry)
 		}
-		newer = nil
 	}
-	r.candidates, r.previousPartner = newer, partner
 	return confirmed
 }
 

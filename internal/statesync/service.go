@@ -80,13 +80,14 @@ type Options struct {
 // Service runs the local transfers and answers those of other peers.
 type Service struct {
 	Options
-	published map[message.CheckpointRoot]*publication
-	copies    map[keyspace.Prefix]*rangeCopy
+	published  map[message.CheckpointRoot]*publication
+	copies     map[keyspace.Prefix]*rangeCopy
+	summarizer *Summarizer
 }
 
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
-	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}}
+	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}, NewSummarizer()}
 	rpc.Handle(s.Mux, s.handleSummaryRequest)
 	rpc.Handle(s.Mux, s.handleBatchRequest)
 	return s
@@ -98,8 +99,8 @@ func (s *Service) StartRetryTimer(failureCount int, callback func()) env.Cancel 
 	return s.Env.After(env.AddJitter(s.Env, ratelimit.ComputeBackoff(firstDelay, max(firstDelay, maxRetryDelay), failureCount)), callback)
 }
 
-// ComputeFingerprint returns the fingerprint of digest for the salt of a request.
-func ComputeFingerprint(salt [8]byte, digest store.Digest) message.Fingerprint {
+// computeFingerprint returns the fingerprint of digest for the salt of a request.
+func computeFingerprint(salt [8]byte, digest store.Digest) message.Fingerprint {
 	hash := sha256.Sum256(append(append(make([]byte, 0, 64), salt[:]...), digest[:]...))
 	return message.Fingerprint(hash[:])
 }

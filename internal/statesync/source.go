@@ -3,9 +3,11 @@ package statesync
 import (
 	"errors"
 	"math/bits"
+	"slices"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
@@ -60,23 +62,43 @@ func (s *Service) GetSourceState(request *rpc.Request, scope Scope, prefix keysp
 
 func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryRequest) {
 	published, sourceState := s.selectIndex(request, m)
-	summary := message.Summary{SourceState: sourceState}
-	if sourceState != SourceRefused {
-		summary.Subtrees = Summarize(published.index, m)
-		if len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix {
-			summary.Hints = published.hints
-		}
+	if sourceState == SourceRefused {
+		request.Reply(&message.Summary{})
+		return
 	}
-	request.Reply(&summary)
+	summary := s.summarizer.Summarize(published.index, m)
+	if summary.SourceState = sourceState; len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix {
+		summary.Hints = published.hints
+	}
+	request.Reply(summary)
 }
 
-// Summarize returns the message.Summary.Subtrees of index that answer m.
-func Summarize(index store.Index, m *message.SummaryRequest) (subtrees []message.SubtreeSummary) {
-	if ComputeFingerprint(m.Salt, index.Digest(m.Prefix)) == m.Digest {
-		return nil
+// Summarizer answers summary requests. It updates the sketch of a prefix instead of computing it again.
+type Summarizer struct {
+	sketches *lru.Cache[keyspace.Prefix, cachedSketch]
+}
+
+// NewSummarizer returns a Summarizer without sketches.
+func NewSummarizer() *Summarizer {
+	return &Summarizer{lru.New[keyspace.Prefix, cachedSketch](maxCachedSketches)}
+}
+
+// Summarize returns the answer to m of a running source that holds index.
+func (s *Summarizer) Summarize(index store.Index, m *message.SummaryRequest) *message.Summary {
+	summary := &message.Summary{SourceState: SourceRunning}
+	switch {
+	case computeFingerprint(m.Salt, index.Digest(m.Prefix)) == m.Digest:
+	case m.SymbolEnd > 0:
+		summary.Symbols = slices.Clone(s.computeSketch(index, m.Prefix)[m.SymbolStart:m.SymbolEnd])
+	default:
+		summary.Subtrees = summarizeSubtrees(index, m)
 	}
+	return summary
+}
+
+func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees []message.SubtreeSummary) {
 	leafSize, childSize := uint64(maxLeafEntries), uint64(entriesPerChild)
-	if m.Digest == ComputeFingerprint(m.Salt, store.Digest{}) {
+	if m.Digest == computeFingerprint(m.Salt, store.Digest{}) {
 		// A requester without records needs every entry.
 		leafSize, childSize = message.MaxSummaryEntries, message.MaxSummaryEntries/4
 	}
@@ -89,7 +111,7 @@ func Summarize(index store.Index, m *message.SummaryRequest) (subtrees []message
 			summary.Entries = ListChanges(store.Index{}, index, prefix)
 		} else {
 			for child := range uint64(1) << bitCount {
-				summary.Children = append(summary.Children, ComputeFingerprint(m.Salt, index.Digest(prefix.Extend(child, bitCount))))
+				summary.Children = append(summary.Children, computeFingerprint(m.Salt, index.Digest(prefix.Extend(child, bitCount))))
 			}
 		}
 		subtrees = append(subtrees, summary)

@@ -123,7 +123,9 @@ func serveFalseRoot(c *Colluder, request *rpc.Request) bool {
 		if m.Root == nil || s == nil || s.falseRoot == nil || s.falseRoot.digest != *m.Root {
 			return false
 		}
-		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(s.falseRoot.index, m), Hints: s.falseRoot.hints})
+		summary := statesync.NewSummarizer().Summarize(s.falseRoot.index, m)
+		summary.Hints = s.falseRoot.hints
+		request.Reply(summary)
 		return true
 	case *message.RecordBatchRequest:
 		return supplyInjectedRecords(c, request, m)

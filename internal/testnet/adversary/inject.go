@@ -40,6 +40,7 @@ type recordPool struct {
 	// index is the colluder's index with entries, built when its own digest was baseDigest.
 	index              store.Index
 	baseDigest         *store.Digest
+	summarizer         *statesync.Summarizer
 	hasSentFinalWrites bool
 }
 
@@ -47,7 +48,7 @@ func (c *Colluder) loadRecordPool(s *membership) *recordPool {
 	if s.recordPool != nil {
 		return s.recordPool
 	}
-	p := &recordPool{byKey: map[keyspace.Key]*record.Record{}}
+	p := &recordPool{byKey: map[keyspace.Key]*record.Record{}, summarizer: statesync.NewSummarizer()}
 	owner, value := identity.NewKey(identity.Seed(c.hashShared([]byte("injected records"), s.hash[:]))), make([]byte, injectedValueSize)
 	// A small group gets its share of the records.
 	for index := 0; len(p.records) < injectedRecordCount*s.config.Size()/ring.MaxGroupSize; index++ {
@@ -72,7 +73,7 @@ func injectRecords(c *Colluder, request *rpc.Request) bool {
 		if digest := own.Digest(s.config.Prefix); p.baseDigest == nil || *p.baseDigest != digest {
 			p.index, p.baseDigest = statesync.ApplyChanges(own, statesync.ListNewer(p.entries, own)), &digest
 		}
-		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(p.index, m)})
+		request.Reply(p.summarizer.Summarize(p.index, m))
 		return true
 	case *message.RecordBatchRequest:
 		return supplyInjectedRecords(c, request, m)

@@ -29,7 +29,7 @@ func omitRecords(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 func claimEmptyIndex(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	m, isSummary := request.Message.(*message.SummaryRequest)
 	if isSummary {
-		request.Reply(&message.Summary{SourceState: statesync.SourceRunning, Subtrees: statesync.Summarize(store.Index{}, m)})
+		request.Reply(statesync.NewSummarizer().Summarize(store.Index{}, m))
 	}
 	return isSummary
 }
