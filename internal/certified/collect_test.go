@@ -120,7 +120,7 @@ func TestAuditsReplaceACollectorThatInventsAVersion(t *testing.T) {
 
 func TestUncertifiedProposalsDoNotReachTheCollectorsState(t *testing.T) {
 	f := newFixture(t)
-	colluder, invented := f.members[6], message.EntrySummary{Key: f.storeRecord("a", 1, f.members...).Key()}
+	colluder, invented := f.members[5], message.EntrySummary{Key: f.storeRecord("a", 1, f.members...).Key()}
 	env.Repeat(colluder, 600*time.Millisecond, func() {
 		invented.Version.Sequence += 2
 		proposal := &message.StateProposal{Changes: []message.EntrySummary{invented}}
@@ -139,7 +139,7 @@ func TestUncertifiedProposalsDoNotReachTheCollectorsState(t *testing.T) {
 
 func TestOldKeyTablesDoNotDisplaceTheCurrentOne(t *testing.T) {
 	f := newFixture(t)
-	colluder, tag := f.members[6], f.fetchReply().Chain.GetHeader().ComputeTag()
+	colluder, tag := f.members[5], f.fetchReply().Chain.GetHeader().ComputeTag()
 	oldTable := callProcess[*message.KeyTableReply](f, colluder, f.members[0], &message.KeyTableRequest{Requested: tag})
 	for slot := range 4 {
 		f.replaceMembers(slot)

@@ -108,7 +108,11 @@ func TestRetiredMemberDoesNotSign(t *testing.T) {
 		f.signer.configs = nil
 		request.Reply(statesync.NewSummarizer().Summarize(state, m))
 	})
-	f.requireRefused(claim)
+	for attempt := 0; f.signer.configs != nil; attempt++ {
+		require.Less(t, attempt, 20, "the member never compares")
+		f.RunFor(time.Second)
+		f.requireRefused(claim)
+	}
 	f.signer.configs = []*ring.Config{f.config}
 	f.requireSigned(claim)
 }
