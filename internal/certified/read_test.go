@@ -131,6 +131,15 @@ func TestReplayedWitnessRepliesDoNotCount(t *testing.T) {
 	f.requireNoAnswer("expired certificate")
 }
 
+func TestPeerLearnsAnUnknownOriginWithoutTheSupervisor(t *testing.T) {
+	f := newFixture(t)
+	f.supervisor.Kill()
+	f.client = f.startMember()
+	f.client.time.Clock.Narrow(timebound.Bounds{Origin: timebound.OriginID{7}, Latest: time.Second}, f.client.Now())
+	f.RunFor(lifetime)
+	f.requireSequence("a", 0, 0)
+}
+
 func TestSurveyEnclosesTheAgeDespiteColludersAndDelay(t *testing.T) {
 	for name, falseAge := range map[string]time.Duration{"low": 0, "high": timebound.Unbounded} {
 		t.Run(name, func(t *testing.T) {

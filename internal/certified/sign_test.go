@@ -105,6 +105,8 @@ func TestRetiredMemberDoesNotSign(t *testing.T) {
 	claim.Root = state.Digest(f.config.Prefix)
 	// The member retires while it compares its state with the collector's.
 	rpc.Handle(&f.collector.mux, func(request *rpc.Request, m *message.SummaryRequest) {
+		// This write has a deadline that would allow the signature.
+		f.storeRecord("b", 1, f.signer)
 		f.signer.configs = nil
 		request.Reply(statesync.NewSummarizer().Summarize(state, m))
 	})

@@ -73,6 +73,17 @@ func TestReadsFallBackToAQuorumUntilCertificatesReturn(t *testing.T) {
 	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 
+func TestHandoffsLeaveNoGapInCertificates(t *testing.T) {
+	n := startNetwork(t, 20, 10, 0, func(timing *ring.Timing) {
+		timing.CertificateLifetime, timing.ListInterval, timing.Heartbeat = 3800*time.Millisecond, 10*time.Second, 2*time.Second
+	})
+	firstEpoch := n.waitUntilHealthy(time.Minute)[0].Epoch
+	for deadline := n.Now() + 2*time.Minute; n.Now() < deadline; n.RunFor(250 * time.Millisecond) {
+		n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
+	}
+	require.GreaterOrEqual(t, n.waitUntilHealthy(time.Minute)[0].Epoch, firstEpoch+10, "not every member was replaced")
+}
+
 func TestSupervisorTurnsCertifiedReadsOffAndOn(t *testing.T) {
 	n := startNetwork(t, 14, 7, 0, func(timing *ring.Timing) {
 		timing.CertificateLifetime, timing.ListInterval, timing.Heartbeat = ring.MaxCertificateLifetime, time.Second, time.Second
@@ -89,7 +100,8 @@ func TestSupervisorTurnsCertifiedReadsOffAndOn(t *testing.T) {
 	require.Greater(t, n.Now()-loweredAt, ring.MaxCertificateLifetime, "a write could be saved under a valid certificate")
 	n.requireReadPath(lookup.CertifiedCounts{FellBack: 1}, lookup.GetOptions{})
 
-	n.parameters.Timing.CertificateLifetime = certificateLifetime
+	// Epochs had to be shorter than the commit wait so far. Certificates need them to be longer than their period.
+	n.parameters.Timing.CertificateLifetime, n.parameters.Timing.ListInterval = certificateLifetime, 10*time.Second
 	n.RunFor(time.Minute)
 	require.NoError(t, n.put(buildName(0)))
 	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})

@@ -208,7 +208,11 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	}
 	r.time.Clock.CheckAge(statement.Origin, statement.ExpiresAt-statement.Lifetime)
 	elapsed := r.env.Now() - d.startedAt
-	switch bounds, _ := r.time.FindBounds(statement.Origin); {
+	bounds, _ := r.time.FindBounds(statement.Origin)
+	if bounds.Latest >= timebound.Unbounded {
+		r.time.SuggestSurvey()
+	}
+	switch {
 	case bounds.Advance(-elapsed, -elapsed).Latest < statement.ExpiresAt:
 		d.hasLastingAnswer = d.hasLastingAnswer || bounds.Latest+statement.Lifetime/4 < statement.ExpiresAt
 		d.check.AwaitVerdict(statement.Origin, statement.ExpiresAt, func(isConfirmed bool) {
