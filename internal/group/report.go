@@ -118,6 +118,13 @@ func (m *membership) listReportedSuspects() ring.Slots {
 	return 0
 }
 
+// isReportOpen reports whether the member's own report has yet to take effect. A resignation or a new
+// address needs no other signer, so only the next epoch shows that it has arrived.
+func (m *membership) isReportOpen(own *ring.Report) bool {
+	isAboutItself := own.Suspects.Has(m.slot) || own.Address != m.config.Members[m.slot].Address
+	return isAboutItself || own.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.FailedCandidates, m.listFailedCandidates(m.findList()))
+}
+
 // listAdvertisers returns the members that report the member's list, if that is newer than the configuration's.
 func (m *membership) listAdvertisers() ring.Slots {
 	listNumber := getListNumber(m.findList())

@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestFailuresShareAnEpoch(t *testing.T) {
@@ -33,4 +36,20 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	crashPeers(n.listMembers(config)[:1])
 	requireOneEpoch(16*time.Minute, "the longest wait")
 	n.requireAllSaved()
+}
+
+func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
+	n := startNetwork(t, 32, 32, 0)
+	n.RunFor(time.Minute)
+	config, moved, deadline := n.waitUntilHealthy(time.Second)[0], n.peers[:1], n.Now()+5*time.Second
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isPull := m.(*message.Pull)
+		return isPull || findStatement(m, ring.ClaimReport) != nil && n.Now() < deadline
+	}
+	crashPeers(moved)
+	n.makeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
+	n.restartPeers(moved)
+	n.waitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool {
+		return configs[0].Members[config.FindSlot(moved[0].key.ID())].Address == moved[0].host.Address()
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
+const allToAllCount = ring.MaxGroupSize * ring.MaxGroupSize
+
 // withholder applies testNetwork.isWithheld to one peer.
 type withholder struct {
 	rpc.Transport
@@ -42,12 +44,25 @@ func (n *testNetwork) replaceLastMembers(config *ring.Config, timeout time.Durat
 	return n.waitUntilHealthy(timeout)[0]
 }
 
-func TestEpochCostsFewerUpdatesThanTwoAllToAllExchanges(t *testing.T) {
+func TestEpochCostsFewerUpdatesThanOneAllToAllExchange(t *testing.T) {
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countDatagrams("update")
 	require.Equal(t, config.Epoch+1, n.replaceLastMembers(config, 2*time.Minute).Epoch)
-	require.Less(t, n.countDatagrams("update")-previousCount, 2*ring.MaxGroupSize*ring.MaxGroupSize)
+	require.Less(t, n.countDatagrams("update")-previousCount, allToAllCount)
+}
+
+func TestFailedRoundsCostFewUpdates(t *testing.T) {
+	const failedRoundCount = 4
+	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
+	n.RunFor(time.Minute)
+	config, previousCount := n.waitUntilHealthy(time.Second)[0], n.countDatagrams("update")
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		vote := findStatement(m, ring.ClaimPrevote)
+		return vote != nil && vote.Round <= failedRoundCount
+	}
+	require.Zero(t, n.replaceLastMembers(config, 2*time.Minute).Generation)
+	require.Less(t, n.countDatagrams("update")-previousCount, 2*allToAllCount)
 }
 
 func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
@@ -63,7 +78,9 @@ func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
 		}
 		return len(update.Statements) != 1 || update.Statements[0].Kind != ring.ClaimReport || int(update.Statements[0].Slot) != slot
 	}
+	previousCount := n.countDatagrams("update")
 	require.Zero(t, n.replaceLastMembers(config, 2*time.Minute).Generation, "the group needed a recovery")
+	require.Less(t, n.countDatagrams("update")-previousCount, 3*allToAllCount, "six kinds of statement")
 	n.requireAllSaved()
 	n.writeAll()
 }

@@ -43,7 +43,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"acknowledgement_before_fsync", "internal/replica/write.go",
-		[]string{"v.store.Sync(func() { v.sendVote(request, write, vote, nil) })", "v.store.Sync(func() {}); v.sendVote(request, write, vote, nil)"},
+		[]string{"v.store.Sync(", "v.store.Sync(func() {}); v.env.After(0, "},
 		lostWrite,
 	},
 	{
