@@ -72,11 +72,12 @@ func (g *Gate) Admit(now time.Duration, source Source, work Work, delay time.Dur
 	if work.Class == ClassRead {
 		limit = maxReadDelay
 	}
-	usage, maxUsage := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
-	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(maxUsage)*3/4)
-	if float64(delay) > float64(limit)*(1-reduction) {
+	usage, budget := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
+	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
+	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay) {
 		return false
 	}
-	g.usage[source].Charge(now, min(sourceBudget.ComputeCost(max(work.Bytes, minWorkBytes)), maxUsage-usage))
+	// The debt outlasts a short pause of a flood.
+	g.usage[source].Charge(now, min(sourceBudget.ComputeCost(max(work.Bytes, minWorkBytes)), 2*budget-usage))
 	return true
 }

@@ -22,6 +22,7 @@ func TestBusySourceIsRefusedBeforeAnyLevelOfOthers(t *testing.T) {
 	}
 	const delay = maxReadDelay * 3 / 10
 	assert.False(t, gate.Admit(testTime, 1, Work{}, delay))
+	assert.False(t, gate.Admit(testTime+20*time.Second, 1, Work{Class: ClassWrite}, delay), "a write flood must not displace reads")
 	assert.True(t, gate.Admit(testTime, 2, Work{Level: MaxLevel}, delay))
-	assert.True(t, gate.Admit(testTime+time.Minute, 1, Work{}, maxReadDelay))
+	assert.True(t, gate.Admit(testTime+2*time.Minute, 1, Work{}, maxReadDelay))
 }

@@ -62,6 +62,9 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 	return min(max(m.local.getDelay(now)-usualDelay, m.roundTripDelay, 0), maxDelay)
 }
 
+// IsProcessorBusy reports whether recent datagrams have waited for the processor.
+func (m *Meter) IsProcessorBusy(now time.Duration) bool { return m.local.getDelay(now) > usualDelay }
+
 // computeRoundTripDelay separates the delay that all round trips share, such as the queue of a
 // household's upload, from the part that varies. A Reply wait includes the first only once.
 func (m *Meter) computeRoundTripDelay(now time.Duration) time.Duration {

@@ -36,6 +36,9 @@ func NewPacer(bytesPerSecond int) Pacer {
 // GetRate returns the current rate in bytes per second.
 func (p *Pacer) GetRate() int { return p.rate.PerSecond }
 
+// IsAtLimit reports whether the rate is the configured one.
+func (p *Pacer) IsAtLimit() bool { return p.rate.PerSecond == p.limit }
+
 // ChargeBytes counts bytes that were sent.
 func (p *Pacer) ChargeBytes(now time.Duration, byteCount int) {
 	p.bucket.Charge(now, p.rate.ComputeCost(byteCount))

@@ -69,9 +69,9 @@ func (w *bulkWindow) releaseCall(c *call) {
 }
 
 // increaseWindow widens a window that is in use.
-func (w *bulkWindow) increaseWindow() {
+func (w *bulkWindow) increaseWindow() (isInUse bool) {
 	if !w.isFull() {
-		return
+		return false
 	}
 	increase := w.size / 2
 	if w.hasDecreased {
@@ -79,6 +79,7 @@ func (w *bulkWindow) increaseWindow() {
 	}
 	w.size = min(w.size+increase, maxBulkWindow)
 	w.startWaiting()
+	return true
 }
 
 // decreaseWindow halves the window, or returns false if it has one call.

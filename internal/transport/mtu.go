@@ -84,7 +84,7 @@ func (t *Endpoint) testMTU(c *call) {
 		test := &call{isInternal: true, contact: contact, options: rpc.CallOptions{Timeout: 4 * hop.rtt.getTimeout(0)}}
 		test.onReply = func(_ message.Message, err error) {
 			switch {
-			case isFull == (err == nil):
+			case isFull == (err == nil) || isFull && t.load.IsProcessorBusy(t.env.Now()):
 			case step < len(steps)-1:
 				runStep(step + 1)
 			default:

@@ -21,7 +21,8 @@ const (
 	// from the bootstrap peers.
 	referenceInterval = 40 * time.Second
 	// probeInterval separates the rounds at the full rate. They are rarer in proportion to the traffic.
-	probeInterval = 500 * time.Millisecond
+	probeInterval   = 500 * time.Millisecond
+	maxProbeBackoff = 3
 	// maxDelayGrowth is the growth of a round trip that counts as congestion.
 	maxDelayGrowth = 35 * time.Millisecond
 )
@@ -42,6 +43,8 @@ type probeState struct {
 	pairGaps       [referenceCount]time.Duration
 	pairDifference time.Duration
 
+	// backoff doubles the traffic between two rounds while the uplink carries the full limit.
+	backoff int
 	// round is nil between rounds.
 	round *probeRound
 	// sentBytes and bulkBytes count the upload and the bulk download since the start of the latest round.
@@ -114,8 +117,10 @@ func (p *probeState) replaceReference(now time.Duration, old *reference) {
 
 func (t *Endpoint) startProbeIfDue() {
 	p := &t.probe
-	hasTraffic := float64(p.sentBytes+p.bulkBytes) >= float64(t.uplink.pacer.GetRate())*probeInterval.Seconds()
-	if hasTraffic && p.round == nil && len(p.references) == referenceCount && t.env.Now()-p.startedAt >= probeInterval {
+	hasTraffic := float64(p.sentBytes+p.bulkBytes<<p.backoff) >= float64(t.uplink.pacer.GetRate()<<p.backoff)*probeInterval.Seconds()
+	// Round trips say little about the link while the processor is the bottleneck.
+	canMeasure := len(p.references) == referenceCount && !t.load.IsProcessorBusy(t.env.Now())
+	if hasTraffic && canMeasure && p.round == nil && t.env.Now()-p.startedAt >= probeInterval {
 		p.sentBytes, p.bulkBytes, p.startedAt, p.round = 0, 0, t.env.Now(), &probeRound{firstIndex: p.roundCount % referenceCount}
 		p.roundCount++
 		t.pingReference(p.round, 0)
@@ -149,7 +154,11 @@ func (t *Endpoint) pingReference(round *probeRound, offset int) {
 				t.uplink.pacer.RestoreRate()
 			}
 			t.uplink.pacer.IncreaseRate(t.env.Now())
-			t.bulk.increaseWindow()
+			if hasGrown := t.bulk.increaseWindow(); !hasGrown && t.uplink.pacer.IsAtLimit() {
+				p.backoff = min(p.backoff+1, maxProbeBackoff)
+			} else {
+				p.backoff = 0
+			}
 		case !isAnswered && bits.OnesCount8(p.losses) >= referenceCount:
 			// Consecutive losses show a full queue.
 			t.handleCongestion(growth * time.Duration(p.losses>>1&1))
@@ -191,7 +200,7 @@ func (t *Endpoint) estimateJitter() time.Duration {
 // download that exceeds the upload yields first.
 func (t *Endpoint) handleCongestion(queueDelay time.Duration) {
 	p, now := &t.probe, t.env.Now()
-	p.round = nil
+	p.round, p.backoff = nil, 0
 	if p.bulkBytes <= p.sentBytes || !t.bulk.decreaseWindow() {
 		sentRate := float64(p.sentBytes) / max(now-p.startedAt, maxDelayGrowth).Seconds()
 		t.uplink.pacer.DecreaseRate(now, queueDelay, int(sentRate))
