@@ -56,8 +56,12 @@ type Source uint8
 // sourceBudget is the admitted work of one source that does not lower its delay limit.
 var sourceBudget = ratelimit.ByteRate{PerSecond: 4 << 10, Burst: 128 << 10}
 
-// minWorkBytes is about the size of a vote.
-const minWorkBytes = 100
+const (
+	// minWorkBytes is about the size of a vote.
+	minWorkBytes = 100
+	// minFanoutBytes is above the size of a reply with one record.
+	minFanoutBytes = 5000
+)
 
 // Gate is the admission rule. The zero Gate is ready for use.
 type Gate struct {
@@ -66,13 +70,17 @@ type Gate struct {
 
 // Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
 // falls with the level, and with the recent usage of source. Senders choose their levels, so a
-// source that has used up its budget has a lower limit than any level.
-func (g *Gate) Admit(now time.Duration, source Source, work Work, delay time.Duration) bool {
+// source that has used up its budget has a lower limit than any level. Work of such a source that
+// fans out also yields to loadDelay, the load signal: it costs other peers more than the local one.
+func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDelay time.Duration) bool {
 	limit := MaxQueueDelay
 	if work.Class == ClassRead {
 		limit = maxReadDelay
 	}
 	usage, budget := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
+	if usage > budget && work.Bytes > minFanoutBytes {
+		delay = max(delay, loadDelay)
+	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
 	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay) {
 		return false

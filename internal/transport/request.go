@@ -28,7 +28,7 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 	delay := t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
 	now := t.env.Now()
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
-	if !canFinish || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay())) {
+	if !canFinish || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
 		t.stats.Drops[dropOverload]++
 		return false
 	}
