@@ -107,6 +107,7 @@ func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 		{name: "jitter of 60 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 60 * millisecond, maxAddedDelay: 140 * millisecond, minAnsweredShare: 1, minBulkShare: 0.7},
 		{name: "jitter of 250 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 250 * millisecond, maxAddedDelay: 520 * millisecond, minAnsweredShare: 1, minBulkShare: 0.5},
 		{name: "random loss", rate: 2e6, lossShare: 0.03, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.75},
+		{name: "heavy random loss", rate: 2e6, lossShare: 0.1, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.75, minBulkShare: 0.5},
 		{name: "two faulty references", rate: 2e6, queueLength: 200 * millisecond, slowMemberCount: 2, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	// probeInterval separates the rounds at the full rate. They are rarer in proportion to the traffic.
 	probeInterval   = 500 * time.Millisecond
 	maxProbeBackoff = 3
+	// maxRandomLosses is the number of the latest 8 pings that random loss of 10% rarely exceeds.
+	maxRandomLosses = 4
 	// maxDelayGrowth is the growth of a round trip that counts as congestion.
 	maxDelayGrowth = 35 * time.Millisecond
 )
@@ -159,9 +161,8 @@ func (t *Endpoint) pingReference(round *probeRound, offset int) {
 			} else {
 				p.backoff = 0
 			}
-		case !isAnswered && bits.OnesCount8(p.losses) >= referenceCount:
-			// Consecutive losses show a full queue.
-			t.handleCongestion(growth * time.Duration(p.losses>>1&1))
+		case !isAnswered && bits.OnesCount8(p.losses) > maxRandomLosses:
+			t.handleCongestion(growth)
 		case len(round.growths) == 1:
 			t.pingReference(round, 1)
 			t.pingReference(round, 2)
