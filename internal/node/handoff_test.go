@@ -17,6 +17,7 @@ import (
 // the checkpoint when the first one leaves.
 func (n *testNetwork) listMembersForLateTakeover(config *ring.Config) []*testPeer {
 	members, ranking := n.listMembers(config), checkpoint.RankMembers(config, &ring.Config{Members: config.Members[1:]})
+	slices.SortFunc(members, func(a, b *testPeer) int { return config.FindSlot(a.key.ID()) - config.FindSlot(b.key.ID()) })
 	slot := ranking[len(ranking)-2]
 	members[1], members[slot] = members[slot], members[1]
 	return members
