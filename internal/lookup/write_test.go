@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -93,6 +94,7 @@ func TestInvalidRecordsFailWithoutNetwork(t *testing.T) {
 	forged.Sequence++
 	require.ErrorIs(t, c.write(writer, &forged), record.ErrInvalid)
 	require.ErrorIs(t, c.write(writer, c.sign(record.Record{Name: "presence", Sequence: 1, ExpiresAt: 1}).Prune()), record.ErrInvalid)
+	require.ErrorIs(t, c.write(writer, &record.Record{Name: "unsigned", Sequence: 1, ValueHash: sha256.Sum256(nil)}), record.ErrInvalid)
 	require.NoError(t, c.write(writer))
 	require.ErrorIs(t, await(c, func(onDone func(error)) {
 		writer.client.Put(c.owner, record.Record{Name: "large", Value: make([]byte, 5000)}, WriteOptions{}, func(_ *record.Record, err error) { onDone(err) })

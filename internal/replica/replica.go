@@ -4,9 +4,12 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
@@ -46,13 +49,15 @@ type Replica struct {
 	forwarder     *forwarder
 	reads         readMeter
 	subscriptions subscriptionTable
+	// forgedAt holds the time of the latest invalid signature of each sender.
+	forgedAt *lru.Cache[identity.ID, time.Duration]
 }
 
 // New registers a Replica with DefaultLimits in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.Store, authority Authority) *Replica {
 	v := &Replica{
 		env: e, transport: t, networkID: networkID, store: s, authority: authority, forwarder: newForwarder(e, t, networkID),
-		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e},
+		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e}, forgedAt: lru.New[identity.ID, time.Duration](maxForgers),
 	}
 	rpc.Handle(mux, v.handleRead)
 	rpc.Handle(mux, func(request *rpc.Request, batch *message.ReadBatch) { SplitBatch(request, batch, v.handleRead) })

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
@@ -11,17 +12,29 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// acknowledgementSize is the approximate size of a datagram with one vote.
-const acknowledgementSize = 100
+const (
+	// acknowledgementSize is the approximate size of a datagram with one vote.
+	acknowledgementSize = 100
+	// After an invalid signature, a member ignores the writes of its sender for forgeryPenalty. It remembers maxForgers.
+	forgeryPenalty = time.Minute
+	maxForgers     = 256
+)
 
 // handleWrite votes on write and forwards it. A write that no member can accept gets no reply:
 // honest clients and forwarders verify what they send.
 func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
+	if forgedAt, found := v.forgedAt.Get(request.From); found && v.env.Now()-forgedAt < forgeryPenalty {
+		return
+	}
 	if !request.Admit(describeWrite(write)) {
 		request.Reply(&message.Busy{})
 		return
 	}
-	if !v.isWellFormed(write) {
+	if !isWellFormed(write) {
+		return
+	}
+	if record.VerifyAll(write.Records, v.networkID) != nil {
+		v.forgedAt.Add(request.From, v.env.Now())
 		return
 	}
 	vote, conflict := v.voteOnWrite(write)
@@ -42,10 +55,13 @@ func describeWrite(write *message.Write) overload.Work {
 	return work
 }
 
-// isWellFormed reports whether all records of write are complete, signed, and in the range that it names.
-func (v *Replica) isWellFormed(write *message.Write) bool {
-	isMalformed := func(r *record.Record) bool { return r.Pruned || !write.Ref.Prefix.Contains(r.Key()) }
-	return !slices.ContainsFunc(write.Records, isMalformed) && record.VerifyAll(write.Records, v.networkID) == nil
+// isWellFormed reports whether all records of write are complete and in the range that it names. A
+// record that needed no secret key is not forwarded, but repair must still be able to copy a stored one.
+func isWellFormed(write *message.Write) bool {
+	usesForwarder := write.Forward != 0 || write.IsForwarded()
+	return !slices.ContainsFunc(write.Records, func(r *record.Record) bool {
+		return r.Pruned || !write.Ref.Prefix.Contains(r.Key()) || usesForwarder && r.Owner.HasSmallOrder()
+	})
 }
 
 // voteOnWrite stores all records of write or none. It also returns the stored record that prevents

@@ -33,12 +33,25 @@ func TestMalformedWriteIsNeitherStoredNorForwarded(t *testing.T) {
 		f.RunFor(100 * time.Millisecond)
 		return f.voter.transport.(*transport.Endpoint).Stats().Sent["write"].Datagrams
 	}
-	for index, malformed := range []*record.Record{&forged, valid.Prune(), f.sign(record.Record{Name: "other range", Sequence: 1})} {
+	for index, malformed := range []*record.Record{valid.Prune(), f.sign(record.Record{Name: "other range", Sequence: 1}), &forged} {
 		require.Zero(t, countForwardedCopies(malformed), "record %d", index)
 		recordCount, _ := f.voter.store.Usage(keyspace.Prefix{})
 		require.Zero(t, recordCount, "record %d", index)
 	}
+	require.Zero(t, countForwardedCopies(valid), "the sender has just forged a record")
+	f.RunFor(forgeryPenalty)
 	require.EqualValues(t, 3, countForwardedCopies(valid))
+}
+
+func TestZeroSignatureOfSmallOrderOwnerGetsNoForwardedVote(t *testing.T) {
+	f, unsigned := newFixture(t), &record.Record{Name: "unsigned", Sequence: 1}
+	require.NoError(t, unsigned.Prepare(identity.ID{}))
+	require.NoError(t, unsigned.Verify([32]byte{}))
+	for _, header := range []message.QueryHeader{{Forward: message.AllOtherSlots}, {Client: clientID}} {
+		replies := f.send(&message.Write{QueryHeader: header, Records: []*record.Record{unsigned}})
+		f.RunFor(time.Second)
+		require.Empty(t, *replies)
+	}
 }
 
 func TestGrowthOfExistingKeysNeedsWork(t *testing.T) {
