@@ -25,8 +25,8 @@ func (x *exchange) estimateTimeout() time.Duration {
 	if x.voteCount == 0 {
 		return timeout << max(x.probeAttempt-1, 0)
 	}
-	// The reply carries the value, and a lower level admits the query to a longer queue.
-	return timeout + rpc.TimeoutMargin + overload.MaxQueueDelay/3*time.Duration(overload.MaxLevel-x.level)/overload.MaxLevel
+	// The first batch can stand in for a lost vote. A lower level admits the query to a longer queue.
+	return timeout + progressTimeout/2 + overload.MaxQueueDelay/3*time.Duration(overload.MaxLevel-x.level)/overload.MaxLevel
 }
 
 // awaitForwardedVotes gives a forwarder that has voted the time to send its first batch.
