@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group"
@@ -132,7 +133,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		IsLocalAddress: options.IsLocalAddress,
 		IsTunnelled:    n.tunnel.IsActive,
 		FindSeedPeers: func(count int) []ring.Contact {
-			seedPeers := append(n.Router.SampleContacts(count), n.enrollment.SeedPeers()...)
+			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))
 			seedPeers = append(seedPeers, network.Supervisor)
 			return seedPeers[:min(count, len(seedPeers))]
 		},
