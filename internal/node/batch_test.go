@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
@@ -41,10 +42,17 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 	n := startNetwork(t, 32, 32, 0)
 	n.RunFor(time.Minute)
-	config, moved, deadline := n.waitUntilHealthy(time.Second)[0], n.peers[:1], n.Now()+5*time.Second
+	// A new list would cause another report.
+	n.supervisorHost.Kill()
+	config, moved := n.waitUntilHealthy(time.Second)[0], n.peers[:1]
+	var firstReportAt time.Duration
 	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		if findStatement(m, ring.ClaimReport) != nil {
+			firstReportAt = cmp.Or(firstReportAt, n.Now())
+			return n.Now()-firstReportAt < 5*time.Second
+		}
 		_, isPull := m.(*message.Pull)
-		return isPull || findStatement(m, ring.ClaimReport) != nil && n.Now() < deadline
+		return isPull
 	}
 	crashPeers(moved)
 	n.makeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
