@@ -176,6 +176,17 @@ func TestRoundsPauseDuringSustainedWrites(t *testing.T) {
 	f.requireSequence(strconv.Itoa(writeCount), 1, 0)
 }
 
+func TestFailedComparisonsBackOff(t *testing.T) {
+	f := newFixture(t)
+	requestCount := 0
+	rewriteReplies(f.members, func(*message.Summary) *message.Summary { requestCount++; return new(message.Summary) })
+	f.storeRecord("a", 1, f.members...)
+	f.RunFor(lifetime)
+	f.replaceMembers(0)
+	f.RunFor(30 * time.Second)
+	require.InDelta(t, 4, requestCount, 3)
+}
+
 func TestBurstOfWritesIsCertified(t *testing.T) {
 	f := newFixture(t)
 	for index := range 3 * message.MaxStateChanges {

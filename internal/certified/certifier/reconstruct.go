@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -19,14 +20,17 @@ const (
 	comparisonsPerHolder = 2
 	// holderDelay lets the proposal reach a holder before the comparison does.
 	holderDelay = 150 * time.Millisecond
+	// firstRetryDelay and maxRetryDelay space the comparisons of a member for which they fail.
+	firstRetryDelay = 500 * time.Millisecond
+	maxRetryDelay   = time.Minute
 )
 
 // comparisonState concerns the proposals whose states a member cannot derive from the ones that it holds.
 type comparisonState struct {
 	// waiting holds each collector's proposals, from that of the running comparison on.
-	waiting      map[identity.ID][]waitingProposal
-	drawnAt      time.Duration
-	failureCount int
+	waiting          map[identity.ID][]waitingProposal
+	drawnAt, retryAt time.Duration
+	failureCount     int
 }
 
 type waitingProposal struct {
@@ -79,7 +83,7 @@ func (c *Certifier) admitState(g *group, collector identity.ID, state store.Inde
 // many lack that state, only a random few do so at first, or all their comparisons would time out together.
 func (c *Certifier) startComparison(g *group, collector identity.ID, proposal *message.StateProposal) bool {
 	s, now, config := &g.comparisons, c.Env.Now(), c.findConfig(proposal.Claim.Ref)
-	if config == nil {
+	if config == nil || now < s.retryAt {
 		return false
 	}
 	holders := slices.Collect((proposal.Holders & config.AllSlots()).With(config.FindSlot(collector)).Without(config.FindSlot(c.Key.ID())).All())
@@ -103,9 +107,14 @@ func (c *Certifier) compareState(g *group, collector identity.ID, source ring.Co
 		Source: source, Prefix: prefix, Base: base, Root: new(ring.Hash(proposal.Claim.Root)),
 		MaxNewerCount: maxUnstoredCount, FailureCount: 1 + min(s.failureCount, 1),
 	}, func(difference statesync.Difference, err error) {
-		if s.failureCount++; err == nil {
-			s.failureCount = 0
+		if err == nil {
 			c.admitState(g, collector, statesync.ApplyChanges(base, difference.Changes))
+		}
+		if _, found := g.states.find(proposal.Claim.Root); found {
+			s.failureCount = 0
+		} else {
+			s.retryAt = c.Env.Now() + ratelimit.ComputeBackoff(firstRetryDelay, maxRetryDelay, s.failureCount)
+			s.failureCount++
 		}
 		waiting := s.waiting[collector]
 		delete(s.waiting, collector)
