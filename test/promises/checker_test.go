@@ -40,6 +40,8 @@ type operation struct {
 	IsWrite      bool
 	// IsForged marks a write with an invalid signature, and IsAudit a get after the last fault.
 	IsForged, IsAudit bool
+	// IsPresigned marks a write whose sequence the test chose, and HasNoEffect one whose error rules out an effect.
+	IsPresigned, HasNoEffect bool
 	// IsEvent marks an event of a watch. Client then names the stream, and Start is its request.
 	IsEvent    bool
 	Start, End time.Duration
@@ -97,6 +99,7 @@ func checkHistory(h history) (violations []violation) {
 		h.checkExpiry(o, operationsByName[o.Name], report)
 		checkOrder(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
+		checkWriteEffect(o, operationsByName[o.Name], report)
 	}
 	return violations
 }
@@ -107,8 +110,9 @@ type reportFunc func(promise, format string, arguments ...any)
 func (h history) checkOutcome(o operation, report reportFunc) {
 	hadNoQuorum := slices.ContainsFunc(h.NoQuorum, func(i interval) bool { return i.Start <= o.Start && o.End <= i.End })
 	overlapsOutage := slices.ContainsFunc(h.Outages, func(i interval) bool { return i.Start <= o.End && o.Start <= i.End })
+	hasExpired := o.IsWrite && !o.IsPresigned && o.ExpiresAt != 0 && h.StartedAt.Add(o.End).Unix() >= o.ExpiresAt
 	switch {
-	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged:
+	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged && !hasExpired:
 		report("API", "the response is not documented for this request")
 	case o.isSaved() && hadNoQuorum:
 		report("P1", "saved while less than a majority ran")
@@ -131,9 +135,7 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	}
 	if !slices.ContainsFunc(sameKey, func(write operation) bool {
 		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
-			write.ExpiresAt == o.ExpiresAt &&
-			// A put that the server signs may have had attempts with lower sequence numbers.
-			(write.Version == version{} || o.Version.compare(write.Version) <= 0)
+			write.ExpiresAt == o.ExpiresAt && (write.Version == version{} || o.Version == write.Version)
 	}) {
 		report("P3", "the owner had not sent this record")
 	}
@@ -160,13 +162,51 @@ func (h history) checkExpiry(o operation, sameKey []operation, report reportFunc
 }
 
 // checkEventOrder checks that an event is newer than the earlier events of its stream, or
-// reports the expiry of the latest.
+// reports the expiry of the latest. After "unavailable" it may repeat the latest.
 func checkEventOrder(o operation, sameKey []operation, report reportFunc) {
-	if o.IsEvent && slices.ContainsFunc(sameKey, func(other operation) bool {
-		isExpiry := o.Version == other.Version && o.IsExpired && !other.IsExpired
-		return other.Client == o.Client && other.End < o.End && o.Version.compare(other.Version) <= 0 && !isExpiry
+	if !o.IsEvent || !o.isAnswer() {
+		return
+	}
+	isEarlier := func(other operation) bool { return other.End < o.End && other.Client == o.Client }
+	var interruptedAt time.Duration
+	for _, other := range sameKey {
+		if other.IsEvent && !other.isAnswer() && isEarlier(other) {
+			interruptedAt = max(interruptedAt, other.End)
+		}
+	}
+	if slices.ContainsFunc(sameKey, func(other operation) bool {
+		mayRepeat := o.Version == other.Version && (o.IsExpired && !other.IsExpired || other.End < interruptedAt && o.IsExpired == other.IsExpired)
+		return isEarlier(other) && other.isAnswer() && o.Version.compare(other.Version) <= 0 && !mayRepeat
 	}) {
 		report("watch", "not newer than an earlier event")
+	}
+}
+
+// checkWriteEffect checks docs/writes.md for the call that wrote the value in the answer o. A value that
+// differs from its name is unique to one call.
+func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
+	if !o.isAnswer() || o.Value == "" || o.Value == o.Name {
+		return
+	}
+	index := slices.IndexFunc(sameKey, func(write operation) bool { return write.IsWrite && write.Value == o.Value })
+	if index < 0 || sameKey[index].isSaved() || sameKey[index].IsForged {
+		return // checkAuthenticity and checkOrder cover these.
+	}
+	failed := sameKey[index]
+	// A superseded record can be on some members, so it can appear if the newer one is not saved either.
+	if failed.HasNoEffect && (failed.Outcome != outcomeSuperseded || o.IsAudit) {
+		report("write", "the error of this write ruled out an effect: %+v", failed)
+	}
+	for _, other := range sameKey {
+		switch {
+		case other.isAnswer() && other.Value == o.Value && other.Version != o.Version:
+			report("write", "one call took effect twice: %+v", other)
+		case other.isSaved() && !other.IsPresigned && other.Client == failed.Client && failed.End < other.Start && other.Version.compare(o.Version) < 0:
+			report("write", "a failed write outranks the later write of its client %+v", other)
+		default:
+			continue
+		}
+		return
 	}
 }
 

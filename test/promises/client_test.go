@@ -64,6 +64,7 @@ func (n *network) buildRequest(o *operation) (method, path string, body []byte) 
 	case !o.IsWrite:
 		return http.MethodGet, ownerPath, nil
 	case o.Version.Sequence != 0:
+		o.IsPresigned = true
 		body, _ = json.Marshal(n.signRecord(o)) // It holds only strings, numbers and bytes.
 		return http.MethodPut, ownerPath, body
 	case o.IsTombstone:
@@ -91,7 +92,11 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 	case !isDocumented:
 		o.Outcome, o.Detail = outcomeUnexpected, string(received.body)
 	case result != outcomeOK:
+		var problem struct {
+			IsOutcomeUnknown bool `json:"outcome_unknown"`
+		}
 		o.Outcome, o.Detail = result, string(received.body)
+		o.HasNoEffect = o.IsWrite && json.Unmarshal(received.body, &problem) == nil && !problem.IsOutcomeUnknown
 	default:
 		o.Outcome = outcomeOK
 		readRecordResponse(o, received)
@@ -124,9 +129,9 @@ func readRecordResponse(o *operation, received response) {
 
 // jsonResult is the output of pollen with --json, or an event. A write has Sequence, and a get Record.
 type jsonResult struct {
-	Address, Hash, Outcome string
-	Sequence               uint64
-	Record                 struct {
+	Address, Hash, Outcome, Detail string
+	Sequence                       uint64
+	Record                         struct {
 		Sequence  uint64 `json:"sequence,string"`
 		ExpiresAt int64  `json:"expires_at,string"`
 		Value     []byte
@@ -139,6 +144,20 @@ func (r jsonResult) copyRecord(o *operation) {
 	o.Value, o.IsTombstone = string(r.Record.Value), r.Outcome == "deleted"
 	if o.ExpiresAt, o.IsExpired = r.Record.ExpiresAt, r.Outcome == "expired"; o.IsExpired {
 		o.Value = o.Name // A pruned record has no value.
+	}
+}
+
+// copyOutcome makes r, which may be a failure, the answer of o.
+func (r jsonResult) copyOutcome(o *operation) {
+	switch r.Outcome {
+	case "ok", "deleted", "expired":
+		r.copyRecord(o)
+	case "not_found", "unavailable", "invalid":
+		o.Outcome, o.Detail = outcome(r.Outcome), r.Detail
+	case "connection":
+		o.Outcome, o.Detail = outcomeAborted, r.Detail
+	default:
+		o.Outcome, o.Detail = outcomeUnexpected, r.Outcome+": "+r.Detail
 	}
 }
 

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -27,7 +28,7 @@ import (
 const (
 	// These sizes give two groups, each with a quorum of 7 and a majority of 6.
 	peerCount, groupSize, groupCount = 20, 10, 2
-	faultLimit, majority             = 3, 6
+	faultLimit                       = 3
 	// healTimeout only ends a run that is stuck. Healing normally takes seconds.
 	healTimeout  = 2 * time.Minute
 	pollInterval = 100 * time.Millisecond
@@ -51,7 +52,10 @@ type network struct {
 	signer
 	t                   *testing.T
 	directory, filePath string
-	pollenPath          string
+	pollenPath, keyPath string
+	groupSize           int
+	// certificateLifetime is zero without certified reads.
+	certificateLifetime time.Duration
 	supervisor          *process
 	peers               []*process
 }
@@ -73,22 +77,32 @@ func readHexField(t *testing.T, path, pattern string) []byte {
 	return field
 }
 
-// startNetwork builds the programs and starts a network whose peers all sign with one owner key.
-func startNetwork(t *testing.T, directory string) *network {
-	binDirectory := t.TempDir()
+// prepareNetwork builds the programs, and creates the owner key with which all peers sign.
+func prepareNetwork(t *testing.T, size int) *network {
+	directory, binDirectory := cmp.Or(os.Getenv("POLLEN_PROMISE_DIR"), t.TempDir()), t.TempDir()
 	runProgram(t, "go", "build", "-o", binDirectory, "../../cmd/...")
 	n := &network{t: t, directory: directory, filePath: filepath.Join(directory, "network.toml"), pollenPath: filepath.Join(binDirectory, "pollen")}
-	keyPath, testnetPath := filepath.Join(directory, "owner.key"), filepath.Join(binDirectory, "pollen-testnet")
-	t.Setenv("POLLEN_KEY", keyPath)
+	n.keyPath, n.groupSize = filepath.Join(directory, "owner.key"), size
+	t.Setenv("POLLEN_KEY", n.keyPath)
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	runProgram(t, n.pollenPath, "keygen")
+	return n
+}
+
+func (n *network) loadSigner() {
+	n.key = ed25519.NewKeyFromSeed(readHexField(n.t, n.keyPath, `pollen-key-v1:\w+:([0-9a-f]{64})`))
+	n.networkID = readHexField(n.t, n.filePath, `(?m)^id = .([0-9a-f]{64})`)
+}
+
+// startLocalNetwork starts small groups with the timing of a local network.
+func startLocalNetwork(t *testing.T) *network {
+	n := prepareNetwork(t, groupSize)
+	directory, testnetPath := n.directory, n.pollenPath+"-testnet"
 	t.Cleanup(func() { runProgram(t, testnetPath, "down", "--dir", directory) })
 	runProgram(t, testnetPath, "up", "--peers", strconv.Itoa(peerCount), "--group-size", strconv.Itoa(groupSize), "--dir", directory)
-
-	n.key = ed25519.NewKeyFromSeed(readHexField(t, keyPath, `pollen-key-v1:\w+:([0-9a-f]{64})`))
-	n.networkID = readHexField(t, n.filePath, `(?m)^id = .([0-9a-f]{64})`)
+	n.loadSigner()
 	content, err := os.ReadFile(filepath.Join(directory, "processes.json"))
 	require.NoError(t, err)
 	var processes []*process
@@ -109,9 +123,13 @@ func (n *network) sendSignal(signal syscall.Signal, processes ...*process) {
 	}
 }
 
-// killProcesses sends SIGKILL, and waits until each process has released its data directory.
 func (n *network) killProcesses(processes ...*process) {
-	n.sendSignal(syscall.SIGKILL, processes...)
+	n.stopProcesses(syscall.SIGKILL, processes...)
+}
+
+// stopProcesses sends signal, and waits until each process has released its data directory.
+func (n *network) stopProcesses(signal syscall.Signal, processes ...*process) {
+	n.sendSignal(signal, processes...)
 	for _, p := range processes {
 		lock, err := os.Open(filepath.Join(p.DataDirectory, "lock"))
 		require.NoError(n.t, err)
@@ -182,7 +200,7 @@ func (p *process) fetchSlots() ([]slot, error) {
 	return status.Slots, err
 }
 
-// waitUntilHealed waits until each group has groupSize running, active members in one epoch. The
+// waitUntilHealed waits until each group has n.groupSize running, active members in one epoch. The
 // next fault then starts from zero faulty members.
 func (n *network) waitUntilHealed() {
 	n.t.Helper()
@@ -197,7 +215,7 @@ func (n *network) waitUntilHealed() {
 				return err
 			}
 			for _, s := range slots {
-				if memberCounts[s]++; s.State == "active" && memberCounts[s] == groupSize {
+				if memberCounts[s]++; s.State == "active" && memberCounts[s] == n.groupSize {
 					fullPrefixes[s.Prefix] = true
 				}
 			}

@@ -32,7 +32,7 @@ func buildValidHistory() history {
 		unknownPut:     {Client: "w", IsWrite: true, Outcome: outcomeUnavailable, Version: version{Sequence: 3}, Value: "three"},
 		getOfUnknown:   {Client: "a", Outcome: outcomeOK, Version: version{Sequence: 3}, Value: "three"},
 		otherClientGet: {Client: "b", Outcome: outcomeOK, Version: version{Sequence: 2}, Value: "two"},
-		forgedPut:      {Client: "w", IsWrite: true, IsForged: true, Outcome: outcomeInvalid, Version: version{Sequence: 9}, Value: "forged"},
+		forgedPut:      {Client: "w", IsWrite: true, IsForged: true, IsPresigned: true, Outcome: outcomeInvalid, Version: version{Sequence: 9}, Value: "forged"},
 		savedDelete:    {Client: "w", IsWrite: true, Outcome: outcomeOK, Version: version{Sequence: 4}, IsTombstone: true},
 		auditGet:       {Client: "c", IsAudit: true, Outcome: outcomeOK, Version: version{Sequence: 4}, IsTombstone: true},
 	}}
@@ -75,6 +75,19 @@ func (h *history) convertToEvents(indexes ...int) {
 	}
 }
 
+// interruptWatch puts an excused "unavailable" between the events getOfSecond and otherClientGet.
+func (h *history) interruptWatch() {
+	h.setFailure(getOfUnknown, outcomeUnavailable)
+	h.Outages = h.getIntervals(getOfUnknown)
+	h.convertToEvents(getOfSecond, getOfUnknown, otherClientGet)
+}
+
+func (h *history) setSequence(index int, sequence uint64) {
+	o := &h.Operations[index]
+	o.Version.Sequence = sequence
+	o.Version.Hash = hashHeader(encodeHeader(h.Owner, *o))
+}
+
 func (h *history) getIntervals(index int) []interval {
 	return []interval{{h.Operations[index].Start, h.Operations[index].End}}
 }
@@ -108,6 +121,10 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.convertToEvents(getOfSecond, otherClientGet)
 	h.Operations[getOfUnknown].Client = "other stream"
 	assert.Empty(t, checkHistory(h), "a watch may report the expiry of its latest version")
+
+	h = buildValidHistory()
+	h.interruptWatch()
+	assert.Empty(t, checkHistory(h), "a watch repeats its state after an interruption")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -159,6 +176,21 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		}},
 		{"watch", "older event", func(h *history) { h.convertToEvents(getOfUnknown, otherClientGet) }},
 		{"watch", "repeated event", func(h *history) { h.convertToEvents(getOfSecond, otherClientGet) }},
+		{"watch", "older event after an interruption", func(h *history) {
+			h.copyRecord(otherClientGet, firstPut)
+			h.interruptWatch()
+		}},
+		{"write", "effect after an error that rules it out", func(h *history) { h.Operations[unknownPut].HasNoEffect = true }},
+		{"write", "one call signed twice", func(h *history) {
+			h.Operations[unknownPut].Version = version{}
+			h.copyRecord(otherClientGet, getOfUnknown)
+			h.setSequence(otherClientGet, 4)
+			h.Operations = h.Operations[:savedDelete]
+		}},
+		{"write", "failed put outranks a later deletion", func(h *history) {
+			h.setSequence(unknownPut, 5)
+			h.copyRecord(getOfUnknown, unknownPut)
+		}},
 		{"API", "undocumented response", func(h *history) { h.setFailure(getOfSecond, outcomeUnexpected) }},
 	} {
 		t.Run(test.promise+" "+test.name, func(t *testing.T) {

@@ -36,19 +36,25 @@ type run struct {
 	faultCount    int
 }
 
-// faults run in this order. Each starts from full groups, and all but killAllProcesses make at
-// most faultLimit members of a group faulty.
-var faults = []struct {
+// fault starts from full groups.
+type fault struct {
 	name   string
-	inject func(*run)
-}{
-	{"kill and restart", (*run).restartWithIntactDisks},
-	{"old disks, from the last restart", (*run).restartWithOldDisks},
-	{"pause", (*run).pauseMembers},
-	{"supervisor down, members replaced", (*run).replaceMembersWithoutSupervisor},
-	{"supervisor from its key, empty disks", (*run).restartWithEmptyDisks},
-	{"old disks, from before the replacements", (*run).restartWithOldDisks},
-	{"all killed", (*run).killAllProcesses},
+	inject func()
+}
+
+func newRun(n *network) *run { return &run{workload: &workload{network: n, startedAt: time.Now()}} }
+
+// listLocalFaults returns faults that, except for the last, make at most faultLimit members of a group faulty.
+func (r *run) listLocalFaults() []fault {
+	return []fault{
+		{"kill and restart", r.restartWithIntactDisks},
+		{"old disks, from the last restart", r.restartWithOldDisks},
+		{"pause", r.pauseMembers},
+		{"supervisor down, members replaced", r.replaceMembersWithoutSupervisor},
+		{"supervisor from its key, empty disks", r.restartWithEmptyDisks},
+		{"old disks, from before the replacements", r.restartWithOldDisks},
+		{"all killed", r.killAllProcesses},
+	}
 }
 
 // chooseMembers returns faultLimit active members of one group. The groups take turns.
@@ -122,11 +128,11 @@ func (r *run) restartWithEmptyDisks() {
 func (r *run) killAllProcesses() {
 	outage := interval{Start: r.getTime()}
 	r.killProcesses(append([]*process{r.supervisor}, r.peers...)...)
-	noQuorum := interval{Start: r.getTime()}
-	r.restartProcesses(r.peers[:majority-1]...)
-	time.Sleep(2 * shortFault)
+	noQuorum := interval{Start: r.getTime() + r.certificateLifetime}
+	r.restartProcesses(r.peers[:r.groupSize/2]...)
+	time.Sleep(2*shortFault + r.certificateLifetime)
 	noQuorum.End = r.getTime()
-	r.restartProcesses(r.peers[majority-1:]...)
+	r.restartProcesses(r.peers[r.groupSize/2:]...)
 	r.history.NoQuorum = append(r.history.NoQuorum, noQuorum)
 	defer func() {
 		outage.End = r.getTime()
@@ -186,11 +192,16 @@ func (r *run) checkRun() {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	r := newRun(startLocalNetwork(t))
+	r.waitUntilHealed()
+	r.injectFaults(r.listLocalFaults())
+}
+
+// injectFaults runs faults in order under load, and checks the history.
+func (r *run) injectFaults(faults []fault) {
+	t := r.t
 	roundCount, err := strconv.Atoi(cmp.Or(os.Getenv("POLLEN_PROMISE_ROUNDS"), "1"))
 	require.NoError(t, err, "POLLEN_PROMISE_ROUNDS")
-	n := startNetwork(t, cmp.Or(os.Getenv("POLLEN_PROMISE_DIR"), t.TempDir()))
-	n.waitUntilHealed()
-	r := &run{workload: &workload{network: n, startedAt: time.Now()}}
 	// The history is checked even if the ring fails to heal.
 	defer r.checkRun()
 	maxDuration := time.Duration(roundCount) * maxRoundDuration
@@ -202,7 +213,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for ; r.faultCount < roundCount*len(faults); r.faultCount++ {
 		fault := faults[r.faultCount%len(faults)]
 		t.Logf("%6.1f s: %s", r.getTime().Seconds(), fault.name)
-		fault.inject(r)
+		fault.inject()
 		r.waitUntilHealed()
 		r.waitUntilProgress()
 	}

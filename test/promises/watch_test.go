@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// watcherCount is the number of daemons through which all hot keys and the lease are watched.
+// watcherCount is the number of daemons through which the keys of listWatchedNames are watched.
 const watcherCount = 3
 
 // startWatches keeps one stream open to each watching daemon, for at most maxDuration.
@@ -35,19 +35,24 @@ func (w *workload) startWatches(maxDuration time.Duration) (stopWatches func()) 
 	}
 }
 
-func (w *workload) getWatcher(index int) *process { return w.peers[index*peerCount/watcherCount] }
+func (w *workload) getWatcher(index int) *process { return w.peers[index*len(w.peers)/watcherCount] }
 
 // formatStreamPrefix returns the start of Client in the events of the current process of p.
 func (p *process) formatStreamPrefix() string {
 	return fmt.Sprintf("watch-%s#%d-", filepath.Base(p.DataDirectory), p.restartCount.Load())
 }
 
+func listWatchedNames() []string {
+	names := []string{leaseName, presenceName}
+	for index := range hotKeyCount {
+		names = append(names, fmt.Sprintf("hot-%d", index))
+	}
+	return names
+}
+
 // recordEvents records one stream of p until it ends.
 func (w *workload) recordEvents(ctx context.Context, p *process) {
-	path, start := "/v1/watch?address=self/"+leaseName+"&", w.getTime()
-	for index := range hotKeyCount {
-		path += fmt.Sprintf("address=self/hot-%d&", index)
-	}
+	path, start := "/v1/watch?address=self/"+strings.Join(listWatchedNames(), "&address=self/"), w.getTime()
 	received, err := p.startRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return
@@ -60,32 +65,44 @@ func (w *workload) recordEvents(ctx context.Context, p *process) {
 			return
 		}
 		if data, isEvent := strings.CutPrefix(line, "data: "); isEvent {
-			o := parseEvent(data)
-			o.Client, o.Start = client, start
-			w.appendOperation(o)
+			w.appendEvent(parseEvent(data), client, start)
 		}
 	}
 }
 
 func parseEvent(data string) operation {
 	var result jsonResult
-	err := json.Unmarshal([]byte(data), &result)
-	_, name, _ := strings.Cut(result.Address, "/")
-	o := operation{IsEvent: true, Name: name}
-	switch {
-	case err == nil && (result.Outcome == "ok" || result.Outcome == "deleted" || result.Outcome == "expired"):
-		result.copyRecord(&o)
-	case err == nil && result.Outcome == "not_found":
-		o.Outcome = outcomeNotFound
-	default:
-		o.Outcome, o.Detail = outcomeUnexpected, data
+	if json.Unmarshal([]byte(data), &result) != nil {
+		result = jsonResult{Detail: data}
 	}
-	return o
+	return result.buildEvent()
 }
 
-// waitUntilWatchesAreCurrent waits until each watching daemon has delivered the last saved version
+func (r jsonResult) buildEvent() operation {
+	_, name, _ := strings.Cut(r.Address, "/")
+	event := operation{IsEvent: true, Name: name}
+	r.copyOutcome(&event)
+	return event
+}
+
+// appendEvent records an event of a stream that was requested at start. Only a recent outage excuses "unavailable".
+func (w *workload) appendEvent(event operation, stream string, start time.Duration) {
+	if event.Client, event.Start = stream, start; !event.isAnswer() {
+		event.Start = max(start, w.getTime()-getTimeout)
+	}
+	w.appendOperation(event)
+}
+
+// waitUntilWatchesAreCurrent waits until each watching daemon and library has delivered the last saved version
 // of each hot key, or a newer one.
 func (w *workload) waitUntilWatchesAreCurrent() {
+	var prefixes []string
+	for index := range watcherCount {
+		prefixes = append(prefixes, w.getWatcher(index).formatStreamPrefix())
+	}
+	for _, l := range w.libraries {
+		prefixes = append(prefixes, l.formatStreamName())
+	}
 	w.waitUntil(func() error {
 		operations, lastSaved := w.listOperations(), map[string]version{}
 		for _, o := range operations {
@@ -93,8 +110,7 @@ func (w *workload) waitUntilWatchesAreCurrent() {
 				lastSaved[o.Name] = o.Version
 			}
 		}
-		for index := range watcherCount {
-			prefix := w.getWatcher(index).formatStreamPrefix()
+		for _, prefix := range prefixes {
 			for name, saved := range lastSaved {
 				if !slices.ContainsFunc(operations, func(o operation) bool {
 					return o.Name == name && strings.HasPrefix(o.Client, prefix) && o.Version.compare(saved) >= 0

@@ -21,10 +21,13 @@ const (
 	extraInterval = 100 * time.Millisecond
 	// In each leaseInterval, the one key leaseName is read, or written with a new expiry time.
 	leaseName, leaseInterval = "lease", 150 * time.Millisecond
+	// In each libraryInterval one library is called. Only libraries write the expiring key presenceName.
+	presenceName, libraryInterval = "presence", 40 * time.Millisecond
 	// recordLifetime is short enough that reads occur both before and after the expiry.
 	recordLifetime      = 3 * time.Second
 	maxRequestsInFlight = 512
 	maxCommandsInFlight = 4
+	maxAuditsInFlight   = 8
 	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
 	getTimeout = 30 * time.Second
 )
@@ -35,6 +38,7 @@ var writeTimeouts = []time.Duration{time.Millisecond, 3 * time.Millisecond, time
 // workload sends operations to a network and records them.
 type workload struct {
 	*network
+	libraries                                   []*library
 	startedAt                                   time.Time
 	operationCount, coldKeyCount, extraKeyCount atomic.Int64
 
@@ -82,7 +86,16 @@ func (w *workload) chooseOperation(random *rand.Rand) (operation, time.Duration)
 	if o.IsWrite = true; !o.IsTombstone {
 		o.Value = fmt.Sprintf("%0*x", 16+random.IntN(2000), random.Uint64())
 	}
-	return o, writeTimeouts[random.IntN(len(writeTimeouts))]
+	return o, w.chooseWriteTimeout(random)
+}
+
+// chooseWriteTimeout adds the commit wait to the longest of writeTimeouts. The others can end during that wait.
+func (w *workload) chooseWriteTimeout(random *rand.Rand) time.Duration {
+	timeout := writeTimeouts[random.IntN(len(writeTimeouts))]
+	if timeout == slices.Max(writeTimeouts) {
+		timeout += w.certificateLifetime
+	}
+	return timeout
 }
 
 // chooseRequest returns a random request to a random daemon, which may be down or paused.
@@ -126,7 +139,7 @@ func (w *workload) chooseLeaseRequest(random *rand.Rand) func() {
 	o, timeout := operation{Name: leaseName, IsWrite: random.IntN(4) == 0}, getTimeout
 	if o.IsWrite {
 		o.Value, o.Version.Sequence, o.ExpiresAt = o.Name, uint64(time.Now().UnixMilli()), time.Now().Unix()+random.Int64N(5)-2
-		timeout = writeTimeouts[random.IntN(len(writeTimeouts))]
+		timeout = w.chooseWriteTimeout(random)
 	}
 	peer := w.peers[random.IntN(len(w.peers))]
 	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
@@ -155,6 +168,9 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 	generators.Go(func() { generateLoad(ctx, commandInterval, maxCommandsInFlight, w.chooseCommand) })
 	generators.Go(func() { generateLoad(ctx, extraInterval, maxRequestsInFlight, w.chooseExtraRequest) })
 	generators.Go(func() { generateLoad(ctx, leaseInterval, maxRequestsInFlight, w.chooseLeaseRequest) })
+	if len(w.libraries) > 0 {
+		generators.Go(func() { generateLoad(ctx, libraryInterval, maxRequestsInFlight, w.chooseLibraryCall) })
+	}
 	return func() {
 		cancel()
 		generators.Wait()
@@ -163,12 +179,18 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 
 // auditKeys reads each key that the workload has used.
 func (w *workload) auditKeys() {
-	isAudited := map[string]bool{}
+	isAudited, permits := map[string]bool{}, make(chan struct{}, maxAuditsInFlight)
+	var running sync.WaitGroup
+	defer running.Wait()
 	for index, o := range w.listOperations() {
 		if !isAudited[o.Name] {
 			isAudited[o.Name] = true
 			peer := w.peers[index%len(w.peers)]
-			w.recordOperation(operation{Name: o.Name, IsAudit: true}, func(o *operation) { w.callAPI(peer, o, getTimeout) })
+			permits <- struct{}{}
+			running.Go(func() {
+				w.recordOperation(operation{Name: o.Name, IsAudit: true}, func(o *operation) { w.callAPI(peer, o, getTimeout) })
+				<-permits
+			})
 		}
 	}
 }

@@ -1,0 +1,202 @@
+//go:build linux
+
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	productionPeerCount, productionGroupSize = 130, 64
+	productionFaultLimit                     = 21
+	// The first bootstrapCount peers are in the network file, and keep their addresses.
+	bootstrapCount = 3
+	// Each wave of the turnover replaces waveSize peers.
+	waveCount, waveSize = 3, 18
+	// maxOutageDuration is the time within which docs/recovery.md promises to heal a range with a majority.
+	maxOutageDuration = time.Minute
+	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
+	firstPort = 21000
+)
+
+// productionRun is a run on two full groups with the timing of production.
+type productionRun struct {
+	*run
+	host      string
+	portCount int
+}
+
+func (r *productionRun) allocateAddress() string {
+	r.portCount++
+	return fmt.Sprintf("%s:%d", r.host, firstPort+r.portCount)
+}
+
+// buildProcess returns a daemon that is not started yet. Its last argument is its UDP address.
+func (r *productionRun) buildProcess(role, name string) *process {
+	apiAddress := r.allocateAddress()
+	p := &process{Role: role, DataDirectory: filepath.Join(r.directory, name), APIURL: "http://" + apiAddress, APIToken: "promise-check-token", isDown: true}
+	p.Command = []string{r.pollenPath, role, "--network", r.filePath, "--data-dir", p.DataDirectory, "--api-listen", apiAddress, "--listen", r.allocateAddress()}
+	require.NoError(r.t, os.Mkdir(p.DataDirectory, 0o700))
+	require.NoError(r.t, os.WriteFile(filepath.Join(p.DataDirectory, "api-token"), []byte(p.APIToken), 0o600))
+	return p
+}
+
+func (p *process) getListenAddress() *string { return &p.Command[len(p.Command)-1] }
+
+func (r *productionRun) startDaemons() {
+	r.supervisor = r.buildProcess("supervisor", "supervisor")
+	var addresses []string
+	for index := range productionPeerCount {
+		r.peers = append(r.peers, r.buildProcess("peer", fmt.Sprint("peer-", index)))
+		addresses = append(addresses, *r.peers[index].getListenAddress())
+	}
+	runProgram(r.t, r.pollenPath, "network", "init", "--network", r.filePath, "--data-dir", r.supervisor.DataDirectory,
+		"--address", *r.supervisor.getListenAddress(), "--bootstrap", strings.Join(addresses[:bootstrapCount], ","), "--timing", "production",
+		"--group-size", strconv.Itoa(productionGroupSize), "--genesis-peers", strconv.Itoa(productionPeerCount), "--genesis-depth", "1")
+	if r.certificateLifetime > 0 {
+		content, err := os.ReadFile(r.filePath)
+		require.NoError(r.t, err)
+		before, after, _ := strings.Cut(string(content), "[timing]\n")
+		content = fmt.Appendf(nil, "%s\n[timing]\ncertificate_lifetime = '%s'\n%s", before, r.certificateLifetime, after)
+		require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
+	}
+	r.loadSigner()
+	processes := append([]*process{r.supervisor}, r.peers...)
+	r.t.Cleanup(func() { r.killProcesses(slices.DeleteFunc(processes, func(p *process) bool { return p.isDown })...) })
+	r.restartProcesses(processes...)
+}
+
+// chooseVictims returns peers that hold lossCount slots of one group, and at most otherLossLimit of the other.
+// The groups take turns. The daemons of the JavaScript clients, which are the last peers, are tried first.
+func (r *productionRun) chooseVictims(lossCount, otherLossLimit int) (victims []*process) {
+	prefix := fmt.Sprintf("%d*", r.faultCount%groupCount)
+	var exclusive, shared []*process
+	for _, p := range slices.Backward(r.peers[bootstrapCount:]) {
+		slots, err := p.fetchSlots()
+		require.NoError(r.t, err)
+		slots = slices.DeleteFunc(slots, func(s slot) bool { return s.State == "retired" })
+		switch {
+		case !slices.ContainsFunc(slots, func(s slot) bool { return s.Prefix == prefix }):
+		case slices.ContainsFunc(slots, func(s slot) bool { return s.Prefix != prefix }):
+			shared = append(shared, p)
+		default:
+			exclusive = append(exclusive, p)
+		}
+	}
+	sharedCount := min(len(shared), lossCount, max(otherLossLimit, lossCount-len(exclusive)))
+	r.t.Logf("%6.1f s: group %s loses %d members, and the other %d", r.getTime().Seconds(), prefix, lossCount, sharedCount)
+	return slices.Concat(shared[:sharedCount], exclusive[:lossCount-sharedCount])
+}
+
+func (r *productionRun) restartAtNewAddresses(peers []*process) {
+	for _, p := range peers {
+		*p.getListenAddress() = r.allocateAddress()
+	}
+	r.restartProcesses(peers...)
+}
+
+// recordOutage runs injectFault, and waits until every hot key has been saved and read again.
+func (r *productionRun) recordOutage(injectFault func()) {
+	start := r.getTime()
+	defer func() { r.history.Outages = append(r.history.Outages, interval{start, r.getTime()}) }()
+	injectFault()
+	r.waitUntilProgress()
+	r.t.Logf("%6.1f s: served again after %.1f s", r.getTime().Seconds(), (r.getTime() - start).Seconds())
+	assert.Less(r.t, r.getTime()-start, maxOutageDuration, "duration of the outage from %s", start)
+}
+
+// turnOverPeers replaces 40% of the peers with new identities. Half of them announce their exit.
+func (r *productionRun) turnOverPeers() {
+	for wave := range slices.Chunk(r.peers[bootstrapCount:][:waveCount*waveSize], waveSize) {
+		r.stopProcesses(syscall.SIGTERM, wave[:waveSize/2]...)
+		r.killProcesses(wave[waveSize/2:]...)
+		for _, p := range wave {
+			r.eraseDisk(p)
+		}
+		r.restartAtNewAddresses(wave)
+		r.waitUntilHealed()
+	}
+}
+
+// crashMembers restarts the victims only after their groups have replaced them.
+func (r *productionRun) crashMembers(victims []*process) {
+	r.recordOutage(func() { r.killProcesses(victims...) })
+	r.waitUntilHealed()
+	r.restartProcesses(victims...)
+}
+
+func (r *productionRun) moveMembers() {
+	victims := r.chooseVictims(26, 26)
+	r.recordOutage(func() {
+		r.killProcesses(victims...)
+		r.restartAtNewAddresses(victims)
+	})
+}
+
+// pauseUntilRecovered resumes members that still believe in a configuration which a recovery has replaced.
+func (r *productionRun) pauseUntilRecovered() {
+	victims := r.chooseVictims(productionFaultLimit+2, productionFaultLimit/2)
+	defer r.sendSignal(syscall.SIGCONT, victims...)
+	r.recordOutage(func() {
+		r.sendSignal(syscall.SIGSTOP, victims...)
+		r.waitUntilProgress()
+		r.sendSignal(syscall.SIGCONT, victims...)
+	})
+}
+
+// restoreMembers reverts more than f members to copies that lack saved writes.
+func (r *productionRun) restoreMembers() {
+	victims := r.chooseVictims(24, productionFaultLimit/2)
+	for _, changeDisk := range []func(*process){r.backUpDisk, r.restoreDisk} {
+		r.recordOutage(func() {
+			r.killProcesses(victims...)
+			for _, p := range victims {
+				changeDisk(p)
+			}
+			r.restartProcesses(victims...)
+		})
+		r.waitUntilHealed()
+	}
+}
+
+func (r *productionRun) listFaults() []fault {
+	return []fault{
+		{"turnover", r.turnOverPeers},
+		{"26 members and the supervisor crash", func() { r.crashMembers(append(r.chooseVictims(26, productionFaultLimit/2), r.supervisor)) }},
+		{"26 members restart at new addresses", r.moveMembers},
+		{"23 members pause until they are replaced", r.pauseUntilRecovered},
+		{"24 members restart from old copies", r.restoreMembers},
+		{"both groups crash to a bare majority", func() { r.crashMembers(r.chooseVictims(31, 31)) }},
+		{"all killed", r.killAllProcesses},
+	}
+}
+
+func TestPromisesHoldInProduction(t *testing.T) {
+	mode := os.Getenv("POLLEN_PROMISE_PRODUCTION")
+	if mode == "" {
+		t.Skip("set POLLEN_PROMISE_PRODUCTION to quorum or certified")
+	}
+	lifetime, isKnown := map[string]time.Duration{"quorum": 0, "certified": 3800 * time.Millisecond}[mode]
+	require.True(t, isKnown, "POLLEN_PROMISE_PRODUCTION is %q, expected quorum or certified", mode)
+	goClientPath, packagePath := buildLibraries(t)
+	n := prepareNetwork(t, productionGroupSize)
+	n.certificateLifetime = lifetime
+	// A random loopback address keeps the fixed ports of concurrent runs apart.
+	r := &productionRun{run: newRun(n), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))}
+	r.startDaemons()
+	r.waitUntilHealed()
+	r.startLibraries(goClientPath, packagePath)
+	r.injectFaults(r.listFaults())
+}
