@@ -60,3 +60,12 @@ func TestPruningLeavesTheStoreOnceALaterConfigurationUsesIt(t *testing.T) {
 	require.Less(t, int(frozenCount), rareRecordsPerMember/4)
 	require.Equal(t, rareRecordsPerMember, f.members[15].CountRecords())
 }
+
+func TestPruningLeavesTheRecordsFromBeforeAReopening(t *testing.T) {
+	f, records := newFixture(t, 1, 16), syncgroup.SignRecords(t, rareRecordsPerMember, 1, 0)
+	syncgroup.PutRecords(f.members[15:], records...)
+	f.predecessor.Era, f.successor.Era = 1, 1
+	f.freezeMembers(f.members)
+	f.RunFor(10 * time.Second)
+	f.members[15].RequireHolds(records...)
+}

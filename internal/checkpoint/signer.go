@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -101,10 +102,13 @@ func (g *signer) setFrozenState(index store.Index) {
 	g.frozen, g.cancelPublication = index, g.handoff.sync.Publish(message.CheckpointRoot{Scope: g.handoff.scope}, index, nil)
 }
 
-// discardKeys removes keys that were never saved.
+// discardKeys removes keys that were never saved in the predecessor's era. The store keeps those of
+// an earlier era, because it may hold the last copy of a write that was saved before a reopening.
 func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
-		if g.setFrozenState(g.frozen.Without(key)); g.mayDiscard() {
+		entry, _ := g.frozen.Lookup(key)
+		isCurrentEra := entry.Version.Sequence>>record.EraShift >= uint64(g.handoff.predecessor.Era)
+		if g.setFrozenState(g.frozen.Without(key)); isCurrentEra && g.mayDiscard() {
 			g.handoff.sync.Store.Discard(key)
 		}
 	}
