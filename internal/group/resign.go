@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -45,7 +46,9 @@ func (g *Manager) IsResigning() bool { return g.disk.hasFailed }
 // addResignation makes a resigning member accuse itself in report. Neither it nor a restored member asks
 // for a recovery: an order that counted on their promises would only stop the reads of the others.
 func (m *membership) addResignation(report *ring.Report) {
-	if m.manager.IsResigning() {
+	// Restored members catch up only from a quorum of others, which the group may regain only by replacing them.
+	isCatchUpOverdue := !m.knowsOwnHistory() && m.env.Now()-m.createdAt > overload.ExtendTimeout(m.transport, m.timing.heartbeat, overload.Fallback)
+	if m.manager.IsResigning() || isCatchUpOverdue {
 		report.Suspects = report.Suspects.With(m.slot)
 	}
 	if m.manager.IsResigning() || !m.knowsOwnHistory() {

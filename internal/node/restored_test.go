@@ -101,3 +101,30 @@ func TestWholeNetworkIsRestoredOnlyByTheOperator(t *testing.T) {
 	n.waitUntilHealthy(time.Minute)
 	n.serveFor(time.Second)
 }
+
+// The restored members are within the fault limit of 5, so they catch up only from a quorum of others.
+func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
+	for name, test := range map[string]struct{ peerCount, restoredCount, crashedCount, silentCount int }{
+		"no spare peer":     {16, 1, 5, 0},
+		"one crash":         {30, 5, 1, 0},
+		"one silent source": {30, 5, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, test.peerCount, 16, 0, disableResizes)
+			n.RunFor(time.Minute)
+			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+			restored, silent := members[:test.restoredCount], members[len(members)-test.silentCount:]
+			restoreFiles := backUpPeers(restored)
+			n.writeAll()
+			crashPeers(members[:test.restoredCount+test.crashedCount])
+			restoreFiles()
+			n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+				_, isSummary := m.(*message.SummaryRequest)
+				return isSummary && slices.ContainsFunc(silent, func(peer *testPeer) bool { return peer.key.ID() == to.ID })
+			}
+			n.restartPeers(restored)
+			n.waitUntilHealthy(time.Minute)
+			n.serveFor(time.Second)
+		})
+	}
+}
