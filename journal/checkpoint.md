@@ -1,6 +1,6 @@
 # Handoffs through a signed checkpoint
 
-This replaces the handoff of [reconcile.md](reconcile.md) and [transfer-quota.md](transfer-quota.md). All figures here are simulated.
+This replaces the handoff of [reconcile.md](reconcile.md) and [transfer-quota.md](transfer-quota.md). Figures are simulated unless a section says otherwise.
 
 ## Problem
 
@@ -36,7 +36,7 @@ which is what saturates a shared core, and about 40% of its pairs would need a r
 | One proposer serves everything | Rejected by arithmetic: 64 certificates are 180 kB, or 1.5 s at the upload limit. Seven collectors serve nine members each |
 | Successors delete whatever the checkpoint lacks | Rejected: it needs downgrades of versions, and one captured quorum would erase the honest copies |
 | Signatures with exceptions, so that rare records stay out | Rejected on paper: only records with under about 8 holders qualify, and the certificate grows with them |
-| Rateless coding between the proposer and its sources | Not built. It would take 90 bytes for each difference instead of 340, and save two round trips, but cost a pass over the whole index |
+| Rateless coding in anti-entropy, and between the proposer and its sources | First rejected, then built: see [On one-core machines](#on-one-core-machines) |
 | Anti-entropy from one holder, charged to the quota | Rejected: colluders could give each member other records faster than they spread |
 
 ## What the stronger colluders showed
@@ -52,6 +52,29 @@ frozen member to the 43rd active one. Rows 2 and 3 use 100 peers and 80% hourly 
 | 3. Also retransmitted proposals, prefetch, 500 ms fetch timeout; 73 handoffs | 17 to 208 | median 3.4, longest 6.5 s / median 3.7, longest 11 s |
 
 The changes within a row were not measured apart.
+
+## On one-core machines
+
+Real processes: `peak_and_storm`, 50 peers on each of 10 machines. With Merkle descents in anti-entropy, the full scenario
+collapsed before its storm (75% of one machine's lookups succeeded after 6.5 minutes). Summaries took 17% of a saturated core,
+most of it hashing below the cached buckets of the index. Load lengthened the interval between sessions, so differences grew,
+and each session cost more.
+
+A sketch has 8-byte items instead of whole entries, and is updated from the difference of two snapshots. A short form of the
+scenario (40 records for each peer, four minutes of storm), one run each:
+
+| Build, seed | Lookup p99, ms | Writes saved, % | Freezes | Summaries and their requests, % of datagrams |
+|---|--:|--:|---|--:|
+| Descents, 1 | 1,480 | 93.5 | median 4.4 s, p99 71 s | 5.8 |
+| Descents without `corrupt_transfer`, 1 | 842 | 100 | median 1.6 s, p99 3.8 s | under 1.8 |
+| Sketches, 1 | 1,510 | 98.2 | five of 2.8 to 5.8 s, one of 50 s | under 3.7 |
+| Sketches, 2 | 860 | 100 | thirteen of 1.1 to 4.1 s | under 3.2 |
+
+The 50 s freeze had four proposals of 446 entries, most of them probably a colluder's. Three changes followed: a member fetches
+one root once, its hedge allows for the number of hints, and sources beyond the quorum get an eighth of the allowance.
+Simulated at 50 kB/s of upload with 450 differences, they took the handoff from 62 and 65 s to 43 and 40 s, and halved its bytes.
+A fetch timeout that grows with the number of records gained nothing (41 and 43 s). Half of the remaining bytes are summaries,
+probably for the many proposers that start while the first ones still work.
 
 ## Wrong guesses
 

@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"time"
+
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
@@ -10,8 +12,8 @@ import (
 const maxRunningAttempts = 8
 
 // hedge starts up to attemptCount attempts, until one reports a success. The next one starts when the
-// latest is slow or has failed, after delays that grow.
-func hedge(h *handoff, attemptCount int, start func(attempt int, onResult func(isSuccess bool)) env.Cancel) env.Cancel {
+// latest is slow or has failed, after delays that grow from firstDelay.
+func hedge(h *handoff, attemptCount int, firstDelay time.Duration, start func(attempt int, onResult func(isSuccess bool)) env.Cancel) env.Cancel {
 	var attempts [maxRunningAttempts]env.Cancel
 	var cancelTimer env.Cancel
 	stop := func() {
@@ -30,7 +32,7 @@ func hedge(h *handoff, attemptCount int, start func(attempt int, onResult func(i
 			isLatest = false
 			startAttempt(attempt + 1)
 		}
-		cancelTimer = overload.StartTimer(h.env, h.transport, ratelimit.ComputeBackoff(stepDelay/2, callTimeout, attempt/2), overload.Reply, startNext)
+		cancelTimer = overload.StartTimer(h.env, h.transport, ratelimit.ComputeBackoff(firstDelay, firstDelay+callTimeout, attempt/2), overload.Reply, startNext)
 		attempts[attempt%len(attempts)].Stop()
 		attempts[attempt%len(attempts)] = start(attempt, func(isSuccess bool) {
 			if isSuccess {

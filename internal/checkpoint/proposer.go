@@ -71,7 +71,7 @@ func (p *proposer) startMerge() {
 	for slot, other := range p.signer.proposals {
 		if other.receivedAt != 0 && !p.awaited.Has(slot) {
 			p.awaited = p.awaited.With(slot)
-			p.scheduleMerge(proposalDuration)
+			p.scheduleMerge(proposalDuration + min(other.hintDuration, 2*proposalDuration))
 			return
 		}
 	}
@@ -122,7 +122,7 @@ func (p *proposer) propose(index store.Index, hints []statesync.Entry) {
 	name := message.CheckpointRoot{Scope: h.scope, Root: h.publishRoot(index, hints, h.predecessor.Contact(g.slot)).digest}
 	// The collectors come first, and pass the hints on.
 	for rank, slot := range g.ranking {
-		m := &message.CheckpointProposal{CheckpointRoot: name}
+		m := &message.CheckpointProposal{CheckpointRoot: name, HintCount: uint16(len(hints))}
 		if rank < len(g.collector.slots) {
 			m.Hints = hints
 		}

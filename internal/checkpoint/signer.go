@@ -23,6 +23,9 @@ const (
 	missingLimitRate = 128
 )
 
+// durationPerHint is the time that a collector needs to send one hint to its share, with half of its upload.
+const durationPerHint = 8 * time.Millisecond
+
 // signer is the role of a frozen member.
 type signer struct {
 	handoff *handoff
@@ -40,9 +43,15 @@ type signer struct {
 	cancelOwnRoot, cancelPublication env.Cancel
 }
 
+// indexHandler receives the index of a proposed root, its hints, and the slot that they came from.
+type indexHandler func(index store.Index, hints []statesync.Entry, source int)
+
 type proposal struct {
 	root       ring.Hash
 	receivedAt time.Duration
+	// hintDuration is about the time in which the collectors pass the hints on.
+	hintDuration time.Duration
+	onIndex      indexHandler
 	// reply is nil until the member has obtained the index.
 	reply  message.Message
 	cancel env.Cancel
@@ -153,47 +162,62 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 		reply(&message.Ack{})
 	case !isRecent:
 		latest.cancel.Stop()
-		*latest = proposal{root: m.Root, receivedAt: h.env.Now()}
-		g.resolveProposal(proposer, m, func(index store.Index, hints []statesync.Entry, source int) {
+		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: time.Duration(m.HintCount) * durationPerHint}
+		latest.onIndex = func(index store.Index, hints []statesync.Entry, source int) {
+			latest.cancel.Stop()
 			// Other members fetch the index from their collector, even if that cannot sign it.
 			if r := h.publishRoot(index, hints, h.predecessor.Contact(source)); h.takeover != nil {
 				h.takeover.prefetchRecords(r)
 			}
 			latest.reply = g.sign(index)
 			reply(latest.reply)
-		})
+		}
+		g.resolveProposal(proposer, m)
 	case latest.reply != nil:
 		reply(latest.reply)
 	}
 }
 
-// resolveProposal passes answer the index of the proposed root, its hints, and the slot that they came from.
-func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal, answer func(store.Index, []statesync.Entry, int)) {
-	h := g.handoff
+// resolveProposal obtains the index of the proposed root.
+func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal) {
+	h, own := g.handoff, &g.proposals[proposer]
 	current := h.sync.Store.Snapshot()
 	missing := statesync.ListNewer(m.Hints, current)
 	hinted := statesync.ApplyChanges(current, missing)
-	if r := h.findRoot(m.Root); r != nil && r.cancelPublication != nil {
-		answer(r.index, nil, proposer)
-	} else if len(missing) <= g.computeMissingLimit() && ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root {
-		answer(hinted, m.Hints, proposer)
-	} else {
-		g.fetchProposal(proposer, m.Root, []int{g.collector.findCollector(g.slot), g.collector.findCollector(g.slot + 1), proposer}, answer)
+	switch r := h.findRoot(m.Root); {
+	case r != nil && r.cancelPublication != nil:
+		g.deliverIndex(m.Root, r.index, nil, proposer)
+	case len(missing) <= g.computeMissingLimit() && ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root:
+		g.deliverIndex(m.Root, hinted, m.Hints, proposer)
+	case slices.ContainsFunc(g.proposals, func(other proposal) bool { return other.root == m.Root && other.cancel != nil }):
+		// The fetch for another proposer of this root may still succeed.
+		own.cancel = h.env.After(own.hintDuration, func() { g.fetchProposal(proposer) })
+	default:
+		g.fetchProposal(proposer)
 	}
 }
 
-// fetchProposal asks sources in turn for the index of digest. The proposer comes last, because its
-// upload limit would delay it by seconds if it served every member.
-func (g *signer) fetchProposal(proposer int, digest ring.Hash, sources []int, onDone func(store.Index, []statesync.Entry, int)) {
-	h := g.handoff
-	g.proposals[proposer].cancel = hedge(h, len(sources), func(attempt int, onResult func(bool)) env.Cancel {
+func (g *signer) deliverIndex(digest ring.Hash, index store.Index, hints []statesync.Entry, source int) {
+	for _, waiting := range g.proposals {
+		if waiting.root == digest && waiting.onIndex != nil && waiting.reply == nil {
+			waiting.onIndex(index, hints, source)
+		}
+	}
+}
+
+// fetchProposal asks two collectors for the index, and then the proposer, whose upload limit would
+// delay it by seconds if it served every member.
+func (g *signer) fetchProposal(proposer int) {
+	h, own := g.handoff, &g.proposals[proposer]
+	digest, sources := own.root, []int{g.collector.findCollector(g.slot), g.collector.findCollector(g.slot + 1), proposer}
+	own.cancel = hedge(h, len(sources), stepDelay/2+own.hintDuration, func(attempt int, onResult func(bool)) env.Cancel {
 		comparison := statesync.Comparison{
-			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 1 + int(g.getAge()/(2*callTimeout)),
+			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 2 + int(g.getAge()/(2*callTimeout)),
 			MaxNewerCount: g.computeMissingLimit(),
 		}
 		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
 			if onResult(err == nil); err == nil {
-				onDone(index, hints, sources[attempt])
+				g.deliverIndex(digest, index, hints, sources[attempt])
 			}
 		})
 	})

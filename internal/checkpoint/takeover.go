@@ -83,7 +83,7 @@ func (t *takeover) startDownload(r *root) {
 		t.fetchRecords(r)
 		return
 	}
-	t.cancels = append(t.cancels, hedge(h, math.MaxInt, func(attempt int, onResult func(bool)) env.Cancel {
+	t.cancels = append(t.cancels, hedge(h, math.MaxInt, stepDelay, func(attempt int, onResult func(bool)) env.Cancel {
 		source := r.source
 		if attempt%2 == 1 {
 			source = h.predecessor.Contact(t.pickers[0].PickSlot(^r.checkpoint.Certificate.Signers))

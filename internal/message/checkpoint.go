@@ -35,14 +35,17 @@ func (m *CheckpointRoot) Code(c *wire.Codec) {
 // CheckpointProposal asks a frozen member for a CheckpointSignature. A refusal is an Ack.
 type CheckpointProposal struct {
 	CheckpointRoot
-	// Hints are as in Summary.
-	Hints []EntrySummary
+	// Hints are as in Summary. Only collectors receive them, and all members HintCount, their number.
+	Hints     []EntrySummary
+	HintCount uint16
 }
 
 // Code implements wire.Value.
 func (m *CheckpointProposal) Code(c *wire.Codec) {
 	m.CheckpointRoot.Code(c)
 	wire.Slice(c, &m.Hints, MaxHintCount)
+	wire.Uint(c, &m.HintCount)
+	c.Require(m.HintCount <= MaxHintCount, "too many hints")
 }
 
 // CheckpointSignature is the ring.ClaimCheckpoint of its sender.

@@ -41,6 +41,7 @@ type Comparison struct {
 	// FailureCount is the number of earlier attempts. It lengthens the timeout.
 	FailureCount int
 	// UsesSketch finds up to about 1,000 differences for a third of the bytes and almost no hashing, but can miss some.
+	// It replaces MaxNewerCount.
 	UsesSketch bool
 }
 
@@ -79,7 +80,8 @@ func (s *Service) Compare(options Comparison, onDone func(Difference, error)) en
 	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
 	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
 	if c.difference.SourceState = math.MaxUint8; c.UsesSketch {
-		c.symbolEnd, c.subtrees = firstSymbolCount, nil
+		// The length of the sketch limits the work.
+		c.symbolEnd, c.subtrees, c.MaxNewerCount = firstSymbolCount, nil, message.MaxSymbolCount
 	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
 	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)

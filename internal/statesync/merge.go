@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,11 +16,13 @@ import (
 
 // Anyone can sign records, so a colluding source can advertise any number. A merge therefore fetches
 // from a source only if it lacks at most an allowance of that source's records: twice as many as from
-// the median source, or allowanceRate for each second after allowanceDelay. The allowance decides
+// the median source, or allowanceRate for each second of the merge. The allowance decides
 // only which sources count first; safety does not depend on it.
 const (
 	allowanceDelay = 300 * time.Millisecond
 	allowanceRate  = 128
+	// spareAllowanceDivisor lowers that rate for the sources beyond the threshold.
+	spareAllowanceDivisor = 8
 )
 
 // Merge describes a merge of the state of enough members of one configuration.
@@ -57,10 +60,11 @@ type mergeSource struct {
 
 type merge struct {
 	Merge
-	service   *Service
-	onDone    func()
-	startedAt time.Duration
-	sources   []mergeSource
+	service *Service
+	onDone  func()
+	// thresholdAt is when enough sources had first been compared.
+	startedAt, thresholdAt time.Duration
+	sources                []mergeSource
 	// The sources in compared have listed their difference; those in partial only a part of it.
 	compared, partial, running, restored, fetching ring.Slots
 	// requestCounts counts the running fetches of each key. Each failed fetch allows one more at a time,
@@ -168,11 +172,17 @@ func (j *merge) selectSources() (selected ring.Slots) {
 		return j.compared
 	}
 	slots := slices.SortedStableFunc(j.compared.All(), func(a, b int) int { return len(j.sources[a].missing) - len(j.sources[b].missing) })
-	elapsed := j.service.Env.Now() - j.startedAt - overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply)
-	allowance := max(2*len(j.sources[slots[(len(slots)-1)/2]].missing), int(elapsed.Seconds()*allowanceRate))
+	medianAllowance, timeAllowance, now := 2*len(j.sources[slots[(len(slots)-1)/2]].missing), 0, j.service.Env.Now()
+	// Colluders answer first, so the others get time to make them unnecessary.
+	if j.thresholdAt = cmp.Or(j.thresholdAt, now); now-j.thresholdAt >= overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply) {
+		timeAllowance = int((now - j.startedAt).Seconds() * allowanceRate)
+	}
 	keys := map[keyspace.Key]bool{}
-	for _, slot := range slots {
-		if len(j.sources[slot].missing) > allowance {
+	for rank, slot := range slots {
+		if rank == j.Threshold {
+			timeAllowance /= spareAllowanceDivisor
+		}
+		if len(j.sources[slot].missing) > max(medianAllowance, timeAllowance) {
 			break
 		}
 		if j.MaxRecordCount > 0 {
@@ -195,7 +205,7 @@ func (j *merge) startFetches(idle ring.Slots) {
 		j.fetchSource(slot)
 	}
 	if idle&^selected != 0 && j.cancelAllowanceTimer == nil {
-		j.cancelAllowanceTimer = j.service.Env.After(max(allowanceDelay, (j.service.Env.Now()-j.startedAt)/8), func() {
+		j.cancelAllowanceTimer = j.service.Env.After(max(allowanceDelay, (j.service.Env.Now()-j.thresholdAt)/8), func() {
 			j.cancelAllowanceTimer = nil
 			j.advance()
 		})

@@ -51,7 +51,7 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	partner := picker.PickSlot(listers)
 	comparison := Comparison{
 		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(),
-		Prefix: config.Prefix, MaxNewerCount: message.MaxSymbolCount, UsesSketch: true,
+		Prefix: config.Prefix, UsesSketch: true,
 	}
 	s.Compare(comparison, func(difference Difference, err error) {
 		r.isRunning = false
