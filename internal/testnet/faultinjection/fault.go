@@ -32,6 +32,7 @@ var allFaults = []fault{
 	{"partition", (*run).partitionNetwork},
 	{"filter", (*run).filterSteps},
 	{"hidden_decision", (*run).hideDecision},
+	{"stall", (*run).stallGroup},
 	{"clock_step", (*run).stepClock},
 	{"supervisor_outage", (*run).suspendSupervisor},
 	{"supervisor_crash", (*run).crashSupervisor},
@@ -58,11 +59,17 @@ func (r *run) injectFault() {
 	r.triggers = append(r.triggers, trigger{steps, inject})
 }
 
-// repairLater calls repair after a random time, or when the faults end if that is sooner.
-func (r *run) repairLater(repair func()) {
+func (r *run) drawFaultLength() time.Duration {
+	return r.drawDuration(pickRandom(r.random, heartbeat/8, heartbeat, maxFaultLength))
+}
+
+func (r *run) repairLater(repair func()) { r.repairAfter(r.drawFaultLength(), repair) }
+
+// repairAfter calls repair after delay, or when the faults end if that is sooner.
+func (r *run) repairAfter(delay time.Duration, repair func()) {
 	repair = sync.OnceFunc(repair)
 	r.pendingRepairs = append(r.pendingRepairs, repair)
-	r.network.After(r.drawDuration(pickRandom(r.random, heartbeat/8, heartbeat, maxFaultLength)), repair)
+	r.network.After(delay, repair)
 }
 
 func (r *run) repairAll() {
@@ -196,9 +203,11 @@ func (r *run) listColluderEndpoints() (colluders endpointSet) {
 	return colluders
 }
 
-func (r *run) addFilter(added *filter) bool {
+func (r *run) addFilter(added *filter) bool { return r.addFilterFor(r.drawFaultLength(), added) }
+
+func (r *run) addFilterFor(duration time.Duration, added *filter) bool {
 	r.filters = append(r.filters, added)
-	r.repairLater(func() { r.filters = slices.DeleteFunc(r.filters, func(f *filter) bool { return f == added }) })
+	r.repairAfter(duration, func() { r.filters = slices.DeleteFunc(r.filters, func(f *filter) bool { return f == added }) })
 	return true
 }
 
@@ -207,7 +216,7 @@ func (r *run) filterSteps() bool {
 	steps := pickRandom(r.random, messageSteps...)
 	steps |= pickRandom(r.random, messageSteps...)
 	return r.addFilter(&filter{
-		matches:   func(m message.Message) bool { return classifyMessage(m)&steps != 0 },
+		matches:   steps.matches,
 		receivers: pickRandom(r.random, allEndpoints, endpointSet(r.random.Uint64())),
 		delay:     pickRandom(r.random, 0, 0, r.drawDuration(2*heartbeat)),
 	})

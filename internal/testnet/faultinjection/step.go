@@ -20,6 +20,7 @@ const (
 	// stepConfiguration tells a peer about a configuration.
 	stepConfiguration step = 1 << (int(ring.ClaimKindCount) + iota)
 	stepTransfer
+	stepOrder
 	stepWrite
 	// stepSaved is not a message: it is a client's learning that its write is saved.
 	stepSaved
@@ -30,6 +31,8 @@ var messageSteps = []step{
 	1 << ring.ClaimReport, 1 << ring.ClaimRound, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise,
 	stepConfiguration, stepTransfer, stepWrite,
 }
+
+func (s step) matches(m message.Message) bool { return classifyMessage(m)&s != 0 }
 
 // classifyMessage returns the steps that m is part of. m may be nil.
 func classifyMessage(m message.Message) (steps step) {
@@ -45,6 +48,8 @@ func classifyMessage(m message.Message) (steps step) {
 		steps = stepConfiguration
 	case *message.SummaryRequest, *message.CheckpointProposal, *message.CheckpointSignature, *message.Checkpoint:
 		steps = stepTransfer
+	case *message.OrderRequest:
+		steps = stepOrder
 	case *message.Write:
 		steps = stepWrite
 	}

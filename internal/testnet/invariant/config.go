@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -151,7 +152,16 @@ func (m *Monitor) ListConverged() (configs []*ring.Config) {
 
 // FindConfig returns the configuration ref if a peer held it at the last sweep, or else nil.
 func (m *Monitor) FindConfig(ref ring.Ref) *ring.Config {
-	if index := slices.IndexFunc(m.held, func(config *observedConfig) bool { return config.Ref == ref }); index >= 0 {
+	return m.findHeld(func(config *observedConfig) bool { return config.Ref == ref })
+}
+
+// FindTagged is FindConfig for a tag.
+func (m *Monitor) FindTagged(tag message.Tag) *ring.Config {
+	return m.findHeld(func(config *observedConfig) bool { return message.NewTag(config.hash) == tag })
+}
+
+func (m *Monitor) findHeld(matches func(*observedConfig) bool) *ring.Config {
+	if index := slices.IndexFunc(m.held, matches); index >= 0 {
 		return m.held[index].Config
 	}
 	return nil
