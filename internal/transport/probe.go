@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -45,7 +43,7 @@ type probeState struct {
 	pairGaps       [referenceCount]time.Duration
 	pairDifference time.Duration
 
-	// backoff doubles the traffic between two rounds while the uplink carries the full limit.
+	// backoff doubles the upload between two rounds while the uplink carries the full limit.
 	backoff int
 	// round is nil between rounds.
 	round *probeRound
@@ -62,64 +60,9 @@ type probeRound struct {
 	hasLoss    bool
 }
 
-type reference struct {
-	contact         ring.Contact
-	baseRTT, minRTT time.Duration
-	// lateCount counts the consecutive late or lost pings, and latestRTT is the latest sample.
-	lateCount int
-	latestRTT time.Duration
-	// variation is the average difference between consecutive samples.
-	variation time.Duration
-}
-
-// isDelayConstant reports whether rtt is late by as much as before the latest decreases of the rate.
-func (r *reference) isDelayConstant(rtt time.Duration) bool {
-	return r.lateCount > 1 && (rtt-r.latestRTT).Abs() < (rtt-r.baseRTT)/16
-}
-
-// addSample reports whether rtt is close to the base. A delay that outlasts several decreases
-// of the rate has another cause, such as the household's upload, and becomes the new base.
-func (r *reference) addSample(rtt, jitter time.Duration) (isTimely bool) {
-	isTimely = rtt <= r.baseRTT+max(maxDelayGrowth, 6*jitter-maxDelayGrowth)
-	r.variation += ((rtt - cmp.Or(r.latestRTT, r.baseRTT)).Abs() - r.variation) / 4
-	r.baseRTT, r.latestRTT = min(r.baseRTT, rtt), rtt
-	if r.lateCount++; isTimely {
-		r.lateCount = 0
-	} else if r.lateCount > referenceCount {
-		r.baseRTT, r.lateCount = min(rtt, maxRetryInterval), 0
-	}
-	return isTimely
-}
-
-// offerReference records that the peer at a published address has answered after rtt.
-func (p *probeState) offerReference(now time.Duration, contact ring.Contact, rtt, minRTT time.Duration) {
-	if contact.ID == p.excluded || slices.ContainsFunc(p.references, func(r *reference) bool { return r.contact.ID == contact.ID }) {
-		return
-	}
-	// The base includes only the delay that all other references have accepted as constant.
-	for _, r := range p.references {
-		rtt = min(rtt, minRTT+max(r.baseRTT-r.minRTT, 0))
-	}
-	p.candidate = reference{contact: contact, baseRTT: rtt, minRTT: minRTT, variation: p.pairDifference}
-	if len(p.references) < referenceCount {
-		p.replaceReference(now, nil)
-	} else if now-p.replacedAt > referenceInterval {
-		p.replaceReference(now, p.references[0])
-	}
-}
-
-// replaceReference does nothing without a candidate.
-func (p *probeState) replaceReference(now time.Duration, old *reference) {
-	if p.candidate.contact.IsReachable() && (old == nil || slices.Contains(p.references, old)) {
-		p.references = append(slices.DeleteFunc(p.references, func(r *reference) bool { return r == old }), new(p.candidate))
-		p.candidate, p.replacedAt = reference{}, now
-		clear(p.pairGaps[:])
-	}
-}
-
 func (t *Endpoint) startProbeIfDue() {
 	p := &t.probe
-	hasTraffic := float64(p.sentBytes+p.bulkBytes<<p.backoff) >= float64(t.uplink.pacer.GetRate()<<p.backoff)*probeInterval.Seconds()
+	hasTraffic := float64(p.sentBytes>>p.backoff+p.bulkBytes) >= float64(t.uplink.pacer.GetRate())*probeInterval.Seconds()
 	// Round trips say little about the link while the processor is the bottleneck.
 	canMeasure := len(p.references) == referenceCount && !t.load.IsProcessorBusy(t.env.Now())
 	if hasTraffic && canMeasure && p.round == nil && t.env.Now()-p.startedAt >= probeInterval {
@@ -136,41 +79,53 @@ func (t *Endpoint) pingReference(round *probeRound, offset int) {
 	c.onReply = func(reply message.Message, _ error) {
 		pong, isAnswered := reply.(*message.Pong)
 		rtt := t.env.Now() - max(c.request.sentAt, queuedAt)
-		if p.losses <<= 1; isAnswered {
+		if isAnswered {
 			rtt = max(rtt-t.env.GetReceiveDelay()-time.Duration(pong.DelayMillis)*time.Millisecond, 0)
-		} else {
-			p.losses |= 1
-			t.uplink.pacer.ConfirmRate()
-			p.replaceReference(t.env.Now(), r)
 		}
-		if p.losses == 0 && r.isDelayConstant(rtt) {
-			r.baseRTT = rtt
-			t.uplink.pacer.RestoreRate()
-		}
-		growth := rtt - r.baseRTT
-		p.recordResult(round, r, rtt, isAnswered)
-		switch isTimely := isAnswered && r.addSample(rtt, t.estimateJitter()); {
-		case round != p.round:
-		case isTimely:
-			if p.round = nil; p.losses == 0 && growth > maxDelayGrowth {
-				t.uplink.pacer.RestoreRate()
-			}
-			t.uplink.pacer.IncreaseRate(t.env.Now())
-			if hasGrown := t.bulk.increaseWindow(); !hasGrown && t.uplink.pacer.IsAtLimit() {
-				p.backoff = min(p.backoff+1, maxProbeBackoff)
-			} else {
-				p.backoff = 0
-			}
-		case !isAnswered && bits.OnesCount8(p.losses) > maxRandomLosses:
-			t.handleCongestion(growth)
-		case len(round.growths) == 1:
-			t.pingReference(round, 1)
-			t.pingReference(round, 2)
-		case len(round.growths) == referenceCount:
-			t.handleCongestion(slices.Min(round.growths))
-		}
+		t.handlePingResult(round, r, rtt, isAnswered)
 	}
 	t.submitCall(c, &message.Ping{})
+}
+
+// handlePingResult takes the timeout of a lost ping as its rtt.
+func (t *Endpoint) handlePingResult(round *probeRound, r *reference, rtt time.Duration, isAnswered bool) {
+	p := &t.probe
+	if p.losses <<= 1; !isAnswered {
+		p.losses |= 1
+		t.uplink.pacer.ConfirmRate()
+		p.replaceReference(t.env.Now(), r)
+	} else if p.losses == 0 && r.isDelayConstant(rtt) {
+		r.baseRTT = rtt
+		t.uplink.pacer.RestoreRate()
+	}
+	growth := rtt - r.baseRTT
+	p.recordResult(round, r, rtt, isAnswered)
+	switch isTimely := isAnswered && r.addSample(rtt, t.estimateJitter()); {
+	case round != p.round:
+	case isTimely:
+		t.handleTimelyAnswer(growth)
+	case !isAnswered && bits.OnesCount8(p.losses) > maxRandomLosses:
+		t.handleCongestion(growth)
+	case len(round.growths) == 1:
+		t.pingReference(round, 1)
+		t.pingReference(round, 2)
+	case len(round.growths) == referenceCount:
+		t.handleCongestion(slices.Min(round.growths))
+	}
+}
+
+// handleTimelyAnswer ends the round. If jitter explains growth, it also explains the latest decreases.
+func (t *Endpoint) handleTimelyAnswer(growth time.Duration) {
+	p, pacer := &t.probe, &t.uplink.pacer
+	if p.round = nil; p.losses == 0 && growth > maxDelayGrowth {
+		pacer.RestoreRate()
+	}
+	pacer.IncreaseRate(t.env.Now())
+	if isDownloading := t.bulk.increaseWindow(); !isDownloading && pacer.IsAtLimit() {
+		p.backoff = min(p.backoff+1, maxProbeBackoff)
+	} else {
+		p.backoff = 0
+	}
 }
 
 // recordResult adds the result of a ping to round. The last two pings of a round are simultaneous, so
