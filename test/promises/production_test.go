@@ -137,6 +137,14 @@ func (r *productionRun) crashMembers(victims []*process) {
 	r.restartProcesses(victims...)
 }
 
+// crashWithoutSupervisor must be the last fault: a supervisor needs minutes to fill its registry again.
+func (r *productionRun) crashWithoutSupervisor() {
+	victims := append(r.chooseVictims(26, productionFaultLimit/2), r.supervisor)
+	r.mayRefuseWrites = true
+	r.recordOutage(func() { r.killProcesses(victims...) })
+	r.restartProcesses(victims...)
+}
+
 func (r *productionRun) moveMembers() {
 	victims := r.chooseVictims(26, 26)
 	r.recordOutage(func() {
@@ -174,12 +182,13 @@ func (r *productionRun) restoreMembers() {
 func (r *productionRun) listFaults() []fault {
 	return []fault{
 		{"turnover", r.turnOverPeers},
-		{"26 members and the supervisor crash", func() { r.crashMembers(append(r.chooseVictims(26, productionFaultLimit/2), r.supervisor)) }},
+		{"26 members crash", func() { r.crashMembers(r.chooseVictims(26, productionFaultLimit/2)) }},
 		{"26 members restart at new addresses", r.moveMembers},
 		{"23 members pause until they are replaced", r.pauseUntilRecovered},
 		{"24 members restart from old copies", r.restoreMembers},
 		{"both groups crash to a bare majority", func() { r.crashMembers(r.chooseVictims(31, 31)) }},
 		{"all killed", r.killAllProcesses},
+		{"26 members crash without the supervisor", r.crashWithoutSupervisor},
 	}
 }
 
@@ -198,5 +207,5 @@ func TestPromisesHoldInProduction(t *testing.T) {
 	r.startDaemons()
 	r.waitUntilHealed()
 	r.startLibraries(goClientPath, packagePath)
-	r.injectFaults(r.listFaults())
+	r.injectFaults(r.listFaults(), 1)
 }

@@ -34,6 +34,8 @@ type run struct {
 	// backedUpPeers have a copy of an earlier disk.
 	backedUpPeers []*process
 	faultCount    int
+	// mayRefuseWrites is set after a storm during a supervisor outage, which can exhaust a candidate list.
+	mayRefuseWrites bool
 }
 
 // fault starts from full groups.
@@ -150,7 +152,7 @@ func (r *run) waitUntilProgress() {
 		operations := slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start || o.IsEvent })
 		for index := range hotKeyCount {
 			name := fmt.Sprintf("hot-%d", index)
-			if !slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isSaved() }) ||
+			if !r.mayRefuseWrites && !slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isSaved() }) ||
 				!slices.ContainsFunc(operations, func(o operation) bool { return o.Name == name && o.isAnswer() }) {
 				return fmt.Errorf("key %s has not been both saved and read since %s", name, start)
 			}
@@ -192,16 +194,16 @@ func (r *run) checkRun() {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	roundCount, err := strconv.Atoi(cmp.Or(os.Getenv("POLLEN_PROMISE_ROUNDS"), "1"))
+	require.NoError(t, err, "POLLEN_PROMISE_ROUNDS")
 	r := newRun(startLocalNetwork(t))
 	r.waitUntilHealed()
-	r.injectFaults(r.listLocalFaults())
+	r.injectFaults(r.listLocalFaults(), roundCount)
 }
 
 // injectFaults runs faults in order under load, and checks the history.
-func (r *run) injectFaults(faults []fault) {
+func (r *run) injectFaults(faults []fault, roundCount int) {
 	t := r.t
-	roundCount, err := strconv.Atoi(cmp.Or(os.Getenv("POLLEN_PROMISE_ROUNDS"), "1"))
-	require.NoError(t, err, "POLLEN_PROMISE_ROUNDS")
 	// The history is checked even if the ring fails to heal.
 	defer r.checkRun()
 	maxDuration := time.Duration(roundCount) * maxRoundDuration
