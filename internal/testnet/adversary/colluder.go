@@ -5,6 +5,7 @@
 package adversary
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -160,6 +161,14 @@ func (i interceptor) Call(to ring.Contact, m message.Message, options rpc.CallOp
 		// Biased proposals depend on which candidates collude.
 		i.colluder.recognize(to)
 	}
+	i.colluder.applyFirstTactic(i.colluder.getRanking(m), func(t *tactic) bool {
+		var replacement message.Message
+		if t.onCall != nil && to.ID != i.Self() {
+			replacement = t.onCall(i.colluder, to, m)
+		}
+		m = cmp.Or(replacement, m)
+		return replacement != nil
+	})
 	return i.Transport.Call(to, m, options, func(reply message.Message, err error) {
 		i.colluder.remember(reply)
 		onReply(reply, err)

@@ -1,10 +1,12 @@
 package adversary
 
 import (
+	"strconv"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -15,6 +17,7 @@ import (
 func init() {
 	registerTactic(tactic{strategy: "forge", name: "invalid_write", onTick: sendInvalidWrite, floodInterval: 100 * time.Millisecond})
 	registerTactic(tactic{strategy: "forge", name: "unsigned_write", onTick: sendUnsignedWrite, floodInterval: 500 * time.Millisecond})
+	registerTactic(tactic{strategy: "identity_grinding", name: "repeated_write", onTick: sendRepeatedWrite, floodInterval: 100 * time.Millisecond})
 	registerTactic(tactic{strategy: "identity_grinding", name: "forwarded_read", onTick: sendForwardedRead, floodInterval: 20 * time.Millisecond})
 }
 
@@ -50,14 +53,38 @@ func (c *Colluder) isFloodQuery(m message.Message) bool {
 	return isQuery && query.Header().Nonce == c.floodNonce
 }
 
-// sendInvalidWrite sends a zero signature for the zero owner. That costs nothing to make, yet ZIP 215 accepts it.
+// sendInvalidWrite sends a zero signature for the zero owner. ZIP 215 accepts that, so members must refuse the owner.
 func sendInvalidWrite(c *Colluder) bool { return c.sendZeroSignature(identity.ID{}) }
 
 func sendUnsignedWrite(c *Colluder) bool { return c.sendZeroSignature(c.key.ID()) }
 
+// sendRepeatedWrite sends one valid record again and again, which adds no bytes and so costs no work.
+func sendRepeatedWrite(c *Colluder) bool {
+	signed, err := record.Sign(record.Record{Name: c.findTargetName(c.key.ID()), Sequence: 1, Value: make([]byte, invalidWriteValueSize)}, c.network.ID, c.key)
+	return err == nil && c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
+		return &message.Write{QueryHeader: header, Records: []*record.Record{signed}}
+	})
+}
+
+// findTargetName returns a name whose key for owner is in the target group, if that is known.
+func (c *Colluder) findTargetName(owner identity.ID) string {
+	var prefix keyspace.Prefix
+	if len(c.plan.TargetKeys) > 0 {
+		if route := c.node.Router.Find(c.plan.TargetKeys[0]); route != nil {
+			prefix = route.Config().Prefix
+		}
+	}
+	attempt := 0
+	for attempt < maxGrindAttempts && !prefix.Contains(record.DeriveKey(owner, strconv.Itoa(attempt))) {
+		attempt++
+	}
+	return strconv.Itoa(attempt)
+}
+
 func (c *Colluder) sendZeroSignature(owner identity.ID) bool {
+	name := c.findTargetName(owner)
 	return c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
-		unsigned := &record.Record{Owner: owner, Name: "unsigned", Sequence: 1, Value: make([]byte, invalidWriteValueSize)}
+		unsigned := &record.Record{Owner: owner, Name: name, Sequence: 1, Value: make([]byte, invalidWriteValueSize)}
 		return &message.Write{QueryHeader: header, Records: []*record.Record{unsigned}}
 	})
 }

@@ -28,6 +28,8 @@ type memory struct {
 	colludes *lru.Cache[identity.ID, bool]
 	// oldRecords holds the oldest version seen of each key.
 	oldRecords *lru.Cache[keyspace.Key, *record.Record]
+	// oldAnswers holds the last certified answer for each key before its version changed.
+	oldAnswers *lru.Cache[keyspace.Key, *message.CertifiedReply]
 	// lastRecord is the record seen last.
 	lastRecord *record.Record
 	// memberships holds the current and former memberships, oldest first.
@@ -45,6 +47,7 @@ func newMemory() memory {
 	m := memory{oldReplies: map[message.Kind][]message.Message{}}
 	m.colludes = lru.New[identity.ID, bool](maxKnownPeers)
 	m.oldRecords = lru.New[keyspace.Key, *record.Record](maxOldRecords)
+	m.oldAnswers = lru.New[keyspace.Key, *message.CertifiedReply](maxOldRecords)
 	return m
 }
 

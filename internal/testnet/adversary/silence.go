@@ -10,7 +10,7 @@ import (
 func init() {
 	registerTactic(tactic{strategy: "drop", name: "drop_reply", onReply: dropReply})
 	registerTactic(tactic{strategy: "delay", name: "delay_reply", onReply: delayReply})
-	registerTactic(tactic{strategy: "selective_response", name: "ignore_client", occasion: "read", onReply: combineHooks(ignoreClient, withholdAttestation)})
+	registerTactic(tactic{strategy: "selective_response", name: "ignore_client", occasion: "client request", onReply: combineHooks(ignoreClient, withholdAttestation)})
 	registerTactic(tactic{strategy: "replay", name: "replayed_reply", onReply: replayReply})
 	registerTactic(tactic{strategy: "replay", name: "replayed_message", onTick: replayMessage})
 }
@@ -41,11 +41,14 @@ func delayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
 // ignoreClient takes part in the group protocol and ignores reads, writes and route requests.
 func ignoreClient(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	switch request.Message.(type) {
-	case message.Query, *message.Subscribe, *message.RouteRequest:
+	case message.Query, *message.CertifiedRead, *message.Subscribe, *message.RouteRequest:
 		return true
 	}
 	return false
 }
+
+// withholdRequest returns a replacement for a request, whose reply the honest node takes for an error.
+func withholdRequest() message.Message { return &message.Ping{} }
 
 // replayReply answers with an earlier reply of the same kind: old votes, routes and summaries.
 func replayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {

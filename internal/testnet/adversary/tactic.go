@@ -19,13 +19,15 @@ type tactic struct {
 	onReply func(c *Colluder, request *rpc.Request, reply message.Message) bool
 	// onSend gets a one-way message of the honest node.
 	onSend func(c *Colluder, to ring.Contact, m message.Message) bool
+	// onCall returns the request to send in place of one of the honest node, or nil if it does not act.
+	onCall func(c *Colluder, to ring.Contact, m message.Message) message.Message
 	// onDatagram gets an incoming datagram before the transport does.
 	onDatagram func(c *Colluder, d *datagram) bool
 	// onTick runs ticksPerHeartbeat times in each heartbeat, or once in each floodInterval.
 	onTick func(c *Colluder) bool
 	// floodInterval, if positive, is the mean time between the calls of onTick in all colluders together.
 	floodInterval time.Duration
-	// isOneWay says that onRequest takes only messages without a reply, so it never yields to reply hooks.
+	// isOneWay says that onRequest takes only messages whose reply says nothing, so it never yields to reply hooks.
 	isOneWay bool
 	// occasion names what the tactic needs and not every run has, such as a handoff. Tactics with
 	// one occasion compete for the same messages. Without an occasion, the tactic must act in every run.

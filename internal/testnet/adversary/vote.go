@@ -12,13 +12,13 @@ func init() {
 	registerTactic(tactic{strategy: "forge", name: "forged_vote", occasion: "read", onReply: forgeVote})
 	registerTactic(tactic{strategy: "forge", name: "forged_batch", occasion: "forwarded read or write", onReply: combineHooks(forgeBatch, forgeAttestation)})
 	registerTactic(tactic{strategy: "record_substitution", name: "substituted_record", occasion: "read", onReply: substituteRecord})
-	registerTactic(tactic{strategy: "rollback", name: "old_version", occasion: "read", onReply: combineHooks(voteOldVersion, rollBackHotKey)})
+	registerTactic(tactic{strategy: "rollback", name: "old_version", occasion: "read of an updated record", onReply: combineHooks(voteOldVersion, rollBackHotKey)})
 	registerTactic(tactic{strategy: "rollback", name: "filtered_batch", occasion: "forwarded read", onReply: omitNewestVotes})
 	registerTactic(tactic{strategy: "rollback", name: "retired_vote", occasion: "outdated read", onReply: voteAfterRetirement})
-	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", occasion: "read", onReply: voteAbsent})
+	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", occasion: "read of a record", onReply: voteAbsent})
 	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite})
 	registerTactic(tactic{strategy: "equivocate", name: "split_read_vote", occasion: "read", onReply: splitReadVotes})
-	registerTactic(tactic{strategy: "false_time", name: "false_expiry", occasion: "read", onReply: claimExpiry})
+	registerTactic(tactic{strategy: "false_time", name: "false_expiry", occasion: "read of a record", onReply: claimExpiry})
 }
 
 // castVote answers the query in request with a correctly authenticated vote.

@@ -1,0 +1,27 @@
+package adversary
+
+import (
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+)
+
+func init() {
+	registerTactic(tactic{strategy: "forge", name: "false_notification", occasion: "notification", onCall: notifyOfInventedVersion})
+	registerTactic(tactic{strategy: "selective_response", name: "withheld_notification", occasion: "notification", onCall: withholdNotification})
+}
+
+// notifyOfInventedVersion names a stored version that does not exist. All colluders name the same one.
+func notifyOfInventedVersion(_ *Colluder, _ ring.Contact, m message.Message) message.Message {
+	if honest, isNotification := m.(*message.Notification); isNotification {
+		return &message.Notification{Key: honest.Key, Version: record.Version{Sequence: honest.Version.Sequence + 1}, IsStored: true}
+	}
+	return nil
+}
+
+func withholdNotification(_ *Colluder, _ ring.Contact, m message.Message) message.Message {
+	if _, isNotification := m.(*message.Notification); isNotification {
+		return withholdRequest()
+	}
+	return nil
+}
