@@ -75,8 +75,8 @@ func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *superv
 	if err != nil {
 		return err
 	}
-	datagramCount, uploadBytes := g.sampleShards(phase)
 	interval := time.Since(phase.startedAt).Seconds() - phase.Seconds
+	datagramCount, uploadBytes := g.sampleShards(phase)
 	phase.Seconds += interval
 	phase.PeakCores = max(phase.PeakCores, (cpuSeconds-phase.cpuSeconds)/interval)
 	phase.cpuSeconds, phase.MeanCores = cpuSeconds, cpuSeconds/phase.Seconds

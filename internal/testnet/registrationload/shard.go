@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	stepInterval       = 2 * time.Millisecond
+	stepInterval = 2 * time.Millisecond
+	// maxStep keeps a shard that lags from timing out calls whose replies wait in its queue.
+	maxStep            = 20 * time.Millisecond
 	maxQueuedDatagrams = 1 << 16
 	socketBufferSize   = 4 << 20
 	maxDatagramSize    = 2048
@@ -79,7 +81,7 @@ func (s *shard) run(ctx context.Context) {
 		}
 		lag := time.Since(origin) - s.clock.Now()
 		s.traffic.maxLag = max(s.traffic.maxLag, lag)
-		s.clock.RunFor(lag)
+		s.clock.RunFor(min(lag, maxStep))
 		s.mutex.Unlock()
 	}
 }
