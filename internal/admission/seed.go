@@ -13,7 +13,7 @@ const (
 	attemptsPerSeedPeer = 16
 	// entriesPerSeedReuse is the number of entries that add one use to each sample of seed peers. With
 	// renewals alone, a sample is then in use for a fraction of a second.
-	entriesPerSeedReuse = 50_000
+	entriesPerSeedReuse = 10_000
 )
 
 // seedSample is the latest sample of seed peers.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
@@ -17,6 +18,8 @@ const (
 	taskBurst    = 128
 	// halvingLoadDelay is the load delay that halves the rate.
 	halvingLoadDelay = 50 * time.Millisecond
+	// severeLoadDelay is well below the delay at which the transport drops requests.
+	severeLoadDelay = 300 * time.Millisecond
 	// A large ring starts tasks at between these multiples of the rate that its lists need on average.
 	minRateFactor, maxRateFactor = 1.25, 2.5
 	pacingInterval               = 5 * time.Millisecond
@@ -35,10 +38,11 @@ type taskQueue struct {
 
 func newTaskQueue(e env.Env) *taskQueue { return &taskQueue{env: e, rate: computeTaskRate(0, 0)} }
 
-// computeTaskRate slows down under an overload, but never below neededRate.
+// computeTaskRate slows down under an overload, but below neededRate only where renewals would be dropped otherwise.
 func computeTaskRate(neededRate float64, loadDelay time.Duration) ratelimit.Rate {
 	perSecond := max(baseTaskRate, maxRateFactor*neededRate) / (1 + float64(loadDelay)/float64(halvingLoadDelay))
-	return ratelimit.Rate{Interval: time.Duration(float64(time.Second) / max(perSecond, minRateFactor*neededRate, minTaskRate)), Burst: taskBurst}
+	minRate := minRateFactor * neededRate * min(1, math.Pow(float64(severeLoadDelay)/float64(loadDelay), 2))
+	return ratelimit.Rate{Interval: time.Duration(float64(time.Second) / max(perSecond, minRate, minTaskRate)), Burst: taskBurst}
 }
 
 func (s *Supervisor) adjustTaskRate() {

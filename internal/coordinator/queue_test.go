@@ -28,9 +28,10 @@ func measureTaskRate(neededRate float64, loadDelay time.Duration) float64 {
 	return float64(startedCount) / seconds
 }
 
-func TestTaskRateFollowsTheLoadAndAlwaysSufficesForTheLists(t *testing.T) {
+func TestTaskRateFollowsTheLoadAndSufficesForTheLists(t *testing.T) {
 	const neededRate = 4000
 	require.Greater(t, measureTaskRate(neededRate, 0), 2.0*neededRate, "after a restart, all lists are due in half an interval")
-	require.InEpsilon(t, minRateFactor*neededRate, measureTaskRate(neededRate, time.Second), 0.02)
+	require.InEpsilon(t, minRateFactor*neededRate, measureTaskRate(neededRate, severeLoadDelay), 0.02)
+	require.Less(t, measureTaskRate(neededRate, time.Second), neededRate/4.0, "leases precede lists")
 	require.Less(t, measureTaskRate(0, 200*time.Millisecond), baseTaskRate/4.0)
 }
