@@ -14,6 +14,8 @@ import (
 const (
 	// maxPendingBuilds allows for builds that take ten seconds, because departed peers time out.
 	maxPendingBuilds = 512
+	// maxWaitingChallenges lasts for more than a tick. A longer queue would delay each round of every build.
+	maxWaitingChallenges = 16384
 	// unusedListHeartbeats is how long a group gets to use a list. A new one names other
 	// candidates, so lists that come faster than learners copy would stop all changes.
 	unusedListHeartbeats = 9
@@ -62,10 +64,13 @@ func (s *Supervisor) staggerLists() {
 	}
 }
 
+// reviewLists starts the builds that are due, the most overdue first.
 func (s *Supervisor) reviewLists() {
 	s.adjustTaskRate()
-	for _, g := range s.groups {
-		if s.buildCount < maxPendingBuilds && !g.isBuilding && s.isListDue(g) {
+	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.isBuilding || !s.isListDue(g) })
+	slices.SortStableFunc(due, func(a, b *group) int { return cmp.Compare(a.nextListAt, b.nextListAt) })
+	for _, g := range due {
+		if s.buildCount < maxPendingBuilds && len(s.sampler.queue.waiting) < maxWaitingChallenges {
 			s.buildList(g)
 		}
 	}

@@ -87,3 +87,14 @@ func TestLinksOfDepartedPeersAreForgotten(t *testing.T) {
 	clock.RunFor(2 * time.Minute)
 	require.Zero(t, s.Transport.GetLink(departed.ID))
 }
+
+func TestMostOverdueListsAreBuiltFirstAndFewAtATime(t *testing.T) {
+	_, s := startLargeRing(t, 9)
+	s.registry.EndProbation()
+	for index, g := range s.groups {
+		g.nextListAt = s.env.Now() - time.Duration(index)
+	}
+	s.reviewLists()
+	require.True(t, s.groups[len(s.groups)-1].isBuilding)
+	require.False(t, s.groups[len(s.groups)/2].isBuilding)
+}
