@@ -7,7 +7,7 @@ TEST_JOBS ?= $(shell echo $$(($$(nproc 2>/dev/null || echo 2) / 6 + 2)))
 BUILD := CGO_ENABLED=0 $(GO) build -trimpath
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
-.PHONY: build run test test-short test-race test-js test-browser test-readme test-bench test-mutation bench lint release clean
+.PHONY: build run test test-short test-race test-js test-browser test-alerts test-readme test-bench test-mutation bench lint release clean
 
 # Write pollen and pollen-testnet to bin/.
 build:
@@ -38,6 +38,11 @@ test-js: build
 # Needs chromium on PATH, or its path in POLLEN_CHROMIUM.
 test-browser:
 	$(GO) test -tags browser -run Browser ./supervisor/
+
+# Needs promtool, which comes with Prometheus.
+test-alerts:
+	promtool check config --syntax-only deploy/prometheus.yml
+	promtool test rules deploy/alerts_test.yml
 
 # Follow the README outside the checkout. Needs git and Node.js.
 test-readme:

@@ -92,32 +92,3 @@ func (s *Supervisor) checkReadiness(context.Context) error {
 	}
 	return err
 }
-
-func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
-	status, err := s.Status()
-	if err != nil {
-		return
-	}
-	groupCounts := map[string]float64{coordinator.HealthOK: 0, coordinator.HealthListExhausted: 0, coordinator.HealthSilent: 0}
-	var recordCount uint64
-	for _, group := range status.Groups {
-		groupCounts[group.Health]++
-		recordCount += group.RecordCount
-	}
-	for health, count := range groupCounts {
-		samples.AddGauge("groups", "Groups, by health.", count, httpapi.Labels{"health": health})
-	}
-	admission := status.Admission
-	samples.AddFlag("supervisor_running", "Whether the supervisor signs candidate lists.", status.State == coordinator.StateRunning)
-	samples.AddFlag("storage_failing", "Whether writes to the disk fail.", status.StorageError != "")
-	samples.AddGauge("ring_gaps", "Ranges without a known configuration.", float64(len(status.Gaps)), nil)
-	samples.AddGauge("ring_records", "Records in the network, as members estimate.", float64(recordCount), nil)
-	samples.AddGauge("registered_peers", "Registered peers that answer.", float64(admission.PeerCount), nil)
-	samples.AddGauge("registered_addresses", "Distinct addresses in the registry.", float64(admission.AddressCount), nil)
-	samples.AddGauge("registration_work", "Expected hashes for the next registration.", float64(admission.Work), nil)
-	samples.AddCounter("registrations", "Registrations and renewals.", admission.RegistrationCount, nil)
-	samples.AddCounter("refused_registrations", "Refused registrations.", admission.RefusalCount, nil)
-	samples.AddCounter("failed_challenges", "Sampled peers that did not answer.", admission.FailedChallengeCount, nil)
-	samples.AddCounter("candidate_lists", "Signed candidate lists.", status.ListCount, nil)
-	samples.AddCounter("countersignatures", "Countersigned configurations.", status.CountersignatureCount, nil)
-}

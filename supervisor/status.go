@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"time"
+
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/coordinator"
 )
@@ -12,6 +14,15 @@ type Status struct {
 	NetworkID string `json:"network_id"`
 	// State is "awaiting_genesis", "refilling" (after a restart) or "running".
 	State string `json:"state"`
+	// Health is the worst Group.Health, with a gap as "unknown". Summary is one sentence about all ranges.
+	Health  string `json:"health"`
+	Summary string `json:"summary"`
+	// Warnings describe problems of the supervisor itself: its disk, its clock and late lists.
+	Warnings []string `json:"warnings"`
+	// ClockOffsetSeconds is how far the supervisor's clock is ahead of the median member's, or nil if that is unknown.
+	ClockOffsetSeconds *float64 `json:"clock_offset_seconds"`
+	// LateListCount is the number of groups whose next candidate list is overdue by a list interval.
+	LateListCount int `json:"late_list_count"`
 	// Groups are in key order.
 	Groups []Group `json:"groups"`
 	// Gaps are the prefixes without a known configuration.
@@ -24,24 +35,30 @@ type Status struct {
 	StorageError string `json:"storage_error,omitzero"`
 }
 
-// Group describes the newest known configuration of one range.
+// Group describes the newest known configuration of one range. A nil field is unknown, as after a restart.
 type Group struct {
 	Configuration
 
 	// Era is the number of reopenings of the range.
 	Era uint16 `json:"era"`
-	// Health is "ok", "list_exhausted" (writes are refused) or "silent" (possibly stalled).
+	// Health is "ok", "degraded", "unknown", "read_only" or "unavailable", from probes of the members.
 	Health string `json:"health"`
+	// Cause and NextStep are sentences for the operator. They are empty if Health is "ok".
+	Cause    string `json:"cause,omitzero"`
+	NextStep string `json:"next_step,omitzero"`
+	// OutageSeconds is the duration of the current or latest outage. RecoveredSecondsAgo is set for an hour after it.
+	OutageSeconds       *int64 `json:"outage_seconds,omitzero"`
+	RecoveredSecondsAgo *int64 `json:"recovered_seconds_ago,omitzero"`
 	// Size is the number of members, and RegisteredCount the number that hold a lease.
-	Size            int `json:"size"`
-	RegisteredCount int `json:"registered_count"`
+	Size            int  `json:"size"`
+	RegisteredCount *int `json:"registered_count"`
 	// AgeSeconds is the time since the configuration became known.
-	AgeSeconds int64 `json:"age_seconds"`
+	AgeSeconds *int64 `json:"age_seconds"`
 	// Resize is "split" or "merge" while one is ordered.
 	Resize string `json:"resize,omitzero"`
 	// RecordCount and ByteCount are the members' estimates.
-	RecordCount uint64 `json:"record_count"`
-	ByteCount   uint64 `json:"byte_count"`
+	RecordCount *uint64 `json:"record_count"`
+	ByteCount   *uint64 `json:"byte_count"`
 }
 
 // Admission describes the registry of peers.
@@ -71,13 +88,14 @@ func (s *Supervisor) Status() (status Status, err error) {
 		}
 	})
 	status.NetworkID = s.network.ID()
+	addSummary(&status)
 	return status, err
 }
 
 func describeStatus(local coordinator.Status) Status {
 	status := Status{
 		Role: "supervisor", State: local.State, Groups: []Group{}, Gaps: []string{},
-		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures,
+		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures, ClockOffsetSeconds: local.ClockOffsetSeconds,
 		Admission: Admission{
 			PeerCount: local.PeerCount, EntryCount: local.EntryCount, AddressCount: local.AddressCount,
 			Demand: local.Demand, Work: local.Work, RegistrationCount: local.Counters.Registrations,
@@ -86,13 +104,24 @@ func describeStatus(local coordinator.Status) Status {
 	}
 	for _, group := range local.Groups {
 		status.Groups = append(status.Groups, Group{
-			Configuration: describeRef(group.Ref), Era: group.Era, Health: group.Health,
-			Size: group.Size, RegisteredCount: group.RegisteredCount, AgeSeconds: int64(group.Age.Seconds()),
+			Configuration: describeRef(group.Ref), Era: group.Era, Health: group.Health, Cause: group.Cause, NextStep: group.NextStep,
+			OutageSeconds: convertToSeconds(group.OutageDuration), RecoveredSecondsAgo: convertToSeconds(group.RecoveryAge),
+			Size: group.Size, RegisteredCount: group.RegisteredCount, AgeSeconds: convertToSeconds(group.Age),
 			Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
 		})
+		if group.IsListLate {
+			status.LateListCount++
+		}
 	}
 	for _, gap := range local.Gaps {
 		status.Gaps = append(status.Gaps, gap.String())
 	}
 	return status
+}
+
+func convertToSeconds(duration *time.Duration) *int64 {
+	if duration == nil {
+		return nil
+	}
+	return new(int64(duration.Seconds()))
 }

@@ -157,7 +157,10 @@ func TestAPI(t *testing.T) {
 	d.requireResponse("GET", "/health/ready", 200, "ok")
 	d.requireResponse("GET", "/", 200, "<title>")
 	d.requireResponse("GET", "/v1/status", 200, `"prefix":"*"`)
-	d.requireResponse("GET", "/metrics", 200, `pollen_groups{health="ok"} 1`)
+	d.waitForStatus(func(status supervisor.Status) bool { return status.Health == "ok" && status.ClockOffsetSeconds != nil })
+	for _, sample := range []string{`pollen_groups{health="ok"} 1`, `pollen_ranges{health="ok"} 1`, "\npollen_late_lists ", "\npollen_clock_offset_seconds "} {
+		d.requireResponse("GET", "/metrics", 200, sample)
+	}
 	d.requireResponse("GET", "/v1/status", 401, "unauthorized")
 	d.requireResponse("POST", "/v1/ranges/*/reopen", 401, "unauthorized")
 	d.requireResponse("POST", "/v1/ranges/01/recover", 404, "unknown_range")

@@ -90,27 +90,14 @@ func formatPeerStatus(status httpapi.PeerStatus) string {
 	for _, slot := range status.Slots {
 		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%d\t%d\t%t", slot.Prefix, slot.Generation, slot.Epoch, slot.State, slot.Size, slot.SuspectCount, slot.Stalled))
 	}
-	return formatReport(summary, status.Storage.Error, "PREFIX\tEPOCH\tSTATE\tMEMBERS\tSUSPECTS\tSTALLED", rows)
-}
-
-func formatSupervisorStatus(status supervisor.Status) string {
-	summary := fmt.Sprintf("Network\t%s\nState\t%s\nPeers\t%d at %d addresses\nGroups\t%d\n",
-		status.NetworkID, status.State, status.Admission.PeerCount, status.Admission.AddressCount, len(status.Groups))
-	var rows []string
-	for _, prefix := range status.Gaps {
-		rows = append(rows, prefix+"\t\tgap\t\t")
+	if status.Storage.Error != "" {
+		summary += "Storage error\t" + status.Storage.Error + "\n"
 	}
-	for _, group := range status.Groups {
-		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%d of %d\t%d", group.Prefix, group.Generation, group.Epoch, group.Health, group.RegisteredCount, group.Size, group.RecordCount))
-	}
-	return formatReport(summary, status.StorageError, "PREFIX\tEPOCH\tHEALTH\tREGISTERED\tRECORDS", rows)
+	return formatReport(summary, "PREFIX\tEPOCH\tSTATE\tMEMBERS\tSUSPECTS\tSTALLED", rows)
 }
 
 // formatReport aligns a summary and, if it has rows, a table.
-func formatReport(summary, storageError, header string, rows []string) string {
-	if storageError != "" {
-		summary += "Storage error\t" + storageError + "\n"
-	}
+func formatReport(summary, header string, rows []string) string {
 	if len(rows) > 0 {
 		summary += "\n" + header + "\n" + strings.Join(rows, "\n") + "\n"
 	}

@@ -74,6 +74,8 @@ type Supervisor struct {
 	genesis    genesis
 	deliveries *taskQueue
 	ringProbe  *probe
+	prober     healthProber
+	peerClocks peerClocks
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -120,6 +122,7 @@ func New(options Options) (*Supervisor, error) {
 	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
 	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)
+	env.Repeat(e, network.Timing.Heartbeat/healthTicksPerHeartbeat, s.startHealthProbes)
 	e.After(0, s.crawlRing)
 	return s, nil
 }

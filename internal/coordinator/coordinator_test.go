@@ -208,7 +208,7 @@ func TestOperatorReopensLostRange(t *testing.T) {
 	for _, member := range lost.Members[:6] {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthSilent })
+	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
 	ref, err := c.runAction(c.supervisor.Reopen, lost.Prefix)
 	require.NoError(t, err)
 	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })

@@ -23,6 +23,7 @@ func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
 	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: ring.MaxGroupSize, Timing: ring.DefaultTiming()}
 	s, err := New(Options{Env: host, Network: network, Key: key, Store: state})
 	require.NoError(t, err)
+	host.SetReceiver(s.Receive)
 	for index := range uint64(1) << depth {
 		config := &ring.Config{Ref: ring.Ref{Prefix: keyspace.Prefix{}.Extend(index, depth)}}
 		for slot := range network.GroupSize {
@@ -39,6 +40,7 @@ func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
 
 func TestStatusOfALargeNetworkIsRefreshedInTheBackground(t *testing.T) {
 	clock, s := startLargeRing(t, 9)
+	s.refill.isActive = false
 	peerCount := s.Status().PeerCount
 	for _, g := range s.groups {
 		s.registry.Abandon(g.config().Members[0].ID)
@@ -47,7 +49,7 @@ func TestStatusOfALargeNetworkIsRefreshedInTheBackground(t *testing.T) {
 		status := s.Status()
 		require.Equal(t, peerCount-missingPerGroup*len(s.groups), status.PeerCount)
 		for _, g := range status.Groups {
-			require.Equal(t, ring.MaxGroupSize-missingPerGroup, g.RegisteredCount)
+			require.Equal(t, ring.MaxGroupSize-missingPerGroup, *g.RegisteredCount)
 		}
 	}
 	requireMissing(0)

@@ -68,6 +68,7 @@ func (s *Supervisor) restoreGroup(name string) error {
 		return nil
 	}
 	g, _ := s.storeProof(ring.Countersign(s.key, config))
+	g.isRestored = true
 	s.router.Add(g.proof)
 	if len(config.Predecessors) == 0 {
 		s.deliverToAll(g)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -17,15 +18,8 @@ const (
 	StateRunning   = "running"
 )
 
-// The values of GroupStatus.Health.
-const (
-	HealthOK = "ok"
-	// HealthListExhausted means that the group refuses writes until it has a new list.
-	HealthListExhausted = "list_exhausted"
-	// HealthSilent means that the group has not been heard from for three list intervals, or that
-	// fewer than a quorum of its members hold a lease.
-	HealthSilent = "silent"
-)
+// recoveryNoticeDuration is how long a status reports an outage that has ended.
+const recoveryNoticeDuration = time.Hour
 
 var resizeNames = map[ring.Resize]string{ring.ResizeSplit: "split", ring.ResizeMerge: "merge"}
 
@@ -42,21 +36,29 @@ type Status struct {
 	Demand   float64
 	Work     uint32
 	Counters Counters
+	// ClockOffsetSeconds is how far the local clock is ahead of the median member's, or nil if that is unknown.
+	ClockOffsetSeconds *float64
 }
 
-// GroupStatus describes the newest known configuration of one range.
+// GroupStatus describes the newest known configuration of one range. A nil field is unknown.
 type GroupStatus struct {
-	Ref    ring.Ref
-	Era    uint16
-	Health string
+	Diagnosis
+
+	Ref ring.Ref
+	Era uint16
+	// OutageDuration is that of the current or latest outage, and RecoveryAge the time since it ended.
+	OutageDuration, RecoveryAge *time.Duration
+	// IsListLate reports that the next candidate list is overdue by more than a list interval.
+	IsListLate bool
 	// Size is the number of members, and RegisteredCount the number that hold a lease.
-	Size, RegisteredCount int
+	Size            int
+	RegisteredCount *int
 	// Age is the time since the configuration became known.
-	Age time.Duration
+	Age *time.Duration
 	// Resize is "split", "merge" or empty.
 	Resize string
 	// RecordCount and ByteCount are the medians of the members' estimates.
-	RecordCount, ByteCount uint64
+	RecordCount, ByteCount *uint64
 }
 
 // Counters count events since the supervisor started.
@@ -74,6 +76,7 @@ func (s *Supervisor) Status() Status {
 	status := Status{
 		State: StateRunning, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
 		Demand: s.gate.EstimateDemand(now), Work: s.gate.ComputeWork(now), Counters: s.counters,
+		ClockOffsetSeconds: s.peerClocks.estimateOffset(s.env.WallTime(), now),
 	}
 	status.Counters.Challenges, status.Counters.FailedChallenges = s.sampler.challengeCount, s.sampler.failureCount
 	if s.genesis.isAllowed {
@@ -98,14 +101,26 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
 	status := GroupStatus{
-		Ref: config.Ref, Era: config.Era, Health: HealthOK, Size: config.Size(), RegisteredCount: figures.registeredCount, Age: now - g.learnedAt,
-		Resize:      resizeNames[g.order],
-		RecordCount: figures.usage.recordCount, ByteCount: figures.usage.byteCount,
+		Diagnosis: s.getDiagnosis(g), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
 	}
-	if s.isSilent(g) || !s.refill.isActive && status.RegisteredCount < config.Quorum() {
-		status.Health = HealthSilent
-	} else if config.IsListExhausted() {
-		status.Health = HealthListExhausted
+	if health := &g.health; health.isInOutage() {
+		status.OutageDuration = new(now - health.outageStartedAt)
+	} else if env.IsRecent(health.outageEndedAt, now, recoveryNoticeDuration) {
+		status.OutageDuration, status.RecoveryAge = new(health.outageEndedAt-health.outageStartedAt), new(now-health.outageEndedAt)
+	}
+	if !s.refill.isActive {
+		status.RegisteredCount = &figures.registeredCount
+	}
+	if !g.isRestored {
+		status.Age = new(now - g.learnedAt)
+	}
+	if figures.hasUsage {
+		status.RecordCount, status.ByteCount = &figures.usage.recordCount, &figures.usage.byteCount
 	}
 	return status
+}
+
+func (s *Supervisor) isListLate(g *group) bool {
+	timing := s.network.Timing
+	return s.env.Now()-max(g.nextListAt, g.createdAt) > max(timing.ListInterval, unusedListHeartbeats*timing.Heartbeat)
 }

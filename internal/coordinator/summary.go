@@ -16,6 +16,7 @@ type summary struct {
 	isComputed      bool
 	registeredCount int
 	usage           usage
+	hasUsage        bool
 }
 
 // refreshSummaries recomputes the summaries of the next few groups.
@@ -30,7 +31,7 @@ func (s *Supervisor) refreshSummaries() {
 }
 
 func (s *Supervisor) refreshSummary(g *group) {
-	g.summary = summary{true, s.countRegistered(g.config()), g.estimateUsage()}
+	g.summary = summary{true, s.countRegistered(g.config()), g.estimateUsage(), len(g.usages) > 0}
 }
 
 func (s *Supervisor) getSummary(g *group) summary {

@@ -15,11 +15,14 @@ import (
 type group struct {
 	// proof is the countersigned newest configuration.
 	proof *ring.Proof
-	// learnedAt is when that configuration became known.
-	learnedAt time.Duration
+	// learnedAt is when that configuration became known, and createdAt when the range did.
+	learnedAt, createdAt time.Duration
+	// isRestored reports that the configuration was read from the store, so its age is unknown.
+	isRestored bool
 	// announcedAt is zero until a member has announced this range.
 	announcedAt, crawledAt time.Duration
 	summary                summary
+	health                 healthState
 
 	listing
 	load
@@ -96,10 +99,10 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 		g.forgetReplacedMembers(config)
 	} else {
 		overlapping, start := s.groups.findOverlapping(config.Prefix)
-		g, displaced = &group{}, slices.Clone(overlapping)
+		g, displaced = &group{createdAt: s.env.Now()}, slices.Clone(overlapping)
 		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
 	}
-	g.proof, g.learnedAt = proof, s.env.Now()
+	g.proof, g.learnedAt, g.isRestored = proof, s.env.Now(), false
 	s.lastListNumber = max(s.lastListNumber, config.ListNumber)
 	return g, displaced
 }

@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+)
+
+// The values of Diagnosis.Health.
+const (
+	// HealthUnavailable means that no quorum votes on reads.
+	HealthUnavailable = "unavailable"
+	// HealthReadOnly means that a quorum votes on reads, but none acknowledges writes.
+	HealthReadOnly = "read_only"
+	// HealthUnknown means that no recent probe was conclusive.
+	HealthUnknown = "unknown"
+	// HealthDegraded means that the range serves, but may soon stop.
+	HealthDegraded = "degraded"
+	HealthOK       = "ok"
+)
+
+// healthLifetimeHeartbeats is how long the result of a probe counts, beside the timeouts of the next one.
+const healthLifetimeHeartbeats = 2
+
+// Diagnosis is the health of a range. Cause and NextStep are sentences for the operator, and empty with HealthOK.
+type Diagnosis struct {
+	Health, Cause, NextStep string
+}
+
+func (d Diagnosis) isOutage() bool {
+	return d.Health == HealthUnavailable || d.Health == HealthReadOnly
+}
+
+// healthState holds the results of the probes of one group.
+type healthState struct {
+	isProbing             bool
+	nextProbeAt, probedAt time.Duration
+	// lastProbe is nil until a probe has ended.
+	lastProbe *healthProbe
+	diagnosis Diagnosis
+	// needsFullProbe keeps a sample, which may consist of colluders, from ending an outage.
+	needsFullProbe bool
+	// outageStartedAt and outageEndedAt bound the latest outage. Zero means not yet.
+	outageStartedAt, outageEndedAt time.Duration
+}
+
+func (h *healthState) isInOutage() bool { return h.outageStartedAt != 0 && h.outageEndedAt == 0 }
+
+// diagnoseGroup interprets a probe of all members. previous is the probe before it, or nil.
+func diagnoseGroup(p, previous *healthProbe) Diagnosis {
+	config := p.config
+	describeCount := func(count int, predicate string) string {
+		return fmt.Sprintf("%d of %d members %s, and a quorum is %d.", count, config.Size(), predicate, config.Quorum())
+	}
+	// Every handoff pauses writes briefly, so one probe does not show an outage.
+	refusesWrites := p.lacksWriteQuorum() && previous != nil && previous.config == config && previous.lacksWriteQuorum()
+	switch {
+	case p.lacksWriteQuorum() && p.newerCount > config.FaultLimit():
+		return Diagnosis{HealthUnknown, "The members are in a configuration that the supervisor has not learned.", "Wait for the next probe."}
+	case p.answerCount < config.Quorum():
+		return Diagnosis{HealthUnavailable, describeCount(p.answerCount, "answer"), suggestRepair(p)}
+	case p.readerCount < config.Quorum():
+		return Diagnosis{HealthUnavailable, describeCount(p.readerCount, "have current records"),
+			"Wait for the others to catch up. If they were restored from backups, stop each and run: pollen network accept-backup"}
+	case p.lacksWriteQuorum() && config.IsListExhausted():
+		return Diagnosis{HealthReadOnly, "The group has exhausted its candidate list.", "Check that peers register and that the supervisor's state is running."}
+	case refusesWrites:
+		return Diagnosis{HealthReadOnly, describeCount(p.writerCount, "accept writes"), "Wait for the handoff or a recovery. If it lasts, check the members' disks."}
+	case isMarginLow(config, config.Size()-p.readerCount):
+		return Diagnosis{HealthDegraded, describeCount(p.readerCount, "vote"), "Wait for the group to replace the others. If it lasts, start more peers."}
+	case p.stalledCount > config.FaultLimit():
+		return Diagnosis{HealthDegraded, "The group cannot agree on its next configuration.", "Wait for the automatic recovery."}
+	default:
+		return Diagnosis{Health: HealthOK}
+	}
+}
+
+// suggestRepair follows the table in docs/recovery.md.
+func suggestRepair(p *healthProbe) string {
+	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their disks are gone, run: "
+	switch prefix := p.config.Prefix; {
+	case p.answerCount >= p.config.Majority():
+		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)
+	case p.answerCount >= p.config.MinPromises():
+		return fmt.Sprintf(restart+"pollen ring recover '%s' --promises %d", prefix, p.answerCount)
+	default:
+		return fmt.Sprintf(restart+"pollen ring reopen '%s'", prefix)
+	}
+}
+
+func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
+	cause := fmt.Sprintf("%d of %d sampled members vote, and too many ranges are failing to ask all members.", p.readerCount, p.askedCount)
+	return Diagnosis{HealthUnknown, cause, "Check the supervisor's connectivity, and look for a network-wide outage."}
+}
+
+// recordHealth ends the probe p of g.
+func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis) {
+	h, now := &g.health, s.env.Now()
+	if h.isProbing = false; p.config != g.config() && diagnosis.Health != HealthOK {
+		// Members that have just been replaced no longer vote.
+		h.nextProbeAt = now
+		return
+	}
+	switch {
+	case diagnosis.isOutage() && !h.isInOutage():
+		h.outageStartedAt, h.outageEndedAt = now, 0
+		s.env.Logger().Warn("range outage", "config", p.config.Ref, "health", diagnosis.Health, "cause", diagnosis.Cause)
+	case h.isInOutage() && p.isFull() && !p.lacksWriteQuorum():
+		h.outageEndedAt = now
+		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
+	}
+	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum()
+	if p.lacksWriteQuorum() {
+		h.nextProbeAt = min(h.nextProbeAt, now+s.network.Timing.Heartbeat/2)
+		s.crawlRange(g.prefix())
+	}
+}
+
+func (s *Supervisor) getDiagnosis(g *group) Diagnosis {
+	switch {
+	case g.health.lastProbe == nil:
+		return Diagnosis{HealthUnknown, "The range has not been probed yet.", "Wait for the first probe."}
+	case s.env.Now()-g.health.probedAt > healthLifetimeHeartbeats*s.network.Timing.Heartbeat+3*probeTimeout:
+		return Diagnosis{HealthUnknown, "The latest probe is too old.", "Check the supervisor's load and connectivity."}
+	default:
+		return g.health.diagnosis
+	}
+}

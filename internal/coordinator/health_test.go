@@ -1,0 +1,123 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// startProductionGroup returns a network of one healthy group, with the default intervals.
+func startProductionGroup(t *testing.T, seed uint64, groupSize int) *cluster {
+	c := newSeededCluster(t, seed, groupSize, 0)
+	c.network.GroupSize, c.network.Timing = groupSize, ring.DefaultTiming()
+	c.restartSupervisor(c.disk.Snapshot())
+	c.addPeers(groupSize)
+	c.waitForRing(5*time.Minute, 1, groupSize)
+	c.waitForHealth(time.Minute, coordinator.HealthOK)
+	return c
+}
+
+func (c *cluster) getFirstGroup() coordinator.GroupStatus { return c.supervisor.Status().Groups[0] }
+
+func (c *cluster) waitForHealth(timeout time.Duration, expected string) coordinator.GroupStatus {
+	c.t.Helper()
+	c.waitUntil(timeout, func() bool { return c.getFirstGroup().Health == expected })
+	return c.getFirstGroup()
+}
+
+func (c *cluster) killOldestPeers(count int) {
+	for range count {
+		c.killPeer(c.peers[0])
+	}
+}
+
+func TestOutageShowsWithinAMinute(t *testing.T) {
+	for index, test := range []struct {
+		groupSize, killedCount int
+		expectedStep           string
+	}{
+		{8, 5, "recover '*' --promises 3"},
+		{8, 8, "reopen '*'"},
+		{64, 32, "recover '*' --promises 32"},
+	} {
+		t.Run(fmt.Sprint(test.killedCount, " of ", test.groupSize), func(t *testing.T) {
+			c := startProductionGroup(t, uint64(index), test.groupSize)
+			require.Nil(t, c.getFirstGroup().OutageDuration, "genesis is not an outage")
+			c.killOldestPeers(test.killedCount)
+			group := c.waitForHealth(time.Minute, coordinator.HealthUnavailable)
+			require.Contains(t, group.Cause, fmt.Sprintf("%d of %d members answer", test.groupSize-test.killedCount, test.groupSize))
+			require.Contains(t, group.NextStep, test.expectedStep)
+			for range 60 {
+				c.RunFor(time.Second)
+				require.Equal(t, coordinator.HealthUnavailable, c.getFirstGroup().Health)
+			}
+		})
+	}
+}
+
+func TestSuggestedRecoveryEndsTheOutage(t *testing.T) {
+	c := startProductionGroup(t, 1, 8)
+	c.addPeers(8)
+	c.RunFor(5 * time.Minute)
+	for _, member := range c.getFirstConfig().Members[:5] {
+		c.killPeer(c.findPeer(member.ID))
+	}
+	c.waitForHealth(time.Minute, coordinator.HealthUnavailable)
+	c.RunFor(3 * time.Minute)
+	require.Nil(t, c.getFirstGroup().RecoveryAge)
+	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
+	require.NoError(t, err)
+	group := c.waitForHealth(time.Minute, coordinator.HealthOK)
+	require.Less(t, *group.RecoveryAge, time.Minute)
+	require.Greater(t, *group.OutageDuration, 3*time.Minute)
+}
+
+func TestValuesAreUnknownAfterARestart(t *testing.T) {
+	c := startProductionGroup(t, 1, 8)
+	c.waitUntil(time.Hour, func() bool { return c.getFirstGroup().RecordCount != nil })
+	c.restartSupervisor(c.disk.Snapshot())
+	group := c.getFirstGroup()
+	require.Equal(t, coordinator.HealthUnknown, group.Health)
+	for _, value := range []any{group.RecordCount, group.RegisteredCount, group.Age, c.supervisor.Status().ClockOffsetSeconds} {
+		require.Nil(t, value)
+	}
+	c.waitForHealth(time.Minute, coordinator.HealthOK)
+}
+
+func TestChurnRaisesNoAlarm(t *testing.T) {
+	c := newCluster(t, 24, 1)
+	c.addPeers(24)
+	c.waitForRing(time.Minute, 2, 8)
+	for range 12 {
+		c.addPeers(1)
+		c.killOldestPeers(1)
+		c.RunFor(20 * time.Second)
+		for _, group := range c.supervisor.Status().Groups {
+			require.Nil(t, group.OutageDuration)
+			require.False(t, group.IsListLate)
+		}
+	}
+	require.Greater(t, c.getFirstConfig().Epoch, uint64(4))
+}
+
+func TestListIsLateWithoutCandidates(t *testing.T) {
+	c := startProductionGroup(t, 1, 8)
+	c.killOldestPeers(8)
+	require.False(t, c.getFirstGroup().IsListLate)
+	c.waitUntil(3*c.network.Timing.ListInterval, func() bool { return c.getFirstGroup().IsListLate })
+}
+
+func TestClockOffsetFollowsTheMedianMember(t *testing.T) {
+	c := startProductionGroup(t, 1, 8)
+	c.peers[0].host.SetClockOffset(24 * time.Hour)
+	c.RunFor(3 * time.Minute)
+	require.InDelta(t, 0, *c.supervisor.Status().ClockOffsetSeconds, 1)
+	c.host.SetClockOffset(-time.Hour)
+	require.InDelta(t, -3600, *c.supervisor.Status().ClockOffsetSeconds, 1)
+}

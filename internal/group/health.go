@@ -1,0 +1,23 @@
+package group
+
+import (
+	"errors"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// handleVoteProbe answers with SelectMembership, which also decides on real reads and writes.
+func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe) {
+	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
+	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
+	for _, m := range g.memberships {
+		if found && m.config == selected.Config {
+			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil
+			reply.HasNewerConfig, reply.IsStalled = m.config.Compare(probe.Ref) > 0, m.stalled
+			reply.SuspectCount = uint8(g.detector.ListSuspects(m.config).Count())
+		}
+	}
+	request.Reply(reply)
+}

@@ -1,0 +1,40 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() {
+	register[VoteProbe](224, "vote_probe", PriorityMembership)
+	register[VoteProbeReply](225, "vote_probe_reply", PriorityMembership)
+}
+
+// VoteProbe asks a member of Ref whether it votes on that range. The reply is a VoteProbeReply.
+type VoteProbe struct {
+	Ref ring.Ref
+}
+
+// Code implements wire.Value.
+func (m *VoteProbe) Code(c *wire.Codec) { m.Ref.Code(c) }
+
+// VoteProbeReply answers VoteProbe. Only monitoring depends on it.
+type VoteProbeReply struct {
+	// CanRead and CanWrite report whether the member would vote now.
+	CanRead, CanWrite bool
+	// HasNewerConfig reports that it would do so in a successor of the requested configuration.
+	HasNewerConfig bool
+	// IsStalled reports that it requests a recovery.
+	IsStalled bool
+	// SuspectCount is the number of members that it considers failed.
+	SuspectCount uint8
+	// UnixMilliseconds is its clock.
+	UnixMilliseconds uint64
+}
+
+// Code implements wire.Value.
+func (m *VoteProbeReply) Code(c *wire.Codec) {
+	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled)
+	wire.Uint(c, &m.SuspectCount)
+	wire.Uint(c, &m.UnixMilliseconds)
+}

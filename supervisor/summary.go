@@ -1,0 +1,61 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+
+	"pollen.example/pollen/internal/coordinator"
+)
+
+// maxClockOffsetSeconds is also the threshold of the alert in deploy/alerts.yml.
+const maxClockOffsetSeconds = 30
+
+var healthsBySeverity = []string{
+	coordinator.HealthUnavailable, coordinator.HealthReadOnly, coordinator.HealthUnknown, coordinator.HealthDegraded, coordinator.HealthOK,
+}
+
+// addSummary derives Health, Summary and Warnings from the other fields of status.
+func addSummary(status *Status) {
+	status.Health, status.Summary = summarizeHealth(*status)
+	status.Warnings = listWarnings(*status)
+}
+
+// countRanges returns the number of ranges by health.
+func countRanges(status Status) map[string]int {
+	counts := map[string]int{coordinator.HealthUnknown: len(status.Gaps)}
+	for _, group := range status.Groups {
+		counts[group.Health]++
+	}
+	return counts
+}
+
+func summarizeHealth(status Status) (worstHealth, summary string) {
+	if status.State == coordinator.StateAwaitingGenesis {
+		return coordinator.HealthUnknown, "The ring does not exist yet: start more peers."
+	}
+	counts := countRanges(status)
+	var parts []string
+	for _, health := range healthsBySeverity {
+		if counts[health] > 0 {
+			worstHealth = cmp.Or(worstHealth, health)
+			parts = append(parts, fmt.Sprint(counts[health], " ", strings.ReplaceAll(health, "_", "-")))
+		}
+	}
+	return worstHealth, "Ranges: " + strings.Join(parts, ", ") + "."
+}
+
+func listWarnings(status Status) []string {
+	warnings := []string{}
+	if status.StorageError != "" {
+		warnings = append(warnings, "Storage error: "+status.StorageError+". Free or replace the supervisor's disk.")
+	}
+	if offset := status.ClockOffsetSeconds; offset != nil && math.Abs(*offset) > maxClockOffsetSeconds {
+		warnings = append(warnings, fmt.Sprintf("The supervisor's clock differs from the peers' by %+.0f s. Correct it.", *offset))
+	}
+	if status.LateListCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("Candidate lists are late for %d of %d groups. Check that peers register.", status.LateListCount, len(status.Groups)))
+	}
+	return warnings
+}
