@@ -77,7 +77,7 @@ func (c *Client) Get(ctx context.Context, address Address) (*Record, error) {
 	if err := record.ValidateName(address.Name); err != nil {
 		return nil, wrapError("get", address, err)
 	}
-	found, err := c.read(ctx, address.deriveKey())
+	found, err := c.measureRead(ctx, address.deriveKey())
 	return found, wrapError("get", address, err)
 }
 
@@ -102,7 +102,7 @@ func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
 
 // GetBlob returns the blob of owner whose value has the SHA-256 valueHash.
 func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Record, error) {
-	found, err := c.read(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash))
+	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash))
 	return found, wrapError("get blob", valueHash, err)
 }
 

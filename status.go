@@ -25,11 +25,16 @@ type Status struct {
 	Address netip.AddrPort `json:"address,omitzero"`
 	// Registered reports whether the peer holds a lease, without which it gets no new slots.
 	Registered bool `json:"registered"`
+	// RegistrationError says why a peer is not registered.
+	RegistrationError string `json:"registration_error,omitzero"`
 	// RouteCount is the number of cached group configurations.
 	RouteCount int     `json:"route_count"`
 	Slots      []Slot  `json:"slots"`
 	Storage    Storage `json:"storage"`
 	Upload     Upload  `json:"upload"`
+	// Lookups counts the reads of Get, GetBatch and GetBlob since the start, by outcome: "ok",
+	// "not_found", "deleted", "expired", "unavailable", or "cancelled" by the caller.
+	Lookups map[string]Histogram `json:"lookups"`
 	// HandoffCount counts the reconfigurations since the start, RecoveryCount included.
 	HandoffCount  uint64 `json:"handoff_count"`
 	RecoveryCount uint64 `json:"recovery_count"`
@@ -75,6 +80,7 @@ func (c *Client) Status() (status Status, err error) {
 		}
 	})
 	status.NetworkID = hex.EncodeToString(d.Network().ID[:])
+	status.Lookups = describeLookups(d.GetLookupStats().CopyHistograms())
 	return status, err
 }
 
@@ -99,6 +105,9 @@ func describeNode(n *node.Node) Status {
 	}
 	if n.Groups != nil {
 		status.Role = "peer"
+	}
+	if local.RegistrationErr != nil {
+		status.RegistrationError = local.RegistrationErr.Error()
 	}
 	for _, m := range local.Memberships {
 		status.Slots = append(status.Slots, Slot{

@@ -42,8 +42,8 @@ groups:
         annotations: {summary: "The peer holds no lease. pollen status gives the cause."}
       - alert: PollenLookupsSlow
         expr: >-
-          sum by (job) (rate(pollen_lookup_duration_seconds_bucket{le=~"2|2.0", outcome!="unavailable"}[5m]))
-          / sum by (job) (rate(pollen_lookup_duration_seconds_count[5m])) < 0.99
+          sum by (job) (rate(pollen_lookup_duration_seconds_bucket{le=~"2|2.0", outcome!~"unavailable|cancelled"}[5m]))
+          / sum by (job) (rate(pollen_lookup_duration_seconds_count{outcome!="cancelled"}[5m])) < 0.99
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than 1% of lookups fail or take over 2 s."}

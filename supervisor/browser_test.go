@@ -120,7 +120,7 @@ func TestWarningsAndStaleDataInBrowser(t *testing.T) {
 	b.statusHandler.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { assert.NoError(t, json.NewEncoder(w).Encode(status)) })))
 	b.openPage(b.token)
 	b.waitForText("#summary.unknown", "Ranges: 1 unknown, 1 ok.")
-	b.waitForText("#ranges", "0*\tok\tunknown of 64\t0\t0\tunknown\tunknown")
+	b.waitForText("#ranges", "0*\tok\tunknown of 64\t0\t0\tunknown")
 	for _, warning := range []string{"Storage error: <b>disk</b> full", "by -90 s", "late for 1 of 1 groups"} {
 		b.waitForText("#warnings", warning)
 	}

@@ -2,6 +2,7 @@ package supervisor_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"net"
@@ -119,7 +120,12 @@ func (d *deployment) putValue(key *pollen.Key) *pollen.Record {
 
 func (d *deployment) requireResponse(method, path string, expectedStatus int, expectedText string) {
 	d.t.Helper()
-	url, token := d.API()
+	d.requireResponseFrom(d.API, method, path, expectedStatus, expectedText)
+}
+
+func (d *deployment) requireResponseFrom(getAPI func() (url, token string), method, path string, expectedStatus int, expectedText string) {
+	d.t.Helper()
+	url, token := getAPI()
 	request, err := http.NewRequestWithContext(d.t.Context(), method, url+path, http.NoBody)
 	require.NoError(d.t, err)
 	if expectedStatus != http.StatusUnauthorized {
@@ -236,4 +242,16 @@ func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, d.peers[0].Publish(d.newContext(), signed))
 	require.Greater(t, d.putValue(key).Sequence, sequence)
+}
+
+func TestUnregisteredPeerIsNotReady(t *testing.T) {
+	d := startDeployment(t, supervisor.Genesis{})
+	directory := d.startPeers(4)[0]
+	d.putValue(pollen.GenerateKey())
+	require.NoError(t, errors.Join(d.Close(), d.peers[0].Close()))
+	restarted, err := peer.Start(d.network, peer.Options{DataDirectory: directory, APIAddress: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer restarted.Close()
+	require.NoError(t, restarted.Ping(d.newContext()))
+	d.requireResponseFrom(restarted.API, "GET", "/health/ready", 503, "not registered")
 }

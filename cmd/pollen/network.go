@@ -77,7 +77,7 @@ func (c *replaceKeyCommand) Run() error {
 	var next string
 	switch c.Step {
 	case "prepare":
-		err, next = supervisor.PrepareKey(directory, c.Network), `Distribute it. When nearly all peers and clients have it, run the step "activate".`
+		err, next = supervisor.PrepareKey(directory, c.Network), `Back up supervisor.next.key and distribute the file. When nearly all peers and clients have it, run the step "activate".`
 	case "activate":
 		err = addHint(supervisor.ActivateKey(directory, c.Network), fs.ErrNotExist, `run the step "prepare" first`)
 		next = `Back up the new key, restart the supervisor and distribute the file. When every group has used a new list, run the step "retire".`

@@ -13,7 +13,7 @@ func formatSupervisorStatus(status supervisor.Status) string {
 		status.NetworkID, status.State, status.Admission.PeerCount, status.Admission.AddressCount, len(status.Groups))
 	var rows, notes []string
 	for _, prefix := range status.Gaps {
-		rows = append(rows, prefix+"\tgap\tunknown\tunknown\tunknown")
+		rows = append(rows, prefix+"\tgap\tunknown\t\t")
 	}
 	for _, group := range status.Groups {
 		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%s of %d\t%s",

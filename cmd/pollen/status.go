@@ -90,6 +90,9 @@ func formatPeerStatus(status httpapi.PeerStatus) string {
 	for _, slot := range status.Slots {
 		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%d\t%d\t%t", slot.Prefix, slot.Generation, slot.Epoch, slot.State, slot.Size, slot.SuspectCount, slot.Stalled))
 	}
+	if status.RegistrationError != "" {
+		summary += "Registration error\t" + status.RegistrationError + "\n"
+	}
 	if status.Storage.Error != "" {
 		summary += "Storage error\t" + status.Storage.Error + "\n"
 	}

@@ -19,15 +19,15 @@ func startProductionGroup(t *testing.T, seed uint64, groupSize int) *cluster {
 	c.restartSupervisor(c.disk.Snapshot())
 	c.addPeers(groupSize)
 	c.waitForRing(5*time.Minute, 1, groupSize)
-	c.waitForHealth(time.Minute, coordinator.HealthOK)
+	c.waitForHealth(coordinator.HealthOK)
 	return c
 }
 
 func (c *cluster) getFirstGroup() coordinator.GroupStatus { return c.supervisor.Status().Groups[0] }
 
-func (c *cluster) waitForHealth(timeout time.Duration, expected string) coordinator.GroupStatus {
+func (c *cluster) waitForHealth(expected string) coordinator.GroupStatus {
 	c.t.Helper()
-	c.waitUntil(timeout, func() bool { return c.getFirstGroup().Health == expected })
+	c.waitUntil(time.Minute, func() bool { return c.getFirstGroup().Health == expected })
 	return c.getFirstGroup()
 }
 
@@ -50,7 +50,7 @@ func TestOutageShowsWithinAMinute(t *testing.T) {
 			c := startProductionGroup(t, uint64(index), test.groupSize)
 			require.Nil(t, c.getFirstGroup().OutageDuration, "genesis is not an outage")
 			c.killOldestPeers(test.killedCount)
-			group := c.waitForHealth(time.Minute, coordinator.HealthUnavailable)
+			group := c.waitForHealth(coordinator.HealthUnavailable)
 			require.Contains(t, group.Cause, fmt.Sprintf("%d of %d members answer", test.groupSize-test.killedCount, test.groupSize))
 			require.Contains(t, group.NextStep, test.expectedStep)
 			for range 60 {
@@ -68,12 +68,12 @@ func TestSuggestedRecoveryEndsTheOutage(t *testing.T) {
 	for _, member := range c.getFirstConfig().Members[:5] {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	c.waitForHealth(time.Minute, coordinator.HealthUnavailable)
+	c.waitForHealth(coordinator.HealthUnavailable)
 	c.RunFor(3 * time.Minute)
 	require.Nil(t, c.getFirstGroup().RecoveryAge)
 	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
 	require.NoError(t, err)
-	group := c.waitForHealth(time.Minute, coordinator.HealthOK)
+	group := c.waitForHealth(coordinator.HealthOK)
 	require.Less(t, *group.RecoveryAge, time.Minute)
 	require.Greater(t, *group.OutageDuration, 3*time.Minute)
 }
@@ -87,7 +87,7 @@ func TestValuesAreUnknownAfterARestart(t *testing.T) {
 	for _, value := range []any{group.RecordCount, group.RegisteredCount, group.Age, c.supervisor.Status().ClockOffsetSeconds} {
 		require.Nil(t, value)
 	}
-	c.waitForHealth(time.Minute, coordinator.HealthOK)
+	c.waitForHealth(coordinator.HealthOK)
 }
 
 func TestChurnRaisesNoAlarm(t *testing.T) {

@@ -70,6 +70,7 @@ type Daemon struct {
 	cancelRotation      env.Cancel
 	// sequenceDirectory holds the files of SaveFailedSequence. It is empty without a data directory.
 	sequenceDirectory string
+	lookupStats       LookupStats
 }
 
 // Start starts a peer or a client.

@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"pollen.example/pollen"
 )
 
 const metricPrefix = "pollen_"
@@ -38,6 +40,14 @@ func (s Samples) AddFlag(name, help string, isSet bool) {
 
 func (s Samples) add(valueType prometheus.ValueType, name, help string, value float64, labels Labels) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, value)
+}
+
+func (s Samples) addHistogram(name, help string, histogram pollen.Histogram, labels Labels) {
+	buckets := map[float64]uint64{}
+	for _, bucket := range histogram.Buckets {
+		buckets[bucket.MaxSeconds] = bucket.Count
+	}
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, labels), histogram.Count, histogram.SumSeconds, buckets)
 }
 
 // collector is a prometheus.Collector whose metrics are not declared in advance.
@@ -100,6 +110,9 @@ func (a *peerAPI) collectMetrics(samples Samples) {
 	samples.AddCounter("handoffs", "Reconfigurations that this peer completed.", status.HandoffCount, nil)
 	samples.AddCounter("recoveries", "Recoveries that this peer completed.", status.RecoveryCount, nil)
 	samples.AddCounter("sent_datagrams", "Datagrams sent.", status.Upload.DatagramCount, nil)
+	for outcome, histogram := range status.Lookups {
+		samples.addHistogram("lookup_duration_seconds", "Duration of lookups, by outcome. A batch counts each address.", histogram, Labels{"outcome": outcome})
+	}
 	for messageType, byteCount := range status.Upload.BytesByMessage {
 		samples.AddCounter("sent_bytes", "Bytes sent at the IP layer, by message type.", byteCount, Labels{"message": messageType})
 	}

@@ -92,6 +92,9 @@ func (a *peerAPI) checkLiveness(context.Context) error {
 }
 
 func (a *peerAPI) checkReadiness(ctx context.Context) error {
+	if status, err := a.client.Status(); err == nil && status.RegistrationError != "" {
+		return errors.New("not registered: " + status.RegistrationError)
+	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	return a.client.Ping(ctx)

@@ -260,6 +260,7 @@ func (a *apiTest) testOutage(t *testing.T) {
 	require.NotEmpty(t, a.expect(t, 503, newGet("self/absent?timeout=200ms")).header.Get("Retry-After"))
 	a.expect(t, 503, newPut("a?timeout=200ms", "x"))
 	require.Contains(t, a.expect(t, 200, call{"lookUpBatch", "/v1/lookup?timeout=200ms", encodeAddresses(t, "self/a"), nil}).body, `"unavailable"`)
+	require.Contains(t, a.expect(t, 200, call{operation: "getMetrics", target: "/metrics"}).body, `pollen_lookup_duration_seconds_count{outcome="unavailable"} 2`)
 	a.expect(t, 503, call{operation: "checkReadiness", target: "/health/ready?timeout=200ms"})
 	a.expect(t, 200, call{operation: "checkLiveness", target: "/health/live"})
 }

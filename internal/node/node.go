@@ -66,6 +66,7 @@ type Status struct {
 	ID                     identity.ID
 	Contact                ring.Contact
 	Registered             bool
+	RegistrationErr        error
 	Memberships            []group.Status
 	RouteCount             int
 	RecordCount, ByteCount uint64
@@ -205,6 +206,7 @@ func (n *Node) Status() Status {
 	status.Contact, _ = n.getContact()
 	if n.Groups != nil {
 		status.Registered, status.Memberships, status.Counters = n.enrollment.IsRegistered(), n.Groups.Statuses(), n.Groups.Counters()
+		status.RegistrationErr = n.enrollment.GetError()
 		status.RecordCount, status.ByteCount = n.store.Usage(keyspace.Prefix{})
 	}
 	return status

@@ -3,6 +3,7 @@
 package registration
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -28,8 +29,20 @@ const (
 	// slicePause lets other callbacks run in between.
 	hashesPerSlice = 4096
 	slicePause     = time.Millisecond
+	// warningFailureCount is the number of consecutive failures that a normal start does not reach.
+	warningFailureCount = 4
 	// puzzleReplySize is the size of a PuzzleReply with seed peers, in bytes.
 	puzzleReplySize = 650
+)
+
+// The results of GetError.
+var (
+	errPending       = errors.New("an attempt is in progress")
+	errUnanswered    = errors.New("the supervisor does not answer: check the connection, and its address and key in the network file")
+	errUndetermined  = errors.New("NAT detection has found neither a public address nor a relay")
+	errResigning     = errors.New("writes to the disk fail")
+	errPuzzleTimeout = errors.New("the proof of work took longer than its lifetime")
+	errRefused       = errors.New("the supervisor refused the registration: this address may have too many peers")
 )
 
 // Options are the inputs that a Client reads at each registration.
@@ -55,6 +68,9 @@ type Client struct {
 	hasLeft    bool
 	// isUnanswered tells that the latest puzzle request failed.
 	isUnanswered bool
+	// lastErr is the cause of the latest of failureCount consecutive failures, and loggedErr that of the latest warning.
+	lastErr, loggedErr error
+	failureCount       int
 
 	// puzzleIssuedAt identifies the latest registration that was sent.
 	puzzleIssuedAt uint64
@@ -66,7 +82,7 @@ type Client struct {
 
 // New starts a Client.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Client {
-	c := &Client{env: e, transport: t, network: network, options: options, retryDelay: firstRetryDelay}
+	c := &Client{env: e, transport: t, network: network, options: options, retryDelay: firstRetryDelay, lastErr: errPending}
 	rpc.Handle(mux, c.handleChallenge)
 	c.scheduleAttempt(0)
 	return c
@@ -74,6 +90,14 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 
 // IsRegistered reports whether the peer holds a lease.
 func (c *Client) IsRegistered() bool { return c.env.Now() < c.expiresAt }
+
+// GetError returns why the peer holds no lease, or nil if it holds one.
+func (c *Client) GetError() error {
+	if c.IsRegistered() {
+		return nil
+	}
+	return c.lastErr
+}
 
 // SeedPeers returns the reachable peers that the supervisor named last.
 func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
@@ -100,7 +124,12 @@ func (c *Client) scheduleAttempt(delay time.Duration) {
 	c.cancelStep = c.env.After(delay, c.requestPuzzle)
 }
 
-func (c *Client) scheduleRetry() {
+func (c *Client) scheduleRetry(cause error) {
+	c.lastErr = cause
+	if c.failureCount++; c.failureCount >= warningFailureCount && !c.IsRegistered() && !errors.Is(cause, c.loggedErr) {
+		c.loggedErr = cause
+		c.env.Logger().Warn("the peer is not registered, and gets no new slots", "cause", cause, "supervisor_address", c.network.Supervisor.Address)
+	}
 	delay := min(c.retryDelay, c.network.Timing.Lease/renewalsPerLease)
 	c.retryDelay = 2 * delay
 	c.scheduleAttempt(env.AddJitter(c.env, delay))
@@ -121,7 +150,7 @@ func (c *Client) requestPuzzle() {
 	}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
 		if c.isUnanswered = err != nil; c.isUnanswered {
-			c.scheduleRetry()
+			c.scheduleRetry(errUnanswered)
 			return
 		}
 		c.acceptPuzzle(reply, proofs)
@@ -133,8 +162,12 @@ func (c *Client) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) 
 		c.seedPeers = reply.SeedPeers
 	}
 	contact, isDetermined := c.options.Contact()
-	if !isDetermined || c.isResigning() {
-		c.scheduleRetry()
+	if !isDetermined {
+		c.scheduleRetry(errUndetermined)
+		return
+	}
+	if c.isResigning() {
+		c.scheduleRetry(errResigning)
 		return
 	}
 	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle}
@@ -153,7 +186,7 @@ func (c *Client) solvePuzzle(registration *message.Registration, firstNonce uint
 		registration.Nonce = nonce
 		c.sendRegistration(registration)
 	case c.env.Now() > deadline:
-		c.scheduleRetry()
+		c.scheduleRetry(errPuzzleTimeout)
 	default:
 		c.cancelStep = c.env.After(slicePause, func() { c.solvePuzzle(registration, firstNonce+hashesPerSlice, deadline) })
 	}
@@ -164,10 +197,18 @@ func (c *Client) sendRegistration(registration *message.Registration) {
 	sentAt, lease := c.env.Now(), c.network.Timing.Lease
 	options := rpc.CallOptions{Timeout: callTimeout}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, registration, options, func(reply *message.RegistrationReply, err error) {
-		if err != nil || !reply.Accepted {
-			c.scheduleRetry()
+		if err != nil {
+			c.scheduleRetry(errUnanswered)
 			return
 		}
+		if !reply.Accepted {
+			c.scheduleRetry(errRefused)
+			return
+		}
+		if c.loggedErr != nil {
+			c.env.Logger().Info("the peer is registered")
+		}
+		c.lastErr, c.loggedErr, c.failureCount = errPending, nil, 0
 		c.expiresAt, c.source, c.retryDelay = sentAt+lease, reply.Source, lease/renewalRetriesPerLease
 		c.scheduleAttempt(env.AddJitter(c.env, lease/renewalsPerLease))
 	})

@@ -1,7 +1,9 @@
 package registration_test
 
 import (
+	"log/slog"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +52,8 @@ func startClient(n *virtual.Network, network *ring.Network, index int, isDetermi
 
 func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
 	n, network := newNetwork()
+	var log strings.Builder
+	n.SetLogOutput(&log, slog.LevelWarn)
 	_, host := startSupervisor(t, n, network)
 	client := startClient(n, network, 1, func() bool { return true })
 	require.True(t, n.RunUntil(time.Second, client.IsRegistered))
@@ -58,6 +62,8 @@ func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
 	host.Kill()
 	n.RunFor(time.Hour)
 	require.False(t, client.IsRegistered())
+	require.ErrorContains(t, client.GetError(), "the supervisor does not answer")
+	require.Equal(t, 1, strings.Count(log.String(), "the supervisor does not answer"))
 	supervisor, _ := startSupervisor(t, n, network)
 	require.True(t, n.RunUntil(network.Timing.Lease/2, client.IsRegistered))
 
