@@ -5,8 +5,30 @@
 A quorum read costs over 100 datagrams and waits for the slowest of 43 home uplinks. Tuning cannot change either.
 [Certified reads](../docs/certified-reads.md) let one peer answer, and make writers wait instead.
 
-All figures are simulated, on `peak_and_storm` with 20 records per peer. Small rings have warm links and routes, so they
+Figures are simulated unless they say otherwise, on `peak_and_storm` with 20 records per peer. Small rings have warm links and routes, so they
 understate the cost of first contacts. Simulated time includes no signature work.
+
+## L = 0 against L = 3.8 s
+
+The whole scenario with 256 peers in 4 groups, at f626a4b, which asked 8 witnesses. Each cell has seeds 1 and 2. No run gave a wrong answer or failed a lookup.
+
+| | L = 0 | L = 3.8 s |
+|---|--:|--:|
+| Lookup p50, ms | 230, 208 | 170, 161 |
+| Lookup p99, ms | 890, 528 | 845, **1,470** |
+| The same without logins | 810, 495 | 470, 524 |
+| The same for logins alone | 1,572, 812 | **2,260, 2,462** |
+| Fallbacks, % | | 0.1, 0.8 |
+| Write p50, ms | 619, 489 | 4,390, 4,290 |
+| All datagrams per lookup | 313, 179 | 227, 116 |
+| All kB per lookup | 113, 55 | 109, 52 |
+| Of those, certification: datagrams; kB | | 16, 14; 3.5, 3.1 |
+
+The colluders' writes and the repairs that they cause make up most of those bytes. Logins are 1 to 2% of the lookups, and so decide the p99.
+In seed 2, one new peer's login took at least 1.8 s for every key. Logins after a resume are faster with certificates: 234 / 922 ms against 745 / 1,943
+(calm as below, 12 logins). So the comparison is not won yet, and the default stays L = 0.
+
+With 100 real processes for the first 90 s, p50 / p99 was 145 / 380 ms, nothing fell back, and the write p99 was 4.8 s.
 
 ## What each choice gains by itself
 
@@ -17,11 +39,21 @@ Costs are those of read, clock, relay, tunnel and routing messages. Latencies le
 |---|--:|--:|--:|
 | Quorum reads | 116 | 21.2 | 213 / 723 |
 | Certified, hedging to more servers during the time check | 32.0 | 9.1 | 162 / 379 |
-| **No hedge once a lasting answer has arrived; 8 witnesses** | **26.8** | **5.5** | **160 / 399** |
+| No hedge once a lasting answer has arrived; 8 witnesses | 26.8 | 5.5 | 160 / 399 |
 | 7 witnesses | 24.5 | 5.1 | 181 / 509 |
-| 10 witnesses | 32.0 | 6.2 | 141 / 349 |
+| **10 witnesses** | **32.0** | **6.2** | **141 / 349** |
 
-The witnesses decide the latency, and take 21 of the 27 datagrams. Ten are faster, but miss the target of 28 datagrams.
+The witnesses decide the latency, and take three quarters of the datagrams. The next table adds writes and saturates 30% of the uplinks. Each
+cell is one run, and repeated runs on nearby commits differed by up to a factor of two.
+
+| Period, with L = 3.8 s | 1.0 s | **1.5 s** | 2.2 s |
+|---|--:|--:|--:|
+| Certification, kB per lookup | 1.7 | 1.3 | 1.1 |
+| Fallbacks with 8 witnesses, % | 1.6 | 0.7 | 1.7 |
+| p50 / p99 with 8 witnesses, ms | 489 / 3,940 | 336 / 3,380 | 675 / 3,990 |
+| p50 / p99 with **10 witnesses**, ms | 306 / 2,600 | 234 / 2,870 | 272 / 3,720 |
+
+Ten witnesses miss the target of 28 datagrams, but were faster in every run, and latency is the main number. The periods differ by less than the noise, so it stays at 1.5 s.
 
 | Change | Measured on | Before | After |
 |---|---|--:|--:|
@@ -67,7 +99,8 @@ The hardest test has 128 peers in one group, 30% saturated uplinks, partial writ
 
 In the last version, 0.3, 6, 18 and 28% of the lookups fell back, and p99 was 2.4, 5.0, 7.4 and 7.0 s. With L = 0 it was 3.7 s (a slightly earlier build; seed 1, where certified
 reads had 7.4 s), and 99% of the writes succeeded against 66%. **Certified reads lose this test in the tail**, although their p50 is half as long.
-In the run that was inspected, the outage began at the handoff.
+In the run that was inspected, the outage began at the handoff. One run of `clock_faults` with 100 peers had no wrong answer, but neither group certified for about 100 s,
+and 6% of the lookups failed. Two shorter runs on a later commit did not repeat that, and its cause is unknown.
 
 ## Not built
 

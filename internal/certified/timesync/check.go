@@ -13,7 +13,7 @@ import (
 
 const (
 	// spareWitnessCount is the number of witnesses that are asked at first, beyond the margin.
-	spareWitnessCount = 1
+	spareWitnessCount = 3
 	// minCheckInterval makes the reads of a burst share their checks.
 	minCheckInterval = 40 * time.Millisecond
 	// assumedReplyTime is that of an unmeasured witness. Most are behind a relay.
