@@ -37,11 +37,16 @@ func TestFastClocksOfSupervisorAndOneMemberEraseNothing(t *testing.T) {
 	configs := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].ListNumber > uint64(n.WallTime().Add(clockError/2).UnixMilli())
 	})
-	n.listMembers(configs[0])[0].host.SetClockOffset(clockError)
+	fastMember := n.listMembers(configs[0])[0]
+	fastMember.host.SetClockOffset(clockError)
 	n.supervisorHost.SetClockOffset(0)
 	n.putExpiring("after", 24*time.Hour)
 	n.putExpiring("short", time.Second)
-	n.RunFor(2 * n.parameters.Timing.ListInterval)
+	n.RunFor(n.parameters.Timing.ListInterval)
+	held, err := fastMember.Groups.Store().Get(deriveKey("before"))
+	require.NoError(t, err)
+	require.False(t, held.Pruned, "the member erased its own copy")
+	n.RunFor(n.parameters.Timing.ListInterval)
 	n.requireErased("before", false)
 	n.requireErased("after", false)
 	n.requireErased("short", true)

@@ -79,15 +79,27 @@ func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) 
 }
 
 // sendDecision tells the members of current that they have decided to keep their slots for another epoch.
-func (n *testNetwork) sendDecision(current *ring.Config) *ring.Config {
+func (n *testNetwork) sendDecision(current *ring.Config, adjust ...func(*ring.Config)) *ring.Config {
 	next := *current
 	next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{current.Hash()}
+	for _, change := range adjust {
+		change(&next)
+	}
 	precommits := buildCertificate(n.signAsMembers(current, ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
 	n.sendToRange(next.Prefix.FirstKey(), &message.Description{
 		Succession: ring.Succession{Config: &next, Predecessors: []*ring.Config{current}},
 		Proof:      ring.Countersign(supervisorKey, current).Extend(ring.Step{Config: &next, Certificate: precommits}),
 	})
 	return &next
+}
+
+func TestRecoveryOutranksAReservedGeneration(t *testing.T) {
+	n := startNetwork(t, 14, 7, 0, disableResizes)
+	n.RunFor(time.Minute)
+	reserved := n.sendDecision(n.waitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.SetReservedGeneration(3) })
+	n.RunFor(5 * time.Second)
+	crashPeers(n.listMembers(reserved)[:3])
+	require.Greater(t, n.waitUntilHealthy(time.Minute)[0].Generation, reserved.ReservedGeneration())
 }
 
 // promiseToVoidOrder lets one half decide a successor just before an order for both arrives, to which
