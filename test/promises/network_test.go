@@ -54,6 +54,8 @@ type network struct {
 	directory, filePath string
 	pollenPath, keyPath string
 	groupSize           int
+	// maxVacancyCount failed members may wait for a batch of replacements. It is zero in small groups.
+	maxVacancyCount int
 	// certificateLifetime is zero without certified reads.
 	certificateLifetime time.Duration
 	supervisor          *process
@@ -200,12 +202,13 @@ func (p *process) fetchSlots() ([]slot, error) {
 	return status.Slots, err
 }
 
-// waitUntilHealed waits until each group has n.groupSize running, active members in one epoch. The
-// next fault then starts from zero faulty members.
-func (n *network) waitUntilHealed() {
+// waitUntilHealed waits until each group has all its members running and active in one epoch, except
+// for maxVacancyCount. It returns those members for each prefix.
+func (n *network) waitUntilHealed() (groups map[string][]*process) {
 	n.t.Helper()
 	n.waitUntil(func() error {
-		memberCounts, fullPrefixes := map[slot]int{}, map[string]bool{}
+		members, memberCounts := map[slot][]*process{}, map[slot]int{}
+		groups = map[string][]*process{}
 		for _, p := range n.peers {
 			if p.isDown {
 				continue
@@ -215,14 +218,16 @@ func (n *network) waitUntilHealed() {
 				return err
 			}
 			for _, s := range slots {
-				if memberCounts[s]++; s.State == "active" && memberCounts[s] == n.groupSize {
-					fullPrefixes[s.Prefix] = true
+				members[s] = append(members[s], p)
+				if memberCounts[s]++; s.State == "active" && memberCounts[s] >= n.groupSize-n.maxVacancyCount {
+					groups[s.Prefix] = members[s]
 				}
 			}
 		}
-		if len(fullPrefixes) != groupCount {
-			return fmt.Errorf("%d of %d groups are full and active; members by state: %v", len(fullPrefixes), groupCount, memberCounts)
+		if len(groups) != groupCount {
+			return fmt.Errorf("%d of %d groups are full and active; members by state: %v", len(groups), groupCount, memberCounts)
 		}
 		return nil
 	})
+	return groups
 }

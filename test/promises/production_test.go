@@ -78,18 +78,18 @@ func (r *productionRun) startDaemons() {
 	r.restartProcesses(processes...)
 }
 
-// chooseVictims returns peers that hold lossCount slots of one group, and at most otherLossLimit of the other.
-// The groups take turns. The daemons of the JavaScript clients, which are the last peers, are tried first.
+// chooseVictims returns peers whose failure brings the losses of one group to lossCount, and those of the other
+// to otherLossLimit if possible. The groups take turns. The last peers, which serve the JavaScript clients, come first.
 func (r *productionRun) chooseVictims(lossCount, otherLossLimit int) (victims []*process) {
-	prefix := fmt.Sprintf("%d*", r.faultCount%groupCount)
+	prefix, groups := fmt.Sprintf("%d*", r.faultCount%groupCount), r.waitUntilHealed()
+	members, others := groups[prefix], groups[fmt.Sprintf("%d*", (r.faultCount+1)%groupCount)]
+	lossCount -= productionGroupSize - len(members)
+	otherLossLimit -= productionGroupSize - len(others)
 	var exclusive, shared []*process
 	for _, p := range slices.Backward(r.peers[bootstrapCount:]) {
-		slots, err := p.fetchSlots()
-		require.NoError(r.t, err)
-		slots = slices.DeleteFunc(slots, func(s slot) bool { return s.State == "retired" })
 		switch {
-		case !slices.ContainsFunc(slots, func(s slot) bool { return s.Prefix == prefix }):
-		case slices.ContainsFunc(slots, func(s slot) bool { return s.Prefix != prefix }):
+		case !slices.Contains(members, p):
+		case slices.Contains(others, p):
 			shared = append(shared, p)
 		default:
 			exclusive = append(exclusive, p)
@@ -201,7 +201,7 @@ func TestPromisesHoldInProduction(t *testing.T) {
 	require.True(t, isKnown, "POLLEN_PROMISE_PRODUCTION is %q, expected quorum or certified", mode)
 	goClientPath, packagePath := buildLibraries(t)
 	n := prepareNetwork(t, productionGroupSize)
-	n.certificateLifetime = lifetime
+	n.certificateLifetime, n.maxVacancyCount = lifetime, 3
 	// A random loopback address keeps the fixed ports of concurrent runs apart.
 	r := &productionRun{run: newRun(n), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))}
 	r.startDaemons()
