@@ -48,7 +48,7 @@ func (f jsonFlag) printResult(value any, text string) error {
 }
 
 type timeoutFlag struct {
-	Timeout time.Duration `help:"Time after which the operation is unavailable." default:"10s"`
+	Timeout time.Duration `help:"Time after which the operation is unavailable." default:"${default_timeout=10s}"`
 }
 
 // Validate is a kong hook.
@@ -75,16 +75,20 @@ func (f timeoutFlag) runWithProgress(ctx context.Context, operation func(context
 	}
 }
 
-// clientFlags are those of the commands that contact the network without a daemon.
 type clientFlags struct {
+	connectionFlags
+	jsonFlag
+}
+
+// connectionFlags are those of the commands that contact the network without a daemon.
+type connectionFlags struct {
 	networkFlag
 	timeoutFlag
-	jsonFlag
 
 	CacheDir string `help:"Directory for routes and the sequence numbers of failed writes; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR"`
 }
 
-func (f clientFlags) openClient() (*pollen.Client, error) {
+func (f connectionFlags) openClient() (*pollen.Client, error) {
 	network, err := f.loadNetwork()
 	if err != nil {
 		return nil, err
@@ -94,7 +98,7 @@ func (f clientFlags) openClient() (*pollen.Client, error) {
 }
 
 // useClient runs operation on a new client, within the timeout.
-func (f clientFlags) useClient(ctx context.Context, operation func(context.Context, *pollen.Client) error) error {
+func (f connectionFlags) useClient(ctx context.Context, operation func(context.Context, *pollen.Client) error) error {
 	client, err := f.openClient()
 	if err != nil {
 		return err

@@ -126,6 +126,11 @@ func TestRecordCommands(t *testing.T) {
 	require.Contains(t, traced.stdout, receipt.Hash.String())
 	require.Contains(t, traced.stderr, "quorum")
 	require.Equal(t, "from a file", s.run(0, "blob", "get", strings.TrimSpace(s.run(0, "blob", "put", "value").stdout)).stdout)
+	largeValue := strings.Repeat("manifest.", 8000)
+	largePut := s.runWithInput(0, largeValue, "large", "put")
+	require.Contains(t, largePut.stderr, "stored 64 of 70 KiB")
+	require.Equal(t, largeValue, s.run(0, "large", "get", strings.TrimSpace(largePut.stdout)).stdout)
+	require.Contains(t, s.run(0, "large", "put", "--help").stdout, "--timeout=10m")
 
 	watch := s.newCommand("watch", "--count=2", owner+"/b")
 	stdout, err := watch.StdoutPipe()

@@ -89,7 +89,7 @@ func (f writeFlags) printReceipt(written *pollen.Record, savedIn savedInField) e
 }
 
 // readValue returns the content of path, or of standard input for "-". It ends early with ctx.
-func readValue(ctx context.Context, path string) (value []byte, err error) {
+func readValue(ctx context.Context, path string, maxSize int) (value []byte, err error) {
 	input := os.Stdin
 	if path != "-" {
 		if input, err = os.Open(path); err != nil {
@@ -101,7 +101,7 @@ func readValue(ctx context.Context, path string) (value []byte, err error) {
 	var content []byte
 	go func() {
 		var err error
-		content, err = io.ReadAll(io.LimitReader(input, pollen.MaxValueSize+1))
+		content, err = io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
 		finished <- err
 	}()
 	select {
@@ -113,8 +113,8 @@ func readValue(ctx context.Context, path string) (value []byte, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read value: %w", err)
 	}
-	if len(value) > pollen.MaxValueSize {
-		return nil, fmt.Errorf("%w: %s exceeds the limit of %d bytes", pollen.ErrValueTooLarge, input.Name(), pollen.MaxValueSize)
+	if len(value) > maxSize {
+		return nil, fmt.Errorf("%w: %s exceeds the limit of %d bytes", pollen.ErrValueTooLarge, input.Name(), maxSize)
 	}
 	return value, nil
 }
@@ -131,7 +131,7 @@ func (c *putCommand) Run(ctx context.Context) error {
 	if c.ExpiresIn != 0 && c.ExpiresIn < time.Second {
 		return fmt.Errorf("%w: --expires-in is %s, minimum is 1s", pollen.ErrInvalid, c.ExpiresIn)
 	}
-	value, err := readValue(ctx, c.File)
+	value, err := readValue(ctx, c.File, pollen.MaxValueSize)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ type blobPutCommand struct {
 }
 
 func (c *blobPutCommand) Run(ctx context.Context) error {
-	value, err := readValue(ctx, c.File)
+	value, err := readValue(ctx, c.File, pollen.MaxValueSize)
 	if err != nil {
 		return err
 	}

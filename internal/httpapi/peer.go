@@ -51,6 +51,8 @@ func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 		newWriteRoute(http.MethodPost, "/v1/blobs/self", a.postOwnBlob, "wait"),
 		newReadRoute(http.MethodGet, "/v1/blobs/{owner}/{value_hash}", a.getBlob),
 		newWriteRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", a.putSignedBlob, "wait"),
+		{Method: http.MethodPost, Path: "/v1/large-values/self", Handler: a.postLargeValue},
+		{Method: http.MethodGet, Path: "/v1/large-values/{owner}/{value_hash}", Handler: a.getLargeValue},
 		newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch),
 		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address"}, Handler: a.watchRecords},
 		{Method: http.MethodPost, Path: "/v1/watch", Handler: a.watchRecords},

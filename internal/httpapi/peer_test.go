@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"slices"
@@ -43,6 +44,7 @@ func TestPeerAPI(t *testing.T) {
 	t.Run("conditional requests", a.testConditionalRequests)
 	t.Run("signed records", a.testSignedRecords)
 	t.Run("blobs", a.testBlobs)
+	t.Run("large values", a.testLargeValues)
 	t.Run("batch", a.testBatch)
 	t.Run("watch", a.testWatch)
 	t.Run("monitoring", a.testMonitoring)
@@ -236,6 +238,23 @@ func (a *apiTest) testWatch(t *testing.T) {
 	large := call{"watchByBody", "/v1/watch", encodeAddresses(t, slices.Repeat([]string{"self/a"}, pollen.MaxWatches/2)...), nil}
 	a.open(t, "POST", large, 200)
 	a.expect(t, 429, large)
+}
+
+func (a *apiTest) testLargeValues(t *testing.T) {
+	post := func(operation, target, body string) string {
+		return decodeJSON[map[string]string](t, a.expect(t, 200, call{operation, target, body, nil}).body)["value_hash"]
+	}
+	value := strings.Repeat("manifest.", 4096)
+	hash := post("postLargeValue", "/v1/large-values/self", value)
+	require.Equal(t, value, a.expect(t, 200, call{operation: "getLargeValue", target: "/v1/large-values/self/" + hash}).body)
+	a.expect(t, 404, call{operation: "getLargeValue", target: "/v1/large-values/self/" + pollen.Hash{}.String()})
+	a.expect(t, 413, call{"postLargeValue", "/v1/large-values/self", strings.Repeat("x", pollen.MaxLargeValueSize+1), nil})
+
+	root := a.expect(t, 200, call{operation: "getBlob", target: "/v1/blobs/self/" + hash}).body
+	hash = post("postOwnBlob", "/v1/blobs/self", root[:len(root)-7]+"missing")
+	_, body := a.open(t, "GET", call{target: "/v1/large-values/self/" + hash}, 200)
+	_, err := io.ReadAll(body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
 func (a *apiTest) testMonitoring(t *testing.T) {

@@ -2,6 +2,7 @@ import { type ApiRequest, type ApiResponse, Connection, type PeerLocation } from
 import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, hasCode } from "./error.js";
 import type { OwnerKey } from "./key.js";
+import { readTree, writeTree } from "./large.js";
 import { type SignedRecord, computeHash, decodeRecord, encodeRecord, validateName, verifyRecord } from "./record.js";
 import type { Result, ResultJson } from "./result.js";
 import type { PeerStatus } from "./status.js";
@@ -159,6 +160,19 @@ export class PollenClient {
     }
   }
 
+  /** Saves up to 1 MiB as blobs and returns the address for getLargeValue. Without timeoutMs, each blob has the default timeout. */
+  async putLargeValue(value: Uint8Array | string, options: SignOptions = {}): Promise<BlobAddress> {
+    const getOptions = shareTimeout(options);
+    const valueHash = await writeTree(Buffer.from(value), (chunk) => this.startPutBlob(chunk, getOptions()));
+    return { owner: options.key?.owner ?? this.owner, valueHash };
+  }
+
+  /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" if there is none. */
+  getLargeValue(owner: string, valueHash: string, options: ReadOptions = {}): AsyncGenerator<Buffer, void> {
+    const getOptions = shareTimeout(options);
+    return readTree(valueHash, (hash) => this.getBlob(owner, hash, getOptions()));
+  }
+
   /**
    * Yields the current state of each address, then its newer versions in order. When it can no longer vouch for a state, it
    * yields "unavailable" once, and later the current state again. It reconnects after a restart of the peer, and ends when
@@ -230,6 +244,12 @@ export class PollenClient {
       return { address, outcome: "invalid", detail: `the peer returned an invalid record for ${address}: ${error}` };
     }
   }
+}
+
+/** Returns a function that gives each step of a call the time that is left of options.timeoutMs, if that is set. */
+function shareTimeout<Options extends RequestOptions>(options: Options): () => Options {
+  const deadline = new Deadline(options);
+  return () => (options.timeoutMs === undefined ? options : { ...options, timeoutMs: deadline.getRemainingMs() });
 }
 
 function encodeReadQuery({ quorum }: ReadOptions = {}): ApiRequest["query"] {

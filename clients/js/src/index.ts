@@ -5,6 +5,7 @@ export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
 export { OwnerKey } from "./key.js";
 export type { Draft } from "./key.js";
+export { MAX_LARGE_VALUE_SIZE } from "./large.js";
 export { MAX_NAME_SIZE, MAX_VALUE_SIZE, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "./record.js";
 export type { Kind, RecordJson, SignedRecord } from "./record.js";
 export type { Result } from "./result.js";

@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -51,6 +52,22 @@ for (const key of [undefined, new OwnerKey()]) {
       await writer.delete(name, { key });
       assert.equal(await reader.get(`${owner}/${name}`), null);
     }
+  });
+
+  test(`saves large values with ${signer} in the format of the Go client`, async () => {
+    for (const size of key ? [4077, 127 * 4096 + 1] : [0, 4076, 10_000]) {
+      const value = randomBytes(size).toString("hex").slice(size);
+      const { valueHash } = await writer.putLargeValue(value, { key });
+      assert.equal(String(await buffer(reader.getLargeValue(owner, valueHash))), value);
+      assert.equal(runProgram("pollen", "large", "get", ...networkFlags, `${owner}/${valueHash}`), value);
+    }
+    await assert.rejects(writer.putLargeValue(Buffer.alloc(2 ** 20 + 1), { key }), { code: "too_large" });
+    await assert.rejects(buffer(reader.getLargeValue(owner, "0".repeat(64))), { code: "not_found" });
+    for (const root of ["ordinary blob", `pollen large v1\0\0\0\x10\0${"x".repeat(32)}`]) {
+      const { valueHash } = await writer.putBlob(root, { key });
+      await assert.rejects(buffer(reader.getLargeValue(owner, valueHash)), { code: "invalid" });
+    }
+    await assert.rejects(writer.putLargeValue(Buffer.alloc(20_000), { key, signal: AbortSignal.abort() }), { name: "AbortError" });
   });
 
   test(`saves blobs and expiring values with ${signer}`, async () => {

@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+
+	"pollen.example/pollen"
+)
+
+func (a *peerAPI) postLargeValue(w http.ResponseWriter, r *http.Request) error {
+	value, err := readBody(r, pollen.MaxLargeValueSize)
+	if err != nil {
+		return err
+	}
+	rootHash, err := a.client.PutLargeValue(r.Context(), a.key, bytes.NewReader(value), nil)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(w, blobAddress{a.key.Owner(), rootHash})
+}
+
+// trackingWriter records whether a response has begun.
+type trackingWriter struct {
+	destination io.Writer
+	hasWritten  bool
+}
+
+func (w *trackingWriter) Write(data []byte) (int, error) {
+	w.hasWritten = true
+	return w.destination.Write(data)
+}
+
+func (a *peerAPI) getLargeValue(w http.ResponseWriter, r *http.Request) error {
+	address, err := a.parseBlobAddress(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	body := &trackingWriter{destination: w}
+	if err = a.client.GetLargeValue(r.Context(), address.Owner, address.ValueHash, body); err != nil && body.hasWritten {
+		// Only a broken connection tells the client that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

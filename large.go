@@ -1,0 +1,146 @@
+package pollen
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// MaxLargeValueSize limits the value of [Client.PutLargeValue], in bytes.
+const MaxLargeValueSize = 1 << 20
+
+// A large value is a hash tree of blobs. docs/records.md gives the format.
+const (
+	rootMagic       = "pollen large v1\x00"
+	sizeFieldLength = 4
+	maxRootBodySize = MaxValueSize - len(rootMagic) - sizeFieldLength
+	// chunkWriteWindow keeps the upload queue short, so that the client's other writes hardly wait.
+	chunkWriteWindow = 2
+	chunkReadWindow  = 8
+)
+
+// PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the hash for
+// [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat. Without a deadline
+// in ctx, each blob has the default timeout. onProgress may be nil, and runs on the caller's goroutine.
+func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int)) (Hash, error) {
+	value, err := io.ReadAll(io.LimitReader(source, MaxLargeValueSize+1))
+	if len(value) > MaxLargeValueSize {
+		err = fmt.Errorf("%w: source exceeds the limit of %d bytes", ErrValueTooLarge, MaxLargeValueSize)
+	}
+	level := value
+	for err == nil && len(level) > maxRootBodySize {
+		isLeafLevel := len(level) == len(value)
+		level, err = c.putChunks(ctx, key, level, func(storedSize int) {
+			if isLeafLevel && onProgress != nil {
+				onProgress(storedSize, len(value))
+			}
+		})
+	}
+	root := slices.Concat(binary.BigEndian.AppendUint32([]byte(rootMagic), uint32(len(value))), level)
+	if err == nil {
+		_, err = c.PutBlob(ctx, key, root)
+	}
+	if err != nil {
+		return Hash{}, wrapError("put large value of", key.Owner(), err)
+	}
+	return sha256.Sum256(root), nil
+}
+
+// putChunks saves level as blobs, and returns their concatenated hashes.
+func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, onStored func(storedSize int)) (hashes []byte, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
+	var writes []*PendingWrite
+	for index := range chunks {
+		for len(writes) < min(index+chunkWriteWindow, len(chunks)) {
+			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)]))
+		}
+		if _, err := writes[index].Stored(); err != nil {
+			return nil, err
+		}
+		onStored(index*MaxValueSize + len(chunks[index]))
+	}
+	for _, write := range writes {
+		saved, err := write.Saved()
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, saved.ValueHash[:]...)
+	}
+	return hashes, nil
+}
+
+// GetLargeValue streams the value that owner saved with [Client.PutLargeValue] to destination. It writes
+// only verified bytes, so after an error destination holds a prefix of the value.
+func (c *Client) GetLargeValue(ctx context.Context, owner Owner, rootHash Hash, destination io.Writer) error {
+	root, err := c.GetBlob(ctx, owner, rootHash)
+	if err != nil {
+		return err
+	}
+	body, hasMagic := bytes.CutPrefix(root.Value, []byte(rootMagic))
+	if !hasMagic || len(body) < sizeFieldLength || binary.BigEndian.Uint32(body) > MaxLargeValueSize {
+		return fmt.Errorf("%w: blob %s is not the root of a large value", ErrInvalid, rootHash)
+	}
+	err = c.copyLevel(ctx, owner, body[sizeFieldLength:], int(binary.BigEndian.Uint32(body)), destination)
+	return wrapError("get large value", rootHash, err)
+}
+
+// copyLevel writes the level of the tree under rootBody that has size bytes to destination.
+func (c *Client) copyLevel(ctx context.Context, owner Owner, rootBody []byte, size int, destination io.Writer) error {
+	if size <= maxRootBodySize {
+		return writeChunk(destination, rootBody, size)
+	}
+	var hashes bytes.Buffer
+	if err := c.copyLevel(ctx, owner, rootBody, (size+MaxValueSize-1)/MaxValueSize*sha256.Size, &hashes); err != nil {
+		return err
+	}
+	for window := range slices.Chunk(hashes.Bytes(), chunkReadWindow*sha256.Size) {
+		chunks, err := c.getChunks(ctx, owner, window)
+		if err != nil {
+			return err
+		}
+		for _, chunk := range chunks {
+			if err := writeChunk(destination, chunk, min(size, MaxValueSize)); err != nil {
+				return err
+			}
+			size -= len(chunk)
+		}
+	}
+	return nil
+}
+
+// getChunks reads the blobs of the concatenated hashes concurrently.
+func (c *Client) getChunks(ctx context.Context, owner Owner, hashes []byte) ([][]byte, error) {
+	chunks := make([][]byte, len(hashes)/sha256.Size)
+	reads, ctx := errgroup.WithContext(ctx)
+	for index := range chunks {
+		reads.Go(func() error {
+			hash := Hash(hashes[index*sha256.Size:])
+			blob, err := c.GetBlob(ctx, owner, hash)
+			if errors.Is(err, ErrNotFound) {
+				return fmt.Errorf("%w: chunk %s was never saved", ErrInvalid, hash)
+			}
+			if err == nil {
+				chunks[index] = blob.Value
+			}
+			return err
+		})
+	}
+	return chunks, reads.Wait()
+}
+
+func writeChunk(destination io.Writer, chunk []byte, expectedSize int) error {
+	if len(chunk) != expectedSize {
+		return fmt.Errorf("%w: a chunk is %d bytes, expected %d", ErrInvalid, len(chunk), expectedSize)
+	}
+	_, err := destination.Write(chunk)
+	return err
+}

@@ -1,0 +1,59 @@
+package pollen_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+)
+
+func TestLargeValuesRoundTrip(t *testing.T) {
+	writer, reader, key := sharedNetwork().NewClient(), sharedNetwork().NewClient(), pollen.GenerateKey()
+	for _, size := range []int{0, 4076, 4077, 9*4096 + 1, pollen.MaxLargeValueSize} {
+		value := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		var storedSizes []int
+		hash, err := writer.PutLargeValue(t.Context(), key, bytes.NewReader(value), func(storedSize, _ int) { storedSizes = append(storedSizes, storedSize) })
+		require.NoError(t, err)
+		require.True(t, size <= 4076 || slices.IsSorted(storedSizes) && slices.Max(storedSizes) == size)
+		var received bytes.Buffer
+		require.NoError(t, reader.GetLargeValue(t.Context(), key.Owner(), hash, &received))
+		require.Equal(t, sha256.Sum256(value), sha256.Sum256(received.Bytes()), "size %d", size)
+	}
+	_, err := writer.PutLargeValue(t.Context(), key, rand.NewChaCha8([32]byte{}), nil)
+	require.ErrorIs(t, err, pollen.ErrValueTooLarge)
+	require.ErrorIs(t, reader.GetLargeValue(t.Context(), key.Owner(), pollen.Hash{}, io.Discard), pollen.ErrNotFound)
+}
+
+func TestMalformedLargeValuesAreInvalid(t *testing.T) {
+	client, key := sharedNetwork().NewClient(), pollen.GenerateKey()
+	putBlob := func(value []byte) []byte {
+		saved, err := client.PutBlob(t.Context(), key, value)
+		require.NoError(t, err)
+		return saved.ValueHash[:]
+	}
+	encodeRoot := func(size uint32, body []byte) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte("pollen large v1\x00"), size), body...)
+	}
+	for name, root := range map[string][]byte{
+		"ordinary blob": []byte("value"),
+		"no size":       encodeRoot(0, nil)[:18],
+		"size too high": encodeRoot(1<<32-1, make([]byte, 2048)),
+		"partial hash":  encodeRoot(4096, make([]byte, 31)),
+		"missing chunk": encodeRoot(4096, make([]byte, 32)),
+		"short chunk":   encodeRoot(4096, putBlob([]byte("short"))),
+	} {
+		var received bytes.Buffer
+		err := client.GetLargeValue(t.Context(), key.Owner(), pollen.Hash(putBlob(root)), &received)
+		require.ErrorIs(t, err, pollen.ErrInvalid, name)
+		require.NotErrorIs(t, err, pollen.ErrNotFound, name)
+		require.Zero(t, received.Len(), name)
+	}
+}
