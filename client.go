@@ -14,6 +14,8 @@ import (
 const (
 	// deadlineDelay lets the default timeout of an operation, whose error has more detail, end it first.
 	deadlineDelay = 50 * time.Millisecond
+	// The range of SetUploadLimit. The minimum is the lowest rate of the congestion control.
+	minUploadLimit, maxUploadLimit = 8000, 1_000_000_000
 	// maxTimeout keeps a distant deadline from overflowing.
 	maxTimeout = 365 * 24 * time.Hour
 )
@@ -54,6 +56,14 @@ func Open(network *Network, options Options) (*Client, error) {
 
 // Close saves the route cache and ends all operations with ErrClosed. It is idempotent.
 func (c *Client) Close() error { return c.getDaemon().Close() }
+
+// SetUploadLimit changes the upload limit until the client is closed. Zero selects the default.
+func (c *Client) SetUploadLimit(bytesPerSecond int) error {
+	if bytesPerSecond != 0 && (bytesPerSecond < minUploadLimit || bytesPerSecond > maxUploadLimit) {
+		return fmt.Errorf("upload limit is %d bytes per second, expected 0 or %d to %d", bytesPerSecond, minUploadLimit, maxUploadLimit)
+	}
+	return c.getDaemon().SetUploadLimit(bytesPerSecond)
+}
 
 func (c *Client) getDaemon() *daemon.Daemon { return (*daemon.Daemon)(c) }
 

@@ -65,6 +65,8 @@ type Storage struct {
 
 // Upload counts the traffic sent since the start, at the IP layer.
 type Upload struct {
+	// Limit is in bytes per second.
+	Limit          int               `json:"limit"`
 	ByteCount      uint64            `json:"byte_count"`
 	DatagramCount  uint64            `json:"datagram_count"`
 	BytesByMessage map[string]uint64 `json:"bytes_by_message"`
@@ -103,7 +105,8 @@ func describeNode(n *node.Node) Status {
 		Storage: Storage{RecordCount: local.RecordCount, ByteCount: local.ByteCount}, Upload: describeUpload(n.Transport.Stats()),
 		HandoffCount: local.Counters.Handoffs, RecoveryCount: local.Counters.Recoveries,
 	}
-	if n.Groups != nil {
+	status.Upload.Limit = local.UploadLimit
+	if !local.IsClientOnly {
 		status.Role = "peer"
 	}
 	if local.RegistrationErr != nil {
@@ -131,7 +134,7 @@ func describeReachability(contact ring.Contact) string {
 
 func describeUpload(stats transport.Stats) Upload {
 	total := stats.TotalSent()
-	upload := Upload{total.Bytes, total.Datagrams, make(map[string]uint64, len(stats.Sent))}
+	upload := Upload{ByteCount: total.Bytes, DatagramCount: total.Datagrams, BytesByMessage: make(map[string]uint64, len(stats.Sent))}
 	for messageType, traffic := range stats.Sent {
 		upload.BytesByMessage[messageType] = traffic.Bytes
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	MapPort bool
 	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.
 	UploadLimit int
+	// ClientOnly starts the peer as after [Peer.SetClientOnly].
+	ClientOnly bool
 	// APIAddress, if set, serves the HTTP API on that loopback address. With port 0, a free port
 	// is chosen and kept across restarts.
 	APIAddress string
@@ -64,7 +66,7 @@ func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
 	}
 	d, err := daemon.Start(daemon.Options{
 		Network: (*netfile.Resolved)(network).Network(), Resolver: (*netfile.Resolved)(network),
-		DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress,
+		DataDirectory: options.DataDirectory, ListenAddress: options.ListenAddress, ClientRole: options.ClientOnly,
 		PublicAddress: options.PublicAddress, MapPort: options.MapPort, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {
@@ -104,6 +106,12 @@ func (p *Peer) startAPI(options Options) (err error) {
 	}
 	p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, httpapi.NewPeerRoutes(p.Client, key), options.Logger)
 	return err
+}
+
+// SetClientOnly stops or resumes the peer's work for the network, for example on a metered link. A
+// client-only peer takes no slots, and serves those that it has until it is replaced. Calls and watches go on.
+func (p *Peer) SetClientOnly(isClientOnly bool) error {
+	return (*daemon.Daemon)(p.Client).SetClientRole(isClientOnly)
 }
 
 // API returns the base URL and the bearer token of the HTTP API, or empty strings if it is off.

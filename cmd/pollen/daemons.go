@@ -74,6 +74,7 @@ func serveUntilStopped(ctx context.Context, daemon runningDaemon, directory stri
 type peerCommand struct {
 	daemonFlags
 
+	Role          string         `help:"peer, or client to store nothing for others, as on a metered link." enum:"peer,client" default:"peer"`
 	PublicAddress netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection." placeholder:"IP:PORT"`
 	MapPort       bool           `help:"Ask the home router to forward the port, with NAT-PMP or UPnP."`
 	Key           string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`
@@ -89,7 +90,7 @@ func (c *peerCommand) Run(ctx context.Context) error {
 	}
 	options := peer.Options{
 		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress, MapPort: c.MapPort,
-		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger,
+		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger, ClientOnly: c.Role != peerRole,
 	}
 	if c.Key != "" {
 		if options.APIKey, err = loadKey(c.Key); err != nil {

@@ -42,6 +42,7 @@ type commandLine struct {
 	Peer       peerCommand       `cmd:"" group:"Daemons" help:"Run a peer and its local HTTP API."`
 	Supervisor supervisorCommand `cmd:"" group:"Daemons" help:"Run the supervisor and its status page."`
 	Status     statusCommand     `cmd:"" group:"Daemons" help:"Show the state of a local daemon, or else of the network."`
+	Set        setCommand        `cmd:"" group:"Daemons" help:"Change the role or the upload limit of a running peer, until it stops."`
 
 	Network networkCommand `cmd:"" group:"Operators" help:"Create a network or replace its supervisor key."`
 	Ring    ringCommand    `cmd:"" group:"Operators" help:"Inspect and repair the ring through the running supervisor."`

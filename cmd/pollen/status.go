@@ -86,6 +86,7 @@ func formatPeerStatus(status httpapi.PeerStatus) string {
 		status.NetworkID, status.ID, status.Owner, reachability, status.Registered, status.RouteCount)
 	summary += fmt.Sprintf("Storage\t%d records, %d bytes\nUpload\t%d bytes in %d datagrams\nSlots\t%d\n",
 		status.Storage.RecordCount, status.Storage.ByteCount, status.Upload.ByteCount, status.Upload.DatagramCount, len(status.Slots))
+	summary += fmt.Sprintf("Role\t%s\nUpload limit\t%d bytes per second\n", status.Role, status.Upload.Limit)
 	var rows []string
 	for _, slot := range status.Slots {
 		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%d\t%d\t%t", slot.Prefix, slot.Generation, slot.Epoch, slot.State, slot.Size, slot.SuspectCount, slot.Stalled))

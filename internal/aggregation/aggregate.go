@@ -63,10 +63,16 @@ type batcher struct {
 
 // Serve registers in mux the handler with which the peer acts as an aggregator, within
 // a share of uploadLimit bytes per second.
-func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) {
+func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) (setUploadLimit func(int)) {
 	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
-	a := &aggregator{Client: c, uploadRate: ratelimit.ByteRate{PerSecond: max(uploadLimit/100*aggregationPercent, 1)}, batchers: batchers}
+	a := &aggregator{Client: c, batchers: batchers}
+	a.setUploadLimit(uploadLimit)
 	rpc.Handle(mux, a.handleRequest)
+	return a.setUploadLimit
+}
+
+func (a *aggregator) setUploadLimit(bytesPerSecond int) {
+	a.uploadRate.PerSecond = max(bytesPerSecond/100*aggregationPercent, 1)
 }
 
 func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {

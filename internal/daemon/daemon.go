@@ -32,8 +32,8 @@ type Options struct {
 	DataDirectory string
 	// Routes are added to the cached routes.
 	Routes []*ring.Proof
-	// ClientOnly selects a node that holds no slots and does not register.
-	ClientOnly bool
+	// ClientOnly selects a node without a store. ClientRole keeps the store, so that the node can become a peer later.
+	ClientOnly, ClientRole bool
 	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
 	Socket eventloop.Socket
 	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
@@ -93,7 +93,7 @@ func (d *Daemon) start(options Options) (err error) {
 	cache := newRouteCache(options.DataDirectory, d.network.ID, d.logger)
 	nodeOptions := node.Options{
 		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
-		Network: d.network, Key: key, Store: d.store, Routes: append(cache.load(), options.Routes...),
+		Network: d.network, Key: key, Store: d.store, ClientOnly: options.ClientRole, Routes: append(cache.load(), options.Routes...),
 		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress,
 	}
 	if options.Socket == nil {

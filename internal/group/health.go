@@ -14,7 +14,7 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
 		if found && m.config == selected.Config {
-			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.IsResigning()
+			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed
 			reply.HasNewerConfig, reply.IsStalled = m.config.Compare(probe.Ref) > 0, m.stalled
 			reply.SuspectCount = uint8(g.detector.ListSuspects(m.config).Count())
 		}

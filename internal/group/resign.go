@@ -40,10 +40,18 @@ func (g *Manager) checkDisk() {
 	}
 }
 
-// IsResigning reports whether the peer must hold no slot, because its disk has failed.
-func (g *Manager) IsResigning() bool { return g.disk.hasFailed }
+// IsResigning reports whether the peer must hold no slot, because its disk has failed or it withdraws.
+func (g *Manager) IsResigning() bool { return g.disk.hasFailed || g.isWithdrawing }
 
-// addResignation makes a resigning member accuse itself in report. Neither it nor a restored member asks
+// SetWithdrawing makes a healthy peer resign from its groups. It serves them until they have replaced it.
+func (g *Manager) SetWithdrawing(isWithdrawing bool) {
+	if g.isWithdrawing != isWithdrawing {
+		g.isWithdrawing = isWithdrawing
+		g.scheduleReviews()
+	}
+}
+
+// addResignation makes a resigning member accuse itself in report. A member with a failed or restored disk does not ask
 // for a recovery: an order that counted on their promises would only stop the reads of the others.
 func (m *membership) addResignation(report *ring.Report) {
 	// Restored members catch up only from a quorum of others, which the group may regain only by replacing them.
@@ -51,7 +59,7 @@ func (m *membership) addResignation(report *ring.Report) {
 	if m.manager.IsResigning() || isCatchUpOverdue {
 		report.Suspects = report.Suspects.With(m.slot)
 	}
-	if m.manager.IsResigning() || !m.knowsOwnHistory() {
+	if m.manager.disk.hasFailed || !m.knowsOwnHistory() {
 		report.Stall = nil
 	}
 }

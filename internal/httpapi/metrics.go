@@ -90,7 +90,9 @@ func (a *peerAPI) collectMetrics(samples Samples) {
 	if err != nil {
 		return
 	}
-	samples.AddFlag("registered", "Whether the peer holds a lease from the supervisor.", status.Registered)
+	if status.Role == "peer" {
+		samples.AddFlag("registered", "Whether the peer holds a lease from the supervisor.", status.Registered)
+	}
 	samples.AddFlag("reachable", "Whether the peer accepts unsolicited datagrams.", status.Address.IsValid())
 	samples.AddFlag("storage_failing", "Whether writes to the disk fail.", status.Storage.Error != "")
 	samples.AddGauge("routes", "Cached group configurations.", float64(status.RouteCount), nil)

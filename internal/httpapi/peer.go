@@ -57,6 +57,7 @@ func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address"}, Handler: a.watchRecords},
 		{Method: http.MethodPost, Path: "/v1/watch", Handler: a.watchRecords},
 		{Method: http.MethodGet, Path: "/v1/status", Handler: a.getStatus},
+		{Method: http.MethodPost, Path: "/v1/settings", Parameters: []string{"role", "upload_limit"}, Handler: a.changeSettings},
 		{Method: http.MethodGet, Path: "/v1/openapi.json", Handler: getOpenAPIDocument},
 		NewHealthRoute("live", a.checkLiveness),
 		NewHealthRoute("ready", a.checkReadiness),

@@ -48,6 +48,7 @@ func TestPeerAPI(t *testing.T) {
 	t.Run("batch", a.testBatch)
 	t.Run("watch", a.testWatch)
 	t.Run("monitoring", a.testMonitoring)
+	t.Run("settings", a.testSettings)
 	t.Run("outage", a.testOutage)
 	t.Run("coverage", func(t *testing.T) {
 		for _, operations := range a.spec.Paths {
@@ -267,6 +268,15 @@ func (a *apiTest) testMonitoring(t *testing.T) {
 	metrics := a.expect(t, 200, call{operation: "getMetrics", target: "/metrics"}).body
 	require.Contains(t, metrics, "\npollen_registered 1\n")
 	require.Contains(t, metrics, `pollen_http_request_duration_seconds_count{method="GET",outcome="ok",path="/v1/status"} 1`)
+}
+
+func (a *apiTest) testSettings(t *testing.T) {
+	for _, query := range []string{"role=server", "role=client&upload_limit=1", "role=client&upload_limit=fast"} {
+		a.expect(t, 400, call{operation: "changeSettings", target: "/v1/settings?" + query})
+	}
+	status := decodeJSON[pollen.Status](t, a.expect(t, 200, call{operation: "changeSettings", target: "/v1/settings?upload_limit=900000"}).body)
+	require.Equal(t, "peer", status.Role)
+	require.Equal(t, 900_000, status.Upload.Limit)
 }
 
 func (a *apiTest) testOutage(t *testing.T) {

@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -34,6 +33,8 @@ type Options struct {
 	Streams env.Streams
 	// Store is nil for a client, which holds no slots and does not register.
 	Store *store.Store
+	// ClientOnly makes a node with a Store give up its slots, and not register.
+	ClientOnly bool
 	// Routes are cached routes from an earlier run. They are verified again.
 	Routes []*ring.Proof
 	// UploadLimit is in bytes per second. Zero selects the transport's default.
@@ -59,12 +60,20 @@ type Node struct {
 	monitor    *nat.Monitor
 	enrollment *registration.Client
 	hasLeft    bool
+
+	isClientOnly bool
+	uploadLimit  int
+	// These are nil without a store. NAT detection starts only once the node may hold a slot.
+	setAggregationLimit func(bytesPerSecond int)
+	startMonitor        func() *nat.Monitor
 }
 
 // Status is a snapshot of a Node.
 type Status struct {
 	ID                     identity.ID
 	Contact                ring.Contact
+	IsClientOnly           bool
+	UploadLimit            int
 	Registered             bool
 	RegistrationErr        error
 	Memberships            []group.Status
@@ -75,7 +84,7 @@ type Status struct {
 
 // New starts a Node.
 func New(options Options) (*Node, error) {
-	n := &Node{store: options.Store}
+	n := &Node{store: options.Store, isClientOnly: true}
 	n.startTransport(options)
 	var messenger rpc.Transport = n.Transport
 	if options.WrapTransport != nil {
@@ -100,6 +109,7 @@ func New(options Options) (*Node, error) {
 			return nil, fmt.Errorf("start peer: %w", err)
 		}
 	}
+	n.SetUploadLimit(options.UploadLimit)
 	n.startCertifiedReads(options, messenger, mux)
 	return n, nil
 }
@@ -127,9 +137,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		return err
 	}
 	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
-	n.Client.Aggregation().Serve(mux, cmp.Or(max(options.UploadLimit, 0), transport.DefaultUploadLimit))
+	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning})
-	n.monitor = nat.New(e, messenger, mux, nat.Options{
+	monitorOptions := nat.Options{
 		PublicAddress:  options.PublicAddress,
 		IsLocalAddress: options.IsLocalAddress,
 		IsTunnelled:    n.tunnel.IsActive,
@@ -139,7 +149,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 			return seedPeers[:min(count, len(seedPeers))]
 		},
 		OnChange: func(ring.Contact) { n.enrollment.Refresh() },
-	})
+	}
+	n.startMonitor = func() *nat.Monitor { return nat.New(e, messenger, mux, monitorOptions) }
+	n.SetClientOnly(options.ClientOnly)
 	return nil
 }
 
@@ -202,7 +214,7 @@ func (n *Node) Leave() {
 
 // Status returns a snapshot of the node.
 func (n *Node) Status() Status {
-	status := Status{ID: n.Transport.Self(), RouteCount: len(n.Router.Routes())}
+	status := Status{ID: n.Transport.Self(), IsClientOnly: n.isClientOnly, UploadLimit: n.uploadLimit, RouteCount: len(n.Router.Routes())}
 	status.Contact, _ = n.getContact()
 	if n.Groups != nil {
 		status.Registered, status.Memberships, status.Counters = n.enrollment.IsRegistered(), n.Groups.Statuses(), n.Groups.Counters()

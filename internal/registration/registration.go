@@ -65,7 +65,7 @@ type Client struct {
 	// cancelStep cancels the one timer or call that is pending.
 	cancelStep env.Cancel
 	retryDelay time.Duration
-	hasLeft    bool
+	isPaused   bool
 	// isUnanswered tells that the latest puzzle request failed.
 	isUnanswered bool
 	// lastErr is the cause of the latest of failureCount consecutive failures, and loggedErr that of the latest warning.
@@ -91,9 +91,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 // IsRegistered reports whether the peer holds a lease.
 func (c *Client) IsRegistered() bool { return c.env.Now() < c.expiresAt }
 
-// GetError returns why the peer holds no lease, or nil if it holds one.
+// GetError returns why the peer holds no lease, or nil if it holds one or is paused.
 func (c *Client) GetError() error {
-	if c.IsRegistered() {
+	if c.IsRegistered() || c.isPaused {
 		return nil
 	}
 	return c.lastErr
@@ -104,17 +104,31 @@ func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
 
 // Refresh registers again soon, because the contact has changed.
 func (c *Client) Refresh() {
-	if !c.hasLeft {
+	if !c.isPaused {
 		c.retryDelay = firstRetryDelay
 		c.scheduleAttempt(refreshDelay)
 	}
 }
 
-// Leave ends the registration permanently.
+// SetPaused ends the registration, or starts it again.
+func (c *Client) SetPaused(isPaused bool) {
+	switch {
+	case isPaused == c.isPaused:
+	case isPaused:
+		c.Leave()
+	default:
+		c.isPaused = false
+		c.Refresh()
+	}
+}
+
+// Leave ends the registration.
 func (c *Client) Leave() {
 	c.cancelStep.Stop()
-	c.hasLeft, c.expiresAt = true, 0
-	c.transport.Send(c.network.Supervisor, &message.Deregistration{PuzzleIssuedAt: c.puzzleIssuedAt})
+	c.isPaused, c.expiresAt = true, 0
+	if c.puzzleIssuedAt != 0 {
+		c.transport.Send(c.network.Supervisor, &message.Deregistration{PuzzleIssuedAt: c.puzzleIssuedAt})
+	}
 }
 
 func (c *Client) isResigning() bool { return c.options.IsResigning != nil && c.options.IsResigning() }
@@ -216,7 +230,7 @@ func (c *Client) sendRegistration(registration *message.Registration) {
 
 // handleChallenge opens a NAT mapping towards the supervisor and replies with its address.
 func (c *Client) handleChallenge(request *rpc.Request, _ *message.Challenge) {
-	if request.From != c.network.Supervisor.ID || c.hasLeft || c.isResigning() {
+	if request.From != c.network.Supervisor.ID || c.isPaused || c.isResigning() {
 		return
 	}
 	rpc.Call(c.transport, c.network.Supervisor, &message.Ping{}, rpc.CallOptions{Timeout: callTimeout}, func(pong *message.Pong, err error) {

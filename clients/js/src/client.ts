@@ -34,6 +34,13 @@ export interface PutOptions extends SignOptions {
   expiresAt?: Date;
 }
 
+export interface Settings {
+  /** A "client" takes no slots, and serves those that it has until it is replaced. */
+  role?: PeerStatus["role"];
+  /** In bytes per second, from 8,000. Zero selects the default. */
+  uploadLimit?: number;
+}
+
 export interface BlobAddress {
   owner: string;
   valueHash: string;
@@ -72,6 +79,14 @@ export class PollenClient {
 
   async getStatus(options?: RequestOptions): Promise<PeerStatus> {
     return this.#connection.callJson({ method: "GET", path: "/v1/status" }, new Deadline(options));
+  }
+
+  /** Changes the peer's settings until it stops, and returns its new status. */
+  async changeSettings({ role, uploadLimit }: Settings, options?: RequestOptions): Promise<PeerStatus> {
+    const query: Record<string, string> = {};
+    if (role !== undefined) query.role = role;
+    if (uploadLimit !== undefined) query.upload_limit = String(uploadLimit);
+    return this.#connection.callJson({ method: "POST", path: "/v1/settings", query }, new Deadline(options));
   }
 
   /** Returns the latest saved version, or null if there is none or it is deleted or expired. */

@@ -1,5 +1,5 @@
 export { PollenClient } from "./client.js";
-export type { BlobAddress, ConnectOptions, PutOptions, ReadOptions, Receipt, SignOptions } from "./client.js";
+export type { BlobAddress, ConnectOptions, PutOptions, ReadOptions, Receipt, Settings, SignOptions } from "./client.js";
 export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";

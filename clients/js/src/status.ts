@@ -1,6 +1,6 @@
 /** The body of GET /v1/status. */
 export interface PeerStatus {
-  role: "peer";
+  role: "peer" | "client";
   network_id: string;
   id: string;
   /** The owner of the records that the peer signs. */
@@ -21,7 +21,7 @@ export interface PeerStatus {
     stalled: boolean;
   }[];
   storage: { record_count: number; byte_count: number; error?: string };
-  upload: { byte_count: number; datagram_count: number; bytes_by_message: Record<string, number> };
+  upload: { limit: number; byte_count: number; datagram_count: number; bytes_by_message: Record<string, number> };
   /** The latencies of the lookups since the start, by outcome. Each bucket includes the ones before it. */
   lookups: Record<
     "ok" | "not_found" | "deleted" | "expired" | "unavailable" | "cancelled",

@@ -67,7 +67,9 @@ for (const key of [undefined, new OwnerKey()]) {
       const { valueHash } = await writer.putBlob(root, { key });
       await assert.rejects(buffer(reader.getLargeValue(owner, valueHash)), { code: "invalid" });
     }
-    await assert.rejects(writer.putLargeValue(Buffer.alloc(20_000), { key, signal: AbortSignal.abort() }), { name: "AbortError" });
+    await assert.rejects(writer.putLargeValue(Buffer.alloc(20_000), { key, signal: AbortSignal.abort() }), {
+      name: "AbortError",
+    });
   });
 
   test(`saves blobs and expiring values with ${signer}`, async () => {
@@ -215,4 +217,13 @@ test("watches across a restart of its peer on another port", { timeout: 60_000 }
   assert.equal(String((await results.next()).value?.record?.value), "away");
   cancellation.abort();
   assert.ok((await results.next()).done);
+});
+
+test("changes the role and the upload limit, like pollen set", async () => {
+  const client = await PollenClient.connect({ dataDirectory: peers[0].data_dir });
+  const status = await client.changeSettings({ role: "client", uploadLimit: 50_000 });
+  assert.deepEqual([status.role, status.registered, status.upload.limit], ["client", false, 50_000]);
+  await client.put("metered", "x");
+  const changed = JSON.parse(runProgram("pollen", "set", "--role", "peer", "--json", "--data-dir", peers[0].data_dir));
+  assert.deepEqual([changed.role, changed.upload.limit], ["peer", 50_000]);
 });

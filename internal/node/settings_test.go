@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMembersThatBecomeClientsHandOverTheirSlots(t *testing.T) {
+	for _, clientCount := range []int{1, 4, 7} {
+		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
+			n := startNetwork(t, 16, 7, 0)
+			clients := n.listMembers(n.waitUntilHealthy(time.Minute)[0])[:clientCount]
+			for _, peer := range clients {
+				peer.SetClientOnly(true)
+			}
+			holdsSlot := func(peer *testPeer) bool { return len(peer.Status().Memberships) > 0 }
+			for deadline := n.Now() + 10*time.Minute; slices.ContainsFunc(clients, holdsSlot); n.serveFor(10 * time.Second) {
+				require.Less(t, n.Now(), deadline)
+			}
+			require.Equal(t, 16-clientCount, n.supervisor.Status().PeerCount)
+			clients[0].SetClientOnly(false)
+			require.True(t, n.RunUntil(5*time.Second, func() bool { return clients[0].Status().Registered }))
+			crashPeers(clients)
+			n.requireAllSaved()
+		})
+	}
+}
+
+func TestClientsWithoutReplacementsKeepTheRangeAvailable(t *testing.T) {
+	for _, clientCount := range []int{4, 7} {
+		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 1)
+			for _, peer := range n.peers[:clientCount] {
+				peer.SetClientOnly(true)
+			}
+			n.RunFor(10 * time.Minute)
+			n.serveFor(time.Second)
+		})
+	}
+}
