@@ -102,6 +102,9 @@ reads had 7.4 s), and 99% of the writes succeeded against 66%. **Certified reads
 In the run that was inspected, the outage began at the handoff. One run of `clock_faults` with 100 peers had no wrong answer, but neither group certified for about 100 s,
 and 6% of the lookups failed. Two shorter runs on a later commit did not repeat that, and its cause is unknown.
 
+A monitor at first waived its turn when it could not reconstruct a certified state. A colluding collector could then omit all monitors from its
+proposals, and 75 to 97% of the reads fell back. A monitor now ignores such a certificate: 0.4 to 6% fall back, with a p99 of 0.3 to 4.8 s (12 colluders in the group, three seeds).
+
 ## Not built
 
 Address tokens would save up to 1.1 kB of padding at a first contact. Reply caches at referring peers would serve a hot key. Both need a larger ring to be judged.

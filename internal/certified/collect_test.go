@@ -187,6 +187,20 @@ func TestFailedComparisonsBackOff(t *testing.T) {
 	require.InDelta(t, 4, requestCount, 3)
 }
 
+func TestMonitorReplacesACollectorThatHidesItsState(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	collector, server := f.members[slot], f.members[(slot+1)%groupSize]
+	server.filterRequest = func(request *rpc.Request) bool {
+		_, isProposal := request.Message.(*message.StateProposal)
+		return !isProposal || request.From != collector.key.ID()
+	}
+	f.storeRecord("a", 1, f.members...)
+	f.RunFor(2 * lifetime)
+	reply := callProcess[*message.CertifiedReply](f, f.client, server, &message.CertifiedRead{})
+	require.Equal(t, server.store.Digest(f.config.Prefix), reply.Certificate.Root)
+}
+
 func TestBurstOfWritesIsCertified(t *testing.T) {
 	f := newFixture(t)
 	for index := range 3 * message.MaxStateChanges {

@@ -75,9 +75,8 @@ type group struct {
 	baseState store.Index
 	// holders are the members that have reconstructed its last proposal.
 	holders ring.Slots
-	// current is the certificate that expires last, and served the last one whose state the peer
-	// holds. Either may be nil.
-	current, served *heldCertificate
+	// current is the servable certificate that expires last, or nil.
+	current *heldCertificate
 }
 
 // New starts a Certifier.

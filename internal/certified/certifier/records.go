@@ -120,7 +120,7 @@ func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missin
 func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 	stored, prefix := c.Store.Snapshot(), g.config.Prefix
 	state := stored
-	if g.served == nil || !c.hasFailedAudits(g.served.collector) {
+	if g.current == nil || !c.hasFailedAudits(g.current.collector) {
 		state = mergeState(stored, g.baseState, prefix)
 	}
 	for _, entry := range listNewer(state, stored, prefix, maxUnstoredCount) {

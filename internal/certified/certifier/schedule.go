@@ -115,9 +115,6 @@ func (c *Certifier) scheduleRound(g *group, minDelay time.Duration) {
 			s.isRunning = false
 		case rank > 0 && s.getExtension(c.Env.Now()) > extension:
 			c.scheduleRound(g, 0)
-		case g.served != g.current && g.current.isServable(c.Env.Now()):
-			// It lacks the certified state, so every member would have to compare indexes with it.
-			c.scheduleRound(g, takeoverTimeout)
 		default:
 			c.scheduleRound(g, c.getPeriod(g.config))
 			c.refreshKeys(g)

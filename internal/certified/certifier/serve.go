@@ -65,27 +65,19 @@ func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified 
 	if !found || g.current != nil && (held.expiresAt <= g.current.expiresAt || held.Claim == g.current.Claim) {
 		return
 	}
-	g.current = held
 	g.keys.addTable(table, g.config)
-	g.serveCurrentCertificate()
-	c.followCollector(g, collector, held.expiresAt-verified.Lifetime+expiryMargin+c.getPeriod(g.config))
-}
-
-// serveCurrentCertificate starts to serve g.current once its state is reconstructed, which may be after its arrival.
-func (g *group) serveCurrentCertificate() {
-	if g.current == g.served {
+	if held.state, found = g.states.find(verified.Root); !found {
+		// It cannot be served, so it must not postpone the local peer's turn.
 		return
 	}
-	if state, found := g.states.find(g.current.Root); found {
-		g.current.state, g.served, g.baseState = state, g.current, state
-	}
+	g.current, g.baseState = held, held.state
+	c.followCollector(g, collector, held.expiresAt-verified.Lifetime+expiryMargin+c.getPeriod(g.config))
 }
 
 // findServingGroup returns the group whose certificate for key expires last, or nil.
 func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 	for _, g := range c.groups {
-		g.serveCurrentCertificate()
-		if g.config.Prefix.Contains(key) && g.served.isServable(c.Env.Now()) && (best == nil || g.served.expiresAt > best.served.expiresAt) {
+		if g.config.Prefix.Contains(key) && g.current.isServable(c.Env.Now()) && (best == nil || g.current.expiresAt > best.current.expiresAt) {
 			best = g
 		}
 	}
@@ -99,7 +91,7 @@ func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 		request.Reply(&message.Ack{})
 		return
 	}
-	held := g.served
+	held := g.current
 	reply := &message.CertifiedReply{Path: held.state.Prove(g.config.Prefix, m.Key), Certificate: *held.Certificate}
 	if m.KnownHeader == nil || *m.KnownHeader != held.headerTag {
 		reply.Chain = held.chain
