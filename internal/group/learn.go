@@ -112,6 +112,7 @@ func (g *Manager) join(v *view) *membership {
 			return nil
 		}
 	}
+	g.markStoreRestoredIfForgotten(v.config)
 	m := g.addMembership(v)
 	m.log("membership started")
 	for _, other := range g.memberships {

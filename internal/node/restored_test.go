@@ -128,3 +128,42 @@ func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The backups are older than the peers' slots in the upper group, and the peers catch up in the lower group first.
+func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
+	n := startNetwork(t, 24, 7, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	isIn := func(config *ring.Config) func(*testPeer) bool {
+		return func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) >= 0 }
+	}
+	restored := slices.DeleteFunc(n.listMembers(configs[0]), isIn(configs[1]))[:2]
+	others := slices.DeleteFunc(slices.Clone(n.peers), isIn(configs[0]))[:5]
+	absent, current := others[:2], others[2:]
+	restoreFiles := backUpPeers(restored)
+	upper := n.sendDecision(configs[1], func(next *ring.Config) {
+		next.Members = nil
+		for _, peer := range slices.Concat(restored, others) {
+			next.Members = append(next.Members, ring.Member{ID: peer.key.ID(), Address: peer.host.Address()})
+		}
+	})
+	n.RunFor(6 * time.Minute)
+	require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
+
+	crashPeers(absent)
+	n.writeAll()
+	crashPeers(slices.Concat(restored, current))
+	restoreFiles()
+	n.restartPeers(restored)
+	n.RunFor(2 * time.Minute)
+	n.restartPeers(absent)
+	n.RunFor(5 * time.Minute)
+	for index := range recordCount {
+		if name := buildName(index); upper.Prefix.Contains(deriveKey(name)) {
+			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+		}
+	}
+	n.restartPeers(current)
+	n.waitUntilHealthy(3 * time.Minute)
+	n.requireAllSaved()
+}

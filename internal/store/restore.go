@@ -20,11 +20,16 @@ func (s *Store) MarkOriginal() {
 	}
 }
 
+// MarkRestored makes IsRestored true until MarkOriginal, also after a restart.
+func (s *Store) MarkRestored() {
+	s.isRestored = true
+	s.SetState(fingerprintStateName, restoredFingerprint)
+}
+
 func (s *Store) detectRestore(contents Contents) {
 	s.fingerprint = contents.Fingerprint
 	marked := s.State(fingerprintStateName)
-	s.isRestored = marked != nil && (contents.IsBackdated || !bytes.Equal(marked, s.fingerprint))
-	if s.isRestored {
-		s.SetState(fingerprintStateName, restoredFingerprint)
+	if marked != nil && (contents.IsBackdated || !bytes.Equal(marked, s.fingerprint)) {
+		s.MarkRestored()
 	}
 }
