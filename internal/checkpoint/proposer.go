@@ -87,8 +87,6 @@ func (p *proposer) startMerge() {
 		// Colluders may count as sources and then not sign. Later merges wait longer for more sources.
 		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/2 + 2*int(age/stepDelay),
 		Grace: min(stepDelay+age/8, callTimeout), Age: age, MaxRecordCount: p.signer.computeMissingLimit(),
-		// Signers refuse a root that a sketch has left incomplete, so later merges are exact.
-		UsesSketch: p.attemptCount == 1,
 		OnCompared: func(slot int, difference statesync.Difference) {
 			if len(difference.Changes) <= message.MaxHintCount {
 				differences[slot] = difference.Changes

@@ -28,7 +28,7 @@ type handoff struct {
 
 	repairer statesync.Repairer
 
-	createdAt, frozenAt, overtakenAt, replacedAt                                 time.Duration
+	createdAt, frozenAt, replacedAt                                              time.Duration
 	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
 }
 
@@ -77,6 +77,7 @@ func (m *membership) startServing() {
 func (m *membership) updateCheckpointOffer() {
 	if m.dropped || m.promised != nil || m.replacedAt != 0 {
 		m.cancelOffer.Stop()
+		m.repairer.Stop()
 		return
 	}
 	for _, successor := range m.served {

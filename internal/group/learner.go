@@ -132,6 +132,7 @@ func (l *learner) tick() {
 		l.log("learner stopped", "has_joined", hasJoined)
 		l.cancelTick()
 		l.cancelCopy.Stop()
+		l.repairer.Stop()
 		l.manager.learners = slices.DeleteFunc(l.manager.learners, func(other *learner) bool { return other == l })
 		return
 	}

@@ -95,24 +95,29 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	return m.manager.mergeSources(merge, onDone)
 }
 
-// isLate reports whether enough other members finished their takeover a while ago.
+// isLate reports whether enough other members have finished their takeover.
 func (m *membership) isLate() bool {
-	if m.overtakenAt == 0 && (m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()) {
-		m.overtakenAt = m.env.Now()
-	}
-	return m.overtakenAt != 0 && m.env.Now()-m.overtakenAt > overload.ExtendTimeout(m.transport, m.timing.grace, overload.Fallback)
+	return m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()
 }
 
 // startLateTakeover merges the state of one honest ready member, which includes that of the
 // predecessors. Checkpoints are kept only for a while, and in memory. An active configuration has
 // enough ready members even if FaultLimit of them have failed.
 func (m *membership) startLateTakeover() {
-	m.cancelLateTakeover = m.manager.mergeSources(statesync.Merge{
+	merge := statesync.Merge{
 		Sources: m.config, BuildScope: func() statesync.Scope { return buildCopyScope(m.view) },
-		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1,
-	}, func() {
-		m.finishTakeover()
-		m.manager.advance()
+		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1, Grace: m.timing.grace,
+	}
+	m.cancelLateTakeover = m.manager.startAfterCopy(merge.Prefix, merge.Sources, merge.BuildScope, func() env.Cancel {
+		// A checkpoint costs far less, so it gets time first.
+		var cancel env.Cancel
+		cancel = overload.StartTimer(m.env, m.transport, m.timing.grace, overload.Fallback, func() {
+			cancel = m.transfers.Merge(merge, func() {
+				m.finishTakeover()
+				m.manager.advance()
+			})
+		})
+		return func() { cancel() }
 	})
 }
 

@@ -85,6 +85,8 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 type Summary struct {
 	// SourceState is the source's rating of its own state. Zero refuses the request.
 	SourceState uint8
+	// Digest stands for the records that the source has in the request's Prefix.
+	Digest Fingerprint
 	// Subtrees describe the first requested subtrees, up to a size limit. There are none if the
 	// source has the request's Digest.
 	Subtrees []SubtreeSummary
@@ -98,6 +100,7 @@ type Summary struct {
 // Code implements wire.Value.
 func (m *Summary) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SourceState)
+	m.Digest.Code(c)
 	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
 	wire.Slice(c, &m.Hints, MaxHintCount)
 	wire.Slice(c, &m.Symbols, MaxSymbolCount)

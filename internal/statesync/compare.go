@@ -26,6 +26,8 @@ const (
 	// A comparison has minTimeout, twice as much after each failure, and at most maxTimeout. So has a batch.
 	minTimeout = 2 * time.Second
 	maxTimeout = 32 * time.Second
+	// usualSummarySize is the size of the first reply, in bytes, if the stores differ.
+	usualSummarySize = 1100
 )
 
 // Comparison describes the comparison of a local index with that of one peer.
@@ -40,9 +42,9 @@ type Comparison struct {
 	MaxNewerCount int
 	// FailureCount is the number of earlier attempts. It lengthens the timeout.
 	FailureCount int
-	// UsesSketch finds up to about 1,000 differences for a third of the bytes and almost no hashing, but can miss some.
-	// It replaces MaxNewerCount.
-	UsesSketch bool
+	// UsesSketch starts with a sketch, which finds up to about 1,000 differences for a third of the
+	// bytes, whatever MaxNewerCount is. IsApproximate also skips the descent for those that it has missed.
+	UsesSketch, IsApproximate bool
 }
 
 // Difference is the result of a comparison. With ErrWorkLimit it covers a part of the prefix.
@@ -62,8 +64,9 @@ type comparison struct {
 	Comparison
 	service *Service
 	salt    [8]byte
-	// current is Base with the hints, from which the descent starts.
-	current store.Index
+	// current is Base with the hints or the result of the sketch, from which the descent starts.
+	current   store.Index
+	isRebased bool
 	// symbols are those of the source, and symbolEnd their number after the next reply. It is zero once they are decoded.
 	symbols   sketch
 	symbolEnd uint16
@@ -80,8 +83,7 @@ func (s *Service) Compare(options Comparison, onDone func(Difference, error)) en
 	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
 	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
 	if c.difference.SourceState = math.MaxUint8; c.UsesSketch {
-		// The length of the sketch limits the work.
-		c.symbolEnd, c.subtrees, c.MaxNewerCount = firstSymbolCount, nil, message.MaxSymbolCount
+		c.symbolEnd, c.subtrees, c.MaxNewerCount = firstSymbolCount, nil, max(c.MaxNewerCount, message.MaxSymbolCount)
 	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
 	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
@@ -94,20 +96,26 @@ func (c *comparison) requestSummary() {
 	firstIndex := max(len(c.subtrees)-message.MaxSubtreeCount, 0)
 	request := &message.SummaryRequest{
 		Scope: c.Scope, Root: c.Root, Prefix: c.Prefix, Salt: c.salt,
-		Digest: computeFingerprint(c.salt, c.Base.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
+		Digest: computeFingerprint(c.salt, c.current.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
 	}
 	request.SymbolStart, request.SymbolEnd, c.subtrees = uint16(len(c.symbols)), c.symbolEnd, c.subtrees[:firstIndex]
-	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, rpc.CallOptions{Timeout: maxTimeout}, func(summary *message.Summary, err error) {
+	options := rpc.CallOptions{Timeout: maxTimeout, ReplySize: usualSummarySize}
+	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, options, func(summary *message.Summary, err error) {
 		if err == nil {
 			err = c.handleSummary(request.Subtrees, summary)
 		}
-		if err != nil || len(c.subtrees) == 0 && c.symbolEnd == 0 {
+		if err == nil && c.isStepDone() && c.UsesSketch && !c.IsApproximate {
+			c.verifySketch(summary.Digest)
+		}
+		if err != nil || c.isStepDone() {
 			c.finish(err)
 		} else {
 			c.requestSummary()
 		}
 	})
 }
+
+func (c *comparison) isStepDone() bool { return len(c.subtrees) == 0 && c.symbolEnd == 0 }
 
 func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
 	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
@@ -120,13 +128,13 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 	case len(summary.Symbols) > 0:
 		return c.handleSymbols(summary.Symbols)
 	case len(summary.Subtrees) == 0:
-		// The source equals Base, so it has never held anything newer.
-		c.current, c.subtrees, c.symbolEnd, c.difference.Changes = c.Base, nil, 0, nil
+		// The source equals current, so it has never held anything newer.
+		c.subtrees, c.symbolEnd, c.difference.Changes = nil, 0, nil
 		return nil
 	case isFirst && c.Root != nil:
 		newer := ListNewer(summary.Hints, c.Base)
 		c.current, c.newerCount, c.difference.Hints = ApplyChanges(c.Base, newer), len(newer), summary.Hints
-		if c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
+		if c.isRebased = true; c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
 			return c.checkLimits()
 		}
 	}
@@ -140,13 +148,21 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 	return nil
 }
 
+// verifySketch starts a descent unless the changes so far explain sourceDigest.
+func (c *comparison) verifySketch(sourceDigest message.Fingerprint) {
+	c.UsesSketch, c.isRebased, c.current, c.difference.Changes = false, true, ApplyChanges(c.Base, c.difference.Changes), nil
+	if computeFingerprint(c.salt, c.current.Digest(c.Prefix)) != sourceDigest {
+		c.subtrees = []keyspace.Prefix{c.Prefix}
+	}
+}
+
 func (c *comparison) handleSymbols(symbols sketch) error {
 	if c.symbols = append(c.symbols, symbols...); len(c.symbols) != int(c.symbolEnd) {
 		return fmt.Errorf("%w: %d symbols, %d requested", ErrInvalidReply, len(c.symbols), c.symbolEnd)
 	}
 	parts, isComplete := decodeDifference(c.symbols, c.service.summarizer.computeSketch(c.Base, c.Prefix), c.Prefix)
 	switch {
-	case isComplete:
+	case isComplete || c.symbolEnd == message.MaxSymbolCount && !c.IsApproximate:
 		c.subtrees, c.symbols, c.symbolEnd = parts, nil, 0
 	case c.symbolEnd == message.MaxSymbolCount:
 		return fmt.Errorf("%w: %d symbols do not decode", ErrWorkLimit, c.symbolEnd)
@@ -196,9 +212,10 @@ func (c *comparison) addEntries(prefix keyspace.Prefix, entries []Entry) error {
 
 func (c *comparison) finish(err error) {
 	c.stop()
-	if c.Root != nil && err == nil {
+	if c.isRebased || c.Root != nil {
 		index := ApplyChanges(c.current, c.difference.Changes)
-		if c.difference.Changes = ListChanges(c.Base, index, c.Prefix); index.Digest(c.Prefix) != store.Digest(*c.Root) {
+		c.difference.Changes = ListChanges(c.Base, index, c.Prefix)
+		if err == nil && c.Root != nil && index.Digest(c.Prefix) != store.Digest(*c.Root) {
 			err = fmt.Errorf("%w: the entries do not have the requested root", ErrInvalidReply)
 		}
 	}

@@ -56,16 +56,18 @@ func TestComparisonOfRandomStoresIsExactUnderLoss(t *testing.T) {
 	for round := range len(shares) * len(shares) {
 		source, local := addPeer(shares[round/len(shares)]), addPeer(shares[round%len(shares)])
 		prefix := records[round].Key().Prefix(uint8(g.Random().IntN(6)))
-		difference, err := runComparison(g, local, source, statesync.Comparison{Prefix: prefix})
-		require.NoError(t, err)
-		require.ElementsMatch(t, statesync.ListChanges(local.Store.Snapshot(), source.Store.Snapshot(), prefix), difference.Changes, "round %d", round)
+		for _, usesSketch := range []bool{false, true} {
+			difference, err := runComparison(g, local, source, statesync.Comparison{Prefix: prefix, UsesSketch: usesSketch})
+			require.NoError(t, err)
+			require.ElementsMatch(t, statesync.ListChanges(local.Store.Snapshot(), source.Store.Snapshot(), prefix), difference.Changes, "round %d", round)
+		}
 	}
 }
 
 func TestSketchFindsDifferencesInBothDirections(t *testing.T) {
 	g, records, newer := syncgroup.New(t, 1), syncgroup.SignRecords(t, 10_000, 1, 0), syncgroup.SignRecords(t, 3000, 2, 0)
 	source, local := g.AddPeer(records[:9999]...), g.AddPeer(records...)
-	comparison := statesync.Comparison{UsesSketch: true, Prefix: records[9999].Key().Prefix(1)}
+	comparison := statesync.Comparison{UsesSketch: true, IsApproximate: true, Prefix: records[9999].Key().Prefix(1)}
 	for _, changeCount := range []int{0, 20, 200, 800, len(newer)} {
 		for index, r := range newer[:changeCount] {
 			syncgroup.PutRecords(g.Peers[index%2:][:1], r)
@@ -82,6 +84,19 @@ func TestSketchFindsDifferencesInBothDirections(t *testing.T) {
 			require.NoError(t, err)
 			require.ElementsMatch(t, expected, difference.Changes)
 		}
+	}
+}
+
+func TestExactComparisonFindsVersionsThatCollideInTheSketch(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
+	source, local := g.AddPeer(records...), g.AddPeer(records[1:]...)
+	colliding, _ := source.Store.Lookup(records[1].Key())
+	colliding.Version.Sequence++
+	source.Publish(message.CheckpointRoot{}, source.Store.Snapshot().With(colliding), nil)
+	for isApproximate, expectedCount := range map[bool]int{true: 1, false: 2} {
+		difference, err := runComparison(g, local, source, statesync.Comparison{UsesSketch: true, IsApproximate: isApproximate})
+		require.NoError(t, err)
+		require.Len(t, difference.Changes, expectedCount)
 	}
 }
 

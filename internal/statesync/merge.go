@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
 )
 
 // Anyone can sign records, so a colluding source can advertise any number. A merge therefore fetches
@@ -23,6 +24,15 @@ const (
 	allowanceRate  = 128
 	// spareAllowanceDivisor lowers that rate for the sources beyond the threshold.
 	spareAllowanceDivisor = 8
+)
+
+const (
+	// maxFetchCount limits the records that a merge requests from one source at a time.
+	maxFetchCount = 2 * message.MaxKeyCount
+	// maxCheckedCount is the number of a source's missing entries among which it selects them.
+	maxCheckedCount = 8 * maxFetchCount
+	// durationPerRecord is the time to send a usual record with half of the default upload limit.
+	durationPerRecord = 20 * time.Millisecond
 )
 
 // Merge describes a merge of the state of enough members of one configuration.
@@ -41,8 +51,6 @@ type Merge struct {
 	// MaxRecordCount, if set, makes the merge fetch nothing while it lacks more records than that from
 	// the nearest Threshold sources together.
 	MaxRecordCount int
-	// UsesSketch is as in Comparison. The merge can then miss records.
-	UsesSketch bool
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
 }
@@ -58,6 +66,20 @@ type mergeSource struct {
 	isDistant bool
 }
 
+// dropStoredEntries removes what s holds from the first maxCheckedCount missing entries. A pass over all
+// of them after each fetch would take quadratic time.
+func (m *mergeSource) dropStoredEntries(s *store.Store) {
+	keptCount, checkedCount := 0, 0
+	for ; checkedCount < len(m.missing) && keptCount < maxCheckedCount; checkedCount++ {
+		if entry := m.missing[checkedCount]; compareVersion(entry, s) > 0 {
+			m.missing[keptCount] = entry
+			keptCount++
+		}
+	}
+	copy(m.missing[checkedCount-keptCount:], m.missing[:keptCount])
+	m.missing = m.missing[checkedCount-keptCount:]
+}
+
 type merge struct {
 	Merge
 	service *Service
@@ -67,10 +89,8 @@ type merge struct {
 	sources                []mergeSource
 	// The sources in compared have listed their difference; those in partial only a part of it.
 	compared, partial, running, restored, fetching ring.Slots
-	// requestCounts counts the running fetches of each key. Each failed fetch allows one more at a time,
-	// so the number doubles with each timeout, and colluders cannot withhold a record in turn.
+	// A key is requested only while its entry in requestCounts is not positive.
 	requestCounts                          map[keyspace.Key]int
-	failedFetchCount                       int
 	cancelGraceTimer, cancelAllowanceTimer env.Cancel
 }
 
@@ -92,7 +112,7 @@ func (j *merge) compareSource(slot int) {
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
 		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix, MaxNewerCount: j.MaxRecordCount,
-		UsesSketch: j.UsesSketch && !source.isDistant,
+		UsesSketch: !source.isDistant,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
 	}
@@ -131,7 +151,7 @@ func (j *merge) retrySource(slot int, err error) {
 func (j *merge) listMergedSources() (merged ring.Slots) {
 	for slot := range j.compared.All() {
 		source := &j.sources[slot]
-		source.missing = slices.DeleteFunc(source.missing, func(entry Entry) bool { return compareVersion(entry, j.service.Store) <= 0 })
+		source.dropStoredEntries(j.service.Store)
 		switch {
 		case len(source.missing) > 0:
 		case !(j.partial | j.restored).Has(slot):
@@ -216,8 +236,8 @@ func (j *merge) startFetches(idle ring.Slots) {
 func (j *merge) fetchSource(slot int) {
 	source := &j.sources[slot]
 	var entries []Entry
-	for _, entry := range source.missing {
-		if len(entries) < 2*message.MaxKeyCount && j.requestCounts[entry.Key] <= j.failedFetchCount {
+	for _, entry := range source.missing[:min(len(source.missing), maxCheckedCount)] {
+		if len(entries) < maxFetchCount && j.requestCounts[entry.Key] <= 0 {
 			entries = append(entries, entry)
 			j.requestCounts[entry.Key]++
 		}
@@ -226,17 +246,29 @@ func (j *merge) fetchSource(slot int) {
 		return
 	}
 	j.fetching = j.fetching.With(slot)
-	source.cancel = j.service.fetchFrom(entries, j.Sources, slot, source.timeoutCount, func(err error) {
-		j.fetching = j.fetching.Without(slot)
+	release := func(requestCount int) {
 		for _, entry := range entries {
-			j.requestCounts[entry.Key]--
+			j.requestCounts[entry.Key] -= requestCount
 		}
-		if err != nil {
-			j.failedFetchCount++
+		entries = nil
+		j.advance()
+	}
+	s := j.service
+	hedgeDelay := min(s.Transport.GetLink(j.Sources.Members[slot].ID).RTT, allowanceDelay)*5/4 + time.Duration(1+len(entries))*durationPerRecord
+	// Several other sources take the place of a slow one, so that colluders cannot withhold a record in
+	// turn. The fewer the records, the more sources are worth asking.
+	cancelHedge := overload.StartTimer(s.Env, s.Transport, hedgeDelay, overload.Reply, func() { release(1 + maxFetchCount/len(entries)) })
+	cancelFetch := s.fetchFrom(entries, j.Sources, slot, source.timeoutCount, func(err error) {
+		cancelHedge()
+		if j.fetching = j.fetching.Without(slot); err != nil {
 			j.retrySource(slot, err)
 		}
-		j.advance()
+		release(1)
 	})
+	source.cancel = func() {
+		cancelHedge()
+		cancelFetch()
+	}
 }
 
 func (j *merge) finish() {

@@ -141,6 +141,20 @@ func TestMergeFetchesEachRecordOnceAndAroundStallingSources(t *testing.T) {
 	}
 }
 
+func TestStallingSourcesHardlyDelayAMerge(t *testing.T) {
+	records := syncgroup.SignRecords(t, 300, 1, 1000)
+	for missingCount, allowedDelay := range map[int]time.Duration{1: 2 * syncgroup.RoundTrip, 300: 3 * time.Second} {
+		measureMerge := func(stallingCount int) time.Duration {
+			g := syncgroup.New(t, 1)
+			sources, member := g.AddPeers(groupSize, records...), g.AddPeer(records[missingCount:]...)
+			syncgroup.ReplaceReplies[*message.RecordBatchRequest](sources[:stallingCount], nil)
+			defer member.RequireHolds(records...)
+			return runMerge(g, member, describeMerge(sources))
+		}
+		require.Less(t, measureMerge(faultLimit), measureMerge(0)+allowedDelay, "%d missing records", missingCount)
+	}
+}
+
 func countSuppliedRecords(sources peers) (suppliedCount int) {
 	for _, source := range sources {
 		suppliedCount += source.SuppliedCount

@@ -1,8 +1,10 @@
 package statesync
 
 import (
+	"errors"
 	"slices"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -13,6 +15,8 @@ import (
 const (
 	// maxRepairCount limits the records that one session fetches, and so what three colluders can inject.
 	maxRepairCount = 128
+	// maxRepairFailures is more than colluders are likely to cause in a row.
+	maxRepairFailures = 3
 	// pushBatchSize is small, because a member refuses a write as a whole.
 	pushBatchSize = 4
 )
@@ -24,6 +28,9 @@ const (
 // write that reached few members is completed, and a member can add no more than any client could.
 type Repairer struct {
 	isRunning bool
+	// failureCount counts the consecutive sessions whose difference was too large for a sketch.
+	failureCount int
+	cancelCopy   env.Cancel
 	// candidates are the keys that were newer at the previous partner.
 	candidates      map[keyspace.Key]bool
 	previousPartner identity.ID
@@ -50,18 +57,19 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	}
 	partner := picker.PickSlot(listers)
 	comparison := Comparison{
-		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(),
-		Prefix: config.Prefix, UsesSketch: true,
+		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(), FailureCount: 2,
+		Prefix: config.Prefix, UsesSketch: true, IsApproximate: true,
 	}
 	s.Compare(comparison, func(difference Difference, err error) {
 		r.isRunning = false
 		if len(difference.Changes) > 0 && options.OnDifference != nil {
 			options.OnDifference()
 		}
-		// A difference that is too large for a sketch lasts until the next checkpoint.
 		if err != nil {
+			r.handleFailure(s, options, err)
 			return
 		}
+		r.failureCount = 0
 		excess := slices.DeleteFunc(slices.Clone(difference.Changes), func(entry Entry) bool { return compareVersion(entry, comparison.Base) >= 0 })
 		// A partner that lacks more catches up by itself, or the next handoff prunes those records.
 		if options.MayPush && len(excess) <= 2*maxRepairCount {
@@ -73,6 +81,20 @@ func (r *Repairer) Start(s *Service, options Repair) {
 		}
 	})
 }
+
+// handleFailure copies the range once several partners have differed by more than a session can find.
+func (r *Repairer) handleFailure(s *Service, options Repair, err error) {
+	if !errors.Is(err, ErrWorkLimit) || !options.MayFetch {
+		return
+	}
+	if r.failureCount++; r.failureCount == maxRepairFailures {
+		r.isRunning, r.failureCount = true, 0
+		r.cancelCopy = s.Copy(options.Config.Prefix, func() (*ring.Config, Scope) { return options.Config, options.Scope }, func() { r.isRunning = false })
+	}
+}
+
+// Stop ends a running copy, whose sources would refuse it for ever once they have retired.
+func (r *Repairer) Stop() { r.cancelCopy.Stop() }
 
 // confirmEntries returns up to maxRepairCount of newer that the previous partner held too.
 func (r *Repairer) confirmEntries(newer []Entry, partner identity.ID) (confirmed []Entry) {

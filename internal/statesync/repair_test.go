@@ -56,3 +56,11 @@ func TestRepairClosesADifferenceAboveTheLimitOfOneSession(t *testing.T) {
 	runRepairRounds(g, statesync.Repair{MayFetch: true}, 40)
 	lagging.RequireHolds(records...)
 }
+
+func TestRepairCopiesADifferenceThatIsTooLargeForASketch(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 2000, 1, 0)
+	g.AddPeers(3, records...)
+	lagging := g.AddPeer(records[1500:]...)
+	runRepairRounds(g, statesync.Repair{MayFetch: true}, 5)
+	lagging.RequireHolds(records...)
+}

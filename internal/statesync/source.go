@@ -85,9 +85,9 @@ func NewSummarizer() *Summarizer {
 
 // Summarize returns the answer to m of a running source that holds index.
 func (s *Summarizer) Summarize(index store.Index, m *message.SummaryRequest) *message.Summary {
-	summary := &message.Summary{SourceState: SourceRunning}
+	summary := &message.Summary{SourceState: SourceRunning, Digest: computeFingerprint(m.Salt, index.Digest(m.Prefix))}
 	switch {
-	case computeFingerprint(m.Salt, index.Digest(m.Prefix)) == m.Digest:
+	case summary.Digest == m.Digest:
 	case m.SymbolEnd > 0:
 		summary.Symbols = slices.Clone(s.computeSketch(index, m.Prefix)[m.SymbolStart:m.SymbolEnd])
 	default:
