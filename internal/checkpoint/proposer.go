@@ -71,7 +71,7 @@ func (p *proposer) startMerge() {
 	for slot, other := range p.signer.proposals {
 		if other.receivedAt != 0 && !p.awaited.Has(slot) {
 			p.awaited = p.awaited.With(slot)
-			p.scheduleMerge(proposalDuration + min(other.hintDuration, 2*proposalDuration))
+			p.scheduleMerge(proposalDuration + 3*other.hintDuration)
 			return
 		}
 	}
@@ -87,27 +87,38 @@ func (p *proposer) startMerge() {
 		// Colluders may count as sources and then not sign. Later merges wait longer for more sources.
 		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/2 + 2*int(age/stepDelay),
 		Grace: min(stepDelay+age/8, callTimeout), Age: age, MaxRecordCount: p.signer.computeMissingLimit(),
+		// Signers refuse a root that a sketch has left incomplete, so later merges are exact.
+		IsApproximate: p.attemptCount == 1,
 		OnCompared: func(slot int, difference statesync.Difference) {
-			if len(difference.Changes) <= message.MaxHintCount {
+			if len(difference.Changes) <= message.MaxSymbolCount {
 				differences[slot] = difference.Changes
 			}
 		},
 	}, func() {
 		merged := h.sync.Store.Snapshot()
-		slices.SortStableFunc(differences, func(a, b []statesync.Entry) int { return cmp.Compare(len(a), len(b)) })
 		p.propose(merged, buildHints(merged, statesync.ListChanges(merged, base, h.predecessor.Prefix), differences))
 	}))
 }
 
-// buildHints returns the entries of merged that the proposer or a source lacked, as far as they fit.
-// A member that lacks others finds them by a comparison.
+// buildHints returns the entries of merged that the proposer lacked, and those that most sources lack.
+// Every member receives them, so a member that lacks rarer ones finds those by a comparison.
 func buildHints(merged store.Index, own []statesync.Entry, differences [][]statesync.Entry) (hints []statesync.Entry) {
-	isHinted := map[keyspace.Key]bool{}
-	for _, held := range slices.Concat(own, slices.Concat(differences...)) {
-		if entry, _ := merged.Lookup(held.Key); entry.Version.Compare(held.Version) > 0 && !isHinted[held.Key] {
-			isHinted[held.Key], hints = true, append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
+	lackingCounts := map[keyspace.Key]int{}
+	countLacking := func(heldEntries []statesync.Entry, weight int) {
+		for _, held := range heldEntries {
+			if entry, _ := merged.Lookup(held.Key); entry.Version.Compare(held.Version) > 0 {
+				if lackingCounts[held.Key] += weight; lackingCounts[held.Key] == weight {
+					hints = append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
+				}
+			}
 		}
 	}
+	countLacking(own, len(differences)/2)
+	for _, difference := range differences {
+		countLacking(difference, 1)
+	}
+	hints = slices.DeleteFunc(hints, func(hint statesync.Entry) bool { return lackingCounts[hint.Key] <= len(differences)/16 })
+	slices.SortStableFunc(hints, func(a, b statesync.Entry) int { return cmp.Compare(lackingCounts[b.Key], lackingCounts[a.Key]) })
 	return hints[:min(len(hints), message.MaxHintCount)]
 }
 

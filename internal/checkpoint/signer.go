@@ -205,15 +205,19 @@ func (g *signer) deliverIndex(digest ring.Hash, index store.Index, hints []state
 	}
 }
 
-// fetchProposal asks two collectors for the index, and then the proposer, whose upload limit would
-// delay it by seconds if it served every member.
+// fetchProposal asks collectors for the index, and then the proposer, whose upload limit would delay it
+// by seconds if it served every member. A collector asks the proposer first.
 func (g *signer) fetchProposal(proposer int) {
 	h, own := g.handoff, &g.proposals[proposer]
-	digest, sources := own.root, []int{g.collector.findCollector(g.slot), g.collector.findCollector(g.slot + 1), proposer}
+	digest, first, second := own.root, g.collector.findCollector(g.slot), g.collector.findCollector(g.slot+1)
+	sources, missingLimit := []int{first, second, first, proposer, second, first, proposer}, g.computeMissingLimit()
+	if slices.Contains(g.collector.slots, g.slot) {
+		sources[0] = proposer
+	}
 	own.cancel = hedge(h, len(sources), stepDelay/2+own.hintDuration, func(attempt int, onResult func(bool)) env.Cancel {
 		comparison := statesync.Comparison{
 			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 2 + int(g.getAge()/(2*callTimeout)),
-			MaxNewerCount: g.computeMissingLimit(),
+			MaxNewerCount: missingLimit,
 		}
 		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
 			if onResult(err == nil); err == nil {

@@ -25,7 +25,7 @@ const (
 	// MaxSummaryEntries limits the entries of a SubtreeSummary.
 	MaxSummaryEntries = 256
 	// MaxHintCount limits the hints of a message.
-	MaxHintCount = 1024
+	MaxHintCount = 96
 	// MaxSymbolCount is the length of the sketch of an index.
 	MaxSymbolCount = 1408
 	// MaxKeyCount limits the keys of a RecordBatchRequest.
@@ -90,8 +90,8 @@ type Summary struct {
 	// Subtrees describe the first requested subtrees, up to a size limit. There are none if the
 	// source has the request's Digest.
 	Subtrees []SubtreeSummary
-	// Hints are the entries of the request's Root that members are known to lack. Only the summary
-	// of the whole Prefix has them.
+	// Hints are the entries of the request's Root that members are known to lack. Only the first
+	// summary of a comparison has them.
 	Hints []EntrySummary
 	// Symbols replace Subtrees if the request has asked for them.
 	Symbols []Symbol

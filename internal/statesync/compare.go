@@ -43,7 +43,7 @@ type Comparison struct {
 	// FailureCount is the number of earlier attempts. It lengthens the timeout.
 	FailureCount int
 	// UsesSketch starts with a sketch, which finds up to about 1,000 differences for a third of the
-	// bytes, whatever MaxNewerCount is. IsApproximate also skips the descent for those that it has missed.
+	// bytes. IsApproximate also skips the descent for those that it has missed.
 	UsesSketch, IsApproximate bool
 }
 
@@ -83,7 +83,7 @@ func (s *Service) Compare(options Comparison, onDone func(Difference, error)) en
 	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
 	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
 	if c.difference.SourceState = math.MaxUint8; c.UsesSketch {
-		c.symbolEnd, c.subtrees, c.MaxNewerCount = firstSymbolCount, nil, max(c.MaxNewerCount, message.MaxSymbolCount)
+		c.symbolEnd, c.subtrees = firstSymbolCount, nil
 	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
 	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
@@ -119,15 +119,13 @@ func (c *comparison) isStepDone() bool { return len(c.subtrees) == 0 && c.symbol
 
 func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
 	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
-	isFirst := c.subtreeCount == 0
+	isFirst := c.subtreeCount == 0 && len(c.symbols) == 0 && !c.isRebased
 	switch {
 	case summary.SourceState == SourceRefused:
 		return ErrRefused
 	case len(summary.Subtrees) > len(requested):
 		return fmt.Errorf("%w: %d subtrees, %d requested", ErrInvalidReply, len(summary.Subtrees), len(requested))
-	case len(summary.Symbols) > 0:
-		return c.handleSymbols(summary.Symbols)
-	case len(summary.Subtrees) == 0:
+	case len(summary.Subtrees)+len(summary.Symbols) == 0:
 		// The source equals current, so it has never held anything newer.
 		c.subtrees, c.symbolEnd, c.difference.Changes = nil, 0, nil
 		return nil
@@ -135,8 +133,12 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 		newer := ListNewer(summary.Hints, c.Base)
 		c.current, c.newerCount, c.difference.Hints = ApplyChanges(c.Base, newer), len(newer), summary.Hints
 		if c.isRebased = true; c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
+			c.symbolEnd = 0
 			return c.checkLimits()
 		}
+	}
+	if len(summary.Symbols) > 0 {
+		return c.handleSymbols(summary.Symbols)
 	}
 	c.subtrees = append(c.subtrees, requested[len(summary.Subtrees):]...)
 	for index, subtree := range summary.Subtrees {
@@ -150,7 +152,7 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 
 // verifySketch starts a descent unless the changes so far explain sourceDigest.
 func (c *comparison) verifySketch(sourceDigest message.Fingerprint) {
-	c.UsesSketch, c.isRebased, c.current, c.difference.Changes = false, true, ApplyChanges(c.Base, c.difference.Changes), nil
+	c.UsesSketch, c.isRebased, c.current, c.difference.Changes = false, true, ApplyChanges(c.current, c.difference.Changes), nil
 	if computeFingerprint(c.salt, c.current.Digest(c.Prefix)) != sourceDigest {
 		c.subtrees = []keyspace.Prefix{c.Prefix}
 	}
@@ -160,7 +162,7 @@ func (c *comparison) handleSymbols(symbols sketch) error {
 	if c.symbols = append(c.symbols, symbols...); len(c.symbols) != int(c.symbolEnd) {
 		return fmt.Errorf("%w: %d symbols, %d requested", ErrInvalidReply, len(c.symbols), c.symbolEnd)
 	}
-	parts, isComplete := decodeDifference(c.symbols, c.service.summarizer.computeSketch(c.Base, c.Prefix), c.Prefix)
+	parts, isComplete := decodeDifference(c.symbols, c.service.summarizer.computeSketch(c.current, c.Prefix), c.Prefix)
 	switch {
 	case isComplete || c.symbolEnd == message.MaxSymbolCount && !c.IsApproximate:
 		c.subtrees, c.symbols, c.symbolEnd = parts, nil, 0

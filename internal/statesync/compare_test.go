@@ -31,7 +31,7 @@ func runComparison(g *syncgroup.Group, local, source *syncgroup.Peer, comparison
 func TestComparisonCostFollowsTheDifference(t *testing.T) {
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 10_000, 1, 0)
 	source, local := g.AddPeer(records...), g.AddPeer(records...)
-	for _, test := range []struct{ changeCount, maxRequestCount, maxByteCount int }{{0, 1, 500}, {1, 3, 2500}, {100, 4, 60_000}} {
+	for _, test := range []struct{ changeCount, maxRequestCount, maxByteCount int }{{0, 1, 700}, {1, 3, 2500}, {100, 4, 60_000}} {
 		syncgroup.PutRecords(peers{source}, syncgroup.SignRecords(t, test.changeCount, 2, 0)...)
 		_, previousBytes := g.CountTraffic()
 		source.RequestCount = 0

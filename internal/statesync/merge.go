@@ -51,6 +51,8 @@ type Merge struct {
 	// MaxRecordCount, if set, makes the merge fetch nothing while it lacks more records than that from
 	// the nearest Threshold sources together.
 	MaxRecordCount int
+	// IsApproximate is as in Comparison. The merge can then miss records, and leaves distant sources out.
+	IsApproximate bool
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
 }
@@ -62,8 +64,6 @@ type mergeSource struct {
 	// missing holds the advertised entries that the store lacked at the last check.
 	missing                    []Entry
 	failureCount, timeoutCount int
-	// isDistant is set once a comparison has reached its work limit.
-	isDistant bool
 }
 
 // dropStoredEntries removes what s holds from the first maxCheckedCount missing entries. A pass over all
@@ -111,15 +111,16 @@ func (j *merge) compareSource(slot int) {
 	source := &j.sources[slot]
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
-		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix, MaxNewerCount: j.MaxRecordCount,
-		UsesSketch: !source.isDistant,
+		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
+		UsesSketch: true, IsApproximate: j.IsApproximate,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
 	}
 	source.cancel = j.service.Compare(comparison, func(difference Difference, err error) {
-		source.isDistant = source.isDistant || errors.Is(err, ErrWorkLimit)
 		source.missing = ListNewer(difference.Changes, j.service.Store)
 		switch {
+		case errors.Is(err, ErrWorkLimit) && j.IsApproximate:
+			return
 		case errors.Is(err, ErrWorkLimit) && len(source.missing) > 0:
 			j.partial = j.partial.With(slot)
 		case err != nil:

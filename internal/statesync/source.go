@@ -67,7 +67,7 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 		return
 	}
 	summary := s.summarizer.Summarize(published.index, m)
-	if summary.SourceState = sourceState; len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix {
+	if summary.SourceState = sourceState; len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix || len(summary.Symbols) > 0 && m.SymbolStart == 0 {
 		summary.Hints = published.hints
 	}
 	request.Reply(summary)

@@ -105,7 +105,7 @@ func proposeFalseRoot(buildIndex func(*Colluder, *membership) store.Index) func(
 		if s := c.findMembership(own.Scope.Source); s != nil && s.falseRoot == nil {
 			index, current := buildIndex(c, s), c.node.Groups.Store().Snapshot()
 			hints := statesync.ListNewer(statesync.ListChanges(current, index, s.config.Prefix), current)
-			s.falseRoot = &falseRoot{ring.Hash(index.Digest(s.config.Prefix)), index, hints}
+			s.falseRoot = &falseRoot{ring.Hash(index.Digest(s.config.Prefix)), index, hints[:min(len(hints), message.MaxHintCount)]}
 			name := message.CheckpointRoot{Scope: own.Scope, Root: s.falseRoot.digest}
 			c.sendToMembers(s, &message.CheckpointProposal{CheckpointRoot: name})
 			if signature := c.signRoot(name); signature != nil {
