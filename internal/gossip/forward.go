@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 
 	"pollen.example/pollen/internal/message"
@@ -28,28 +29,45 @@ func (c *Channel) packCertificate(certificate *ring.Certificate) []*message.Upda
 	return []*message.Update{{Tag: c.tag, Certificates: []*ring.Certificate{certificate}}}
 }
 
-// sendToDistributors also has random signers distribute updates if the member collected them from
-// retries. The earlier collectors have then failed, and so may the distributors.
+// sendToDistributors also has a random signer serve each shard whose distributors may have failed.
 func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update) {
 	o, roles := c.options, c.buildTree(claim)
-	distributors := roles.listDistributors()
 	for _, update := range updates {
 		update.Hop = message.HopDistributor
 	}
-	for _, slot := range distributors {
+	substitutes := o.Pool.ListPresent(claim.Kind).Without(o.Slot)
+	for _, slot := range roles.listDistributors() {
 		c.send(o.Config, slot, updates)
+		substitutes = substitutes.Without(slot)
 	}
-	if slices.Index(roles.listCollectors(), o.Slot) <= getRedundancy(claim.Kind) {
-		return
-	}
-	signers := slices.Collect(o.Pool.ListPresent(claim.Kind).Without(o.Slot).All())
-	for shard, index := range o.Env.Random().Perm(len(signers))[:min(len(signers), len(distributors))] {
+	for _, shard := range c.listDoubtfulShards(roles, claim.Kind) {
+		choices := slices.Collect(cmp.Or(substitutes&o.Config.Reachable(), substitutes).All())
+		if len(choices) == 0 {
+			return
+		}
+		slot := choices[o.Env.Random().IntN(len(choices))]
+		substitutes = substitutes.Without(slot)
 		for _, update := range updates {
 			request := *update
 			request.Shard = uint8(shard + 1)
-			c.send(o.Config, signers[index], []*message.Update{&request})
+			c.send(o.Config, slot, []*message.Update{&request})
 		}
 	}
+}
+
+// listDoubtfulShards returns the shards of which no distributor has signed a statement of kind. It
+// returns all if the member collects from retries, because the earlier collectors have then failed.
+func (c *Channel) listDoubtfulShards(roles tree, kind ring.ClaimKind) (shards []int) {
+	distributors, signers := roles.listDistributors(), c.options.Pool.ListPresent(kind)
+	if slices.Index(roles.listCollectors(), c.options.Slot) > getRedundancy(kind) {
+		signers = 0
+	}
+	for shard, first := range distributors {
+		if last := distributors[(shard+getRedundancy(kind)-1)%len(distributors)]; !signers.Has(first) && !signers.Has(last) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // sendToShards sends updates to the recipients whose distributor is the member, and to

@@ -133,6 +133,15 @@ func TestSilentMonitorsCauseNoExchangeOfAllWithAll(t *testing.T) {
 	}
 }
 
+func TestSilentDistributorsCauseNoRetry(t *testing.T) {
+	for epoch := range uint64(8) {
+		// One of the two collectors is always left.
+		g := newGroup(16, epoch)
+		g.silent = 1
+		g.publish(t, ring.Claim{Kind: ring.ClaimPrevote, Round: 1}, 3*hopDelay+time.Millisecond)
+	}
+}
+
 func TestCertificateCountsAlthoughASignerSentAnotherStatementFirst(t *testing.T) {
 	g := newGroup(4, 1)
 	claim := ring.Claim{Kind: ring.ClaimPrevote, Round: 1}
