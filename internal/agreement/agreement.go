@@ -1,8 +1,8 @@
 // Package agreement is the single-shot Byzantine agreement of one configuration on its successor,
 // as a state machine without I/O or time. spec/agreement.pml models it.
 //
-// In each round, the proposer's prevote is the proposal. A member prevotes for it if it is the
-// locked value or, without a lock, if it is justified. A quorum of prevotes locks the value, and
+// In each round, the proposer's prevote is the proposal. A member prevotes for its locked
+// value or, without a lock, for a justified proposal. A quorum of prevotes locks the value, and
 // members that are still in that round precommit. A quorum of precommits decides. A lock moves
 // only to a certificate from a higher round, so a decided value stays locked at more than
 // FaultLimit honest members, and no other value can collect a quorum of prevotes.
@@ -85,9 +85,9 @@ type Machine struct {
 	// request is the member's latest ClaimRound.
 	request ring.Claim
 	// published holds the request, the prevote and the precommit that Step returned last.
-	published  [3]ring.Claim
-	timerRound uint64
-	isRunning  bool
+	published                 [3]ring.Claim
+	timerRound, extendedRound uint64
+	isRunning                 bool
 }
 
 // New returns the machine of the member in slot of config. state is zero unless it has restarted.
@@ -122,6 +122,10 @@ func (m *Machine) Step(input Input) (effects Effects) {
 	if !m.isRunning || !input.MayVote {
 		m.timerRound = 0
 		return effects
+	}
+	// A round that has produced a lock gets a second timeout for its precommits.
+	if round := m.state.Round; input.ExpiredRound == round && m.state.GetLockRound() == round && m.extendedRound < round {
+		m.extendedRound, m.timerRound, input.ExpiredRound = round, 0, 0
 	}
 	m.requestRound(max(m.state.Round, input.ExpiredRound+1))
 	// A later round starts only once a quorum has requested it, so a minority cannot run ahead.
@@ -254,8 +258,8 @@ func (m *Machine) castPrevote(input Input) {
 	switch {
 	case m.hasPrevoted(input.Statements, m.state.Round):
 	case lock != nil:
-		// No lock is newer than one from the previous round, so its value needs no proposer.
-		if lock.Prevotes.Round+1 == m.state.Round || vote != nil && vote.Subject == lock.Prevotes.Subject {
+		// A locked value needs no proposer, so a faulty one costs no round.
+		if lock.Prevotes.Round < m.state.Round {
 			m.setPrevote(lock.Prevotes.Subject)
 		}
 	// The value is derived again, because the proposal may have waited until a newer list arrived.

@@ -89,23 +89,24 @@ func TestMemberPrevotesOncePerRound(t *testing.T) {
 	s.expect()
 }
 
-func TestLockedMemberPrevotesNoOtherValue(t *testing.T) {
-	s := newScript(t)
-	s.receiveLock(1, valueA)
-	s.expect(buildPrecommit(1, valueA))
-	s.startRound(3)
-	s.receiveValue(3, valueB)
-	s.expect()
-	s.startRound(4)
-	s.receiveProposal(4, message.Proposal{ListNumber: valueA, Vacant: 1})
-	s.expect(buildPrevote(4, valueA))
-}
-
-func TestLockFromThePreviousRoundNeedsNoProposer(t *testing.T) {
+func TestLockedMemberPrevotesOnlyItsValueAndNeedsNoProposer(t *testing.T) {
 	s := newScript(t)
 	s.receiveLock(1, valueA)
 	s.expect(buildPrecommit(1, valueA))
 	s.startRound(2, buildPrevote(2, valueA))
+	s.addStatements(&s.pool, buildRequest(4), quorumSlots...)
+	s.receiveValue(4, valueB)
+	s.expect(buildRequest(4), buildPrevote(4, valueA))
+}
+
+func TestRoundWithALockGetsOneMoreTimeout(t *testing.T) {
+	s := newScript(t)
+	s.receiveLock(1, valueA)
+	s.expect(buildPrecommit(1, valueA))
+	s.step(agreement.Input{ExpiredRound: 1})
+	require.EqualValues(t, 1, s.expect().TimerRound)
+	s.step(agreement.Input{ExpiredRound: 1})
+	s.expect(buildRequest(2))
 }
 
 func TestLockWithAnInvalidCertificateIsIgnored(t *testing.T) {
@@ -130,20 +131,18 @@ func TestLockMovesOnlyToAHigherRound(t *testing.T) {
 	s := newScript(t)
 	s.receiveLock(2, valueA)
 	s.expect(buildRequest(2), buildPrecommit(2, valueA))
-	s.startRound(4)
 	s.receiveLock(1, valueB)
-	s.receiveValue(4, valueB)
-	s.expect()
+	require.EqualValues(t, 2, s.machine.GetState().GetLockRound(), "the lock moved to a lower round")
+	s.startRound(4, buildPrevote(4, valueA))
 	s.receiveLock(3, valueB)
-	s.expect(buildPrevote(4, valueB))
+	s.startRound(5, buildPrevote(5, valueB))
 }
 
 func TestLockFromAnEarlierRoundGetsNoPrecommit(t *testing.T) {
 	s := newScript(t)
 	s.startRound(3)
 	s.receiveLock(1, valueA)
-	s.expect()
-	require.EqualValues(t, 1, s.machine.GetState().GetLockRound())
+	s.expect(buildPrevote(3, valueA))
 }
 
 func TestProposerWaitsForAQuorumInItsRound(t *testing.T) {
@@ -205,10 +204,10 @@ func TestRestartKeepsTheRoundAndTheLock(t *testing.T) {
 	s := newScript(t)
 	s.receiveLock(1, valueA)
 	s.expect(buildPrecommit(1, valueA))
-	s.startRound(3)
+	s.startRound(3, buildPrevote(3, valueA))
 	s.restart()
-	s.receiveValue(3, valueB)
-	s.expect(buildRequest(3), buildPrecommit(1, valueA))
+	s.expect(buildRequest(3), buildPrevote(3, valueA), buildPrecommit(1, valueA))
+	s.startRound(4, buildPrevote(4, valueA))
 }
 
 func TestMemberWithAnOldDiskHonorsItsLaterPrevote(t *testing.T) {

@@ -37,6 +37,8 @@ func (m *membership) startRoundTimer(round uint64) {
 	if (m.listVacantSlots() | m.detector.ListSuspects(m.config)).Has(m.config.FindProposer(round)) {
 		timeout = 0
 	}
+	// A bare quorum needs every member to hold the proposal and its reports, so the pulls become fast again.
+	m.busySince = 0
 	m.env.After(timeout, func() { m.advanceAgreement(agreement.Input{ExpiredRound: round}) })
 }
 

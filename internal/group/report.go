@@ -100,7 +100,7 @@ func (m *membership) publishReport() {
 	statement := ring.SignStatement(m.key, m.hash, m.slot, claim)
 	statement.Report = report
 	// The other members review the report, probe and report in turn.
-	m.channel.Publish(statement, m.timing.probe+m.timing.tick)
+	m.channel.Publish(statement, m.timing.probe)
 	m.scheduleTick(m.timing.debounce)
 }
 

@@ -75,7 +75,7 @@ var scriptedMutations = []struct {
 	}, "TestLockWithAnInvalidCertificateIsIgnored"},
 	{mutation{
 		"lock_from_a_lower_round", agreementPath,
-		[]string{"lock.Prevotes.Round > m.state", "lock.Prevotes.Round != m.state"}, unexpectedPrevote,
+		[]string{"lock.Prevotes.Round > m.state", "lock.Prevotes.Round != m.state"}, "the lock moved to a lower round",
 	}, "TestLockMovesOnlyToAHigherRound"},
 	{mutation{
 		"unjustified_prevote", agreementPath,
@@ -87,7 +87,7 @@ var scriptedMutations = []struct {
 	}, "TestMemberPrevotesOncePerRound"},
 	{mutation{
 		"late_precommit", agreementPath,
-		[]string{"m.state.GetLockRound() == round", "m.state.Lock != nil"}, unexpectedPrecommit,
+		[]string{"m.state.GetLockRound() == round", "m.state.Lock != nil"}, `actual +: [^\n]+Kind:0x3, Round:0x1,`,
 	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
 	{mutation{
 		"state_forgotten_on_restart", "internal/group/state.go",
