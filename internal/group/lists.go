@@ -50,7 +50,7 @@ func (g *Manager) acceptList(list *ring.CandidateList) {
 func (g *Manager) deferList(list *ring.CandidateList) bool {
 	for _, m := range g.memberships {
 		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && m.listReportedSuspects().Count() > 1
-		if list != nil && list.Prefix == m.config.Prefix && isReplacing {
+		if list != nil && list.Prefix == m.config.Prefix && isReplacing && !m.config.IsListExhausted() {
 			m.deferredList = list
 			return true
 		}

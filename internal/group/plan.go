@@ -52,7 +52,7 @@ func (m *membership) reviewPlan() {
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal)
+	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -82,6 +82,9 @@ func (m *membership) reviewPlan() {
 	case m.hasManyVacancies(proposal) && len(uncapped.chosen) > 0:
 		// The learners copy no faster for waiting, and more members may fail.
 		areCopied, timeout = haveAnswered, m.timing.repair
+	case m.config.IsListExhausted() && !next.IsListExhausted():
+		// Writes are refused until this epoch.
+		areCopied = true
 	case next.Size() > m.config.Size() && laggingCount > next.FaultLimit():
 		// Writes would pause until enough of the added members have finished their copy.
 		timeout = m.timing.retention
@@ -114,7 +117,7 @@ func (m *membership) followsSlowHandoff() bool {
 // expectsVacancies reports whether the probes or reports of more failures are on their way. It does so
 // for a limited time, because accusations may be false.
 func (m *membership) expectsVacancies(proposal *message.Proposal) bool {
-	isRecent := m.env.Now()-m.pendingSince < 2*m.timing.probe+m.timing.tick && !m.hasManyVacancies(proposal)
+	isRecent := m.env.Now()-m.pendingSince < 2*m.timing.probe+m.timing.tick && !m.hasManyVacancies(proposal) && !m.config.IsListExhausted()
 	return m.watcher.IsSearching() || isRecent && m.listAccused()&^proposal.Vacant != 0
 }
 

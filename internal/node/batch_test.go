@@ -61,3 +61,23 @@ func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 		return configs[0].Members[config.FindSlot(moved[0].key.ID())].Address == moved[0].host.Address()
 	})
 }
+
+func TestExhaustedListIsReplacedWithoutWaitingForCopies(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes)
+	n.RunFor(3 * time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	exhausted := *config
+	exhausted.Epoch, exhausted.Origin, exhausted.Predecessors = config.Epoch+1, ring.OriginChange, []ring.Hash{config.Hash()}
+	exhausted.ReplacementCount = ring.MaxGroupSize
+	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		if message.GetType(m).Priority == message.PriorityMembership || len(peer.Groups.Statuses()) > 0 {
+			return 0
+		}
+		return 20 * time.Second
+	}
+	n.sendToRange(config.Prefix.FirstKey(), &message.Description{
+		Succession: ring.Succession{Config: &exhausted, Predecessors: []*ring.Config{config}}, Proof: ring.Countersign(supervisorKey, &exhausted),
+	})
+	require.True(t, n.RunUntil(10*time.Second, func() bool { return n.supervisor.Proofs()[0].Config().Epoch > exhausted.Epoch }))
+	n.serveFor(time.Second)
+}
