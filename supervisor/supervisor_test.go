@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -37,11 +38,16 @@ type deployment struct {
 	peers                  []*peer.Peer
 }
 
+// findFreeAddress stays below the ephemeral ports, which other tests take while the supervisor is stopped.
 func findFreeAddress(t *testing.T) string {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer socket.Close()
-	return socket.LocalAddr().String()
+	for attemptCount := 1; ; attemptCount++ {
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 10_000 + rand.IntN(10_000)})
+		if err == nil || attemptCount == 100 {
+			require.NoError(t, err)
+			require.NoError(t, socket.Close())
+			return socket.LocalAddr().String()
+		}
+	}
 }
 
 func startDeployment(t *testing.T, genesis supervisor.Genesis) *deployment {
