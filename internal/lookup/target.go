@@ -78,7 +78,7 @@ func (c *call) startRound(minWindow int) {
 	for _, t := range c.tallies {
 		t.paused |= t.FilterStatus(message.VotePaused)
 		t.Retain(c.operation.listUseful(t))
-		t.declined, t.named = 0, 0
+		t.declined, t.named, t.hedged = 0, 0, 0
 		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true
 		if t.Config().Quorum()-t.usefulCount <= roundProbeCount {
 			t.window = max(t.window, windowStep)
