@@ -138,3 +138,54 @@ No existing scenario file, seed or campaign rule was changed.
 | Two tests of the overload became `TestWritesPauseAfterAnOverloadByManyAddresses` | Follows the new rule. Both causes must now end in refused writes, and one address must not. It no longer asserts that reads behind queued values are admitted; `TestFloodOfValueRequestsDoesNotDisplaceReads` does |
 | `derive_test.go` gives its list the group's prefix | Same assertions; a new test covers the parent's list |
 | `test/promises` lost its excuse for unsaved values | Stricter |
+
+## Safety review of the changes after d1df40b
+
+A model that wrote none of them read checkpoints and pruning, `statesync`, the recovery rules, restored directories, expiry and the
+write rules, at 2a97703. It did not read certified reads. Each finding was reproduced.
+
+### Findings
+
+| | Finding | Evidence | State |
+|---|---|---|---|
+| 1 | **Wrong answer.** A restored peer became an original once it had caught up in the groups that it knew. It then promised in a group whose slot its copy predated, and the recovery lost saved writes | Simulated, group of 7: 2 restored, 2 that missed the writes, 3 down. A get returned the old value | Fixed: joining a configuration that may predate the restore makes the store restored again. Lists date the restore, so the gap remains if all of the peer's known groups are over four lists behind |
+| 2 | **A range that never heals.** With at most f restored members, a catch-up needs a quorum of others, and each recovery kept the restored members | Simulated, group of 16, time to a saved write. 5 restored and 1 crashed: 79 s, or 280 s with no spare peer. With a silent source too: none in 20 minutes | Fixed: such members accuse themselves after a heartbeat. All cases take at most 48 s. A lower threshold for the catch-up would also have healed them, but would tolerate fewer colluders |
+| 3 | **Data loss.** Pruning deleted the records that a survivor kept from before a reopening | Simulated | Fixed. Blobs have no era, so a reopened range prunes none from its stores: a handoff with 200 such records at each member takes 37 s instead of under 15 s |
+| 4 | A bare majority took 60.6 s to save a write | [Real processes](promise-check.md#the-check-with-full-groups) | Reported |
+| 5 | A merge that lacks one record waits 2 s for each round of sources that withhold it | Simulated, 21 of 64: 10.3 s instead of 0.3 s | Reported |
+| 6 | Four concurrent `Publish` calls of 32 records time out in a calm group of 7 | Real processes, 200 records: 21, 57 and 66 s, against 4.5 s at d1df40b | Reported |
+
+Wrong suspicions: pruning cannot delete a write of the current era, because only caught-up members refute a key, and a member that
+is ready in a later configuration discards nothing. An empty Bloom filter does not reach the code. "Superseded" is voted only after fsync.
+
+By reading only: `chown -R` or `chmod -R` by an installer makes every peer restored at once, and home peers have no operator to accept
+that. A blob counts as a record of era 0, so peers keep released copies of a reopened range until their size limit.
+
+### Do the tests notice a missing fix?
+
+I disabled 22 rules, one at a time, and ran the tests that concern each. Four of these mutations passed and now have tests: the guard of pruning,
+the reserved generation of a recovery, a member's own fast clock, and the lowest state of a source within a comparison. Restoring the
+arbiter's old sample also passed, although `TestArbiterDoesNotTakePastDeparturesForAPartition` fails at d1df40b; I did not find which other change suffices.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| `reconcile`: invalid batches and summaries, invented trees, fuzzing, loss, full and corrupt disks, cancellation, saved writes, colluders' records, the limited rate | As strict in `statesync`, with the same sizes. "No request for equal digests" and the convergence of sources became the datagram bounds of `checkpoint` |
+| `TestSourceChangesDuringTheSession` | **Was weaker**: it lost the assertion on the source's state. Restored as `TestComparisonReportsTheLowestStateOfItsSource` |
+| `TestStallingSourcesDoNotBlockAnotherSession` | **Weaker**: 10 s instead of 3 s extra, and no case with one missing record. That hid finding 5 |
+| `TestMergeRefutesEachKeySeparately` | Weaker by design: a checkpoint may take some rare records, which `guarantees.md` states |
+| `TestMergeSessionContinuesAfterATimeout`, `TestLargeDifferenceNeedsMoreThanFaultLimitSources` | Their mechanisms are gone. No test replaces them |
+| `TestRingFollowsPopulation`: the median of five seeds in 3 minutes, each in 5 | Accepted. The old limit was no property of the system: with 24 seeds, d1df40b exceeds it once (119 to 183 s) and 2a97703 four times (122 to 210 s). A general slowdown is still found; a longer tail less so |
+| The operator's tests | Stricter: the old case must heal with no operator, and the operator's has fewer survivors and invalid counts |
+| Lost and reopened ranges crash 7 of 10 instead of 5; `group_majority_loss` 44 instead of 40 | They follow the new threshold with the same assertions, and a longer wait. `TestOperatorRecoversFromTheFewestPromises` keeps the case of no automatic recovery above f |
+| The outdated order for a parent | The rule is reversed on purpose. Its three replacements require healing and saved writes, where it checked only requests |
+| `max_upload_ratio` in `storm_gradual` | Correct: 6,676 and 5,482 bytes/s are twice the figures in the two reports of d1df40b. Same absolute limit, but now a product target |
+| `groups_full_by_s` accepts 3 vacancies of 64; two epoch tests crash 4 members instead of 1 | **Weaker**, by the documented batching. `TestFailuresShareAnEpoch` bounds the wait of a single failure |
+| `rejoinColluder` counts a colluder that stays | **Was weaker**: a driver that never rejoins would pass. `TestColludersOutsideTheTargetGroupRejoin` restores that |
+| `false_queue` | The queue report is gone from the protocol, and the tactic is milder. `TestClaimsOfForwardersCostNoMoreThanSilence` covers the old messages, and is stricter |
+| `lookup` | As strict: literals equal the former constants, and three tests moved. Forwarder, monotonic read and false notification tests are stricter. Concurrent puts need no distinct sequences now, but must sign once and keep their order. A watch's renewal is no longer required to avoid a quorum read |
+| `TestNewListWaitsForTheReplacementsOfTheCurrentOne` withholds announcements | It still fails without the deferral |
+| `registrationload` | **Weaker**: it ignores late lists, and no longer requires zero failed challenges. It now runs a real process |
+| `transport`, `replica`, `store`, the task queue, the checker and the reports | They follow the new designs with equal or tighter bounds, except for 4 to 11 more bytes for each datagram |
+| `test/promises` | Stricter: an answer must have exactly the version of its write, and the write rules are new. An "unavailable" event is now valid, but only near an outage |

@@ -95,6 +95,9 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 		var problem struct {
 			IsOutcomeUnknown bool `json:"outcome_unknown"`
 		}
+		if result == outcomeUnavailable && p.isTerminating.Load() {
+			result = outcomeAborted // A daemon that exits cancels its requests.
+		}
 		o.Outcome, o.Detail = result, string(received.body)
 		o.HasNoEffect = o.IsWrite && json.Unmarshal(received.body, &problem) == nil && !problem.IsOutcomeUnknown
 	default:

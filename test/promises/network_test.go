@@ -45,6 +45,8 @@ type process struct {
 
 	isDown       bool
 	restartCount atomic.Int64
+	// isTerminating is set from SIGTERM until the restart.
+	isTerminating atomic.Bool
 }
 
 // network is a running test network. Only the test's goroutine injects faults.
@@ -131,6 +133,9 @@ func (n *network) killProcesses(processes ...*process) {
 
 // stopProcesses sends signal, and waits until each process has released its data directory.
 func (n *network) stopProcesses(signal syscall.Signal, processes ...*process) {
+	for _, p := range processes {
+		p.isTerminating.Store(signal == syscall.SIGTERM)
+	}
 	n.sendSignal(signal, processes...)
 	for _, p := range processes {
 		lock, err := os.Open(filepath.Join(p.DataDirectory, "lock"))
@@ -148,6 +153,7 @@ func (n *network) restartProcesses(processes ...*process) {
 		command := exec.Command(p.Command[0], p.Command[1:]...)
 		command.Stdout, command.Stderr = logFile, logFile
 		p.restartCount.Add(1)
+		p.isTerminating.Store(false)
 		require.NoError(n.t, errors.Join(command.Start(), logFile.Close()))
 		p.PID, p.isDown = command.Process.Pid, false
 		go func() { _ = command.Wait() }() // waitUntilHealed notices an unexpected exit.
