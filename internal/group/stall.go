@@ -45,7 +45,7 @@ func (m *membership) detectStall() bool {
 		m.progressedAt = now
 	}
 	hasLasted := func(since, timeout time.Duration) bool {
-		return since != 0 && now-since > overload.ExtendTimeout(m.transport, timeout, overload.Transfer)
+		return since != 0 && now-since > overload.ExtendTimeout(m.transport, timeout, overload.Fallback)
 	}
 	switch {
 	case m.promised != nil && m.promised.proof == nil:
@@ -58,7 +58,7 @@ func (m *membership) detectStall() bool {
 	case m.awaitsMerge():
 		// A group that has yielded is recovered together with its sibling.
 		return false
-	case m.quorumLostAt != 0 && now-m.quorumLostAt > overload.ExtendTimeout(m.transport, m.timing.tick, overload.Fallback):
+	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))

@@ -20,16 +20,12 @@ const (
 	// Fallback is the wait for a procedure of several round trips, before a more expensive one
 	// starts: a broadcast, a new agreement round, an eviction or a route search.
 	Fallback Wait = 32
-	// Transfer is the wait for a copy or a handoff, before a recovery starts. On a saturated processor
-	// their duration depends on their work, not on their round trips.
-	Transfer Wait = 512
 )
 
-// maxExtension bounds the delay that an overload adds to the reaction to a real failure. It is longer
-// in proportion for a Transfer.
+// maxExtension bounds the delay that an overload adds to the reaction to a real failure.
 const maxExtension = 30 * time.Second
 
 // ExtendTimeout returns timeout, which suits an idle network, extended for the current load.
 func ExtendTimeout(signal Signal, timeout time.Duration, wait Wait) time.Duration {
-	return timeout + min(time.Duration(wait)*signal.GetLoadDelay(), maxExtension*time.Duration(max(wait/Fallback, 1)))
+	return timeout + min(time.Duration(wait)*signal.GetLoadDelay(), maxExtension)
 }
