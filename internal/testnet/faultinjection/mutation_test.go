@@ -87,7 +87,7 @@ var scriptedMutations = []struct {
 	}, "TestMemberPrevotesOncePerRound"},
 	{mutation{
 		"late_precommit", agreementPath,
-		[]string{"m.state.GetLockRound() == round", "m.state.Lock != nil"}, `actual +: [^\n]+Kind:0x3, Round:0x1,`,
+		[]string{"; m.state.GetLockRound() == round", "; m.state.Lock != nil"}, `actual +: [^\n]+Kind:0x3, Round:0x1,`,
 	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
 	{mutation{
 		"state_forgotten_on_restart", "internal/group/state.go",
