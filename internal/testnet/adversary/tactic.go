@@ -32,6 +32,8 @@ type tactic struct {
 	// occasion names what the tactic needs and not every run has, such as a handoff. Tactics with
 	// one occasion compete for the same messages. Without an occasion, the tactic must act in every run.
 	occasion string
+	// isBroadcast says that the tactic acts once for each member at one occasion.
+	isBroadcast bool
 }
 
 // allTactics is constant after the initialization of the package.
@@ -60,6 +62,9 @@ func SelectsTactic(names []string, tacticName string) bool {
 // each of them has all but certainly had the first rank.
 const minActionsPerTactic = 100
 
+// broadcastActionDivisor makes minActionsPerTactic about six broadcasts in a full group.
+const broadcastActionDivisor = 4
+
 // ListRequiredActions returns the keys that must be positive in counts, the sum of Colluder.Counts
 // after a run with the strategies or tactics in names: those names, and each of their tactics whose
 // occasion was frequent.
@@ -67,7 +72,11 @@ func ListRequiredActions(names []string, counts map[string]uint64) []string {
 	tactics, required := selectTactics(names), slices.Clone(names)
 	actionCounts, tacticCounts := map[string]uint64{}, map[string]uint64{}
 	for _, t := range tactics {
-		actionCounts[t.occasion] += counts[t.name]
+		if t.isBroadcast {
+			actionCounts[t.occasion] += counts[t.name] / broadcastActionDivisor
+		} else {
+			actionCounts[t.occasion] += counts[t.name]
+		}
 		tacticCounts[t.occasion]++
 	}
 	for _, t := range tactics {
