@@ -111,7 +111,7 @@ func (m *membership) startLateTakeover() {
 	m.cancelLateTakeover = m.manager.startAfterCopy(merge.Prefix, merge.Sources, merge.BuildScope, func() env.Cancel {
 		// A checkpoint costs far less, so it gets time first.
 		var cancel env.Cancel
-		cancel = overload.StartTimer(m.env, m.transport, m.timing.grace, overload.Fallback, func() {
+		cancel = overload.StartTimer(m.env, m.transport, m.timing.grace, overload.Reply, func() {
 			cancel = m.transfers.Merge(merge, func() {
 				m.finishTakeover()
 				m.manager.advance()

@@ -65,8 +65,8 @@ type comparison struct {
 	service *Service
 	salt    [8]byte
 	// current is Base with the hints or the result of the sketch, from which the descent starts.
-	current   store.Index
-	isRebased bool
+	current               store.Index
+	isRebased, hasReplied bool
 	// symbols are those of the source, and symbolEnd their number after the next reply. It is zero once they are decoded.
 	symbols   sketch
 	symbolEnd uint16
@@ -100,6 +100,10 @@ func (c *comparison) requestSummary() {
 	}
 	request.SymbolStart, request.SymbolEnd, c.subtrees = uint16(len(c.symbols)), c.symbolEnd, c.subtrees[:firstIndex]
 	options := rpc.CallOptions{Timeout: maxTimeout, ReplySize: usualSummarySize}
+	if !c.hasReplied {
+		// The first reply is small, so a silent source need not cost the whole timeout.
+		options.Timeout = ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount/2)
+	}
 	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, options, func(summary *message.Summary, err error) {
 		if err == nil {
 			err = c.handleSummary(request.Subtrees, summary)
@@ -119,7 +123,8 @@ func (c *comparison) isStepDone() bool { return len(c.subtrees) == 0 && c.symbol
 
 func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
 	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
-	isFirst := c.subtreeCount == 0 && len(c.symbols) == 0 && !c.isRebased
+	isFirst := !c.hasReplied
+	c.hasReplied = true
 	switch {
 	case summary.SourceState == SourceRefused:
 		return ErrRefused

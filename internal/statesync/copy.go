@@ -89,6 +89,8 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 	c.parts[index] = s.Compare(comparison, func(difference Difference, listErr error) {
 		if listErr != nil && !errors.Is(listErr, ErrWorkLimit) {
 			picker.MarkFailed(lister)
+		} else {
+			picker.markResponsive(lister)
 		}
 		// An incomplete list is progress too.
 		c.parts[index] = s.fetchConfirmed(difference.Changes, picker, ring.Slots(0).With(lister), true, func(err error) {

@@ -162,6 +162,8 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 		}
 		if err != nil {
 			f.picker.MarkFailed(slot)
+		} else {
+			f.picker.markResponsive(slot)
 		}
 		f.queue = append(f.queue, batch[answeredCount:]...)
 		f.handleResult(worker, missCount, ListNewer(batch[:answeredCount], f.service.Store), err)

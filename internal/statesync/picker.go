@@ -23,6 +23,8 @@ type Picker struct {
 	// failed is cleared when it holds most members, which resetCount counts.
 	failed     ring.Slots
 	resetCount int
+	// responsive are the members that have given a valid reply.
+	responsive ring.Slots
 	window     window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
@@ -50,8 +52,11 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 		p.failed, p.resetCount = 0, p.resetCount+1
 	}
 	// After a storm, the members that have just sent an invitation or a reply are the live ones.
-	if usable &^= p.failed; p.failed != 0 && (usable&heard).Count() > p.Config.FaultLimit() {
-		usable &= heard
+	usable &^= p.failed
+	for _, preferred := range [...]ring.Slots{p.responsive, heard} {
+		if (p.failed != 0 || p.resetCount > 0) && (usable&preferred).Count() > p.Config.FaultLimit() {
+			usable &= preferred
+		}
 	}
 	if (usable & direct).Count() >= minDirectCount {
 		usable &= direct | p.untried
@@ -62,7 +67,11 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 }
 
 // MarkFailed avoids slot from now on.
-func (p *Picker) MarkFailed(slot int) { p.failed = p.failed.With(slot) }
+func (p *Picker) MarkFailed(slot int) {
+	p.failed, p.responsive = p.failed.With(slot), p.responsive.Without(slot)
+}
+
+func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slot) }
 
 func (p *Picker) hasDirectPath(slot int) bool {
 	member := p.Config.Members[slot]
