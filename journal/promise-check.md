@@ -214,3 +214,32 @@ These are all the runs, with real processes on a shared machine.
 | 7ce7966 | 5 | 53 to 250 | 314 s | 31,484 | 13,200 | 10,281 | 3,630 | 0 |
 | 1b03613, after further product changes | 5 | 47 to 220 | 305 s | 30,424 | 12,916 | 9,603 | 3,609 | 0 |
 | ed469f7, the last product change | 5 | Not recorded | 309 s | 32,834 | 13,899 | 10,614 | 4,027 | 0 |
+
+## The check with full groups
+
+The earlier checks never failed more than f members of a running group, so they never ran a recovery. The production mode has 130
+peers, two groups of 64 and the default timing. Two Go clients and two JavaScript clients join the HTTP and command-line ones, and all write the same keys.
+
+| Source | Promise | Rule in the check |
+|---|---|---|
+| `recovery.md` | A majority heals within 60 s, with or without a neighbour or the supervisor, also at new addresses | Each hot key is saved and read again within that time. Without the supervisor, reads suffice |
+| `storage.md` | Restored directories form no stale quorum | P2 and P4, after 24 members return from old copies |
+| `writes.md` | A call takes effect at most once | No unique value appears with two versions |
+| `writes.md` | A later call outranks a failed one | No answer has a failed write above a later saved write of the same client |
+| `writes.md` | An error says whether the write may take effect | No answer has the value of a write whose error ruled that out. Not checked for the command line |
+| `watches.md` | Order, the latest version, and "unavailable" | The earlier rules, for all interfaces. Only an interruption allows a repeated state |
+
+All runs, on real processes of a shared machine with 32 cores and a load average of 55 to 250. None had a wrong answer.
+
+| Build | Reads | Time | Operations | Outages that needed a recovery | Result |
+|---|---|---|---|---|---|
+| 2a97703 | Quorum | 253 s | 24,667 | No write for 120 s | The check was wrong: it demanded writes after a storm without the supervisor |
+| About 9c7f75e | Quorum | 399 s | 40,486 | 32, 36, **61** and 39 s | Failed |
+| bdb1e52 | Certified | 146 s | 20,282 | | The check was wrong: it demanded 64 members, and 3 may wait for a batch |
+| About bdb1e52 | Certified | 443 s | 47,078 | 38, 54, 37 and 44 s | The check was wrong: two gets were cancelled by the exit of their own daemon |
+| e427663 | Quorum | 394 s | 40,468 | 32, 40, **69** and 42 s | Failed |
+| 91d9543 | Certified | 431 s | 46,454 | 35, 48, 39 and 38 s | Passed |
+| 91d9543 | Quorum | 343 s | 37,807 | 33, 35, 38 and 37 s | Passed |
+
+In the first failure, members reported the stall after 21 s, and reads returned after 35 s. Writes then waited for one more epoch, as
+they do with an exhausted list. 5841da1 shortens that wait. Detection still takes about a heartbeat, so no recovery came near 15 s.

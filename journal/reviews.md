@@ -151,7 +151,7 @@ write rules, at 2a97703. It did not read certified reads. Each finding was repro
 | 1 | **Wrong answer.** A restored peer became an original once it had caught up in the groups that it knew. It then promised in a group whose slot its copy predated, and the recovery lost saved writes | Simulated, group of 7: 2 restored, 2 that missed the writes, 3 down. A get returned the old value | Fixed: joining a configuration that may predate the restore makes the store restored again. Lists date the restore, so the gap remains if all of the peer's known groups are over four lists behind |
 | 2 | **A range that never heals.** With at most f restored members, a catch-up needs a quorum of others, and each recovery kept the restored members | Simulated, group of 16, time to a saved write. 5 restored and 1 crashed: 79 s, or 280 s with no spare peer. With a silent source too: none in 20 minutes | Fixed: such members accuse themselves after a heartbeat. All cases take at most 48 s. A lower threshold for the catch-up would also have healed them, but would tolerate fewer colluders |
 | 3 | **Data loss.** Pruning deleted the records that a survivor kept from before a reopening | Simulated | Fixed. Blobs have no era, so a reopened range prunes none from its stores: a handoff with 200 such records at each member takes 37 s instead of under 15 s |
-| 4 | A bare majority took 60.6 s to save a write | [Real processes](promise-check.md#the-check-with-full-groups) | Reported |
+| 4 | A bare majority took 61 and 69 s to save a write | [Real processes](promise-check.md#the-check-with-full-groups) | 38 and 39 s after 5841da1 |
 | 5 | A merge that lacks one record waits 2 s for each round of sources that withhold it | Simulated, 21 of 64: 10.3 s instead of 0.3 s | Reported |
 | 6 | Four concurrent `Publish` calls of 32 records time out in a calm group of 7 | Real processes, 200 records: 21, 57 and 66 s, against 4.5 s at d1df40b | Reported |
 
@@ -188,4 +188,6 @@ arbiter's old sample also passed, although `TestArbiterDoesNotTakePastDepartures
 | `TestNewListWaitsForTheReplacementsOfTheCurrentOne` withholds announcements | It still fails without the deferral |
 | `registrationload` | **Weaker**: it ignores late lists, and no longer requires zero failed challenges. It now runs a real process |
 | `transport`, `replica`, `store`, the task queue, the checker and the reports | They follow the new designs with equal or tighter bounds, except for 4 to 11 more bytes for each datagram |
+| After 2a97703, up to 91d9543: the scripts of agreement, the browser test, admission | As strict. The scripts follow a new rule, that a locked member always prevotes its value |
+| In the same period: equal stores may cost 700 bytes instead of 500 (400 at d1df40b); `TestSupervisorTurnsCertifiedReadsOffAndOn` ends with longer epochs | **Weaker**, in cost and timing only |
 | `test/promises` | Stricter: an answer must have exactly the version of its write, and the write rules are new. An "unavailable" event is now valid, but only near an outage |
