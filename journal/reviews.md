@@ -152,8 +152,8 @@ write rules, at 2a97703. It did not read certified reads. Each finding was repro
 | 2 | **A range that never heals.** With at most f restored members, a catch-up needs a quorum of others, and each recovery kept the restored members | Simulated, group of 16, time to a saved write. 5 restored and 1 crashed: 79 s, or 280 s with no spare peer. With a silent source too: none in 20 minutes | Fixed: such members accuse themselves after a heartbeat. All cases take at most 48 s. A lower threshold for the catch-up would also have healed them, but would tolerate fewer colluders |
 | 3 | **Data loss.** Pruning deleted the records that a survivor kept from before a reopening | Simulated | Fixed. Blobs have no era, so a reopened range prunes none from its stores: a handoff with 200 such records at each member takes 37 s instead of under 15 s |
 | 4 | A bare majority took 61 and 69 s to save a write | [Real processes](promise-check.md#the-check-with-full-groups) | 38 and 39 s after 5841da1 |
-| 5 | A merge that lacks one record waits 2 s for each round of sources that withhold it | Simulated, 21 of 64: 10.3 s instead of 0.3 s | Reported |
-| 6 | Four concurrent `Publish` calls of 32 records time out in a calm group of 7 | Real processes, 200 records: 21, 57 and 66 s, against 4.5 s at d1df40b | Reported |
+| 5 | A merge that lacks one record waits 2 s for each round of sources that withhold it | Simulated, 21 of 64: 10.3 s instead of 0.3 s | Fixed by 925c840 |
+| 6 | Four concurrent `Publish` calls of 32 records time out in a calm group of 7 | Real processes, 200 records: 21, 57 and 66 s, against 4.5 s at d1df40b | 2.6 s at f312f47, in one run |
 
 Wrong suspicions: pruning cannot delete a write of the current era, because only caught-up members refute a key, and a member that
 is ready in a later configuration discards nothing. An empty Bloom filter does not reach the code. "Superseded" is voted only after fsync.
@@ -173,7 +173,7 @@ arbiter's old sample also passed, although `TestArbiterDoesNotTakePastDepartures
 |---|---|
 | `reconcile`: invalid batches and summaries, invented trees, fuzzing, loss, full and corrupt disks, cancellation, saved writes, colluders' records, the limited rate | As strict in `statesync`, with the same sizes. "No request for equal digests" and the convergence of sources became the datagram bounds of `checkpoint` |
 | `TestSourceChangesDuringTheSession` | **Was weaker**: it lost the assertion on the source's state. Restored as `TestComparisonReportsTheLowestStateOfItsSource` |
-| `TestStallingSourcesDoNotBlockAnotherSession` | **Weaker**: 10 s instead of 3 s extra, and no case with one missing record. That hid finding 5 |
+| `TestStallingSourcesDoNotBlockAnotherSession` | **Was weaker**: 10 s instead of 3 s extra, and no case with one missing record. That hid finding 5. `TestStallingSourcesHardlyDelayAMerge` restores the old limits |
 | `TestMergeRefutesEachKeySeparately` | Weaker by design: a checkpoint may take some rare records, which `guarantees.md` states |
 | `TestMergeSessionContinuesAfterATimeout`, `TestLargeDifferenceNeedsMoreThanFaultLimitSources` | Their mechanisms are gone. No test replaces them |
 | `TestRingFollowsPopulation`: the median of five seeds in 3 minutes, each in 5 | Accepted. The old limit was no property of the system: with 24 seeds, d1df40b exceeds it once (119 to 183 s) and 2a97703 four times (122 to 210 s). A general slowdown is still found; a longer tail less so |
@@ -190,4 +190,6 @@ arbiter's old sample also passed, although `TestArbiterDoesNotTakePastDepartures
 | `transport`, `replica`, `store`, the task queue, the checker and the reports | They follow the new designs with equal or tighter bounds, except for 4 to 11 more bytes for each datagram |
 | After 2a97703, up to 91d9543: the scripts of agreement, the browser test, admission | As strict. The scripts follow a new rule, that a locked member always prevotes its value |
 | In the same period: equal stores may cost 700 bytes instead of 500 (400 at d1df40b); `TestSupervisorTurnsCertifiedReadsOffAndOn` ends with longer epochs | **Weaker**, in cost and timing only |
+| A broadcast counts less towards the actions from which each proposal tactic is required | Weaker, but the old rule was wrong: five proposals made all three tactics mandatory. Each strategy must still act |
+| The roster test allows three fetches; `adversary/certified_reads.toml` has no latency limit | Both are new since d1df40b. The first follows a new retry. The second has 19% colluders, beyond P5, so it shows nothing about latency |
 | `test/promises` | Stricter: an answer must have exactly the version of its write, and the write rules are new. An "unavailable" event is now valid, but only near an outage |
