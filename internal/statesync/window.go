@@ -44,6 +44,10 @@ func (w *window) call(s *Service, to ring.Contact, m message.Message, options rp
 			w.level = max(w.level, level+1)
 		case err == nil && duration < options.Timeout/4:
 			w.resize(1)
+			// The earlier timeouts may have been those of dead members.
+			if duration < options.Timeout/8 {
+				w.level = min(w.level, max(level-1, 0))
+			}
 		case err == nil && duration > options.Timeout/2:
 			w.resize(-1)
 		}
