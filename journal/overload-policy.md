@@ -1,0 +1,91 @@
+# One overload policy
+
+## Problem
+
+The transport had seven overload mechanisms with no common definition of overload. It decoded reads and writes to shed
+them, a read flood from 20 addresses made it refuse all writes, its queues knew neither sources nor deadlines, and only
+copies adapted to a slow uplink. [Overload](../docs/overload.md) describes what replaced them.
+
+Unless stated, figures are single simulated runs with 200 peers. Other changes landed between the groups of rows.
+
+## Class weights
+
+| Scenario | Variant | Lookups succeed | Writes saved |
+|---|---|--:|--:|
+| `load_surge_home`, cut to 50 s | Read 7, write 8 | 95.1% | 97.1% |
+| | The same without rate decreases | 94.2% | 93.3% |
+| | The same without source budgets | 92.2% | 88.3% |
+| | Read 20, write 10 | 100% | 98.7% |
+| The same, seeds 1 and 2 | Old transport | 100%; p99 2.7, 1.3 s | 87.2, 99.8% |
+| | Read 12, write 6, bulk 12 | 100%; p99 4.3, 2.0 s | 98.8, 100% |
+| 22% of the peers resume, the 30 s after | Old transport | 72% | |
+| | Read 12, write 6, bulk 12 | 48% | |
+| | Read 18, write 6, bulk 6 | 74% | |
+| | The same with a read limit of 250 instead of 400 ms | 66% | |
+| | Read 3, write 1, bulk 1, and local traffic as separate classes (chosen) | 84% | |
+
+Wrong guess: "repair first" means a large weight for copies. A copy draws on 64 members and reads on about 20 forwarders,
+so the weight costs reads much and gains the copy little. The first queue also gave a local flow a quantum as large as all
+other flows together. A burst of statements then delayed pongs by over a second.
+
+The price of saved writes is the read tail during a surge, as the second group shows.
+
+## Congestion probe
+
+Replies are not acknowledged, so a busy member gets no feedback. One-way timestamps in every datagram, as in LEDBAT, were
+rejected on paper: most clients send one request and never return the echo. Pings to three references need no new field.
+`TestTrafficAdaptsToTheAvailableUplink` has the cases. The figure is the p99 that a copy adds on a 384 kbit/s uplink.
+
+| Variant | Result |
+|---|---|
+| Base = minimum of the last 4 samples; steps grow by 1% each | 200 ms: the base crept up with the queue |
+| The base moves only after 4 late pings; 40 steps of 1% | 54 to 134 ms, but 1.6 s behind a 5 s buffer |
+| Two confirming pings at once; copies pause until the queue drains | 53 to 61 ms, and 130 ms. A constant delay of 650 ms cut the copy to 64 kB/s |
+| Two equal late samples count as a constant delay | 106 kB/s there, but 200 ms: a full drop-tail queue is constant too |
+| Three equal samples without loss, and the rate is restored | Kept. Without the loss condition, a 100 kbit/s uplink jumped to the limit every 28 s |
+| The ping leaves before the burst | It escaped the loss of a short queue: 75 to 84% of lookups answered, against 94 to 98% |
+| Bulk bursts of 20 instead of 30 ms, tolerance 35 instead of 40 ms | 82 to 118 ms fell to 43 to 72 ms. Kept |
+
+The random-fault campaign then found two false positives that held the rate at its minimum. Jitter: a local queue delays
+simultaneous pings alike, so the change of their gap now widens the tolerance, and 250 ms of jitter leaves 111 kB/s. Random loss of
+10%: one seed of three copied at 19 kB/s with a threshold of 3 in 8 pings, and at 86 kB/s with 5 in 8.
+
+## Load signal
+
+The first signal was the median plus a multiple of its distance to the lower quartile. Behind a saturated uplink, a third of
+the links have a minimum that already includes the queue, so it reported 1.5 s for a constant 650 ms. It now takes the smaller
+of the distances to both quartiles.
+
+On a saturated simulated core, 32 times the signal added 9 s to the 40 s stall timeout. A slow handoff became a recovery, and no
+lookup succeeded at 160 s. With 512 times the signal there was no recovery, and 50 to 67% succeeded from 100 s on.
+That was a wrong guess from one run, and we reverted it. With it, 256 real processes completed no epoch in 7 minutes and the audit missed 5 writes, and
+a simulated group that had lost its quorum under overload was not recovered before the end of the audit.
+
+## Result
+
+| Simulated, seeds 1 and 2 | Lookups succeed, % | Lookup p99, s | Writes saved, % | Verdict |
+|---|---|---|---|---|
+| `request_flood`, 200 peers, half the duration | 100, 100 | 0.22, 0.21 | 100, 100 | Passes |
+| `load_surge_home`, 200 peers | 100, 100 | 2.1, 2.4 | 100, 100 | Misses the p99 of the surge |
+| `congested_uplinks`, 200 peers, a third of the duration | 99.1, 99.1 | 9.0, 8.8 | 91, 98 | Misses the resume window; seed 1 also the unaffected clients' |
+| `peak_and_storm`, 128 peers | 100, 99.9 | 0.66, 0.94 | 100, 98.0 | Misses upload and tail targets; seed 2 also success targets |
+
+With the old transport and an earlier read path, seed 1 of that `congested_uplinks` had 98.2% and 59%.
+
+`sustained_overload` with 200 peers, 1,000 lookups a second and a storm twice as fast (40% in 140 s) **loses its quorum**. A recovery
+restored it about 110 s after the load ended, without a lost write. Repair traffic was hardly dropped; the time went into timeouts. The signal
+of 200 ms came from the queues of reads, in which repair does not wait, and still added 6 s to each of its steps. A signal that
+leaves those queues out of the repair timeouts is the next thing to try.
+
+## One saturated core (real processes)
+
+30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy
+host, so copies of about 400 MB find little spare capacity. Each row is one run, and other changes landed between them.
+
+| Build | Lookups succeed, 120 to 330 s | Back at 100% | Lookups without a result in time |
+|---|---|---|--:|
+| New transport | 15 to 59% | 97% after 420 s | 995 |
+| With the long stall timeout | 18 to 62% | Never | 2,040 |
+| Without it; hedged members are asked again | 60 to 100% | From 300 s; p99 under 2 s from 330 s | 1,733 |
+
+The first and the last run lost no saved write. Pacing the copies by the load signal was not tried.
