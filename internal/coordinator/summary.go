@@ -42,7 +42,7 @@ func (s *Supervisor) getSummary(g *group) summary {
 }
 
 func (s *Supervisor) getRegistryCounts() admission.RegistryCounts {
-	if s.registry.EntryCount() <= maxExactEntries {
+	if s.registryCounts.EntryCount <= maxExactEntries {
 		return s.registry.CountEntries(s.env.Now())
 	}
 	return s.registryCounts
