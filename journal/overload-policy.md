@@ -77,6 +77,11 @@ restored it about 110 s after the load ended, without a lost write. Repair traff
 of 200 ms came from the queues of reads, in which repair does not wait, and still added 6 s to each of its steps. A signal that
 leaves those queues out of the repair timeouts is the next thing to try.
 
+**The unchanged `sustained_overload` fails** (simulated with `--parallel`, 2,000 peers, seed 1, f10c327). The successor was decided at about 170 s.
+None of 46 checkpoint merges ended, and no learner finished its copy. Lookups failed from 210 s on. A recovery was ordered at 290 s and did not
+finish, even without load, so the audit could not read 8,133 saved writes. Summaries took 465 MB. The cause is not established. 3,949 writes
+failed after they were sent, and [such writes lost the group before](load-shedding.md), which is why the old transport paused all writes.
+
 ## One saturated core (real processes)
 
 30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy
