@@ -65,7 +65,8 @@ const (
 
 // Gate is the admission rule. The zero Gate is ready for use.
 type Gate struct {
-	usage [math.MaxUint8 + 1]ratelimit.Bucket
+	usage      [math.MaxUint8 + 1]ratelimit.Bucket
+	writePause writePause
 }
 
 // Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
@@ -82,7 +83,9 @@ func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDel
 		delay = max(delay, loadDelay)
 	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
-	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay) {
+	isRefused := delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay)
+	g.writePause.countRequest(now, source, work.Class, isRefused)
+	if isRefused || work.Class == ClassWrite && now < g.writePause.endAt {
 		return false
 	}
 	// The debt outlasts a short pause of a flood.

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -91,6 +92,12 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 			picker.MarkFailed(lister)
 		} else {
 			picker.markResponsive(lister)
+		}
+		// Members differ in the versions of failed writes, so any version of a missing key will do.
+		for index, entry := range difference.Changes {
+			if _, exists := s.Store.Lookup(entry.Key); !exists {
+				difference.Changes[index].Version = record.Version{Sequence: min(entry.Version.Sequence, 1)}
+			}
 		}
 		// An incomplete list is progress too.
 		c.parts[index] = s.fetchConfirmed(difference.Changes, picker, ring.Slots(0).With(lister), true, func(err error) {
