@@ -12,6 +12,9 @@ import (
 )
 
 func TestWalkerAgreesWithTheHeap(t *testing.T) {
+	// The threads of the collector allocate, so there is only one, and it starts before the baseline.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	runtime.GC()
 	before := report.MeasureLiveHeap()
 	entries, shared := map[int]*list.List{}, make([]byte, 1<<20)
 	for index := range 10_000 {
