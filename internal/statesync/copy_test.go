@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -55,4 +57,22 @@ func TestCopyEndsBehindASlowDownlink(t *testing.T) {
 	learner.RequireHolds(records...)
 	_, storedBytes := learner.Store.Usage(wholeRing)
 	require.Less(t, duration.Seconds(), 2*float64(storedBytes)/bytesPerSecond)
+}
+
+func TestCopyUsesManySlowMembersAtOnce(t *testing.T) {
+	const batchDuration = 1200 * time.Millisecond
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 1000)
+	sources, learner := g.AddPeers(24, records...), g.AddPeer()
+	for _, source := range sources {
+		source.Transport.SetHandler(func(request *rpc.Request) {
+			if _, isBatch := request.Message.(*message.RecordBatchRequest); isBatch {
+				source.Env.After(batchDuration, func() { source.Mux.Dispatch(request) })
+			} else {
+				source.Mux.Dispatch(request)
+			}
+		})
+	}
+	serialDuration := batchDuration * time.Duration(len(records)/message.MaxKeyCount)
+	require.Less(t, runCopy(g, learner, sources), serialDuration/6)
+	learner.RequireHolds(records...)
 }

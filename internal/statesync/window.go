@@ -16,6 +16,10 @@ const (
 	maxWindowSize     = 16
 )
 
+// toleratedLevel is the level up to which slow replies lengthen the timeout of a copy instead of narrowing
+// its window. An overloaded member needs over a second for a batch, so a copy needs many of them at once.
+const toleratedLevel = 2
+
 // window adapts the record requests of one transfer to the local downlink, so that replies arrive well
 // within their timeout. If no member at all replies while a request times out, that link is the slow one.
 type window struct {
@@ -45,9 +49,11 @@ func (w *window) call(s *Service, to ring.Contact, m message.Message, options rp
 		case err == nil && duration < options.Timeout/4:
 			w.resize(1)
 			// The earlier timeouts may have been those of dead members.
-			if duration < options.Timeout/8 {
+			if duration < options.Timeout/16 {
 				w.level = min(w.level, max(level-1, 0))
 			}
+		case err == nil && level < toleratedLevel && options.Bulk:
+			w.level = max(w.level, level+1)
 		case err == nil && duration > options.Timeout/2:
 			w.resize(-1)
 		}
