@@ -76,6 +76,11 @@ Simulated at 50 kB/s of upload with 450 differences, they took the handoff from 
 A fetch timeout that grows with the number of records gained nothing (41 and 43 s). Half of the remaining bytes are summaries,
 probably for the many proposers that start while the first ones still work.
 
+The full scenario still collapsed with seed 1: freezes of up to 132 s. Members that had missed over 1,000 records of the preload were beyond a
+sketch, and what they lacked inflated the hints of all members. Such a member now copies the range, and hints are limited to 96 common
+entries. With both, and other packages' changes of the same hour, seed 1 met the brief. Pacing copies by the load signal gained
+nothing (storm p99 1,560 ms against 1,240 without; one run each, on different machines), and was dropped.
+
 ## Wrong guesses
 
 - **Two holders seemed enough for anti-entropy.** Colluders are a seventh of the reachable members, and a session tried

@@ -82,6 +82,22 @@ None of 46 checkpoint merges ended, and no learner finished its copy. Lookups fa
 finish, even without load, so the audit could not read 8,133 saved writes. Summaries took 465 MB. The cause is not established. 3,949 writes
 failed after they were sent, and [such writes lost the group before](load-shedding.md), which is why the old transport paused all writes.
 
+Attempts on the unchanged scenario, one run each. Real runs had 2,000 processes on five machines with 8 cores. ed469f7 kept the group on real processes.
+
+| Build | Run | Outcome |
+|---|---|---|
+| Frequent writes pause during an overload; a copy takes any version of a missing key | Simulated, seed 1 | 8,201 writes unreadable |
+| The same | Real, seed 1 | Kept by a recovery; p99 missed after the load |
+| Also probes, reports and invitations with `Reply` instead of `Fallback` waits | Real, seed 1 | Froze about 70 s sooner, then a recovery that did not end; 8,155 unreadable. Not kept |
+| First row, and a copy stays parallel with slow sources (f879092) | Real, seeds 1 and 2 | No reconfiguration at all; 8,231 and 8,119 unreadable |
+
+**It is not fixed, and the one run that kept its group may have been luck.** The last change takes a copy from 24 slow sources from 272 s to under 37 s in its
+test, but showed no gain here. The logs of the first three runs show three further delays, none of them tried alone:
+
+- In simulation the first learners start 85 s into the storm, and the group then waits 60 s for them.
+- With over f/2 vacancies, a handoff counts as stalled after 5 s plus the load extension (`lacksSources`). Stall reports came 10 to 30 s after the freeze, while proposers were still working.
+- The recovery then needs its new members' copies for a quorum, and merges pairwise.
+
 ## One saturated core (real processes)
 
 30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy

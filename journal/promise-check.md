@@ -243,3 +243,7 @@ All runs, on real processes of a shared machine with 32 cores and a load average
 
 In the first failure, members reported the stall after 21 s, and reads returned after 35 s. Writes then waited for one more epoch, as
 they do with an exhausted list. 5841da1 shortens that wait. Detection still takes about a heartbeat, so no recovery came near 15 s.
+
+## After f879092
+
+One round in production mode with quorum reads passed at 133e894, in 372 s.
