@@ -246,4 +246,4 @@ they do with an exhausted list. 5841da1 shortens that wait. Detection still take
 
 ## After f879092
 
-One round in production mode with quorum reads passed at 133e894, in 372 s.
+One round in production mode passed at 133e894 with quorum reads (372 s), and one with certified reads (451 s).
