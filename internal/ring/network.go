@@ -20,7 +20,8 @@ const (
 	MaxRelays = 4
 )
 
-// Network holds the public genesis parameters that every process of a network shares.
+// Network holds the public parameters that every process of a network shares. Its keys and
+// addresses change on the thread of the process that owns it.
 type Network struct {
 	ID [32]byte
 	// Supervisor is the current supervisor. Its ID is the key that signs lists and configurations.
@@ -29,6 +30,12 @@ type Network struct {
 	PreviousSupervisorKeys []identity.ID
 	// Bootstrap lists the peers that a client without state asks first. An ID may be zero.
 	Bootstrap []Contact
+	// RootKey signs updates of the three fields above. It is zero in a file of version 1.
+	RootKey identity.ID
+	// Revision increases with each update. Whatever was verified under an older one may be revoked.
+	Revision uint64
+	// Update is the signed form of Revision. It is nil if the network file has no valid signature.
+	Update *NetworkUpdate
 	// GroupSize is the number of slots in a full group, at most MaxGroupSize.
 	GroupSize int
 	// GenesisPeers is the number of registered peers at which the supervisor creates the ring.
@@ -73,14 +80,20 @@ func DefaultTiming() Timing {
 
 // verifySupervisor reports whether a supervisor key signed hash in domain.
 func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.Signature) bool {
-	message := append([]byte(domain), hash[:]...)
+	return n.VerifySupervisorSignature(buildSignedMessage(domain, hash), signature)
+}
+
+// VerifySupervisorSignature reports whether the current or a previous supervisor key signed message.
+func (n *Network) VerifySupervisorSignature(message []byte, signature identity.Signature) bool {
 	isSigner := func(key identity.ID) bool { return key.Verify(message, signature) }
 	return isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
 }
 
 func signHash(key *identity.Key, domain string, hash Hash) identity.Signature {
-	return key.Sign(append([]byte(domain), hash[:]...))
+	return key.Sign(buildSignedMessage(domain, hash))
 }
+
+func buildSignedMessage(domain string, hash Hash) []byte { return append([]byte(domain), hash[:]...) }
 
 // Contact is a peer and the way to reach it.
 type Contact struct {

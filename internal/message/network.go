@@ -1,0 +1,21 @@
+package message
+
+import (
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+func init() { register[NetworkRevision](240, "network_revision", PriorityNormal) }
+
+// NetworkRevision tells the sender's revision of the network file. The reply has the same type.
+type NetworkRevision struct {
+	Revision uint64
+	// Update is set if the receiver is known to have an older revision.
+	Update *ring.NetworkUpdate
+}
+
+// Code implements wire.Value.
+func (m *NetworkRevision) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Revision)
+	wire.Optional(c, &m.Update)
+}
