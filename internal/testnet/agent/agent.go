@@ -124,7 +124,8 @@ func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply))
 		records = append(records, signed)
 	}
 	reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(records...)})
-	a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, func(err error) { reply(describeResult(err, records...)) })
+	options := lookup.WriteOptions{Timeout: request.Timeout, OnStored: func(time.Duration) { reply(driver.Reply{Outcome: driver.OutcomeStored}) }}
+	a.node.Client.Write(records, options, func(err error) { reply(describeResult(err, records...)) })
 }
 
 func (a *Agent) getStatus() *driver.Status {

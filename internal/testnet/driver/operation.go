@@ -29,9 +29,9 @@ type operation struct {
 	// isScored includes the operation in the expectation windows, with tags.
 	isScored bool
 	tags     report.Tag
-	// onAttempt is optional. onDone gets nil if the client was stopped or did not reply.
-	onAttempt func()
-	onDone    func(*Reply)
+	// onAttempt and onStored are optional. onDone gets nil if the client was stopped or did not reply.
+	onAttempt, onStored func()
+	onDone              func(*Reply)
 	// onDelivery is set for a watch, and gets all of its replies.
 	onDelivery func(*Reply)
 
@@ -85,6 +85,9 @@ func (d *driver) OnReply(_ ProcessID, reply Reply) {
 		o.onDelivery(&reply)
 	case reply.Outcome == OutcomeStored:
 		o.storedLatency = d.backend.Now() - o.start
+		if o.onStored != nil && !o.isClosed {
+			o.onStored()
+		}
 	case reply.Outcome != OutcomeAttempt:
 		delete(d.operations, o.id)
 		if o.isClosed {
