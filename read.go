@@ -102,7 +102,7 @@ func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
 
 // GetBlob returns the blob of owner whose value has the SHA-256 valueHash.
 func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Record, error) {
-	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash))
+	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash, 0))
 	return found, wrapError("get blob", valueHash, err)
 }
 

@@ -19,7 +19,10 @@ const (
 	MaxNameSize  = record.MaxNameSize
 )
 
-// Kind distinguishes values, tombstones and blobs.
+// RevocationSequence is the Sequence of every revocation, and of no other record.
+const RevocationSequence = record.RevocationSequence
+
+// Kind distinguishes values, tombstones, blobs and revocations.
 type Kind uint8
 
 // The record kinds.
@@ -28,11 +31,13 @@ const (
 	KindValue = Kind(record.KindValue)
 	// KindTombstone marks a deletion. It has no value and no expiry.
 	KindTombstone = Kind(record.KindTombstone)
-	// KindBlob is addressed by the hash of its value. It has no name, no expiry and sequence 1.
+	// KindBlob is addressed by the hash of its value and its expiry. It has no name, and sequence 1.
 	KindBlob = Kind(record.KindBlob)
+	// KindRevocation is a tombstone that no version can replace.
+	KindRevocation = Kind(record.KindRevocation)
 )
 
-var kindNames = []string{KindValue: "value", KindTombstone: "tombstone", KindBlob: "blob"}
+var kindNames = []string{KindValue: "value", KindTombstone: "tombstone", KindBlob: "blob", KindRevocation: "revocation"}
 
 func (k Kind) String() string {
 	if int(k) >= len(kindNames) {

@@ -61,7 +61,9 @@ func buildVectors(t *testing.T, network *pollen.Network) vectorFile {
 	presence := pollen.Record{Name: "presence", Sequence: 7, ExpiresAt: time.Unix(1_800_000_000, 0), Value: []byte("online")}
 	for _, draft := range []vector{
 		{Description: "expiring value", Record: presence},
-		{Description: "empty value, UTF-8 name, highest sequence", Record: pollen.Record{Name: "bücher/../🌼", Sequence: math.MaxUint64}},
+		{Description: "empty value, UTF-8 name, highest sequence", Record: pollen.Record{Name: "bücher/../🌼", Sequence: math.MaxUint64 - 1}},
+		{Description: "revocation", Record: pollen.Record{Kind: pollen.KindRevocation, Name: "presence", Sequence: pollen.RevocationSequence}},
+		{Description: "blob with an expiry", Record: pollen.Record{Kind: pollen.KindBlob, Sequence: 1, ExpiresAt: time.Unix(1800000000, 0), Value: []byte("manifest")}},
 		{Description: "tombstone", Record: pollen.Record{Kind: pollen.KindTombstone, Name: "presence", Sequence: 8}},
 		{Description: "blob", Record: pollen.Record{Kind: pollen.KindBlob, Sequence: 1, Value: []byte{0, 0xff, '\n'}}},
 	} {

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -116,7 +115,7 @@ func (g *signer) setFrozenState(index store.Index) {
 func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
 		entry, _ := g.frozen.Lookup(key)
-		isCurrentEra := entry.Version.Sequence>>record.EraShift >= uint64(g.handoff.predecessor.Era)
+		isCurrentEra := entry.Version.Era() >= g.handoff.predecessor.Era
 		if g.setFrozenState(g.frozen.Without(key)); isCurrentEra && g.mayDiscard() {
 			g.handoff.sync.Store.Discard(key)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -67,7 +66,7 @@ func (g *Manager) listReleasedRanges(prefix keyspace.Prefix, held []keyspace.Pre
 // holdsEarlierEra reports whether the store has a record in prefix from before the reopening that began era.
 func (g *Manager) holdsEarlierEra(prefix keyspace.Prefix, era uint16) bool {
 	for entry := range g.store.Entries(prefix) {
-		if entry.Version.Sequence>>record.EraShift < uint64(era) {
+		if entry.Version.Era() < era {
 			return true
 		}
 	}

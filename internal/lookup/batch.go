@@ -99,7 +99,7 @@ func (b *batch) acceptRoute(target *routing.Route) {
 		return
 	}
 	for index, e := range b.entries {
-		if e.record.Kind != record.KindBlob && e.record.Era() < target.Config.Era {
+		if !e.record.IsFinal() && e.record.Era() < target.Config.Era {
 			b.dropEntry(index, fmt.Errorf("%w: range %s was reopened, so record %q needs a sequence of at least %d",
 				ErrSuperseded, target.Config.Prefix, e.record.Name, uint64(target.Config.Era)<<record.EraShift))
 			return
@@ -207,9 +207,16 @@ func (b *batch) handleQuorum(route *routing.Route, outcome quorum.WriteOutcome) 
 			if seen.isConfirmed {
 				b.job.effectCount--
 			}
-			b.fail(fmt.Errorf("%w: record %q has sequence %d, and a newer version has %d", ErrSuperseded, sent.Name, sent.Sequence, seen.Record.Sequence))
+			b.fail(newSupersededError(sent, seen.Record))
 		}
 	})
+}
+
+func newSupersededError(sent, newer *record.Record) error {
+	if newer.Kind == record.KindRevocation {
+		return errWriteRevoked
+	}
+	return fmt.Errorf("%w: record %q has sequence %d, and a newer version has %d", ErrSuperseded, sent.Name, sent.Sequence, newer.Sequence)
 }
 
 func (b *batch) finish() {

@@ -67,8 +67,8 @@ func (c *versionCache) remember(seen observation) {
 	if !seen.isConfirmed {
 		minVersion.unconfirmed = r
 	}
-	// A blob has one version, so it needs no minimum.
-	if r.Kind != record.KindBlob {
+	// A blob has one version, so it needs an entry only to stay expired.
+	if r.Kind != record.KindBlob || seen.Expired {
 		c.minVersions.Add(key, minVersion)
 	}
 	if !r.Pruned {

@@ -10,9 +10,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/tracing"
 )
 
@@ -91,7 +89,7 @@ func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
 	switch {
 	case version.Compare(cache.getMinVersion(g.key)) < 0:
 		return GetResult{}, errors.New("this client has seen a newer version")
-	case !quorum.Candidate{Record: r}.IsBlob() && version.Sequence>>record.EraShift != uint64(answer.Statement.Era):
+	case !r.IsValidInEra(answer.Statement.Era):
 		return GetResult{}, ErrReopened
 	case r == nil || r.ExpiresAt == 0:
 	case cache.hasExpired(g.key, version) || answer.Statement.HasPassed(r.ExpiresAt):

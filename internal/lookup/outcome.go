@@ -1,7 +1,5 @@
 package lookup
 
-import "pollen.example/pollen/internal/record"
-
 // Outcome is what a GetResult tells the application.
 type Outcome uint8
 
@@ -21,7 +19,7 @@ func (r GetResult) Classify() Outcome {
 		return OutcomeFailed
 	case r.Record == nil:
 		return OutcomeNotFound
-	case r.Record.Kind == record.KindTombstone:
+	case r.Record.IsDeletion():
 		return OutcomeDeleted
 	case r.Expired || r.Record.Pruned:
 		return OutcomeExpired

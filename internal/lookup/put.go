@@ -32,9 +32,13 @@ type put struct {
 // Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved
 // record, which a concurrent write of another client may have replaced already. Puts of one key
 // through one client take effect in order; each starts when the previous one is stored or has failed.
+// The key of a blob depends on its expiry, so options.Lifetime must be zero for a blob.
 func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOptions, onDone func(*record.Record, error)) env.Cancel {
-	// An invalid draft fails at once, even without a route.
 	draft.Sequence = 1
+	if draft.Kind == record.KindRevocation {
+		draft.Sequence = record.RevocationSequence
+	}
+	// An invalid draft fails at once, even without a route.
 	if err := draft.Prepare(owner.ID()); err != nil {
 		return c.env.After(0, func() { onDone(nil, err) })
 	}
@@ -62,7 +66,7 @@ func (p *put) completeDraft(queueErr error) {
 	p.cancelTimeout()
 	timeout := p.client.getRemainingTime(p.deadline)
 	p.queryCount = 1
-	if p.draft.Kind != record.KindBlob {
+	if !p.draft.IsFinal() {
 		p.queryCount++
 		p.cancels = append(p.cancels, p.client.ReserveSequence(p.key, timeout, func(sequence uint64, err error) {
 			p.draft.Sequence = sequence

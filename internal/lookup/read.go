@@ -88,7 +88,7 @@ type read struct {
 // Get passes a version of key to onDone that is no older than the last saved write, nor than
 // any version that this client has returned or saved.
 func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
-	if cached := c.cache.getRecord(key); cached != nil && cached.Kind == record.KindBlob {
+	if cached := c.cache.getRecord(key); (quorum.Candidate{Record: cached}).IsBlob() {
 		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
 	read := c.readQuorum

@@ -23,6 +23,11 @@ const (
 	maxIssuedSequences = 32 << 10
 )
 
+// ErrRevoked accompanies ErrSuperseded if the latest version of the key is a revocation.
+var ErrRevoked = errors.New("the name is permanently revoked")
+
+var errWriteRevoked = fmt.Errorf("%w: %w", ErrSuperseded, ErrRevoked)
+
 // ReserveSequence passes a sequence number to onDone that outranks every saved version of key, and
 // every earlier write and reservation of this client, whatever its outcome.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
@@ -37,6 +42,10 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 			issued = 0
 		}
 		known := max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(key).Sequence, issued)
+		if known == record.RevocationSequence {
+			onDone(0, errWriteRevoked)
+			return
+		}
 		sequence := c.chooseSequence(known, seen.era)
 		if sequence == known {
 			onDone(0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known))
@@ -61,12 +70,12 @@ func convertToSequence(wallTime time.Time) uint64 {
 
 // IsAheadOfClock reports whether a client that does not know sequence might choose a lower one at wallTime.
 func IsAheadOfClock(sequence uint64, wallTime time.Time) bool {
-	return sequence&maxEraOffset > convertToSequence(wallTime)
+	return sequence != record.RevocationSequence && sequence&maxEraOffset > convertToSequence(wallTime)
 }
 
-// MarkIssued makes later reservations of key outrank sequence.
+// MarkIssued makes later reservations of key outrank sequence, unless it is that of a revocation.
 func (c *Client) MarkIssued(key keyspace.Key, sequence uint64) {
-	if issued, _ := c.issuedSequences.Get(key); sequence > issued {
+	if issued, _ := c.issuedSequences.Get(key); sequence > issued && sequence != record.RevocationSequence {
 		c.issuedSequences.Add(key, sequence)
 	}
 }

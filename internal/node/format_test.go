@@ -105,7 +105,7 @@ func TestFormat1NetworkServesItsRecords(t *testing.T) {
 	require.Equal(t, "expiring", string(getName("expiring").Record.Value))
 	require.False(t, getName("expiring").Expired)
 	require.True(t, getName("expired").Expired)
-	require.Equal(t, "manifest", string(getKey(record.DeriveBlobKey(owner.ID(), sha256.Sum256([]byte("manifest")))).Record.Value))
+	require.Equal(t, "manifest", string(getKey(record.DeriveBlobKey(owner.ID(), sha256.Sum256([]byte("manifest")), 0)).Record.Value))
 
 	isSaved := false
 	peer.Client.Put(owner, record.Record{Name: "profile", Value: []byte("third")}, lookup.WriteOptions{Timeout: 20 * time.Second},

@@ -21,9 +21,9 @@ func NewCandidate(verified *record.Record) Candidate {
 	return Candidate{verified, verified.Version()}
 }
 
-// IsBlob reports whether c is a blob with its value, which needs no votes.
+// IsBlob reports whether c is a blob without an expiry, which needs no votes.
 func (c Candidate) IsBlob() bool {
-	return c.Record != nil && c.Record.Kind == record.KindBlob && !c.Record.Pruned
+	return c.Record != nil && c.Record.Kind == record.KindBlob && c.Record.ExpiresAt == 0
 }
 
 // Candidates holds the newest verified record of one key with a value, and the newest without one.
@@ -88,8 +88,8 @@ func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 
 // DecideRead applies the read rule: a quorum must have voted for the held version or an older one.
 func (t *Tally) DecideRead(read Read) ReadOutcome {
-	held, era := read.Held, uint16(read.Held.Version.Sequence>>record.EraShift)
-	isEligible := t.config.Prefix.Contains(read.Key) && era <= t.config.Era && held.Version.Compare(read.MinVersion) >= 0
+	held := read.Held
+	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && held.Version.Compare(read.MinVersion) >= 0
 	if !isEligible || !t.IsQuorum(t.ListAtMost(held.Version)) {
 		return ReadUndecided
 	}
@@ -102,7 +102,7 @@ func (t *Tally) DecideRead(read Read) ReadOutcome {
 		return ReadNeedsExpiry
 	case expiry == ExpiryLive && held.Record != nil && held.Record.Pruned:
 		return ReadUndecided
-	case era < t.config.Era:
+	case !held.Record.IsValidInEra(t.config.Era):
 		return ReadReopened
 	case expiry == ExpiryPassed:
 		return ReadExpired

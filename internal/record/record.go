@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"unicode/utf8"
 
 	"pollen.example/pollen/internal/identity"
@@ -24,12 +25,15 @@ const (
 	// EraShift is the position of the era in a sequence number. The era of a range is zero
 	// until an operator reopens it, and a range accepts only sequence numbers of its own era.
 	EraShift = 52
+	// RevocationSequence is the sequence of every revocation, and of no other record.
+	RevocationSequence uint64 = math.MaxUint64
 )
 
 const (
 	formatVersion   = 1
 	signatureDomain = "pollen record v1\x00"
-	// blobMarker never occurs in UTF-8, so no name maps to the key of a blob.
+	// blobMarker never occurs in UTF-8, so no name maps to the key of a blob. The bytes 0xf8 to
+	// 0xfe, which have the same property, are reserved for the keys of future kinds.
 	blobMarker = 0xff
 )
 
@@ -39,15 +43,18 @@ var (
 	ErrValueTooLarge = errors.New("value too large")
 )
 
-// Kind distinguishes values, tombstones and blobs.
+// Kind selects the rules for the other fields of a record. The signature covers it.
 type Kind uint8
 
 // The record kinds.
 const (
 	KindValue Kind = iota
 	KindTombstone
-	// KindBlob is addressed by the hash of its value. It has no name, no expiry and sequence 1.
+	// KindBlob is addressed by the hash of its value and its expiry. It has no name, and sequence 1.
 	KindBlob
+	// KindRevocation is the final version of a name, and must never be forgotten. It has no value and
+	// no expiry, so an owner and a thief of the key sign the same one.
+	KindRevocation
 )
 
 // Record is one signed version of a key. It is immutable once signed or decoded.
@@ -78,6 +85,17 @@ func (v Version) Compare(other Version) int {
 	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), bytes.Compare(v.Hash[:], other.Hash[:]))
 }
 
+// IsRevocation reports whether v is the version of a revocation.
+func (v Version) IsRevocation() bool { return v.Sequence == RevocationSequence }
+
+// Era returns the first era in which a range accepts v.
+func (v Version) Era() uint16 {
+	if v.IsRevocation() {
+		return 0
+	}
+	return uint16(v.Sequence >> EraShift)
+}
+
 // Code implements wire.Value.
 func (v *Version) Code(c *wire.Codec) {
 	wire.Uint(c, &v.Sequence)
@@ -91,9 +109,13 @@ func DeriveKey(owner identity.ID, name string) keyspace.Key {
 	return sha256.Sum256(append(owner[:], name...))
 }
 
-// DeriveBlobKey returns the key of a blob.
-func DeriveBlobKey(owner identity.ID, valueHash [sha256.Size]byte) keyspace.Key {
-	return sha256.Sum256(append(append(owner[:], blobMarker), valueHash[:]...))
+// DeriveBlobKey returns the key of a blob. expiresAt is zero if it never expires.
+func DeriveBlobKey(owner identity.ID, valueHash [sha256.Size]byte, expiresAt uint64) keyspace.Key {
+	address := append(append(owner[:], blobMarker), valueHash[:]...)
+	if expiresAt != 0 {
+		address = binary.BigEndian.AppendUint64(address, expiresAt)
+	}
+	return sha256.Sum256(address)
 }
 
 // ValidateName checks that name is 1 to MaxNameSize bytes of UTF-8.
@@ -152,22 +174,24 @@ func (r *Record) validateFields() error {
 	switch {
 	case len(r.Value) > MaxValueSize:
 		return fmt.Errorf("%w: value is %d bytes, limit is %d", ErrValueTooLarge, len(r.Value), MaxValueSize)
-	case r.Kind > KindBlob:
+	case r.Kind > KindRevocation:
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalid, r.Kind)
 	case r.Sequence == 0:
 		return fmt.Errorf("%w: sequence is 0, minimum is 1", ErrInvalid)
+	case (r.Kind == KindRevocation) != (r.Sequence == RevocationSequence):
+		return fmt.Errorf("%w: a revocation, and no other kind, has sequence %d", ErrInvalid, RevocationSequence)
 	case r.ExpiresAt > MaxExpiresAt:
 		return fmt.Errorf("%w: expiry is %d, limit is %d", ErrInvalid, r.ExpiresAt, uint64(MaxExpiresAt))
 	case r.Pruned && (r.ExpiresAt == 0 || len(r.Value) > 0):
 		return fmt.Errorf("%w: a pruned record needs an expiry and no value", ErrInvalid)
 	case !r.Pruned && r.ValueHash != sha256.Sum256(r.Value):
 		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
-	case r.Kind == KindTombstone && (len(r.Value) > 0 || r.ExpiresAt != 0):
-		return fmt.Errorf("%w: a tombstone has no value and no expiry", ErrInvalid)
+	case r.IsDeletion() && (len(r.Value) > 0 || r.ExpiresAt != 0):
+		return fmt.Errorf("%w: a revocation or a tombstone has no value and no expiry", ErrInvalid)
 	case r.Kind != KindBlob:
 		return ValidateName(r.Name)
-	case r.Name != "" || r.Sequence != 1 || r.ExpiresAt != 0:
-		return fmt.Errorf("%w: a blob has no name, no expiry and sequence 1", ErrInvalid)
+	case r.Name != "" || r.Sequence != 1:
+		return fmt.Errorf("%w: a blob has no name, and sequence 1", ErrInvalid)
 	}
 	return nil
 }
@@ -186,7 +210,7 @@ func (r *Record) buildSignedMessage(networkID [32]byte) []byte {
 // Key returns the position of r on the ring.
 func (r *Record) Key() keyspace.Key {
 	if r.Kind == KindBlob {
-		return DeriveBlobKey(r.Owner, r.ValueHash)
+		return DeriveBlobKey(r.Owner, r.ValueHash, r.ExpiresAt)
 	}
 	return DeriveKey(r.Owner, r.Name)
 }
@@ -200,8 +224,23 @@ func (r *Record) Version() Version {
 	return Version{r.Sequence, [16]byte(hash[:16])}
 }
 
-// Era returns the era of the sequence number of r.
-func (r *Record) Era() uint16 { return uint16(r.Sequence >> EraShift) }
+// Era returns the first era in which a range accepts r.
+func (r *Record) Era() uint16 { return Version{Sequence: r.Sequence}.Era() }
+
+// IsFinal reports whether no other version can replace r.
+func (r *Record) IsFinal() bool { return r.Kind == KindBlob || r.Kind == KindRevocation }
+
+// IsDeletion reports whether r is a tombstone or a revocation.
+func (r *Record) IsDeletion() bool { return r.Kind == KindTombstone || r.Kind == KindRevocation }
+
+// IsValidInEra reports whether a range in era may accept and serve r, which is nil for an absent
+// key. A reopened range may have lost a newer version of any record that is not final.
+func (r *Record) IsValidInEra(era uint16) bool {
+	if r == nil {
+		return era == 0
+	}
+	return r.IsFinal() || r.Era() == era
+}
 
 // Prune returns a copy of r without its value.
 func (r *Record) Prune() *Record {

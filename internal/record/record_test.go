@@ -62,6 +62,10 @@ func TestSignNamesTheViolatedLimit(t *testing.T) {
 		"is not UTF-8":                       {Name: "\xff", Sequence: 1},
 		"sequence is 0":                      {Name: "a"},
 		"a tombstone has no value":           {Kind: record.KindTombstone, Name: "a", Sequence: 1, Value: []byte("x")},
+		"a revocation or a tombstone has":    {Kind: record.KindRevocation, Name: "a", Sequence: record.RevocationSequence, ExpiresAt: 1},
+		"a revocation, and no other kind":    {Kind: record.KindRevocation, Name: "a", Sequence: 1},
+		"has sequence 18446744073709551615":  {Name: "a", Sequence: record.RevocationSequence},
+		"unknown kind 4":                     {Kind: 4, Name: "a", Sequence: 1},
 		"a blob has no name":                 {Kind: record.KindBlob, Name: "a", Sequence: 1},
 	} {
 		_, err := record.Sign(draft, networkID, owner)

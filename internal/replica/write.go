@@ -100,9 +100,7 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 // checkRecords returns VoteSaved if the checks that need no stored record pass.
 func (v *Replica) checkRecords(membership Membership, records []*record.Record) message.VoteStatus {
 	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
-	isInvalid := func(r *record.Record) bool {
-		return r.Kind != record.KindBlob && r.Era() != membership.Config.Era
-	}
+	isInvalid := func(r *record.Record) bool { return !r.IsValidInEra(membership.Config.Era) }
 	switch {
 	case !membership.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
 		return message.VotePaused

@@ -9,12 +9,15 @@ import { decodeOwner } from "./owner.js";
 export const MAX_VALUE_SIZE = 4096;
 export const MAX_NAME_SIZE = 255;
 
+/** The sequence of every revocation, and of no other record. */
+export const REVOCATION_SEQUENCE = (1n << 64n) - 1n;
+
 const FORMAT_VERSION = 1;
 const SIGNATURE_SIZE = 64;
 const SIGNATURE_DOMAIN = Buffer.from("pollen record v1\0");
 const MAX_EXPIRES_AT = 253402300799;
 /** In the order of their codes. */
-const KINDS = ["value", "tombstone", "blob"] as const;
+const KINDS = ["value", "tombstone", "blob", "revocation"] as const;
 
 ed25519.hashes.sha512 ??= (message) => createHash("sha512").update(message).digest();
 
@@ -89,9 +92,16 @@ export function validateFields(record: Header): void {
     computeHash(value) === record.valueHash || (value.length === 0 && expiresAt !== 0),
     "value does not match valueHash",
   );
-  requireValid(kind !== "tombstone" || (value.length === 0 && expiresAt === 0), "a tombstone has no value and no expiry");
+  requireValid(
+    kind === "value" || kind === "blob" || (value.length === 0 && expiresAt === 0),
+    `a ${kind} has no value and no expiry`,
+  );
+  requireValid(
+    (kind === "revocation") === (sequence === REVOCATION_SEQUENCE),
+    `a revocation, and no other kind, has sequence ${REVOCATION_SEQUENCE}`,
+  );
   if (kind === "blob") {
-    requireValid(record.name === "" && sequence === 1n && expiresAt === 0, "a blob has no name, no expiry and sequence 1");
+    requireValid(record.name === "" && sequence === 1n, "a blob has no name, and sequence 1");
   } else {
     validateName(record.name);
   }

@@ -89,7 +89,7 @@ func (d *driver) deriveInitialSize(k *key) int {
 func (d *driver) setPosition(k *key) {
 	k.position = record.DeriveKey(k.owner.id, k.name)
 	if d.getKind(k).IsBlob {
-		k.position = record.DeriveBlobKey(k.owner.id, sha256.Sum256(d.buildInitialDraft(k).BuildRecord(0).Value))
+		k.position = record.DeriveBlobKey(k.owner.id, sha256.Sum256(d.buildInitialDraft(k).BuildRecord(0).Value), 0)
 	}
 }
 

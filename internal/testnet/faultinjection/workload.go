@@ -56,7 +56,7 @@ func (r *run) startWorkload() env.Cancel {
 		key := record.DeriveKey(r.owner.ID(), draft.Name)
 		if len(r.keys) >= keyCount {
 			draft = record.Record{Kind: record.KindBlob, Value: []byte(draft.Name)}
-			key = record.DeriveBlobKey(r.owner.ID(), sha256.Sum256(draft.Value))
+			key = record.DeriveBlobKey(r.owner.ID(), sha256.Sum256(draft.Value), 0)
 		}
 		if (keyspace.Prefix{}).Extend(uint64(len(r.keys)%(1<<maxDepth)), maxDepth).Contains(key) {
 			r.keys, r.drafts[key] = append(r.keys, key), draft
