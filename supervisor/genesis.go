@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"time"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/daemon"
@@ -41,6 +43,9 @@ type Genesis struct {
 	GenesisDepth int
 	// LocalTiming selects intervals of seconds, for a network on one machine.
 	LocalTiming bool
+	// RootKeyFile holds the key that signs updates of the network file, and is created if it does not
+	// exist. Keep it offline. The default is RootKeyFileName in the data directory.
+	RootKeyFile string
 }
 
 // GenerateNetworkID returns 64 random hexadecimal digits.
@@ -71,15 +76,29 @@ func CreateNetwork(dataDirectory, networkFile string, genesis Genesis) (*pollen.
 	file := netfile.Describe(network)
 	file.ID = cmp.Or(genesis.ID, GenerateNetworkID())
 	file.Supervisor.Address, file.Bootstrap, file.GenesisDepth = genesis.Address, genesis.Bootstrap, genesis.GenesisDepth
-	resolved, err := file.Resolve()
-	if err != nil {
+	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidGenesis, err)
 	}
-	if err := file.Write(networkFile); err != nil {
+	resolved, err := signFirstRevision(file, cmp.Or(genesis.RootKeyFile, filepath.Join(dataDirectory, RootKeyFileName)))
+	if err == nil {
+		err = file.Write(networkFile)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create network: %w", err)
 	}
 	if err := daemon.InitNetwork(dataDirectory, resolved.Network().ID, key); err != nil {
 		return nil, errors.Join(fmt.Errorf("create network: %w", err), os.Remove(networkFile))
 	}
 	return (*pollen.Network)(resolved), nil
+}
+
+func signFirstRevision(file *netfile.File, rootKeyFile string) (*netfile.Resolved, error) {
+	rootKey, err := keyfile.LoadOrCreate(rootKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.SetRootKey(rootKey.ID(), nil), file.Sign(rootKey, time.Now())); err != nil {
+		return nil, err
+	}
+	return file.Resolve()
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,13 +15,16 @@ import (
 )
 
 type networkCommand struct {
-	Init         networkInitCommand  `cmd:"" help:"Create the supervisor's key and the public network file."`
-	ReplaceKey   replaceKeyCommand   `cmd:"" help:"Replace the supervisor's key in three steps."`
-	AcceptBackup acceptBackupCommand `cmd:"" help:"Make a stopped peer's restored directory count as current, to restore a whole network. Later writes are lost."`
+	Init         networkInitCommand   `cmd:"" help:"Create the root key, the supervisor's key and the public network file."`
+	Update       networkUpdateCommand `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
+	AddRootKey   addRootKeyCommand    `cmd:"" help:"Give a root key to a network that was created without one."`
+	ReplaceKey   replaceKeyCommand    `cmd:"" help:"Replace the supervisor's key in three steps."`
+	AcceptBackup acceptBackupCommand  `cmd:"" help:"Make a stopped peer's restored directory count as current, to restore a whole network. Later writes are lost."`
 }
 
 type networkInitCommand struct {
 	directoryFlags
+	rootKeyFlag
 	jsonFlag
 
 	Address      string   `help:"UDP address at which peers reach the supervisor. The default serves this machine only." default:"127.0.0.1:7400"`
@@ -39,7 +43,7 @@ func (c *networkInitCommand) Run() error {
 	isLoopback := address.Addr().IsLoopback() || strings.HasPrefix(c.Address, "localhost:")
 	genesis := supervisor.Genesis{
 		Address: c.Address, Bootstrap: c.Bootstrap, GroupSize: c.GroupSize, GenesisPeers: c.GenesisPeers, GenesisDepth: c.GenesisDepth,
-		LocalTiming: c.Timing == "local" || c.Timing == "auto" && isLoopback, ID: supervisor.GenerateNetworkID(),
+		LocalTiming: c.Timing == "local" || c.Timing == "auto" && isLoopback, ID: supervisor.GenerateNetworkID(), RootKeyFile: c.RootKey,
 	}
 	directory, err := locateDataDirectory(c.DataDir, supervisorRole, genesis.ID)
 	if err != nil {
@@ -52,42 +56,17 @@ func (c *networkInitCommand) Run() error {
 	if err != nil {
 		return addHint(err, fs.ErrExist, "a network is never overwritten; choose another --network and --data-dir")
 	}
+	rootKeyFile := cmp.Or(c.RootKey, filepath.Join(directory, supervisor.RootKeyFileName))
 	const text = `Created network %s.
   Public file:  %s
   Secret key:   %s (back it up)
+  Root key:     %s (keep it offline)
 Next, start the supervisor and at least %d peers:
-  pollen supervisor --network %[2]q --data-dir %[5]q
+  pollen supervisor --network %[2]q --data-dir %[6]q
   pollen peer --network %[2]q --data-dir DIR
 `
 	return c.printResult(map[string]string{"network_id": network.ID(), "network_file": c.Network, "data_dir": directory},
-		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), c.GenesisPeers, directory))
-}
-
-type replaceKeyCommand struct {
-	directoryFlags
-
-	Step string `arg:"" enum:"prepare,activate,retire" help:"prepare (accept a new key), activate (sign with it) or retire (reject the old key)."`
-}
-
-func (c *replaceKeyCommand) Run() error {
-	_, directory, err := c.locate(supervisorRole)
-	if err != nil {
-		return err
-	}
-	var next string
-	switch c.Step {
-	case "prepare":
-		err, next = supervisor.PrepareKey(directory, c.Network), `Back up supervisor.next.key and distribute the file. When nearly all peers and clients have it, run the step "activate".`
-	case "activate":
-		err = addHint(supervisor.ActivateKey(directory, c.Network), fs.ErrNotExist, `run the step "prepare" first`)
-		next = `Back up the new key, restart the supervisor and distribute the file. When every group has used a new list, run the step "retire".`
-	default:
-		err, next = supervisor.RetireKeys(c.Network), "Distribute it and restart the supervisor."
-	}
-	if err == nil {
-		_, err = fmt.Printf("Updated %s. %s\n", c.Network, next)
-	}
-	return err
+		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), rootKeyFile, c.GenesisPeers, directory))
 }
 
 type acceptBackupCommand struct {

@@ -50,6 +50,8 @@ type Options struct {
 	Store *store.Store
 	// UploadLimit is in bytes per second. Zero selects DefaultUploadLimit.
 	UploadLimit int
+	// OnNetworkUpdate runs after a signed update has changed Network. Without it, Network is fixed.
+	OnNetworkUpdate func()
 }
 
 // Supervisor is the admission authority of one network.
@@ -113,6 +115,9 @@ func New(options Options) (*Supervisor, error) {
 	}
 	nat.ServeDialBacks(e, s.Transport, mux)
 	s.serveCertifiedReads(mux)
+	if options.OnNetworkUpdate != nil {
+		s.spreadNetworkUpdates(mux, options.OnNetworkUpdate)
+	}
 	rpc.Handle(mux, s.handlePuzzleRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)

@@ -26,6 +26,8 @@ var resizeNames = map[ring.Resize]string{ring.ResizeSplit: "split", ring.ResizeM
 // Status is a snapshot of a Supervisor.
 type Status struct {
 	State string
+	// NetworkRevision is the newest known revision of the network file.
+	NetworkRevision uint64
 	// Groups are in key order.
 	Groups []GroupStatus
 	// Gaps are the ranges without a known configuration.
@@ -74,7 +76,7 @@ type Counters struct {
 func (s *Supervisor) Status() Status {
 	now := s.env.Now()
 	status := Status{
-		State: StateRunning, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
+		State: StateRunning, NetworkRevision: s.network.Revision, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
 		Demand: s.gate.EstimateDemand(now), Work: s.gate.ComputeWork(now), Counters: s.counters,
 		ClockOffsetSeconds: s.peerClocks.estimateOffset(s.env.WallTime(), now),
 	}

@@ -61,7 +61,7 @@ type Options struct {
 type Daemon struct {
 	*host
 
-	// network is a copy, whose addresses change on the event loop.
+	// network is a copy, whose keys and addresses change on the event loop.
 	network *ring.Network
 	node    *node.Node
 	// supervisorAddresses are those of its host name. rotatedAt is when the current one was selected.
@@ -75,7 +75,7 @@ type Daemon struct {
 
 // Start starts a peer or a client.
 func Start(options Options) (*Daemon, error) {
-	d := &Daemon{host: newHost(options.Logger), network: new(*options.Network)}
+	d := &Daemon{host: newHost(options.Logger)}
 	if err := d.start(options); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -86,6 +86,8 @@ func (d *Daemon) start(options Options) (err error) {
 	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
 		return err
 	}
+	updates, hostsChanged := newUpdateFile(options.DataDirectory, options.Network, d.logger), newSignal()
+	d.network = loadNetwork(updates)
 	key, err := d.openResources(options)
 	if err != nil {
 		return err
@@ -95,6 +97,10 @@ func (d *Daemon) start(options Options) (err error) {
 		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
 		Network: d.network, Key: key, Store: d.store, ClientOnly: options.ClientRole, Routes: append(cache.load(), options.Routes...),
 		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress,
+		OnNetworkUpdate: func() {
+			updates.changed.notify()
+			hostsChanged.notify()
+		},
 	}
 	if options.Socket == nil {
 		nodeOptions.IsLocalAddress = isInterfaceAddress
@@ -112,10 +118,9 @@ func (d *Daemon) start(options Options) (err error) {
 		d.loadFailedSequences(options.DataDirectory)
 	}
 	d.run(d.node.Receive)
-	if options.Resolver != nil {
-		d.followHostNames(options.Resolver)
-	}
+	d.followHostNames(options.Resolver, hostsChanged)
 	if options.DataDirectory != "" {
+		updates.maintain(d.host, d.network)
 		d.runInBackground(func(ctx context.Context) { cache.maintain(ctx, d) })
 	}
 	if !options.ClientOnly {

@@ -1,21 +1,22 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
 )
 
 const (
-	// Names are resolved again after resolveInterval, and after a failure with a backoff.
-	resolveInterval        = 5 * time.Minute
+	// Names are resolved again as often as a peer renews its lease, and after a failure with a backoff.
+	resolutionsPerLease    = 3
 	firstResolveRetryDelay = time.Second
 	maxResolveRetryDelay   = 15 * time.Second
 	// addressTrialTime is the time that one of several addresses of the supervisor has to answer.
@@ -27,11 +28,40 @@ type Resolver interface {
 	ResolveHosts(ctx context.Context) (netfile.Hosts, error)
 }
 
+// resolveHosts returns the addresses in update, or those of the network file if update is nil.
+func resolveHosts(ctx context.Context, file Resolver, update *ring.NetworkUpdate) (netfile.Hosts, error) {
+	switch {
+	case update != nil:
+		endpoints, err := netfile.ListEndpoints(update)
+		if err != nil {
+			return netfile.Hosts{}, err
+		}
+		return endpoints.ResolveHosts(ctx)
+	case file != nil:
+		return file.ResolveHosts(ctx)
+	}
+	return netfile.Hosts{}, nil
+}
+
+// loadNetwork returns the network with its saved update, and with the addresses in that. Those of
+// the network file may be long gone, and would delay each first lookup.
+func loadNetwork(updates *updateFile) *ring.Network {
+	network := updates.load()
+	if network.Revision > updates.original.Revision {
+		hosts, _ := resolveHosts(context.Background(), nil, network.Update) // followHostNames tries again.
+		network.Supervisor.Address, network.Bootstrap = cmp.Or(hosts.Supervisor...), hosts.Bootstrap
+	}
+	return network
+}
+
 // followHostNames keeps the addresses in the network current until the daemon stops.
-func (d *Daemon) followHostNames(resolver Resolver) {
+func (d *Daemon) followHostNames(resolver Resolver, updated signal) {
+	resolveInterval := max(firstResolveRetryDelay, d.network.Timing.Lease/resolutionsPerLease)
 	d.runInBackground(func(ctx context.Context) {
 		for failureCount := 0; ; failureCount++ {
-			hosts, err := resolver.ResolveHosts(ctx)
+			var update *ring.NetworkUpdate
+			d.Do(func(*node.Node) { update = d.network.Update })
+			hosts, err := resolveHosts(ctx, resolver, update)
 			d.Do(func(*node.Node) { d.applyHosts(hosts) })
 			delay := ratelimit.ComputeBackoff(firstResolveRetryDelay, maxResolveRetryDelay, failureCount)
 			if err == nil {
@@ -40,7 +70,7 @@ func (d *Daemon) followHostNames(resolver Resolver) {
 				// One name may be gone for good.
 				delay = ratelimit.ComputeBackoff(firstResolveRetryDelay, resolveInterval, failureCount)
 			}
-			if !waitFor(ctx, delay) {
+			if !updated.wait(ctx, delay) {
 				return
 			}
 		}
@@ -80,27 +110,5 @@ func (d *Daemon) waitForSupervisorAddress(ctx context.Context) (address netip.Ad
 		if address.IsValid() || !waitFor(ctx, firstResolveRetryDelay) {
 			return address
 		}
-	}
-}
-
-// runInBackground starts task. When the daemon stops, it cancels the context of task and waits for it.
-func (h *host) runInBackground(task func(context.Context)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { task(ctx) })
-	h.addRelease(func() error {
-		cancel()
-		running.Wait()
-		return nil
-	})
-}
-
-// waitFor reports whether delay passed before ctx ended.
-func waitFor(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -70,13 +70,15 @@ func StartSupervisor(options SupervisorOptions) (*Supervisor, error) {
 }
 
 func (s *Supervisor) start(options SupervisorOptions) error {
-	contact, keyPath := options.Network.Supervisor, filepath.Join(options.DataDirectory, SupervisorKeyFileName)
+	updates := newUpdateFile(options.DataDirectory, options.Network, s.logger)
+	network := loadNetwork(updates)
+	contact, keyPath := network.Supervisor, filepath.Join(options.DataDirectory, SupervisorKeyFileName)
 	key, err := keyfile.Load(keyPath)
 	if err != nil {
 		return err
 	}
 	if key.ID() != contact.ID {
-		return fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s", keyPath, key.ID(), contact.ID)
+		return fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s at revision %d", keyPath, key.ID(), contact.ID, network.Revision)
 	}
 	if err := s.lockDirectory(options.DataDirectory); err != nil {
 		return err
@@ -89,13 +91,14 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 		return err
 	}
 	s.state, err = coordinator.New(coordinator.Options{
-		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: options.Network, Key: key, Store: s.store,
-		UploadLimit: options.UploadLimit,
+		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: network, Key: key, Store: s.store,
+		UploadLimit: options.UploadLimit, OnNetworkUpdate: updates.changed.notify,
 	})
 	if err != nil {
 		return err
 	}
 	s.run(s.state.Receive)
+	updates.maintain(s.host, network)
 	return nil
 }
 

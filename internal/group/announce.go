@@ -20,7 +20,7 @@ func (m *membership) contactSupervisor() {
 	}
 	// The recipients of a list may defer it while learners copy.
 	isOverdue := m.env.Now()-m.listSeenAt > m.network.Timing.ListInterval*3/2+m.timing.batch
-	isUrgent, interval := len(m.proof.Steps) > 0 || m.config.IsListExhausted() || m.lacksCandidates, m.timing.tick*3/4
+	isUrgent, interval := m.needsCountersignature(m.network) || m.config.IsListExhausted() || m.lacksCandidates, m.timing.tick*3/4
 	if !isUrgent {
 		// The supervisor pushes a list as soon as it has one.
 		interval = m.timing.heartbeat * 3 / 4
@@ -43,9 +43,9 @@ func (m *membership) announce() {
 		if err != nil || m.dropped {
 			return
 		}
-		hadSteps := len(m.proof.Steps) > 0
+		wasNeeded := m.needsCountersignature(m.network)
 		m.manager.acceptAssignment(assignment)
-		if hadSteps && len(m.proof.Steps) == 0 {
+		if wasNeeded && !m.needsCountersignature(m.network) {
 			m.sendToMembers([]*ring.Config{m.config}, &message.Update{Tag: m.tag, Countersignature: &m.proof.Signature})
 		}
 	})

@@ -90,6 +90,7 @@ func (g *Manager) restore() error {
 		}
 		g.lists = append(g.lists, list)
 	}
+	g.DropRevokedLists()
 	for _, name := range g.store.StateNames(membershipStatePrefix) {
 		var saved savedMembership
 		if err := g.readState(name, &saved); err != nil {

@@ -42,7 +42,7 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	}
 	g.acceptStatements(v, update)
 	v.acceptActivation(update.Activation)
-	if update.Countersignature != nil && v.proof != nil && len(v.proof.Steps) > 0 {
+	if update.Countersignature != nil && v.proof != nil && v.needsCountersignature(g.network) {
 		g.acceptCountersigned(&ring.Proof{Base: v.config, Signature: *update.Countersignature})
 	}
 	if m := v.member; m != nil {

@@ -15,8 +15,9 @@ type view struct {
 	hash   ring.Hash
 	tag    message.Tag
 	// proof is nil if the configuration is known only by a hash link or a recovery order.
-	proof *ring.Proof
-	order *ring.OrderProof
+	proof          *ring.Proof
+	order          *ring.OrderProof
+	signatureCheck signatureCheck
 	// routedProof is the proof that the router has received.
 	routedProof *ring.Proof
 	// predecessors is empty until all of them are known.
@@ -42,7 +43,7 @@ func (g *Manager) internView(config *ring.Config) *view {
 func (g *Manager) internDescription(description *message.Description) *view {
 	v := g.internView(description.Config)
 	if proof := description.Proof; proof != nil {
-		if v.proof == nil || len(proof.Steps) < len(v.proof.Steps) {
+		if v.isBetterProof(proof, g.network) {
 			v.proof = proof
 		}
 		if stepCount := len(proof.Steps); stepCount > 0 && proof.Steps[stepCount-1].Recovery != nil {

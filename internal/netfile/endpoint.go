@@ -11,11 +11,32 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
+// maxAddressLength is that of the longest host name with a port.
+const maxAddressLength = 260
+
 // endpoint is a contact whose host may be a name.
 type endpoint struct {
 	id   identity.ID
 	host string
 	port uint16
+}
+
+// Endpoints are the hosts of a network file or of an update, the supervisor first.
+type Endpoints []endpoint
+
+// ListEndpoints returns the hosts in update.
+func ListEndpoints(update *ring.NetworkUpdate) (Endpoints, error) {
+	var v validator
+	endpoints := parseEndpoints(&v, update.SupervisorAddress, update.Bootstrap)
+	return endpoints, v.err
+}
+
+func parseEndpoints(v *validator, supervisorAddress string, bootstrap []string) Endpoints {
+	endpoints := Endpoints{parseField(v, "supervisor.address", supervisorAddress, parseAddress)}
+	for _, entry := range bootstrap {
+		endpoints = append(endpoints, parseField(v, "bootstrap", entry, parseEndpoint))
+	}
+	return endpoints
 }
 
 // FormatContact returns the bootstrap entry of a reachable contact.
@@ -41,7 +62,7 @@ func parseEndpoint(text string) (endpoint, error) {
 func parseAddress(text string) (endpoint, error) {
 	host, portText, splitErr := net.SplitHostPort(text)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, " \t/@") {
+	if splitErr != nil || portErr != nil || port == 0 || host == "" || len(text) > maxAddressLength || strings.ContainsAny(host, " \t/@") {
 		return endpoint{}, fmt.Errorf("%.120q is not host:port with a port from 1 to 65535", text)
 	}
 	if address, err := netip.ParseAddr(host); err == nil && address.IsUnspecified() {

@@ -13,10 +13,10 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
+// The versions of the format. A file has rootVersion exactly if it has a [root] table.
 const (
-	formatVersion = 1
-	// maxBootstrapCount limits the name resolutions that one file can cause.
-	maxBootstrapCount = 256
+	firstVersion = 1
+	rootVersion  = 2
 )
 
 // File is the content of a network file. Its host names are not resolved.
@@ -29,6 +29,7 @@ type File struct {
 	Bootstrap    []string   `toml:"bootstrap,multiline" comment:"Peers that a new client asks first, as \"host:port\" or \"id@host:port\"."`
 	Supervisor   Supervisor `toml:"supervisor"`
 	Timing       Timing     `toml:"timing"`
+	Root         *Root      `toml:"root,omitempty" comment:"Signs bootstrap and [supervisor]. After you edit those, run \"pollen network update\"."`
 }
 
 // Supervisor is the [supervisor] table.
@@ -58,8 +59,8 @@ func Read(path string) (*File, error) {
 func Parse(data []byte) (*File, error) {
 	file := &File{Timing: describeTiming(ring.DefaultTiming())}
 	err := fileio.DecodeTOML(data, file)
-	if file.Version > formatVersion {
-		return nil, fmt.Errorf("version is %d, but this program reads version %d: upgrade Pollen", file.Version, formatVersion)
+	if file.Version > rootVersion {
+		return nil, fmt.Errorf("version is %d, but this program reads version %d: upgrade Pollen", file.Version, rootVersion)
 	}
 	if err != nil {
 		return nil, err
@@ -67,10 +68,10 @@ func Parse(data []byte) (*File, error) {
 	return file, file.Validate()
 }
 
-// Describe returns the file of network.
+// Describe returns the file of network, without a root key.
 func Describe(network *ring.Network) *File {
 	file := &File{
-		Version: formatVersion, ID: hex.EncodeToString(network.ID[:]),
+		Version: firstVersion, ID: hex.EncodeToString(network.ID[:]),
 		GroupSize: network.GroupSize, GenesisPeers: network.GenesisPeers, GenesisDepth: int(network.GenesisDepth),
 		Supervisor: Supervisor{Address: network.Supervisor.Address.String(), Key: network.Supervisor.ID.String()},
 		Timing:     describeTiming(network.Timing),
@@ -110,16 +111,21 @@ func (f *File) Validate() error {
 	return err
 }
 
-// convert returns the network without its contacts, and their endpoints, the supervisor's first.
-func (f *File) convert() (*ring.Network, []endpoint, error) {
-	if f.Version != formatVersion {
-		return nil, nil, fmt.Errorf("version is %d or absent, expected version = %d", f.Version, formatVersion)
+// convert returns the network without its addresses, and their endpoints.
+func (f *File) convert() (*ring.Network, Endpoints, error) {
+	expectedVersion := firstVersion
+	if f.Root != nil {
+		expectedVersion = rootVersion
+	}
+	if f.Version != expectedVersion {
+		return nil, nil, fmt.Errorf("version is %d or absent, expected version = %d", f.Version, expectedVersion)
 	}
 	var v validator
 	v.checkRange("group_size", f.GroupSize, 1, ring.MaxGroupSize)
 	v.checkRange("genesis_peers", f.GenesisPeers, 1, 1<<24)
 	v.checkRange("genesis_depth", f.GenesisDepth, 0, ring.MaxDepth)
-	v.checkRange("number of bootstrap entries", len(f.Bootstrap), 0, maxBootstrapCount)
+	v.checkRange("number of bootstrap entries", len(f.Bootstrap), 0, ring.MaxBootstrapEntries)
+	v.checkRange("number of supervisor.previous_keys", len(f.Supervisor.PreviousKeys), 0, ring.MaxPreviousKeys)
 	network := &ring.Network{
 		ID: parseField(&v, "id", f.ID, parseNetworkID), Timing: f.Timing.convert(&v),
 		GroupSize: f.GroupSize, GenesisPeers: f.GenesisPeers, GenesisDepth: uint8(f.GenesisDepth),
@@ -127,20 +133,24 @@ func (f *File) convert() (*ring.Network, []endpoint, error) {
 	for _, key := range f.Supervisor.PreviousKeys {
 		network.PreviousSupervisorKeys = append(network.PreviousSupervisorKeys, parseField(&v, "supervisor.previous_keys", key, identity.ParseID))
 	}
-	endpoints := []endpoint{parseField(&v, "supervisor.address", f.Supervisor.Address, parseAddress)}
-	endpoints[0].id = parseField(&v, "supervisor.key", f.Supervisor.Key, identity.ParseID)
-	for _, entry := range f.Bootstrap {
-		endpoints = append(endpoints, parseField(&v, "bootstrap", entry, parseEndpoint))
-	}
+	network.Supervisor.ID = parseField(&v, "supervisor.key", f.Supervisor.Key, identity.ParseID)
+	endpoints := parseEndpoints(&v, f.Supervisor.Address, f.Bootstrap)
+	f.convertRoot(&v, network)
 	return network, endpoints, v.err
 }
 
 func parseNetworkID(text string) (id [32]byte, err error) {
+	err = decodeHex(text, id[:])
+	return id, err
+}
+
+func decodeHex(text string, target []byte) error {
 	data, err := hex.DecodeString(text)
-	if err != nil || len(data) != len(id) {
-		return id, fmt.Errorf("%.80q is not 64 hexadecimal digits", text)
+	if err != nil || len(data) != len(target) {
+		return fmt.Errorf("%.80q is not %d hexadecimal digits", text, 2*len(target))
 	}
-	return [32]byte(data), nil
+	copy(target, data)
+	return nil
 }
 
 // validator collects the errors of all keys.

@@ -68,7 +68,7 @@ func TestParseAcceptsWindowsFiles(t *testing.T) {
 func TestParseNamesTheMistake(t *testing.T) {
 	for _, c := range []struct{ original, replacement, expectedError string }{
 		{"lease", "leese", `line 10: unknown key "timing.leese"`},
-		{"version = 1", "version = 2\nnew_key = 1", "upgrade Pollen"},
+		{"version = 1", "version = 3\nnew_key = 1", "version is 3, but this program reads version 2"},
 		{"version = 1", "", "expected version = 1"},
 		{"= 64", "= 65", "group_size is 65, expected 1 to 64"},
 		{"= 64", `= "64"`, `line 3 (group_size = "64")`},

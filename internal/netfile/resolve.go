@@ -23,9 +23,8 @@ const (
 // Resolved is a network whose host names are resolved. It has no exported fields, so that the
 // public API can define an opaque type from it.
 type Resolved struct {
-	network *ring.Network
-	// endpoints starts with that of the supervisor.
-	endpoints []endpoint
+	network   *ring.Network
+	endpoints Endpoints
 }
 
 // Hosts holds all addresses of the hosts in a network file.
@@ -52,22 +51,27 @@ func (f *File) Resolve() (*Resolved, error) {
 	if err != nil {
 		slog.Warn("host in the network file does not resolve", "error", err)
 	}
-	network.Supervisor, network.Bootstrap = ring.Contact{ID: endpoints[0].id, Address: cmp.Or(hosts.Supervisor...)}, hosts.Bootstrap
+	network.Supervisor.Address, network.Bootstrap = cmp.Or(hosts.Supervisor...), hosts.Bootstrap
 	return resolved, nil
 }
 
-// ResolveHosts returns the current addresses. With an error, it returns those of the other names.
+// ResolveHosts returns the current addresses of the hosts in the file.
 func (r *Resolved) ResolveHosts(ctx context.Context) (Hosts, error) {
+	return r.endpoints.ResolveHosts(ctx)
+}
+
+// ResolveHosts returns the current addresses. With an error, it returns those of the other names.
+func (endpoints Endpoints) ResolveHosts(ctx context.Context) (Hosts, error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	addresses, errs := make([][]netip.AddrPort, len(r.endpoints)), make([]error, len(r.endpoints))
+	addresses, errs := make([][]netip.AddrPort, len(endpoints)), make([]error, len(endpoints))
 	var resolutions sync.WaitGroup
-	for index, e := range r.endpoints {
+	for index, e := range endpoints {
 		resolutions.Go(func() { addresses[index], errs[index] = e.resolveAddresses(ctx) })
 	}
 	resolutions.Wait()
 	hosts := Hosts{Supervisor: addresses[0]}
-	for index, e := range r.endpoints[1:] {
+	for index, e := range endpoints[1:] {
 		for _, address := range addresses[1+index] {
 			hosts.Bootstrap = append(hosts.Bootstrap, ring.Contact{ID: e.id, Address: address})
 		}

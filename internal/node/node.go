@@ -45,6 +45,9 @@ type Options struct {
 	IsLocalAddress func(address netip.Addr) bool
 	// WrapTransport, if set, decorates the transport that the state machines use.
 	WrapTransport func(rpc.Transport) rpc.Transport
+	// OnNetworkUpdate runs after a signed update has changed the keys in Network. The host must then
+	// save it and resolve its addresses. Without it, Network is fixed, and nodes may share it.
+	OnNetworkUpdate func()
 }
 
 // Node is one peer or client.
@@ -60,6 +63,8 @@ type Node struct {
 	monitor    *nat.Monitor
 	enrollment *registration.Client
 	hasLeft    bool
+	// checkNetworkUpdates is nil if the network is fixed.
+	checkNetworkUpdates func()
 
 	isClientOnly bool
 	uploadLimit  int
@@ -92,6 +97,7 @@ func New(options Options) (*Node, error) {
 	}
 	mux := new(rpc.Mux)
 	messenger.SetHandler(mux.Dispatch)
+	messenger = n.startNetworkUpdates(options, messenger, mux)
 	n.Router = routing.New(options.Env, messenger, mux, options.Network, routing.Options{
 		Routes: options.Routes, MaintainFingers: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
 		ListSeedPeers: n.listSeedPeers,
@@ -138,7 +144,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	}
 	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
-	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning})
+	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
+		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.checkNetworkUpdates,
+	})
 	monitorOptions := nat.Options{
 		PublicAddress:  options.PublicAddress,
 		IsLocalAddress: options.IsLocalAddress,

@@ -66,7 +66,7 @@ func (r *recorder) restartPeer(peer *testPeer) {
 	require.NoError(r.t, err)
 	r.stores[peer] = peerStore
 	peer.key = node.LoadKey(peerStore, peer.host.Random())
-	options := node.Options{Env: peer.host, Network: r.parameters, Key: peer.key, Store: peerStore}
+	options := node.Options{Env: peer.host, Network: r.parameters, Key: peer.key, Store: peerStore, OnNetworkUpdate: func() {}}
 	options.WrapTransport = func(t rpc.Transport) rpc.Transport { return recordingTransport{withholder{t, r.testNetwork, peer}, r} }
 	if _, isDetected := r.firewalled[peer.host.Address()]; !isDetected {
 		options.PublicAddress = peer.host.Address()

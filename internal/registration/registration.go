@@ -53,6 +53,8 @@ type Options struct {
 	Proofs func() []*ring.Proof
 	// IsResigning, if set, reports that the peer must not be sampled at present.
 	IsResigning func() bool
+	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
+	OnUnanswered func()
 }
 
 // Client registers one peer, renews its lease and answers challenges.
@@ -66,8 +68,8 @@ type Client struct {
 	cancelStep env.Cancel
 	retryDelay time.Duration
 	isPaused   bool
-	// isUnanswered tells that the latest puzzle request failed.
-	isUnanswered bool
+	// unansweredAt is when the latest puzzle request failed, or zero if it was answered.
+	unansweredAt time.Duration
 	// lastErr is the cause of the latest of failureCount consecutive failures, and loggedErr that of the latest warning.
 	lastErr, loggedErr error
 	failureCount       int
@@ -107,6 +109,14 @@ func (c *Client) Refresh() {
 	if !c.isPaused {
 		c.retryDelay = firstRetryDelay
 		c.scheduleAttempt(refreshDelay)
+	}
+}
+
+// RetryRecentFailure repeats an attempt that has just failed, because the supervisor has changed.
+// Other peers keep their schedule, so that an update does not make all of them register at once.
+func (c *Client) RetryRecentFailure() {
+	if env.IsRecent(c.unansweredAt, c.env.Now(), callTimeout) {
+		c.Refresh()
 	}
 }
 
@@ -158,16 +168,20 @@ func (c *Client) requestPuzzle() {
 		request.Known = append(request.Known, proof.Config().Ref)
 	}
 	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
-	options := rpc.CallOptions{Timeout: callTimeout, Once: c.isUnanswered}
+	options := rpc.CallOptions{Timeout: callTimeout, Once: c.unansweredAt != 0}
 	if request.NeedsSeedPeers {
 		options.ReplySize = puzzleReplySize
 	}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
-		if c.isUnanswered = err != nil; c.isUnanswered {
-			c.scheduleRetry(errUnanswered)
+		if err == nil {
+			c.unansweredAt = 0
+			c.acceptPuzzle(reply, proofs)
 			return
 		}
-		c.acceptPuzzle(reply, proofs)
+		c.unansweredAt = c.env.Now()
+		if c.scheduleRetry(errUnanswered); c.options.OnUnanswered != nil {
+			c.options.OnUnanswered()
+		}
 	})
 }
 

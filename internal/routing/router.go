@@ -104,7 +104,7 @@ func (r *Router) Add(proof *ring.Proof) { r.store(proof, r.env.Now()) }
 func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *Route {
 	config := proof.Config()
 	if known := r.table.findRef(config.Ref); known != nil {
-		if len(proof.Steps) < len(known.Proof.Steps) {
+		if len(proof.Steps) <= len(known.Proof.Steps) {
 			known.Proof, known.Config = proof, config
 		}
 		known.confirmedAt = max(known.confirmedAt, confirmedAt)

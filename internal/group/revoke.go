@@ -1,0 +1,45 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+)
+
+// signatureCheck caches the result of Proof.HasCurrentSignature.
+type signatureCheck struct {
+	proof         *ring.Proof
+	supervisorKey identity.ID
+	isCurrent     bool
+}
+
+// needsCountersignature reports whether the proof of v has steps, or the signature of a replaced key.
+func (v *view) needsCountersignature(network *ring.Network) bool {
+	if len(v.proof.Steps) > 0 {
+		return true
+	}
+	if check := &v.signatureCheck; check.proof != v.proof || check.supervisorKey != network.Supervisor.ID {
+		*check = signatureCheck{v.proof, network.Supervisor.ID, v.proof.HasCurrentSignature(network)}
+	}
+	return !v.signatureCheck.isCurrent
+}
+
+// isBetterProof reports whether the verified proof is shorter than that of v, or replaces the signature of an old key.
+func (v *view) isBetterProof(proof *ring.Proof, network *ring.Network) bool {
+	if v.proof == nil || len(proof.Steps) < len(v.proof.Steps) {
+		return true
+	}
+	return proof.Signature != v.proof.Signature && !v.proof.HasCurrentSignature(network) && proof.HasCurrentSignature(network)
+}
+
+// DropRevokedLists removes the candidate lists of a supervisor key that is no longer accepted.
+func (g *Manager) DropRevokedLists() {
+	g.lists = slices.DeleteFunc(g.lists, func(list *ring.CandidateList) bool {
+		isRevoked := list.Verify(g.network) != nil
+		if isRevoked {
+			g.store.SetState(listStatePrefix+list.Prefix.String(), nil)
+		}
+		return isRevoked
+	})
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/netupdate"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// startNetworkUpdates returns the transport that the other state machines use.
+func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux *rpc.Mux) rpc.Transport {
+	if options.OnNetworkUpdate == nil {
+		return messenger
+	}
+	updateOptions := netupdate.Options{OnUpdate: func() {
+		n.Router.DropRevokedRoutes()
+		if n.Groups != nil {
+			n.Groups.DropRevokedLists()
+			n.enrollment.RetryRecentFailure()
+		}
+		options.OnNetworkUpdate()
+	}}
+	if options.Store != nil {
+		updateOptions.SampleContacts = func(count int) []ring.Contact {
+			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count))
+			if len(n.Router.Routes()) == 0 {
+				contacts = append(contacts, options.Network.Supervisor)
+			}
+			options.Env.Random().Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+			return contacts[:min(count, len(contacts))]
+		}
+	}
+	updates := netupdate.New(options.Env, messenger, mux, options.Network, updateOptions)
+	n.checkNetworkUpdates = updates.CheckRandomPeers
+	return updates
+}
