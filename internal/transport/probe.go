@@ -82,9 +82,22 @@ func (t *Endpoint) pingReference(round *probeRound, offset int) {
 		if isAnswered {
 			rtt = max(rtt-t.env.GetReceiveDelay()-time.Duration(pong.DelayMillis)*time.Millisecond, 0)
 		}
-		t.handlePingResult(round, r, rtt, isAnswered)
+		if !isAnswered && (c.request.sentAt < queuedAt || rtt < c.options.Timeout/2) {
+			t.handleUnsentPing(round)
+		} else {
+			t.handlePingResult(round, r, rtt, isAnswered)
+		}
 	}
 	t.submitCall(c, &message.Ping{})
+}
+
+// handleUnsentPing ends a round whose ping spent most of its timeout in the local queue. That is no
+// loss on the link: it shows that the rate is too low even to measure it.
+func (t *Endpoint) handleUnsentPing(round *probeRound) {
+	if round == t.probe.round {
+		t.probe.round = nil
+		t.uplink.pacer.IncreaseRate(t.env.Now())
+	}
 }
 
 // handlePingResult takes the timeout of a lost ping as its rtt.

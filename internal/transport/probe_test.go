@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// The peer offers more than its lowest rate in the class of the probes, so they expire in its own queue.
+func TestLocalBacklogDoesNotKeepTheRateLow(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	source := n.addPeer(0)
+	for index := range overload.Source(10) {
+		member := n.addPeer(1).getContact()
+		n.runCall(source, member, &message.Ping{}, rpc.CallOptions{})
+		env.Repeat(source.host, time.Second, func() {
+			x, err := source.newTransfer(kindRequest, source.newExchange(), newPayload(8000))
+			require.NoError(t, err)
+			x.flow, x.isAdmitted = overload.Flow{Class: overload.ClassMembership, Source: 100 + index, IsLocal: true}, true
+			peer := source.links.open(member.ID)
+			source.sendTransfer(peer, source.listPaths(peer, member)[0], x, allFragments)
+		})
+	}
+	n.limitUplink(source, 6000, 200*time.Millisecond)
+	n.RunFor(time.Minute)
+	require.Less(t, source.uplink.pacer.GetRate(), DefaultUploadLimit/8)
+
+	n.limitUplink(source, 2e6, 200*time.Millisecond)
+	n.RunFor(90 * time.Second)
+	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
+}
