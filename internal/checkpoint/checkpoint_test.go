@@ -138,6 +138,23 @@ func TestCheckpointKeepsASavedWrite(t *testing.T) {
 	}
 }
 
+// Updates cannot be pruned, so all members must obtain a large index and many rare records.
+func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
+	t.Parallel()
+	const updateCount, valueSize = 800, 1000
+	f := newFixture(t, 1, groupSize, syncgroup.SignRecords(t, updateCount, 1, valueSize)...)
+	f.LossRate = 0.01
+	updates := syncgroup.SignRecords(t, updateCount, 2, valueSize)
+	f.scatterRecords(updates)
+	syncgroup.PutRecords(f.members[:quorum], updates[:10]...)
+	duration := f.runHandoff(f.members)
+	_, byteCount := f.CountTraffic()
+	t.Logf("%d updates: %d bytes, %s", updateCount, byteCount, duration)
+	f.newcomer.RequireHolds(updates[:10]...)
+	const missingBytes = groupSize * updateCount / 2 * valueSize
+	require.Less(t, byteCount, uint64(3*missingBytes))
+}
+
 func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {
 	f, saved := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 10, 1, 10)
 	syncgroup.PutRecords(f.members[:quorum], saved...)

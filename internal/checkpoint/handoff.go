@@ -126,19 +126,6 @@ func (h *handoff) unpublishRoots() {
 	}
 }
 
-// fetchIndex obtains the index of the root in comparison, and its hints.
-func (h *handoff) fetchIndex(comparison statesync.Comparison, onDone func(store.Index, []statesync.Entry, error)) env.Cancel {
-	comparison.Scope, comparison.Prefix, comparison.Base = h.scope, h.predecessor.Prefix, h.sync.Store.Snapshot()
-	comparison.UsesSketch = true
-	return h.sync.Compare(comparison, func(difference statesync.Difference, err error) {
-		if err != nil {
-			onDone(store.Index{}, nil, err)
-		} else {
-			onDone(statesync.ApplyChanges(comparison.Base, difference.Changes), difference.Hints, nil)
-		}
-	})
-}
-
 // acceptCheckpoint verifies and adds a checkpoint from another peer.
 func (h *handoff) acceptCheckpoint(checkpoint *message.Checkpoint, sender ring.Contact) {
 	if r := h.findRoot(checkpoint.Root); h.stored != nil || r != nil && r.checkpoint != nil {

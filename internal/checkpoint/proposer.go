@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
@@ -19,9 +18,9 @@ import (
 const (
 	// proposalDuration is the time that a proposer gives the proposal of each other member.
 	proposalDuration = 2 * stepDelay
-	// The backoff between two merges of one proposer.
+	// minProposalInterval is the least time between two merges of one proposer. The time grows with the
+	// age of the freeze, so that a merge of any size ends in time at last.
 	minProposalInterval = 2 * callTimeout
-	maxProposalInterval = 16 * callTimeout
 )
 
 // proposer merges the frozen states and proposes the result, until the local peer has stored a checkpoint.
@@ -77,7 +76,7 @@ func (p *proposer) startMerge() {
 	}
 	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
 	p.stop()
-	p.scheduleMerge(p.startDelay + ratelimit.ComputeBackoff(minProposalInterval, maxProposalInterval, p.attemptCount))
+	p.scheduleMerge(minProposalInterval + 2*age)
 	h.log("checkpoint merge started")
 	p.attemptCount++
 	base := h.sync.Store.Snapshot()

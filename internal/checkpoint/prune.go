@@ -51,7 +51,7 @@ func startPruner(g *signer) *pruner {
 
 func (p *pruner) scheduleSample(sampleCount int) {
 	h := p.signer.handoff
-	delay := ratelimit.ComputeBackoff(callTimeout/2, maxProposalInterval, sampleCount)
+	delay := ratelimit.ComputeBackoff(callTimeout/2, 16*callTimeout, sampleCount)
 	p.cancelSample = overload.StartTimer(h.env, h.transport, delay, overload.Fallback, func() {
 		if h.stored != nil {
 			return

@@ -42,9 +42,6 @@ type signer struct {
 	cancelOwnRoot, cancelPublication env.Cancel
 }
 
-// indexHandler receives the index of a proposed root, its hints, and the slot that they came from.
-type indexHandler func(index store.Index, hints []statesync.Entry, source int)
-
 type proposal struct {
 	root       ring.Hash
 	receivedAt time.Duration
@@ -159,13 +156,13 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 	switch {
 	case !isDue || isRecent && latest.root != m.Root:
 		reply(&message.Ack{})
-	case !isRecent:
+	case latest.root != m.Root || !isRecent && latest.reply != nil:
 		latest.cancel.Stop()
 		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: time.Duration(m.HintCount) * durationPerHint}
-		latest.onIndex = func(index store.Index, hints []statesync.Entry, source int) {
+		latest.onIndex = func(index store.Index, hints []statesync.Entry, source ring.Contact) {
 			latest.cancel.Stop()
 			// Other members fetch the index from their collector, even if that cannot sign it.
-			if r := h.publishRoot(index, hints, h.predecessor.Contact(source)); h.takeover != nil {
+			if r := h.publishRoot(index, hints, source); h.takeover != nil {
 				h.takeover.prefetchRecords(r)
 			}
 			latest.reply = g.sign(index)
@@ -185,9 +182,9 @@ func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal) {
 	hinted := statesync.ApplyChanges(current, missing)
 	switch r := h.findRoot(m.Root); {
 	case r != nil && r.cancelPublication != nil:
-		g.deliverIndex(m.Root, r.index, nil, proposer)
+		g.deliverIndex(m.Root, r.index, nil, h.predecessor.Contact(proposer))
 	case len(missing) <= g.computeMissingLimit() && ring.Hash(hinted.Digest(h.predecessor.Prefix)) == m.Root:
-		g.deliverIndex(m.Root, hinted, m.Hints, proposer)
+		g.deliverIndex(m.Root, hinted, m.Hints, h.predecessor.Contact(proposer))
 	case slices.ContainsFunc(g.proposals, func(other proposal) bool { return other.root == m.Root && other.cancel != nil }):
 		// The fetch for another proposer of this root may still succeed.
 		own.cancel = h.env.After(own.hintDuration, func() { g.fetchProposal(proposer) })
@@ -196,7 +193,7 @@ func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal) {
 	}
 }
 
-func (g *signer) deliverIndex(digest ring.Hash, index store.Index, hints []statesync.Entry, source int) {
+func (g *signer) deliverIndex(digest ring.Hash, index store.Index, hints []statesync.Entry, source ring.Contact) {
 	for _, waiting := range g.proposals {
 		if waiting.root == digest && waiting.onIndex != nil && waiting.reply == nil {
 			waiting.onIndex(index, hints, source)
@@ -204,24 +201,26 @@ func (g *signer) deliverIndex(digest ring.Hash, index store.Index, hints []state
 	}
 }
 
-// fetchProposal asks collectors for the index, and then the proposer, whose upload limit would delay it
-// by seconds if it served every member. A collector asks the proposer first.
+// fetchProposal asks collectors for the index, because the proposer's upload limit would delay it by
+// seconds if it served every member. A collector asks the proposer first. A large index keeps all of them
+// busy, and then spreads from member to member.
 func (g *signer) fetchProposal(proposer int) {
 	h, own := g.handoff, &g.proposals[proposer]
 	digest, first, second := own.root, g.collector.findCollector(g.slot), g.collector.findCollector(g.slot+1)
-	sources, missingLimit := []int{first, second, first, proposer, second, first, proposer}, g.computeMissingLimit()
+	sources, picker := []int{first, second, first, proposer}, h.sync.NewPicker(h.predecessor)
 	if slices.Contains(g.collector.slots, g.slot) {
 		sources[0] = proposer
 	}
-	own.cancel = hedge(h, len(sources), stepDelay/2+own.hintDuration, func(attempt int, onResult func(bool)) env.Cancel {
-		comparison := statesync.Comparison{
-			Source: h.predecessor.Contact(sources[attempt]), Root: &digest, FailureCount: 2 + int(g.getAge()/(2*callTimeout)),
-			MaxNewerCount: missingLimit,
-		}
-		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
-			if onResult(err == nil); err == nil {
-				g.deliverIndex(digest, index, hints, sources[attempt])
+	own.cancel = h.startDownload(&download{
+		digest: digest, getMaxNewerCount: g.computeMissingLimit, firstDelay: stepDelay/2 + own.hintDuration,
+		chooseSource: func(attemptIndex int) ring.Contact {
+			if index := attemptIndex % (3 * len(sources)); index < len(sources) {
+				return h.predecessor.Contact(sources[index])
 			}
-		})
+			return h.predecessor.Contact(picker.PickSlot(0))
+		},
+		onIndex: func(index store.Index, hints []statesync.Entry, source ring.Contact) {
+			g.deliverIndex(digest, index, hints, source)
+		},
 	})
 }

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -83,19 +82,20 @@ func (t *takeover) startDownload(r *root) {
 		t.fetchRecords(r)
 		return
 	}
-	t.cancels = append(t.cancels, hedge(h, math.MaxInt, stepDelay, func(attempt int, onResult func(bool)) env.Cancel {
-		source := r.source
-		if attempt%2 == 1 {
-			source = h.predecessor.Contact(t.pickers[0].PickSlot(^r.checkpoint.Certificate.Signers))
-		} else if attempt > 0 {
-			source = h.successor.Contact(t.pickers[1].PickSlot(0))
-		}
-		comparison := statesync.Comparison{Source: source, Root: &r.digest, FailureCount: 1 + attempt/2}
-		return h.fetchIndex(comparison, func(index store.Index, hints []statesync.Entry, err error) {
-			if onResult(err == nil); err == nil {
-				t.fetchRecords(h.publishRoot(index, hints, source))
+	t.cancels = append(t.cancels, h.startDownload(&download{
+		digest: r.digest, firstDelay: stepDelay,
+		chooseSource: func(attemptIndex int) ring.Contact {
+			switch {
+			case attemptIndex == 0:
+				return r.source
+			case attemptIndex%2 == 1:
+				return h.predecessor.Contact(t.pickers[0].PickSlot(^r.checkpoint.Certificate.Signers))
 			}
-		})
+			return h.successor.Contact(t.pickers[1].PickSlot(0))
+		},
+		onIndex: func(index store.Index, hints []statesync.Entry, source ring.Contact) {
+			t.fetchRecords(h.publishRoot(index, hints, source))
+		},
 	}))
 }
 

@@ -150,6 +150,8 @@ func (s *EntrySummary) Code(c *wire.Codec) {
 // RecordBatchRequest asks for the records of Keys.
 type RecordBatchRequest struct {
 	Keys []keyspace.Key
+	// MinSequences is empty, or holds the lowest useful sequence of each key.
+	MinSequences []uint64
 	// Bulk asks for a BulkRecordBatch instead of a RecordBatch.
 	Bulk bool
 }
@@ -157,11 +159,12 @@ type RecordBatchRequest struct {
 // Code implements wire.Value.
 func (m *RecordBatchRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Keys, MaxKeyCount)
+	wire.SliceFunc(c, &m.MinSequences, MaxKeyCount, wire.Uint[uint64])
 	c.Flags(&m.Bulk)
 }
 
 // RecordBatch answers RecordBatchRequest with the records of its keys, in order. It omits those
-// that the sender lacks, and ends with the record that reaches the size limit.
+// that the sender lacks or has below their lowest useful sequence, and ends with the record that reaches the size limit.
 type RecordBatch struct {
 	Records []*record.Record
 }

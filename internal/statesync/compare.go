@@ -45,6 +45,11 @@ type Comparison struct {
 	// UsesSketch starts with a sketch, which finds up to about 1,000 differences for a third of the
 	// bytes. IsApproximate also skips the descent for those that it has missed.
 	UsesSketch, IsApproximate bool
+	// IsOpenEnded limits only the time of each reply, so that a large difference is never listed twice.
+	// The caller must not depend on this source.
+	IsOpenEnded bool
+	// OnFirstReply, if set, runs at the first reply of the source.
+	OnFirstReply func()
 }
 
 // Difference is the result of a comparison. With ErrWorkLimit it covers a part of the prefix.
@@ -86,8 +91,10 @@ func (s *Service) Compare(options Comparison, onDone func(Difference, error)) en
 		c.symbolEnd, c.subtrees = firstSymbolCount, nil
 	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
-	timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
-	c.cancelTimer = overload.StartTimer(s.Env, s.Transport, timeout, overload.Fallback, func() { c.finish(rpc.ErrTimeout) })
+	if !c.IsOpenEnded {
+		timeout := ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount)
+		c.cancelTimer = overload.StartTimer(s.Env, s.Transport, timeout, overload.Fallback, func() { c.finish(rpc.ErrTimeout) })
+	}
 	c.requestSummary()
 	return c.stop
 }
@@ -124,7 +131,9 @@ func (c *comparison) isStepDone() bool { return len(c.subtrees) == 0 && c.symbol
 func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
 	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
 	isFirst := !c.hasReplied
-	c.hasReplied = true
+	if c.hasReplied = true; isFirst && c.OnFirstReply != nil {
+		c.OnFirstReply()
+	}
 	switch {
 	case summary.SourceState == SourceRefused:
 		return ErrRefused
@@ -231,5 +240,5 @@ func (c *comparison) finish(err error) {
 
 func (c *comparison) stop() {
 	c.cancelCall()
-	c.cancelTimer()
+	c.cancelTimer.Stop()
 }

@@ -152,7 +152,7 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 	batch = append(batch, f.takeBatch(keyCount-1)...)
 	request := &message.RecordBatchRequest{Bulk: f.isBulk}
 	for _, entry := range batch {
-		request.Keys = append(request.Keys, entry.Key)
+		request.Keys, request.MinSequences = append(request.Keys, entry.Key), append(request.MinSequences, entry.Version.Sequence)
 	}
 	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: f.isBulk}
 	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
@@ -166,7 +166,12 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 			f.picker.markResponsive(slot)
 		}
 		f.queue = append(f.queue, batch[answeredCount:]...)
-		f.handleResult(worker, missCount, ListNewer(batch[:answeredCount], f.service.Store), err)
+		missing := ListNewer(batch[:answeredCount], f.service.Store)
+		if len(missing) < answeredCount {
+			// The records are spreading, so the next request needs no backoff.
+			missCount %= attemptsPerBackoff
+		}
+		f.handleResult(worker, missCount, missing, err)
 	})
 	return true
 }

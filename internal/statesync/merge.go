@@ -112,7 +112,7 @@ func (j *merge) compareSource(slot int) {
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
 		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
-		UsesSketch: true, IsApproximate: j.IsApproximate,
+		UsesSketch: true, IsApproximate: j.IsApproximate, IsOpenEnded: true,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
 	}

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -62,7 +63,9 @@ func (s *Service) GetSourceState(request *rpc.Request, scope Scope, prefix keysp
 
 func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryRequest) {
 	published, sourceState := s.selectIndex(request, m)
-	if sourceState == SourceRefused {
+	// A busy source starts no further download of a root. Those that it serves finish sooner, and become sources.
+	startsDownload := m.Root != nil && m.SymbolEnd > 0 && m.SymbolStart == 0
+	if sourceState == SourceRefused || startsDownload && !request.Admit(overload.Work{Class: overload.ClassHandoff, Bytes: fullReplySize, Level: overload.MaxLevel}) {
 		request.Reply(&message.Summary{})
 		return
 	}
@@ -125,11 +128,11 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 // handleBatchRequest needs no source state: records are public and certify themselves.
 func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatchRequest) {
 	var batch message.RecordBatch
-	for _, key := range m.Keys {
+	for index, key := range m.Keys {
 		if isFull(batch) {
 			break
 		}
-		if r, _ := s.Store.Get(key); r != nil {
+		if r, _ := s.Store.Get(key); r != nil && (index >= len(m.MinSequences) || r.Sequence >= m.MinSequences[index]) {
 			batch.Records = append(batch.Records, r)
 		}
 	}
