@@ -205,8 +205,13 @@ func (c *call) startBackoff() {
 	// Naming the members would cost busy forwarders more. Some rounds do, in case that all refusals are false.
 	d := c.summarizeDelegation()
 	delegatesAgain := c.state == callDelegating && d.refusalCount > d.delegateCount && c.round%4 != 3
+	minWindow := 0
+	if c.isNewWrite() && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.isRefused }) {
+		// Small probes would pass admission, and leave the record on a few members.
+		minWindow = forwarderFanout
+	}
 	c.state, c.cancelBackoff = callBackingOff, c.client.env.After(delay, func() {
-		if c.startRound(0); delegatesAgain && !c.isDone() {
+		if c.startRound(minWindow); delegatesAgain && !c.isDone() {
 			c.state = callDelegating
 		}
 		c.advance()

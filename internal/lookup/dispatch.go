@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/fanout"
@@ -135,12 +136,26 @@ func (c *call) rankForwarders(monitors ring.Slots, computePenalty func(slot int)
 	})
 }
 
-// askSlot sends a query with the random level of the call to a member of the target.
+// askSlot sends a query with the level of the call to a member of the target.
 func (c *call) askSlot(slot int, a assignment) {
 	a.level = c.getLevel()
 	c.target.askCounts[slot]++
 	c.send(c.target.Config().Contact(slot), a)
 }
 
-// getLevel returns the random overload.Work.Level of the call. All overloaded members refuse the same calls.
-func (c *call) getLevel() uint8 { return c.nonce[0] % (overload.MaxLevel + 1) }
+// getLevel returns the overload.Work.Level of the call. That of a read is random, and all overloaded members
+// refuse the same reads. A write that a member has stored precedes new ones, or else the stores would diverge.
+func (c *call) getLevel() uint8 {
+	switch {
+	case c.isNewWrite():
+		return overload.MaxLevel
+	case c.policy.isBroadcast:
+		return 0
+	}
+	return c.nonce[0] % (overload.MaxLevel + 1)
+}
+
+// isNewWrite reports whether the call is a write that no member has acknowledged.
+func (c *call) isNewWrite() bool {
+	return c.policy.isBroadcast && !slices.ContainsFunc(c.tallies, func(t *tally) bool { return c.operation.listUseful(t) != 0 })
+}

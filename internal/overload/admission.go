@@ -41,7 +41,8 @@ const (
 // Work describes what a request would cost.
 type Work struct {
 	Class Class
-	// Bytes is about the upload that the request causes, including the calls on its behalf.
+	// Bytes is about the upload that the request causes, including the calls on its behalf. It is zero
+	// if a refusal would cost as much.
 	Bytes int
 	// Level, up to MaxLevel, orders the work of one class: the highest level is refused first. An
 	// operation that needs a quorum gives all members one random level. They then refuse the same
@@ -65,8 +66,7 @@ const (
 
 // Gate is the admission rule. The zero Gate is ready for use.
 type Gate struct {
-	usage      [math.MaxUint8 + 1]ratelimit.Bucket
-	writePause writePause
+	usage [math.MaxUint8 + 1]ratelimit.Bucket
 }
 
 // Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
@@ -83,9 +83,7 @@ func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDel
 		delay = max(delay, loadDelay)
 	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
-	isRefused := delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay)
-	g.writePause.countRequest(now, source, work.Class, isRefused)
-	if isRefused || work.Class == ClassWrite && now < g.writePause.endAt {
+	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay) {
 		return false
 	}
 	// The debt outlasts a short pause of a flood.

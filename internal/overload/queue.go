@@ -1,14 +1,14 @@
 package overload
 
 // classWeights divide the upload between the busy classes. Lookups can be repeated, but a group that
-// cannot replace its members loses its records. A copy needs little from each of its many sources.
+// cannot replace its members loses its records.
 var classWeights = [ClassCount]int{
 	ClassMembership: 4,
 	ClassHandoff:    4,
 	ClassOwn:        3,
 	ClassRead:       3,
 	ClassWrite:      1,
-	ClassBulk:       1,
+	ClassBulk:       4,
 }
 
 // quantum is the number of bytes that a flow sends in its turn.

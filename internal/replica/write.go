@@ -46,11 +46,11 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	v.forward(request, write, write.Records[0].Key())
 }
 
-// describeWrite returns the cost of the vote on write and of its forwarded copies.
+// describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
 func describeWrite(write *message.Write) overload.Work {
-	work := overload.Work{Class: overload.ClassWrite, Bytes: acknowledgementSize, Level: write.ShedLevel}
+	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel}
 	if write.Forward != 0 {
-		work.Bytes += write.Forward.Count() * len(wire.Encode(write))
+		work.Bytes = write.Forward.Count() * len(wire.Encode(write))
 	}
 	return work
 }

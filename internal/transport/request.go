@@ -25,7 +25,10 @@ type servedRequest struct {
 // Admit implements rpc.Admission.
 func (s *servedRequest) Admit(work overload.Work) bool {
 	t := s.endpoint
-	delay := t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
+	var delay time.Duration
+	if work.Bytes > 0 {
+		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
+	}
 	now := t.env.Now()
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
 	if !canFinish || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
