@@ -29,6 +29,7 @@ var allFaults = []fault{
 	{"power_cut", (*run).cutPower},
 	{"erased_disk", (*run).eraseDisks},
 	{"old_disk", (*run).restoreOldDisk},
+	{"restored_files", (*run).restoreFiles},
 	{"partition", (*run).partitionNetwork},
 	{"filter", (*run).filterSteps},
 	{"hidden_decision", (*run).hideDecision},
@@ -131,13 +132,34 @@ func (r *run) eraseDisks() (isInjected bool) {
 	r.monitor.Sweep()
 	for range 1 + r.random.IntN(r.groupSize/2) {
 		m := r.pickHonest()
-		if m == nil || slices.ContainsFunc(r.monitor.ListCurrent(), func(config *ring.Config) bool {
-			return config.FindSlot(m.peer.ID()) >= 0 && r.countSurvivors(config) <= config.Majority()
-		}) {
+		if m == nil || r.isNeededForMajority(m) {
 			continue
 		}
 		r.eraseDisk(m)
 		isInjected = true
+	}
+	return isInjected
+}
+
+func (r *run) isNeededForMajority(m *machine) bool {
+	return slices.ContainsFunc(r.monitor.ListCurrent(), func(config *ring.Config) bool {
+		return config.FindSlot(m.id) >= 0 && r.countSurvivors(config) <= config.Majority()
+	})
+}
+
+// restoreFiles restarts a few peers from file-by-file backups, as far as every group keeps an honest
+// majority. A peer detects that, so it does not count against f.
+func (r *run) restoreFiles() (isInjected bool) {
+	r.monitor.Sweep()
+	for range 1 + r.random.IntN(r.groupSize/2) {
+		m := r.pickHonest()
+		if m == nil || m.oldImage == nil || r.isNeededForMajority(m) {
+			continue
+		}
+		r.log("files restored", "peer", m.index)
+		r.crashAndRestart(m)
+		m.disk.RestoreFiles(*m.oldImage)
+		r.restoredIDs[m.id], isInjected = true, true
 	}
 	return isInjected
 }
