@@ -21,3 +21,8 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 	}
 	request.Reply(reply)
 }
+
+func (g *Manager) handleHealthRequest(request *rpc.Request, healthRequest *message.HealthRequest) {
+	m := g.findMembership(healthRequest.Tag)
+	request.Reply(&message.HealthReply{IsServing: m != nil && m.isOpen() && !m.stalled && m.isolatedAt == 0})
+}

@@ -118,7 +118,7 @@ func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.L
 	request.Reply(reply)
 }
 
-// findHighestEra returns the highest era among the configurations that the peer holds or copies for key.
+// findHighestEra returns the highest era among the configurations that the peer holds, copies or routes to for key.
 func (g *Manager) findHighestEra(key keyspace.Key) (era uint16) {
 	include := func(config *ring.Config) {
 		if config.Prefix.Contains(key) {
@@ -130,6 +130,9 @@ func (g *Manager) findHighestEra(key keyspace.Key) (era uint16) {
 	}
 	for _, l := range g.learners {
 		include(l.source.config)
+	}
+	if route := g.router.Find(key); route != nil {
+		include(route.Config())
 	}
 	return era
 }

@@ -1,0 +1,149 @@
+// Package retention decides how long a peer keeps the records of ranges that it no longer holds.
+// Those of a range that is stalled or reopened may be the last copies, so nothing is deleted until
+// the range's current group is seen to serve it.
+package retention
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
+)
+
+// DefaultMaxBytes is the usual Options.MaxBytes.
+const DefaultMaxBytes = 256 << 20
+
+const callTimeout = 4 * time.Second
+
+// Router finds the current configurations of ranges.
+type Router interface {
+	Find(key keyspace.Key) *ring.Proof
+	Resolve(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel
+}
+
+// Options are the dependencies of a Collector.
+type Options struct {
+	Sync   *statesync.Service
+	Router Router
+	// ListHeldPrefixes returns the ranges whose records the peer needs.
+	ListHeldPrefixes func() []keyspace.Prefix
+	// Period is the time for which a released range is kept in any case.
+	Period time.Duration
+	// MaxBytes is the size of the records kept beyond Period above which IsFull is true.
+	MaxBytes uint64
+}
+
+// Collector deletes the released ranges of one store.
+type Collector struct {
+	options      Options
+	env          env.Env
+	store        *store.Store
+	ranges       []releasedRange
+	overdueBytes uint64
+	refresher    refresher
+}
+
+// releasedRange has records in the store, and overlaps no held prefix.
+type releasedRange struct {
+	prefix     keyspace.Prefix
+	releasedAt time.Duration
+}
+
+// New returns a Collector. It acts only in CollectRecords.
+func New(options Options) *Collector {
+	return &Collector{
+		options: options, env: options.Sync.Env, store: options.Sync.Store,
+		refresher: refresher{sync: options.Sync, interval: refreshPeriodCount * options.Period, refreshedAt: map[keyspace.Prefix]time.Duration{}},
+	}
+}
+
+// IsFull reports whether the peer should copy no further range. That bounds the store, where a
+// deletion could lose the last copy of a record.
+func (c *Collector) IsFull() bool { return c.overdueBytes > c.options.MaxBytes }
+
+// CollectRecords deletes each range that was released Period ago, if its group serves it.
+func (c *Collector) CollectRecords() {
+	wasFull := c.IsFull()
+	c.refresher.startRound()
+	c.ranges, c.overdueBytes = c.listReleasedRanges(keyspace.Prefix{}, c.options.ListHeldPrefixes()), 0
+	for _, released := range c.ranges {
+		if c.env.Now()-released.releasedAt >= c.options.Period {
+			_, byteCount := c.store.Usage(released.prefix)
+			c.overdueBytes += byteCount
+			c.checkRange(released)
+		}
+	}
+	if c.IsFull() && !wasFull {
+		c.env.Logger().Warn("the copies of stalled or reopened ranges exceed their limit: taking no new slots", "byte_count", c.overdueBytes, "byte_limit", c.options.MaxBytes)
+	}
+}
+
+func (c *Collector) checkRange(released releasedRange) {
+	c.options.Router.Resolve(released.prefix.FirstKey(), true, func(route *ring.Proof, err error) {
+		if err != nil || !route.Config().Prefix.Covers(released.prefix) {
+			return
+		}
+		c.refresher.refreshIfDue(released, route.Config())
+		if !c.holdsEarlierEra(released.prefix, route.Config().Era) {
+			c.deleteIfServed(released.prefix, route.Config())
+		}
+	})
+}
+
+// listReleasedRanges returns the parts of prefix that have records and overlap none of held. Each lies
+// within one cached route, or has none.
+func (c *Collector) listReleasedRanges(prefix keyspace.Prefix, held []keyspace.Prefix) []releasedRange {
+	if recordCount, _ := c.store.Usage(prefix); recordCount == 0 || slices.ContainsFunc(held, func(h keyspace.Prefix) bool { return h.Covers(prefix) }) {
+		return nil
+	}
+	if route := c.options.Router.Find(prefix.FirstKey()); slices.ContainsFunc(held, prefix.Overlaps) || route != nil && !route.Config().Prefix.Covers(prefix) {
+		return append(c.listReleasedRanges(prefix.Extend(0, 1), held), c.listReleasedRanges(prefix.Extend(1, 1), held)...)
+	}
+	released := releasedRange{prefix, c.env.Now()}
+	for _, known := range c.ranges {
+		if known.prefix.Covers(prefix) {
+			released.releasedAt = known.releasedAt
+		}
+	}
+	return []releasedRange{released}
+}
+
+// holdsEarlierEra reports whether the store has a record in prefix from before the reopening that began era.
+func (c *Collector) holdsEarlierEra(prefix keyspace.Prefix, era uint16) bool {
+	for entry := range c.store.Entries(prefix) {
+		if entry.Version.Era() < era {
+			return true
+		}
+	}
+	return false
+}
+
+// deleteIfServed deletes prefix once more than half of the monitors of config say that it serves.
+func (c *Collector) deleteIfServed(prefix keyspace.Prefix, config *ring.Config) {
+	request, missingCount := &message.HealthRequest{Tag: message.NewTag(config.Hash())}, config.Monitors().Count()/2+1
+	for slot := range config.Monitors().All() {
+		rpc.Call(c.options.Sync.Transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout, Once: true}, func(reply *message.HealthReply, err error) {
+			if err != nil || !reply.IsServing {
+				return
+			}
+			if missingCount--; missingCount == 0 {
+				c.deleteRange(prefix)
+			}
+		})
+	}
+}
+
+// deleteRange deletes the records in prefix that are in no held prefix.
+func (c *Collector) deleteRange(prefix keyspace.Prefix) {
+	kept := c.options.ListHeldPrefixes()
+	for ; prefix.Length > 0; prefix = prefix.Parent() {
+		kept = append(kept, prefix.Sibling())
+	}
+	c.store.DeleteOutside(kept)
+}
