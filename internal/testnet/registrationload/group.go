@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -24,14 +25,16 @@ type group struct {
 	shard   *shard
 	proof   *ring.Proof
 	members []*peer
+	header  headerState
 	// listedAt is when the list with listNumber arrived.
 	listNumber uint64
 	listedAt   time.Time
 }
 
 func (s *shard) addGroup(prefix keyspace.Prefix, supervisorKey *identity.Key) {
-	g := &group{shard: s, members: make([]*peer, ring.MaxGroupSize)}
+	g := &group{shard: s, members: make([]*peer, ring.MaxGroupSize), header: newHeaderState(new(certificate.KeyTable))}
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 2}, NetworkID: s.network.ID, Origin: ring.OriginChange, Predecessors: []ring.Hash{{}}}
+	config.SetCertificateLifetime(s.network.Timing.CertificateLifetime)
 	for slot := range g.members {
 		config.Members = append(config.Members, g.fillSlot(slot))
 	}
@@ -71,26 +74,32 @@ func (g *group) review() {
 	}
 }
 
-// changeEpoch certifies a configuration with the latest list and without the crashed members.
+// changeEpoch certifies a configuration with the latest list and without the members that have crashed or whose term has ended.
 func (g *group) changeEpoch() {
 	previous, signers := g.proof.Config(), slices.Clone(g.members)
 	config, previousHash := *previous, previous.Hash()
 	config.Epoch, config.Predecessors, config.Members = previous.Epoch+1, []ring.Hash{previousHash}, slices.Clone(previous.Members)
-	if g.listNumber > config.ListNumber {
+	hasNewList := g.listNumber > config.ListNumber
+	if hasNewList {
 		config.ListNumber, config.ReplacementCount = g.listNumber, 0
 	}
 	for slot, p := range signers {
-		if p.hasCrashed {
+		if p.hasCrashed || hasNewList && g.shard.host.Random().IntN(ring.ListsPerTerm) == 0 {
+			p.groups = slices.DeleteFunc(p.groups, func(other *group) bool { return other == g })
 			config.Members[slot] = g.fillSlot(slot)
+			g.header.addMember(g.members[slot].key)
+		}
+		if p.hasCrashed {
 			config.ReplacementCount++
 		}
 	}
-	certificate := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: config.Hash()}}
+	decision := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: config.Hash()}}
 	for slot, p := range signers[:previous.Quorum()] {
-		certificate.Signers = certificate.Signers.With(slot)
-		certificate.Signatures = append(certificate.Signatures, ring.SignStatement(p.key, previousHash, slot, certificate.Claim).Signature)
+		decision.Signers = decision.Signers.With(slot)
+		decision.Signatures = append(decision.Signatures, ring.SignStatement(p.key, previousHash, slot, decision.Claim).Signature)
 	}
-	g.proof = g.proof.Extend(ring.Step{Config: &config, Certificate: certificate})
+	g.proof = g.proof.Extend(ring.Step{Config: &config, Certificate: decision})
+	g.requestHeader(&config, 0)
 }
 
 func (s *shard) acceptAssignment(assignment *message.Assignment) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
@@ -88,6 +89,8 @@ func (p *peer) startRegistration() {
 	registration.New(p, lazyTransport{peer: p}, &p.mux, p.shard.network, registration.Options{
 		Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
 	})
+	// Only a survey needs a router, and nothing starts one.
+	timesync.New(p, lazyTransport{peer: p}, p.shard.network, nil).ServePeers(&p.mux)
 }
 
 // replacePeer crashes a random peer, and starts a new one.
@@ -153,7 +156,7 @@ func (p *peer) closeIdleEndpoint() {
 	}
 }
 
-// lazyTransport implements the two methods of rpc.Transport that a registration uses.
+// lazyTransport implements the two methods of rpc.Transport that a registration and the time polls use.
 type lazyTransport struct {
 	rpc.Transport
 	peer *peer

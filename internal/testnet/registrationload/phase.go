@@ -35,6 +35,9 @@ type Phase struct {
 	PeakUploadRate        float64              `json:"peak_upload_bytes_rate"`
 	Admission             supervisor.Admission `json:"admission"`
 	CountersignatureCount uint64               `json:"countersignature_count"`
+	EndorsementCount      int                  `json:"endorsement_count"`
+	// MaxUnendorsedCount is the most members of one group whose keys awaited an endorsement.
+	MaxUnendorsedCount int `json:"max_unendorsed_count"`
 	// MaxGeneratorLagMS shows whether the emulated peers were short of CPU time themselves.
 	MaxGeneratorLagMS int64 `json:"max_generator_lag_ms"`
 
@@ -98,6 +101,8 @@ func (g *generator) sampleShards(phase *Phase) (datagramCount, uploadBytes int) 
 		}
 		phase.MaxListGapSeconds = max(phase.MaxListGapSeconds, s.traffic.maxListGap.Seconds())
 		phase.MaxGeneratorLagMS = max(phase.MaxGeneratorLagMS, s.traffic.maxLag.Milliseconds())
+		phase.EndorsementCount += s.traffic.endorsementCount
+		phase.MaxUnendorsedCount = max(phase.MaxUnendorsedCount, s.traffic.maxUnendorsedCount)
 		datagramCount, uploadBytes = datagramCount+s.traffic.datagramCount, uploadBytes+s.traffic.receivedBytes
 		s.traffic = traffic{}
 	})

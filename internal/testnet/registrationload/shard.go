@@ -48,8 +48,9 @@ type shard struct {
 
 // traffic is what a shard has measured since it was last read.
 type traffic struct {
-	datagramCount, receivedBytes int
-	maxLag, maxListGap           time.Duration
+	datagramCount, receivedBytes         int
+	endorsementCount, maxUnendorsedCount int
+	maxLag, maxListGap                   time.Duration
 }
 
 func newShard(network *ring.Network, seed uint64, index, count int) (*shard, error) {
