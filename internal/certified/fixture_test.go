@@ -73,7 +73,7 @@ func newIdleFixture(t *testing.T) *fixture {
 	s := f.startProcess()
 	f.supervisor, f.network.Supervisor = s, s.getContact()
 	createOrigin := timesync.ServeOrigins(s, &s.mux, f.network, func(identity.ID) bool { return true })
-	certifier.ServeEndorsements(s, &s.mux, f.network, s.key, f.findProof)
+	certifier.ServeEndorsements(s, env.RunInline, &s.mux, f.network, s.key, f.findProof)
 	for range groupSize {
 		f.members = append(f.members, f.startMember())
 	}

@@ -16,5 +16,5 @@ func (s *Supervisor) serveCertifiedReads(mux *rpc.Mux) {
 	// The first origin needs the nonces that the first peers send while they register.
 	isAdmitted := func(id identity.ID) bool { return s.genesis.isAllowed || s.registry.Find(id) != nil }
 	s.genesis.createOrigin = timesync.ServeOrigins(s.env, mux, s.network, isAdmitted)
-	certifier.ServeEndorsements(s.env, mux, s.network, s.key, s.router.Find)
+	certifier.ServeEndorsements(s.env, s.offload, mux, s.network, s.key, s.router.Find)
 }

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// DefaultUploadLimit is in bytes per second, several times what 300,000 peers need.
-	DefaultUploadLimit = 25_000_000
+	// DefaultUploadLimit is in bytes per second, twice the peak of 600,000 peers.
+	DefaultUploadLimit = 40_000_000
 	// maxTickInterval is the longest time between two reviews of the groups.
 	maxTickInterval = time.Second
 	// censusesPerLease sets how often the registry is swept and counted.
@@ -52,6 +52,8 @@ type Options struct {
 	UploadLimit int
 	// OnNetworkUpdate runs after a signed update has changed Network. Without it, Network is fixed.
 	OnNetworkUpdate func()
+	// Offload verifies proofs and BLS keys. The default is env.RunInline.
+	Offload env.Offload
 }
 
 // Supervisor is the admission authority of one network.
@@ -65,6 +67,7 @@ type Supervisor struct {
 	store   *store.Store
 	router  *routing.Router
 	tunnel  *tunnel.Tunnel
+	offload env.Offload
 
 	registry       *admission.Registry
 	gate           *admission.Gate
@@ -87,7 +90,9 @@ type Supervisor struct {
 	ordersReviewedAt time.Duration
 	// invalidProofs holds when each address last sent a proof that failed verification.
 	invalidProofs *lru.Cache[netip.AddrPort, time.Duration]
-	counters      Counters
+	// verifying holds the addresses whose proof is being verified.
+	verifying map[netip.AddrPort]bool
+	counters  Counters
 }
 
 // New restores the ring from options.Store and starts a Supervisor.
@@ -99,6 +104,10 @@ func New(options Options) (*Supervisor, error) {
 	s := &Supervisor{
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
+		offload: options.Offload, verifying: map[netip.AddrPort]bool{},
+	}
+	if s.offload == nil {
+		s.offload = env.RunInline
 	}
 	s.tunnel = tunnel.New(tunnel.Options{Env: e, Network: network, Streams: options.Streams, Role: tunnel.RoleSupervisor})
 	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
@@ -121,6 +130,7 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handlePuzzleRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)
+	rpc.Handle(mux, s.sampler.handleTokenRequest)
 	rpc.Handle(mux, s.handleAnnouncement)
 	rpc.Handle(mux, s.handleOrderRequest)
 	rpc.Handle(mux, s.handleAddressRequest)

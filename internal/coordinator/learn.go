@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
@@ -49,25 +51,53 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	return g, displaced
 }
 
-// learnFromPeer verifies and learns proof, unless it has nothing new or the supervisor is overloaded.
+// learnFromPeer is verifyAndLearn on the event loop.
 func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
-	config := proof.Config()
+	s.verifyAndLearn(env.RunInline, request, proof, func() {})
+}
+
+// verifyAndLearn learns proof, unless it is invalid, has nothing new or the supervisor is overloaded. It then runs onDone.
+func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, proof *ring.Proof, onDone func()) {
+	config, sender := proof.Config(), request.Address
 	isNew := config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref)
-	if isNew && request.Admit(overload.Work{Class: overload.ClassRead}) && s.verifyFromPeer(request, s.trimKnownSteps(proof).Verify) {
-		s.learn(proof)
+	if !isNew || s.verifying[sender] || s.isPenalized(sender) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
+		onDone()
+		return
+	}
+	// An update may change s.network meanwhile.
+	network, trimmed, err := *s.network, s.trimKnownSteps(proof), error(nil)
+	finish := func() {
+		delete(s.verifying, sender)
+		onDone()
+	}
+	s.verifying[sender] = true
+	isAccepted := offload(func() { err = trimmed.Verify(&network) }, func() {
+		if s.recordVerification(sender, err) {
+			s.learn(proof)
+		}
+		finish()
+	})
+	if !isAccepted {
+		finish()
 	}
 }
 
 // verifyFromPeer reports whether verify succeeds. It does not run it for a sender that has recently failed.
 func (s *Supervisor) verifyFromPeer(request *rpc.Request, verify func(*ring.Network) error) bool {
-	if failedAt, found := s.invalidProofs.Peek(request.Address); !request.Address.IsValid() || found && s.env.Now()-failedAt < invalidProofPenalty {
-		return false
-	}
-	err := verify(s.network)
+	return !s.isPenalized(request.Address) && s.recordVerification(request.Address, verify(s.network))
+}
+
+func (s *Supervisor) isPenalized(sender netip.AddrPort) bool {
+	failedAt, _ := s.invalidProofs.Peek(sender)
+	return !sender.IsValid() || env.IsRecent(failedAt, s.env.Now(), invalidProofPenalty)
+}
+
+// recordVerification penalizes sender unless err is nil.
+func (s *Supervisor) recordVerification(sender netip.AddrPort, err error) (isValid bool) {
 	if err != nil {
-		s.invalidProofs.Add(request.Address, s.env.Now())
+		s.invalidProofs.Add(sender, s.env.Now())
 		s.counters.InvalidProofs++
-		s.env.Logger().Debug("proof rejected", "address", request.Address, "error", err)
+		s.env.Logger().Debug("proof rejected", "address", sender, "error", err)
 	}
 	return err == nil
 }
@@ -84,10 +114,13 @@ func (s *Supervisor) trimKnownSteps(proof *ring.Proof) *ring.Proof {
 	return proof
 }
 
-// handleAnnouncement replies with the current list and never draws a new one, so a member cannot
-// choose among samples.
 func (s *Supervisor) handleAnnouncement(request *rpc.Request, announcement *message.Announcement) {
-	s.learnFromPeer(request, announcement.Proof)
+	s.verifyAndLearn(s.offload, request, announcement.Proof, func() { s.answerAnnouncement(request, announcement) })
+}
+
+// answerAnnouncement replies with the current list and never draws a new one, so a member cannot
+// choose among samples.
+func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *message.Announcement) {
 	announced := announcement.Proof.Config()
 	overlapping, _ := s.groups.findOverlapping(announced.Prefix)
 	index := slices.IndexFunc(overlapping, func(g *group) bool { return g.config().Compare(announced.Ref) >= 0 })

@@ -41,7 +41,7 @@ func (s *Supervisor) handleRegistration(request *rpc.Request, registration *mess
 	s.counters.Registrations++
 	s.refill.noteRegistration(s.env.Now())
 	if registration.Proof != nil {
-		s.learnFromPeer(request, registration.Proof)
+		s.verifyAndLearn(s.offload, request, registration.Proof, func() {})
 	}
 }
 

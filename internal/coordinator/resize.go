@@ -26,7 +26,7 @@ const (
 	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
 	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
-	// groupsPerOrderReview is the number of groups that add one tick to the time between new orders.
+	// groupsPerOrderReview is the number of groups that add one tick to the time between two reviews.
 	groupsPerOrderReview = 512
 	// minMergingGroups is the lowest limit for merges, which take three epochs and reduce the slots.
 	minMergingGroups = 8
@@ -39,6 +39,11 @@ const (
 )
 
 func (s *Supervisor) reviewResizes() {
+	// A review takes tens of milliseconds in a large ring.
+	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderReview)*maxTickInterval) {
+		return
+	}
+	s.ordersReviewedAt = s.env.Now()
 	openCount, hasPreparedMerge := 0, false
 	for _, g := range s.groups {
 		s.updatePressure(g)
@@ -49,11 +54,6 @@ func (s *Supervisor) reviewResizes() {
 			openCount++
 		}
 	}
-	// Counting the slots of all peers takes tens of milliseconds in a large ring.
-	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderReview)*maxTickInterval) {
-		return
-	}
-	s.ordersReviewedAt = s.env.Now()
 	countPeerSlots := sync.OnceValue(s.groups.countPeerSlots)
 	for _, g := range s.groups {
 		limit := max(1, len(s.groups)/groupsPerOrder)

@@ -2,25 +2,20 @@ package coordinator
 
 import (
 	"errors"
-	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
-	// challengeTimeout is the deadline of each of the at most two calls of a challenge.
 	challengeTimeout = 3 * time.Second
 	maxSampleRounds  = 8
 	// surplusDivisor sets the extra draws of a round, so that one round usually covers its failures.
 	surplusDivisor = 16
 )
-
-var errOtherAddress = errors.New("peer is no longer at its registered address")
 
 // sampler draws entries from the registry, and keeps those that answer at their registered address.
 type sampler struct {
@@ -30,6 +25,7 @@ type sampler struct {
 	queue     *taskQueue
 	// waiters holds the callbacks of the challenges in progress.
 	waiters                      map[*admission.Entry][]func(isAnswered bool)
+	tokens                       map[identity.ID]challengeToken
 	challengeCount, failureCount uint64
 }
 
@@ -44,7 +40,7 @@ type sample struct {
 func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampler {
 	return &sampler{
 		env: e, transport: t, registry: registry,
-		queue: newTaskQueue(e), waiters: map[*admission.Entry][]func(bool){},
+		queue: newTaskQueue(e), waiters: map[*admission.Entry][]func(bool){}, tokens: map[identity.ID]challengeToken{},
 	}
 }
 
@@ -121,35 +117,4 @@ func (s *sampler) completeChallenge(entry *admission.Entry, err error) {
 	for _, onDone := range waiters {
 		onDone(err == nil)
 	}
-}
-
-// probeEntry checks that the peer can be reached through its contact, and that it receives at
-// its registered address. An answer through a relay alone would let a peer keep the weight of
-// an address that it has left.
-func (s *sampler) probeEntry(entry *admission.Entry, onDone func(error)) {
-	options := rpc.CallOptions{Timeout: challengeTimeout}
-	ping := func(address netip.AddrPort) {
-		contact := ring.Contact{ID: entry.Contact.ID, Address: address}
-		rpc.Call(s.transport, contact, &message.Ping{}, options, func(_ *message.Pong, err error) {
-			// The transport follows a peer that has moved, so the reply may come from elsewhere.
-			if current := s.transport.GetLink(contact.ID).Address; err == nil && current.IsValid() && !admission.IsSameAddress(current.Addr(), address.Addr()) {
-				err = errOtherAddress
-			}
-			onDone(err)
-		})
-	}
-	if entry.IsDirect() {
-		ping(entry.Contact.Address)
-		return
-	}
-	rpc.Call(s.transport, *entry.Contact, &message.Challenge{}, options, func(reply *message.ChallengeReply, err error) {
-		switch {
-		case err != nil:
-			onDone(err)
-		case !admission.IsSameAddress(reply.Address.Addr(), entry.Source.Addr()):
-			onDone(errOtherAddress)
-		default:
-			ping(reply.Address)
-		}
-	})
 }

@@ -15,6 +15,8 @@ import (
 type group struct {
 	// proof is the countersigned newest configuration.
 	proof *ring.Proof
+	// ref is that of proof. Each renewal searches the table, and this copy saves two cache misses in each step.
+	ref ring.Ref
 	// learnedAt is when that configuration became known, and createdAt when the range did.
 	learnedAt, createdAt time.Duration
 	// isRestored reports that the configuration was read from the store, so its age is unknown.
@@ -30,7 +32,7 @@ type group struct {
 }
 
 func (g *group) config() *ring.Config    { return g.proof.Base }
-func (g *group) prefix() keyspace.Prefix { return g.proof.Base.Prefix }
+func (g *group) prefix() keyspace.Prefix { return g.ref.Prefix }
 
 // table holds groups with disjoint prefixes, in key order. It has gaps while the ring is relearned.
 type table []*group
@@ -43,6 +45,9 @@ func (t table) findOverlapping(prefix keyspace.Prefix) (overlapping table, start
 		}
 		return cmp.Compare(g.prefix().Bits, prefix.Bits)
 	})
+	if start < len(t) && t[start].prefix().Covers(prefix) {
+		return t[start : start+1], start
+	}
 	end := start + sort.Search(len(t)-start, func(offset int) bool { return !t[start+offset].prefix().Overlaps(prefix) })
 	return t[start:end], start
 }
@@ -59,7 +64,7 @@ func (t table) find(prefix keyspace.Prefix) *group {
 // isNew reports whether ref is newer than every known configuration with which it shares a key.
 func (t table) isNew(ref ring.Ref) bool {
 	overlapping, _ := t.findOverlapping(ref.Prefix)
-	return !slices.ContainsFunc(overlapping, func(g *group) bool { return g.config().Compare(ref) >= 0 })
+	return !slices.ContainsFunc(overlapping, func(g *group) bool { return g.ref.Compare(ref) >= 0 })
 }
 
 // listGaps returns the largest prefixes within prefix that no group overlaps.
@@ -102,7 +107,7 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 		g, displaced = &group{createdAt: s.env.Now()}, slices.Clone(overlapping)
 		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
 	}
-	g.proof, g.learnedAt, g.isRestored = proof, s.env.Now(), false
+	g.proof, g.ref, g.learnedAt, g.isRestored = proof, config.Ref, s.env.Now(), false
 	s.lastListNumber = max(s.lastListNumber, config.ListNumber)
 	return g, displaced
 }

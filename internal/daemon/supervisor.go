@@ -19,6 +19,9 @@ import (
 // SupervisorKeyFileName is the key file in the data directory of a supervisor.
 const SupervisorKeyFileName = "supervisor.key"
 
+// verifierThreadCount leaves two of four cores to the event loop and its socket.
+const verifierThreadCount = 2
+
 // SupervisorOptions configure a Supervisor.
 type SupervisorOptions struct {
 	Network *ring.Network
@@ -92,7 +95,7 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	}
 	s.state, err = coordinator.New(coordinator.Options{
 		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: network, Key: key, Store: s.store,
-		UploadLimit: options.UploadLimit, OnNetworkUpdate: updates.changed.notify,
+		UploadLimit: options.UploadLimit, Offload: s.loop.NewOffload(verifierThreadCount), OnNetworkUpdate: updates.changed.notify,
 	})
 	if err != nil {
 		return err

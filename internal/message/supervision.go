@@ -26,6 +26,8 @@ func init() {
 	register[Deregistration](54, "deregistration", PriorityMembership)
 	register[Challenge](55, "challenge", PriorityMembership)
 	register[ChallengeReply](56, "challenge_reply", PriorityMembership)
+	register[ChallengeTokenRequest](62, "challenge_token_request", PriorityMembership)
+	register[ChallengeToken](63, "challenge_token", PriorityMembership)
 }
 
 // Announcement tells the supervisor about a member's current configuration. The reply is an
@@ -130,17 +132,35 @@ type Deregistration struct {
 // Code implements wire.Value.
 func (m *Deregistration) Code(c *wire.Codec) { wire.Uint(c, &m.PuzzleIssuedAt) }
 
-// Challenge asks a sampled peer behind NAT to open a mapping towards the supervisor, which then
-// pings it there. It does not name the group for which the peer was sampled.
+// Challenge asks a sampled peer behind NAT to prove that it receives at its registered address. It does
+// not name the group for which the peer was sampled.
 type Challenge struct{}
 
 // Code implements wire.Value.
 func (*Challenge) Code(*wire.Codec) {}
 
-// ChallengeReply answers Challenge with the address of that mapping.
-type ChallengeReply struct {
-	Address netip.AddrPort
+// ChallengeTokenRequest goes directly from a challenged peer to the supervisor.
+type ChallengeTokenRequest struct{}
+
+// Code implements wire.Value.
+func (*ChallengeTokenRequest) Code(*wire.Codec) {}
+
+// ChallengeToken answers ChallengeTokenRequest. Token is zero unless Observed is the registered address.
+type ChallengeToken struct {
+	Observed netip.AddrPort
+	Token    uint64
 }
 
 // Code implements wire.Value.
-func (m *ChallengeReply) Code(c *wire.Codec) { c.Address(&m.Address) }
+func (m *ChallengeToken) Code(c *wire.Codec) {
+	c.Address(&m.Observed)
+	wire.Uint(c, &m.Token)
+}
+
+// ChallengeReply answers Challenge.
+type ChallengeReply struct {
+	Token uint64
+}
+
+// Code implements wire.Value.
+func (m *ChallengeReply) Code(c *wire.Codec) { wire.Uint(c, &m.Token) }

@@ -242,17 +242,17 @@ func (c *Client) sendRegistration(registration *message.Registration) {
 	})
 }
 
-// handleChallenge opens a NAT mapping towards the supervisor and replies with its address.
+// handleChallenge fetches the token of the challenge directly from the supervisor.
 func (c *Client) handleChallenge(request *rpc.Request, _ *message.Challenge) {
 	if request.From != c.network.Supervisor.ID || c.isPaused || c.isResigning() {
 		return
 	}
-	rpc.Call(c.transport, c.network.Supervisor, &message.Ping{}, rpc.CallOptions{Timeout: callTimeout}, func(pong *message.Pong, err error) {
+	rpc.Call(c.transport, c.network.Supervisor, &message.ChallengeTokenRequest{}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ChallengeToken, err error) {
 		if err != nil {
 			return
 		}
-		request.Reply(&message.ChallengeReply{Address: pong.Observed})
-		if !admission.IsSameAddress(pong.Observed.Addr(), c.source.Addr()) {
+		request.Reply(&message.ChallengeReply{Token: reply.Token})
+		if !admission.IsSameAddress(reply.Observed.Addr(), c.source.Addr()) {
 			c.Refresh()
 		}
 	})

@@ -55,7 +55,8 @@ func (t *table) isSuperseded(ref ring.Ref) bool {
 func (t *table) insert(added *Route) {
 	prefix := added.Config.Prefix
 	t.byPrefix[prefix] = added
-	t.routes = slices.DeleteFunc(t.routes, func(r *Route) bool {
+	start, end := t.findOverlapping(prefix)
+	kept := slices.DeleteFunc(t.routes[start:end], func(r *Route) bool {
 		superseded := r.Config.Prefix.Overlaps(prefix) && t.isSuperseded(r.Config.Ref)
 		if superseded {
 			t.unindex(r)
@@ -63,15 +64,34 @@ func (t *table) insert(added *Route) {
 		}
 		return superseded
 	})
+	t.routes = slices.Delete(t.routes, start+len(kept), end)
 	if len(t.routes) >= t.capacity {
 		oldest := slices.MinFunc(t.routes, func(a, b *Route) int { return cmp.Compare(a.usedAt, b.usedAt) })
 		t.unindex(oldest)
 		t.routes = slices.DeleteFunc(t.routes, func(r *Route) bool { return r == oldest })
 	}
+	t.routes = slices.Insert(t.routes, t.findIndex(prefix), added)
+}
+
+// findOverlapping returns an interval of routes that includes all that overlap prefix, which is in byPrefix.
+func (t *table) findOverlapping(prefix keyspace.Prefix) (start, end int) {
+	var widest keyspace.Prefix
+	for t.byPrefix[widest] == nil {
+		widest = prefix.Truncate(widest.Length + 1)
+	}
+	start = t.findIndex(widest)
+	for end = start; end < len(t.routes) && widest.Covers(t.routes[end].Config.Prefix); {
+		end++
+	}
+	return start, end
+}
+
+// findIndex returns the position of prefix in routes.
+func (t *table) findIndex(prefix keyspace.Prefix) int {
 	index, _ := slices.BinarySearchFunc(t.routes, prefix, func(r *Route, p keyspace.Prefix) int {
 		return cmp.Or(cmp.Compare(r.Config.Prefix.Bits, p.Bits), cmp.Compare(r.Config.Prefix.Length, p.Length))
 	})
-	t.routes = slices.Insert(t.routes, index, added)
+	return index
 }
 
 func (t *table) unindex(r *Route) {

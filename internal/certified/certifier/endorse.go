@@ -15,10 +15,10 @@ import (
 )
 
 // The supervisor's budgets for the pairings of header requests. A pairing takes about 2 ms, so all
-// requests together get a third of its thread.
+// requests together get one core.
 const (
-	totalPairingInterval     = 6 * time.Millisecond
-	maxTotalBacklog          = 3 * time.Second
+	totalPairingInterval     = 2 * time.Millisecond
+	maxTotalBacklog          = time.Second
 	requesterPairingInterval = 2 * time.Second
 	maxRequesterBacklog      = 4 * time.Minute
 	maxRequesters            = 32 << 10
@@ -27,6 +27,7 @@ const (
 // endorser is the supervisor's part: it signs the headers of the newest configurations.
 type endorser struct {
 	env       env.Env
+	offload   env.Offload
 	network   *ring.Network
 	key       *identity.Key
 	findRoute func(keyspace.Key) *ring.Proof
@@ -37,23 +38,26 @@ type endorser struct {
 
 // ServeEndorsements answers header requests at the supervisor. findRoute returns the newest proven
 // configuration of a key, or nil.
-func ServeEndorsements(e env.Env, mux *rpc.Mux, network *ring.Network, key *identity.Key, findRoute func(keyspace.Key) *ring.Proof) {
-	s := &endorser{env: e, network: network, key: key, findRoute: findRoute, requesterBuckets: lru.New[identity.ID, ratelimit.Bucket](maxRequesters)}
-	rpc.Handle(mux, func(request *rpc.Request, m *message.HeaderRequest) { request.Reply(s.endorseHeader(request.From, m)) })
+func ServeEndorsements(e env.Env, offload env.Offload, mux *rpc.Mux, network *ring.Network, key *identity.Key, findRoute func(keyspace.Key) *ring.Proof) {
+	s := &endorser{env: e, offload: offload, network: network, key: key, findRoute: findRoute, requesterBuckets: lru.New[identity.ID, ratelimit.Bucket](maxRequesters)}
+	rpc.Handle(mux, s.handleHeaderRequest)
 }
 
-func (s *endorser) endorseHeader(requester identity.ID, m *message.HeaderRequest) message.Message {
-	refusal, route := &message.Ack{}, s.findRoute(m.Ref.Prefix.FirstKey())
-	if route == nil {
-		return refusal
+func (s *endorser) handleHeaderRequest(request *rpc.Request, m *message.HeaderRequest) {
+	var reply message.Message
+	network, route := *s.network, s.findRoute(m.Ref.Prefix.FirstKey())
+	isAllowed := route != nil && route.Config().Ref == m.Ref && route.Config().Monitors().Has(route.Config().FindSlot(request.From))
+	if !isAllowed || !s.takeBudget(request.From, m) || !s.offload(func() { reply = s.endorseHeader(&network, route.Config(), m) }, func() { request.Reply(reply) }) {
+		request.Reply(&message.Ack{})
 	}
-	config, previous := route.Config(), new(certificate.Header)
-	if config.Ref != m.Ref || !config.Monitors().Has(config.FindSlot(requester)) || !s.takeBudget(requester, m) {
-		return refusal
-	}
+}
+
+// endorseHeader may run on any thread, so it needs a copy of the network.
+func (s *endorser) endorseHeader(network *ring.Network, config *ring.Config, m *message.HeaderRequest) message.Message {
+	refusal, previous := &message.Ack{}, new(certificate.Header)
 	if m.Previous != nil {
 		// A header of another range could come from a captured group, and name false keys for these members.
-		if previous = m.Previous.GetHeader(); !previous.Ref.Prefix.Covers(config.Prefix) || m.Previous.Verify(s.network) != nil {
+		if previous = m.Previous.GetHeader(); !previous.Ref.Prefix.Covers(config.Prefix) || m.Previous.Verify(network) != nil {
 			return refusal
 		}
 	}
@@ -61,7 +65,7 @@ func (s *endorser) endorseHeader(requester identity.ID, m *message.HeaderRequest
 	if err != nil {
 		return refusal
 	}
-	return &message.HeaderEndorsement{Chain: certificate.Chain{Base: *header, Endorsement: s.key.Sign(certificate.BuildEndorsementMessage(s.network.ID, header))}}
+	return &message.HeaderEndorsement{Chain: certificate.Chain{Base: *header, Endorsement: s.key.Sign(certificate.BuildEndorsementMessage(network.ID, header))}}
 }
 
 func (s *endorser) takeBudget(requester identity.ID, m *message.HeaderRequest) bool {

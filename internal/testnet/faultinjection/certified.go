@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -33,7 +34,7 @@ func (p parameters) applyCertification(timing *ring.Timing) {
 func (s *supervisor) serveCertifiedReads(mux *rpc.Mux) {
 	if s.run.certificateLifetime != 0 {
 		s.host.After(2*s.run.maxDelay, timesync.ServeOrigins(s.host, mux, s.run.ring, func(identity.ID) bool { return true }))
-		certifier.ServeEndorsements(s.host, mux, s.run.ring, s.key, s.router.Find)
+		certifier.ServeEndorsements(s.host, env.RunInline, mux, s.run.ring, s.key, s.router.Find)
 	}
 }
 

@@ -82,6 +82,9 @@ func (s *shard) joinPeer() *peer {
 		s.acceptAssignment(assignment)
 		request.Reply(&message.Ack{})
 	})
+	rpc.Handle(&p.mux, func(request *rpc.Request, _ *message.VoteProbe) {
+		request.Reply(&message.VoteProbeReply{CanRead: true, CanWrite: true, UnixMilliseconds: uint64(max(0, time.Now().UnixMilli()))})
+	})
 	return p
 }
 
