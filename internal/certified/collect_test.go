@@ -123,13 +123,13 @@ func TestUncertifiedProposalsDoNotReachTheCollectorsState(t *testing.T) {
 	colluder, invented := f.members[5], message.EntrySummary{Key: f.storeRecord("a", 1, f.members...).Key()}
 	env.Repeat(colluder, 600*time.Millisecond, func() {
 		invented.Version.Sequence += 2
-		proposal := &message.StateProposal{Changes: []message.EntrySummary{invented}}
+		proposal := &message.StateProposal{Delta: &message.StateDelta{Changes: []message.EntrySummary{invented}}}
 		// More entries than one round reverts.
 		for index := range byte(20) {
-			proposal.Changes = append(proposal.Changes, message.EntrySummary{Key: keyspace.Key{0, index}, Version: invented.Version})
+			proposal.Delta.Changes = append(proposal.Delta.Changes, message.EntrySummary{Key: keyspace.Key{0, index}, Version: invented.Version})
 		}
 		proposal.Claim.Ref = f.config.Ref
-		proposal.Claim.Root = statesync.ApplyChanges(colluder.store.Snapshot(), proposal.Changes).Digest(f.config.Prefix)
+		proposal.Claim.Root = statesync.ApplyChanges(colluder.store.Snapshot(), proposal.Delta.Changes).Digest(f.config.Prefix)
 		for _, member := range f.members {
 			colluder.transport.Send(member.getContact(), proposal)
 		}
@@ -203,7 +203,7 @@ func TestMonitorReplacesACollectorThatHidesItsState(t *testing.T) {
 
 func TestBurstOfWritesIsCertified(t *testing.T) {
 	f := newFixture(t)
-	for index := range 3 * message.MaxStateChanges {
+	for index := range 100 {
 		f.storeRecord(strconv.Itoa(index), 1, f.members...)
 	}
 	f.requireSequence("7", 1, 2*lifetime)

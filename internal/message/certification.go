@@ -9,8 +9,11 @@ import (
 
 // Limits of the messages by which a group certifies its state.
 const (
-	// MaxStateChanges keeps a StateProposal in two datagrams.
-	MaxStateChanges = 32
+	// MaxStateChanges and MaxEntryTags limit the lists of a StateDelta.
+	MaxStateChanges = 128
+	MaxEntryTags    = 512
+	// MaxHeldStates limits StateVote.Held.
+	MaxHeldStates = 12
 	// MaxMissingEntries limits StateVote.Missing.
 	MaxMissingEntries = 8
 )
@@ -29,23 +32,45 @@ func init() {
 	register[KeyTableReply](211, "key_table_reply", PriorityReconcile)
 }
 
+// ShortTag names a state or an entry that the receiver probably holds. It proves nothing.
+type ShortTag [4]byte
+
+// Code implements wire.Value.
+func (t *ShortTag) Code(c *wire.Codec) { c.Fixed(t[:]) }
+
+// StateDelta describes a state by its differences from another.
+type StateDelta struct {
+	// Base is the start of the other state's root.
+	Base ShortTag
+	// Tags name the changed entries that the receiver probably stores. Changes are the others.
+	Tags    []ShortTag
+	Changes []EntrySummary
+}
+
+// Code implements wire.Value.
+func (d *StateDelta) Code(c *wire.Codec) {
+	d.Base.Code(c)
+	wire.Slice(c, &d.Tags, MaxEntryTags)
+	wire.Slice(c, &d.Changes, MaxStateChanges)
+}
+
 // StateProposal asks a member to sign Claim. The reply is a StateVote.
 type StateProposal struct {
 	Claim certificate.Claim
-	// Changes lead from the previous proposal to this one. There are none if they exceed the limit.
-	Changes []EntrySummary
+	// Delta is nil if the collector knows no similar state that the member holds.
+	Delta *StateDelta
 	// Holders are the members that had the state of the previous proposal. The others compare with them.
 	Holders ring.Slots
 	// CertifiedTag is the start of the last certified root. Members keep that state for the next collector.
-	CertifiedTag [4]byte
+	CertifiedTag ShortTag
 }
 
 // Code implements wire.Value.
 func (m *StateProposal) Code(c *wire.Codec) {
 	m.Claim.Code(c)
-	wire.Slice(c, &m.Changes, MaxStateChanges)
+	wire.Optional(c, &m.Delta)
 	wire.Uint(c, &m.Holders)
-	c.Fixed(m.CertifiedTag[:])
+	m.CertifiedTag.Code(c)
 }
 
 // StateVote answers a StateProposal or a StepRequest.
@@ -54,8 +79,10 @@ type StateVote struct {
 	Share *bls.Share
 	// Missing are versions without which the member cannot sign.
 	Missing []EntrySummary
-	// LacksState means that the member could not reconstruct the proposed state.
-	LacksState bool
+	// LacksState means that the member could not reconstruct the proposed state. Unknown then holds the
+	// tags of the entries that it lacks. If it lacks the base, Held names its states, the newest first.
+	LacksState    bool
+	Unknown, Held []ShortTag
 }
 
 // Code implements wire.Value.
@@ -63,6 +90,8 @@ func (m *StateVote) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Share)
 	wire.Slice(c, &m.Missing, MaxMissingEntries)
 	c.Flags(&m.LacksState)
+	wire.Slice(c, &m.Unknown, MaxEntryTags)
+	wire.Slice(c, &m.Held, MaxHeldStates)
 }
 
 // StateCertificate gives a monitor a new certificate. The reply is Ack.

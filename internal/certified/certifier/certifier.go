@@ -77,6 +77,8 @@ type group struct {
 	holders ring.Slots
 	// current is the servable certificate that expires last, or nil.
 	current *heldCertificate
+	// early is a later certificate whose state the peer lacks, or nil.
+	early *heldCertificate
 }
 
 // New starts a Certifier.

@@ -22,7 +22,7 @@ const (
 	holderDelay = 150 * time.Millisecond
 	// firstRetryDelay and maxRetryDelay space the comparisons of a member for which they fail.
 	firstRetryDelay = 500 * time.Millisecond
-	maxRetryDelay   = time.Minute
+	maxRetryDelay   = 16 * time.Second
 )
 
 // comparisonState concerns the proposals whose states a member cannot derive from the ones that it holds.
@@ -38,37 +38,49 @@ type waitingProposal struct {
 	onDone   func()
 }
 
-// reconstructState runs onDone, possibly at once, when the history of g holds the state of proposal or
+// reconstructLocally adds the state of proposal to the history of g, if the member can derive it. Otherwise
+// it returns the vote that asks for a better delta, or nil if none would help.
+func (c *Certifier) reconstructLocally(g *group, collector identity.ID, proposal *message.StateProposal) (repairRequest *message.StateVote, isHeld bool) {
+	claim, stored := &proposal.Claim, c.Store.Snapshot()
+	if certified, found := g.states.findTagged(proposal.CertifiedTag); found {
+		c.addState(g, collector, certified)
+	}
+	known, _ := g.states.find(claim.Root)
+	candidates := []store.Index{stored, known}
+	if delta := proposal.Delta; delta != nil {
+		base, hasBase := g.states.findTagged(delta.Base)
+		if !hasBase {
+			base = stored
+		}
+		state, unknown := applyDelta(claim, delta, base, stored)
+		candidates = append(candidates, state)
+		if hasBase && len(unknown) > 0 {
+			repairRequest = &message.StateVote{LacksState: true, Unknown: unknown}
+		} else if !hasBase && len(g.states) > 0 {
+			repairRequest = &message.StateVote{LacksState: true, Held: g.states.listTags()}
+		}
+	}
+	for _, p := range c.checkpoints[max(0, len(c.checkpoints)-maxStatesPerProposer):] {
+		candidates = append(candidates, p.index)
+	}
+	for _, state := range candidates {
+		if state.Digest(g.config.Prefix) == claim.Root {
+			c.admitState(g, collector, state)
+			return nil, true
+		}
+	}
+	return repairRequest, false
+}
+
+// awaitComparison runs onDone, possibly at once, when the history of g holds the state of proposal or
 // the attempt has failed. It does not run for a proposal that a later one supersedes meanwhile.
-func (c *Certifier) reconstructState(g *group, collector identity.ID, proposal *message.StateProposal, onDone func()) {
+func (c *Certifier) awaitComparison(g *group, collector identity.ID, proposal *message.StateProposal, onDone func()) {
 	waiting := g.comparisons.waiting[collector]
-	if collector == c.Key.ID() || c.reconstructLocally(g, collector, proposal) || len(waiting) == 0 && !c.startComparison(g, collector, proposal) {
+	if len(waiting) == 0 && !c.startComparison(g, collector, proposal) {
 		onDone()
 		return
 	}
 	g.comparisons.waiting[collector] = append(waiting[:min(len(waiting), maxWaitingProposals-1)], waitingProposal{proposal, onDone})
-}
-
-// reconstructLocally reports whether the changes of proposal turn some local index into its state.
-func (c *Certifier) reconstructLocally(g *group, collector identity.ID, proposal *message.StateProposal) bool {
-	bases := []store.Index{g.states.findLast(collector)}
-	if position := slices.IndexFunc(g.states, func(s *proposedState) bool { return [4]byte(s.root[:]) == proposal.CertifiedTag }); position >= 0 {
-		c.addState(g, collector, g.states[position].index)
-	}
-	for _, s := range slices.Backward(g.states) {
-		bases = append(bases, s.index)
-	}
-	bases = append(bases, c.Store.Snapshot())
-	for _, p := range c.checkpoints[max(0, len(c.checkpoints)-maxStatesPerProposer):] {
-		bases = append(bases, p.index)
-	}
-	for _, base := range bases {
-		if state := statesync.ApplyChanges(base, proposal.Changes); state.Digest(g.config.Prefix) == proposal.Claim.Root {
-			c.admitState(g, collector, state)
-			return true
-		}
-	}
-	return false
 }
 
 // admitState adds state to the history, unless too many of its entries may be invented.
@@ -76,6 +88,9 @@ func (c *Certifier) admitState(g *group, collector identity.ID, state store.Inde
 	proposedCount, _ := state.Usage(g.config.Prefix)
 	if storedCount, _ := c.Store.Usage(g.config.Prefix); proposedCount <= storedCount+maxUnstoredCount {
 		c.addState(g, collector, state)
+	}
+	if g.early != nil {
+		c.serveCertificate(g, g.early)
 	}
 }
 
@@ -102,7 +117,7 @@ func (c *Certifier) startComparison(g *group, collector identity.ID, proposal *m
 
 func (c *Certifier) compareState(g *group, collector identity.ID, source ring.Contact, proposal *message.StateProposal) {
 	s, prefix := &g.comparisons, g.config.Prefix
-	base := statesync.ApplyChanges(mergeState(c.Store.Snapshot(), g.states.findLast(collector), prefix), proposal.Changes)
+	base := mergeState(c.Store.Snapshot(), g.states.findLast(collector), prefix)
 	c.Sync.Compare(statesync.Comparison{
 		Source: source, Prefix: prefix, Base: base, Root: new(ring.Hash(proposal.Claim.Root)),
 		MaxNewerCount: maxUnstoredCount, FailureCount: 1 + min(s.failureCount, 1),

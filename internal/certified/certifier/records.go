@@ -22,8 +22,8 @@ const (
 	adoptionBurst    = 8
 	adoptionPenalty  = 30 * time.Second
 	maxExtraRecords  = 1024
-	// maxBacklog is the number of changes above which the members compare their indexes instead.
-	maxBacklog = 8 * message.MaxStateChanges
+	// maxExtrasPerPass keeps a proposal in two datagrams.
+	maxExtrasPerPass = 32
 	// maxRevertCount is the number of inherited entries without a record that one round removes.
 	maxRevertCount = 4
 	// A monitor audits one entry in each auditInterval. Each failure counts for auditPenalty, and the
@@ -114,8 +114,8 @@ func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missin
 	}
 }
 
-// buildState returns the base state with the newer versions of the store and the extras, or with as
-// many of them as one proposal can list. It reverts up to revertCount entries whose records the
+// buildState returns the base state with the newer versions of the store and of up to
+// maxExtrasPerPass extras. It reverts up to revertCount entries whose records the
 // collector lacks. Reverting all that it has inherited would make most members refuse.
 func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 	stored, prefix := c.Store.Snapshot(), g.config.Prefix
@@ -129,14 +129,14 @@ func (c *Certifier) buildState(g *group, revertCount int) store.Index {
 			state, revertCount = state.With(store.Entry{Key: entry.Key, Version: held.Version}), revertCount-1
 		}
 	}
+	addedCount := 0
 	g.records.extras = slices.DeleteFunc(g.records.extras, func(x extraRecord) bool {
 		entries := []statesync.Entry{x.entry}
-		state = statesync.ApplyChanges(state, statesync.ListNewer(entries, state))
+		if addedCount < maxExtrasPerPass && len(statesync.ListNewer(entries, state)) > 0 {
+			state, addedCount = statesync.ApplyChanges(state, entries), addedCount+1
+		}
 		return len(statesync.ListNewer(entries, stored)) == 0
 	})
-	if changes := statesync.ListChanges(g.baseState, state, prefix); len(changes) > message.MaxStateChanges && len(changes) <= maxBacklog+len(g.records.extras) {
-		return statesync.ApplyChanges(g.baseState, changes[:message.MaxStateChanges])
-	}
 	return state
 }
 

@@ -8,8 +8,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/store"
 )
 
 const (
@@ -32,13 +30,12 @@ type round struct {
 	// isTakeover is set if another monitor was the collector at the start.
 	isTakeover bool
 
-	proposal *message.StateProposal
-	shares   *shareSet
-	// pending and refused are slots of config.
-	pending, refused ring.Slots
-	isClosing        bool
+	// latest is the newest pass. complete is the one that has reached its threshold, or nil.
+	latest, complete *pass
+	passCount        int
 
-	cancelCalls [ring.MaxGroupSize]env.Cancel
+	// cancelCalls run when the next round starts.
+	cancelCalls []env.Cancel
 	cancelTimer env.Cancel
 }
 
@@ -51,71 +48,36 @@ func (c *Certifier) startRound(g *group) {
 		return
 	}
 	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now(), isTakeover: g.schedule.collector != c.Key.ID()}
-	g.schedule.round = r
+	g.schedule.cancelCalls.Stop()
+	g.schedule.round, g.schedule.cancelCalls = r, func() {
+		for _, cancel := range r.cancelCalls {
+			cancel()
+		}
+	}
 	revertCount := 0
 	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
 		g.holders = 0
 	} else if !r.isTakeover && g.current.isServable(r.startedAt) {
 		revertCount = maxRevertCount
 	}
-	r.proposeState(c.buildState(g, revertCount), certificate.Claim{
+	r.startPass(c.buildState(g, revertCount), certificate.Claim{
 		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(c.Time.GetWallTime().Unix(), 0)),
 		ExpiresAt: (bounds.Earliest + g.config.CertificateLifetime() - expiryMargin).Truncate(time.Millisecond),
 	})
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
 }
 
-// proposeState asks all members to sign claim with the root of state.
-func (r *round) proposeState(state store.Index, claim certificate.Claim) {
-	c, g, prefix := r.certifier, r.group, r.config.Prefix
-	holders := g.holders
-	claim.Root = state.Digest(prefix)
-	r.proposal, g.holders = &message.StateProposal{Claim: claim}, 0
-	if changes := statesync.ListChanges(g.baseState, state, prefix); len(changes) <= message.MaxStateChanges {
-		r.proposal.Changes, r.proposal.Holders = changes, holders
+// reviewPass closes the round, at once or after the late shares, if p is the first pass with enough shares.
+func (r *round) reviewPass(p *pass) {
+	if r.group.schedule.round != r || !p.shares.hasThreshold() {
+		return
 	}
-	if g.current != nil {
-		r.proposal.CertifiedTag = [4]byte(g.current.Root[:])
-	}
-	g.baseState = state
-	c.addState(g, c.Key.ID(), state)
-	statement, table := certificate.NewStatement(claim, r.config), g.keys.chooseTable(r.config)
-	r.shares = &shareSet{
-		table: table, message: statement.BuildSignedMessage(c.Network.ID),
-		threshold: statement.ComputeThreshold(table.GetHeader()), excluded: c.excludedSigners,
-	}
-	r.askMembers(r.config.AllSlots())
-}
-
-func (r *round) askMembers(slots ring.Slots) {
-	r.pending, r.refused = r.pending|slots, r.refused&^slots
-	for slot := range slots.All() {
-		r.cancelCalls[slot].Stop()
-		options := rpc.CallOptions{Timeout: r.config.CertificateLifetime()}
-		r.cancelCalls[slot] = rpc.Call(r.certifier.Transport, r.config.Contact(slot), r.proposal, options, func(vote *message.StateVote, err error) {
-			if r.pending = r.pending.Without(slot); err == nil {
-				r.addVote(slot, vote)
-			}
-		})
-	}
-}
-
-func (r *round) addVote(slot int, vote *message.StateVote) {
-	r.shares.addShare(r.config.Members[slot].ID, vote.Share)
-	if vote.Share != nil || len(vote.Missing) > 0 {
-		r.group.holders = r.group.holders.With(slot)
-	}
-	if vote.Share == nil && !vote.LacksState {
-		r.refused = r.refused.With(slot)
-		r.certifier.adoptRecords(r.group, r.config, slot, vote.Missing)
-	}
-	switch {
-	case !r.shares.hasThreshold():
-	case r.pending == 0:
-		r.closeRound()
-	case !r.isClosing:
+	if r.complete == nil {
 		r.cancelTimer.Stop()
-		r.isClosing, r.cancelTimer = true, r.certifier.Env.After(r.chooseLateShareDelay(), r.closeRound)
+		r.complete, r.cancelTimer = p, r.certifier.Env.After(r.chooseLateShareDelay(), r.closeRound)
+	}
+	if r.complete.pending == 0 {
+		r.closeRound()
 	}
 }
 
@@ -128,53 +90,54 @@ func (r *round) chooseLateShareDelay() time.Duration {
 }
 
 func (r *round) closeRound() {
-	c, g := r.certifier, r.group
+	c, g, p := r.certifier, r.group, r.complete
 	r.cancelTimer.Stop()
-	signature, isValid := r.shares.buildMultisignature()
-	if r.isClosing = false; !isValid {
+	signature, isValid := p.shares.buildMultisignature()
+	if r.complete = nil; !isValid {
 		r.startNextPass()
 		return
 	}
 	r.stop()
-	statement := certificate.NewStatement(r.proposal.Claim, r.config)
-	c.Env.Logger().Debug("state certified", "configuration", r.config.Ref, "signer_count", r.shares.signers.Count(), "duration", g.schedule.roundDuration)
+	statement := certificate.NewStatement(p.proposal.Claim, r.config)
+	c.Env.Logger().Debug("state certified", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(), "duration", g.schedule.roundDuration, "pass_count", r.passCount)
 	previous := g.schedule
-	c.acceptCertificate(g, c.Key.ID(), &certificate.Certificate{Statement: statement, Signature: signature}, r.shares.table)
+	c.acceptCertificate(g, c.Key.ID(), &certificate.Certificate{Statement: statement, Signature: signature}, p.shares.table)
 	if r.isTakeover && previous.dueAt > r.startedAt && previous.dueAt < c.Env.Now()+g.schedule.roundDuration/2 {
 		// The previous collector has finished too, and begins its next round before this certificate reaches it.
 		c.followCollector(g, previous.collector, g.schedule.dueAt)
 	}
-	notice := &message.StateCertificate{Statement: statement, Header: r.shares.table.GetHeader().ComputeTag(), Signers: r.shares.signers, Signature: signature.Sum}
+	notice := &message.StateCertificate{Statement: statement, Header: p.shares.table.GetHeader().ComputeTag(), Signers: p.shares.signers, Signature: signature.Sum}
 	for slot := range r.config.Monitors().Without(r.config.FindSlot(c.Key.ID())).All() {
 		c.Transport.Call(r.config.Contact(slot), notice, rpc.CallOptions{Timeout: c.getPeriod(r.config)}, func(message.Message, error) {})
 	}
 }
 
-// startNextPass asks the refusing members again, or proposes a state with their records.
+// startNextPass proposes a state with the records of the refusing members, or asks the unready ones again.
 func (r *round) startNextPass() {
-	c := r.certifier
+	c, p := r.certifier, r.latest
 	if isRetired := c.findConfig(r.config.Ref) == nil; isRetired || c.Env.Now()-r.startedAt > r.config.CertificateLifetime()*2/3 {
 		r.abandon(isRetired)
 		return
 	}
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
 	// Refusals of colluders alone must not discard the shares of a slow quorum.
-	isBlocked := r.refused.Count() > r.config.FaultLimit()/2 || r.refused != 0 && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
-	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != r.proposal.Claim.Root {
-		r.proposeState(state, r.proposal.Claim)
+	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
+	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != p.proposal.Claim.Root {
+		r.startPass(state, p.proposal.Claim)
 	} else {
-		r.askMembers(r.refused)
+		p.askMembers(p.unready)
 	}
 }
 
 func (r *round) abandon(isRetired bool) {
-	c := r.certifier
+	c, p := r.certifier, r.latest
 	r.stop()
-	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", r.shares.signers.Count(), "refusal_count", r.refused.Count())
+	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(),
+		"refusal_count", p.refused.Count(), "pending_count", p.pending.Count(), "pass_count", r.passCount)
 	switch {
 	case isRetired && c.findConfig(r.group.config.Ref) != nil:
 		c.startRound(r.group)
-	case r.refused.Count() > r.config.FaultLimit():
+	case p.refused.Count() > r.config.FaultLimit():
 		// The local wall clock may be wrong.
 		c.Time.SuggestSurvey()
 	}
@@ -182,9 +145,6 @@ func (r *round) abandon(isRetired bool) {
 
 func (r *round) stop() {
 	r.cancelTimer.Stop()
-	for _, cancel := range r.cancelCalls {
-		cancel.Stop()
-	}
 	s, now := &r.group.schedule, r.certifier.Env.Now()
 	s.round, s.roundDuration, s.roundEndedAt = nil, now-r.startedAt, now
 }

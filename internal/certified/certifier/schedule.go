@@ -16,9 +16,9 @@ const (
 	// takeoverTimeout is the length of the first shortTurnCount turns.
 	takeoverTimeout = 800 * time.Millisecond
 	shortTurnCount  = 3
-	// Later turns double, up to maxTurnPerMember for each member. Without a recent certificate, every
-	// member may have to compare its index with the collector's, and competing collectors would all fail.
-	maxTurnPerMember = 500 * time.Millisecond
+	// Later turns double, up to maxTurnLength, which fits one whole round. So a group that cannot certify
+	// has one collector at a time.
+	maxTurnLength = 4 * takeoverTimeout
 	// Rounds pause while the range takes maxWritesPerReview in two review intervals in a row. Proposals
 	// cannot list that many changes, and the members would spend their processors on comparisons.
 	maxWritesPerReview = 64
@@ -37,6 +37,8 @@ type schedule struct {
 	// round is the running one, or nil. roundDuration is that of the last one, which ended at roundEndedAt.
 	round                       *round
 	roundDuration, roundEndedAt time.Duration
+	// cancelCalls ends the calls of the last round.
+	cancelCalls env.Cancel
 	// reviewedIndex is the store at the last review. busyReviewCount counts the latest reviews with too many writes.
 	reviewedIndex   store.Index
 	busyReviewCount int
@@ -62,10 +64,10 @@ func (s *schedule) getExtension(now time.Duration) time.Duration {
 
 // computeTurnDelay returns the time until a turn of rank, when elapsed has passed since the first turn began.
 func computeTurnDelay(elapsed time.Duration, rank int, config *ring.Config) time.Duration {
-	monitorCount, maxLength := config.Monitors().Count(), time.Duration(config.Size())*maxTurnPerMember
+	monitorCount := config.Monitors().Count()
 	for turn, length := 0, takeoverTimeout; ; turn++ {
 		if turn >= shortTurnCount {
-			length = min(2*length, maxLength)
+			length = min(2*length, maxTurnLength)
 		}
 		if turn%monitorCount == rank%monitorCount && elapsed < length {
 			return max(-elapsed, 0)

@@ -14,7 +14,7 @@ import (
 
 const (
 	// minRemainingLifetime is about the width of a reader's bounds. It would reject an older certificate.
-	minRemainingLifetime = 300 * time.Millisecond
+	minRemainingLifetime = 200 * time.Millisecond
 	// proofSize is the typical size of a CertifiedReply without its record, in bytes.
 	proofSize = 1800
 )
@@ -66,12 +66,19 @@ func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified 
 		return
 	}
 	g.keys.addTable(table, g.config)
-	if held.state, found = g.states.find(verified.Root); !found {
+	c.serveCertificate(g, held)
+}
+
+// serveCertificate makes held the current certificate of g, now or when its state arrives.
+func (c *Certifier) serveCertificate(g *group, held *heldCertificate) {
+	var found bool
+	if held.state, found = g.states.find(held.Root); !found {
 		// It cannot be served, so it must not postpone the local peer's turn.
+		g.early = held
 		return
 	}
-	g.current, g.baseState = held, held.state
-	c.followCollector(g, collector, held.expiresAt-verified.Lifetime+expiryMargin+c.getPeriod(g.config))
+	g.current, g.baseState, g.early = held, held.state, nil
+	c.followCollector(g, held.collector, held.expiresAt-held.Lifetime+expiryMargin+c.getPeriod(g.config))
 }
 
 // findServingGroup returns the group whose certificate for key expires last, or nil.

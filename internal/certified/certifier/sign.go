@@ -13,7 +13,7 @@ import (
 
 const (
 	// proposalsPerPeriod is the sustained rate at which a member answers one monitor.
-	proposalsPerPeriod = 3
+	proposalsPerPeriod = 5
 	// stepRequestCost is the budget that a StepRequest takes for each credential; see admitRequest.
 	stepRequestCost = 250 * time.Millisecond
 )
@@ -30,7 +30,15 @@ func (c *Certifier) handleProposal(request *rpc.Request, proposal *message.State
 		g.schedule.proposedAt = c.Env.Now()
 	}
 	c.Time.FindBounds(claim.Origin)
-	c.reconstructState(g, request.From, proposal, func() { request.Reply(c.voteOnClaim(g, claim)) })
+	sendVote := func() { request.Reply(c.voteOnClaim(g, claim)) }
+	switch repairRequest, isHeld := c.reconstructLocally(g, request.From, proposal); {
+	case isHeld:
+		sendVote()
+	case repairRequest != nil:
+		request.Reply(repairRequest)
+	default:
+		c.awaitComparison(g, request.From, proposal, sendVote)
+	}
 }
 
 // voteOnClaim signs claim if the signing rule allows it.

@@ -71,6 +71,28 @@ func (h stateHistory) find(root store.Digest) (store.Index, bool) {
 	return store.Index{}, false
 }
 
+// findTagged returns the state that the first possible one of tags names.
+func (h stateHistory) findTagged(tags ...message.ShortTag) (store.Index, bool) {
+	for _, tag := range tags {
+		for _, s := range slices.Backward(h) {
+			if getStateTag(s.root) == tag {
+				return s.index, true
+			}
+		}
+	}
+	return store.Index{}, false
+}
+
+// listTags returns StateVote.Held.
+func (h stateHistory) listTags() (tags []message.ShortTag) {
+	for _, s := range slices.Backward(h) {
+		if tag := getStateTag(s.root); len(tags) < message.MaxHeldStates && !slices.Contains(tags, tag) {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
 // findLast returns the last state of proposer, or else the last one of all, or else the empty one.
 func (h stateHistory) findLast(proposer identity.ID) (index store.Index) {
 	isOwn := false

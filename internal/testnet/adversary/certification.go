@@ -103,7 +103,7 @@ func sendFalseChanges(c *Colluder, to ring.Contact, m message.Message) message.M
 		return nil
 	}
 	altered := *proposal
-	altered.Changes = c.inventEntries(proposal.Claim.Ref, message.MaxStateChanges)
+	altered.Delta = &message.StateDelta{Base: proposal.CertifiedTag, Changes: c.inventEntries(proposal.Claim.Ref, message.MaxStateChanges/4)}
 	return &altered
 }
 

@@ -1,0 +1,108 @@
+package certifier
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// repairEntryCost is the budget of a member that each whole entry of a repair takes; see admitRequest.
+const repairEntryCost = 40 * time.Millisecond
+
+// pass collects the signatures of one state. It continues beside the later passes of its round. It also
+// outlasts the certificate, so that slow members can sign when a later round needs them.
+type pass struct {
+	round    *round
+	state    store.Index
+	proposal *message.StateProposal
+	shares   *shareSet
+	// These are slots of the configuration. The unready members are those that refused without a reason.
+	pending, refused, unready ring.Slots
+}
+
+// startPass asks all members to sign claim with the root of state.
+func (r *round) startPass(state store.Index, claim certificate.Claim) {
+	c, g := r.certifier, r.group
+	claim.Root = state.Digest(r.config.Prefix)
+	proposal := &message.StateProposal{Claim: claim, Delta: buildDelta(&claim, g.baseState, state, c.Store.Snapshot(), nil)}
+	if proposal.Delta != nil {
+		proposal.Holders = g.holders
+	}
+	if g.current != nil {
+		proposal.CertifiedTag = getStateTag(g.current.Root)
+	}
+	g.baseState, g.holders = state, 0
+	c.addState(g, c.Key.ID(), state)
+	statement, table := certificate.NewStatement(claim, r.config), g.keys.chooseTable(r.config)
+	r.latest = &pass{round: r, state: state, proposal: proposal, shares: &shareSet{
+		table: table, message: statement.BuildSignedMessage(c.Network.ID),
+		threshold: statement.ComputeThreshold(table.GetHeader()), excluded: c.excludedSigners,
+	}}
+	r.passCount++
+	r.latest.askMembers(r.config.AllSlots())
+}
+
+func (p *pass) askMembers(slots ring.Slots) {
+	p.refused, p.unready = p.refused&^slots, p.unready&^slots
+	for slot := range slots.All() {
+		p.askMember(slot, p.proposal)
+	}
+}
+
+func (p *pass) askMember(slot int, proposal *message.StateProposal) {
+	r := p.round
+	p.pending = p.pending.With(slot)
+	options := rpc.CallOptions{Timeout: r.config.CertificateLifetime()}
+	r.cancelCalls = append(r.cancelCalls, rpc.Call(r.certifier.Transport, r.config.Contact(slot), proposal, options, func(vote *message.StateVote, err error) {
+		p.pending = p.pending.Without(slot)
+		switch {
+		case err != nil:
+		case vote.LacksState:
+			p.repairState(slot, proposal.Delta, vote)
+		default:
+			p.addVote(slot, vote)
+		}
+		r.reviewPass(p)
+	}))
+}
+
+// repairState repeats the proposal for the holder of slot, which could not apply failed, with a delta of its own.
+func (p *pass) repairState(slot int, failed *message.StateDelta, vote *message.StateVote) {
+	r := p.round
+	if failed == nil || len(vote.Held)+len(vote.Unknown) == 0 || p != r.latest {
+		return
+	}
+	baseTags := vote.Held
+	if len(baseTags) == 0 {
+		baseTags = []message.ShortTag{failed.Base}
+	}
+	repair, cost := *p.proposal, 2*smallRequestCost
+	repair.Delta, repair.Holders = nil, repair.Holders|r.group.holders
+	if base, found := r.group.states.findTagged(baseTags...); found {
+		repair.Delta = buildDelta(&repair.Claim, base, p.state, r.certifier.Store.Snapshot(), vote.Unknown)
+	}
+	if repair.Delta != nil {
+		cost += time.Duration(len(repair.Delta.Changes)+len(repair.Delta.Tags)/16) * repairEntryCost
+	}
+	if r.certifier.admitRequest(r.group, r.config, r.config.AllSlots(), r.config.Members[slot].ID, cost) {
+		p.askMember(slot, &repair)
+	}
+}
+
+func (p *pass) addVote(slot int, vote *message.StateVote) {
+	r := p.round
+	p.shares.addShare(r.config.Members[slot].ID, vote.Share)
+	if vote.Share == nil {
+		p.refused = p.refused.With(slot)
+		r.certifier.adoptRecords(r.group, r.config, slot, vote.Missing)
+	}
+	if vote.Share == nil && len(vote.Missing) == 0 {
+		p.unready = p.unready.With(slot)
+	} else {
+		r.group.holders = r.group.holders.With(slot)
+	}
+}
