@@ -120,8 +120,10 @@ func (r *round) startNextPass() {
 		return
 	}
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
-	// Refusals of colluders alone must not discard the shares of a slow quorum.
+	// Refusals of colluders alone must not cost a second pass.
 	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
+	// While most proposals are unanswered, another pass would only queue behind them.
+	isBlocked = isBlocked && (2*p.pending.Count() <= r.config.Size() || p.refused.Count() > r.config.FaultLimit()*3/4)
 	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != p.proposal.Claim.Root {
 		r.startPass(state, p.proposal.Claim)
 	} else {
@@ -134,6 +136,10 @@ func (r *round) abandon(isRetired bool) {
 	r.stop()
 	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(),
 		"refusal_count", p.refused.Count(), "pending_count", p.pending.Count(), "pass_count", r.passCount)
+	if 2*p.pending.Count() > r.config.Size() {
+		// The local uplink is the bottleneck.
+		r.group.schedule.cancelCalls()
+	}
 	switch {
 	case isRetired && c.findConfig(r.group.config.Ref) != nil:
 		c.startRound(r.group)

@@ -13,12 +13,10 @@ import (
 )
 
 const (
-	// takeoverTimeout is the length of the first shortTurnCount turns.
+	// takeoverTimeout is the length of each monitor's first turn. Many monitors lack the free uplink for a
+	// round, so turns stay short. Later turns have laterTurnLength, which spares a group without a quorum.
 	takeoverTimeout = 800 * time.Millisecond
-	shortTurnCount  = 3
-	// Later turns double, up to maxTurnLength, which fits one whole round. So a group that cannot certify
-	// has one collector at a time.
-	maxTurnLength = 4 * takeoverTimeout
+	laterTurnLength = 4 * takeoverTimeout
 	// Rounds pause while the range takes maxWritesPerReview in two review intervals in a row. Proposals
 	// cannot list that many changes, and the members would spend their processors on comparisons.
 	maxWritesPerReview = 64
@@ -66,8 +64,8 @@ func (s *schedule) getExtension(now time.Duration) time.Duration {
 func computeTurnDelay(elapsed time.Duration, rank int, config *ring.Config) time.Duration {
 	monitorCount := config.Monitors().Count()
 	for turn, length := 0, takeoverTimeout; ; turn++ {
-		if turn >= shortTurnCount {
-			length = min(2*length, maxTurnLength)
+		if turn >= monitorCount {
+			length = laterTurnLength
 		}
 		if turn%monitorCount == rank%monitorCount && elapsed < length {
 			return max(-elapsed, 0)
