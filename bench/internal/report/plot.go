@@ -27,7 +27,7 @@ const (
 )
 
 // curveColors stay distinct under colour blindness.
-var curveColors = []color.RGBA{{0, 114, 178, 255}, {213, 94, 0, 255}, {0, 158, 115, 255}, {90, 90, 90, 255}}
+var curveColors = []color.RGBA{{0, 114, 178, 255}, {86, 180, 233, 255}, {213, 94, 0, 255}, {0, 158, 115, 255}, {90, 90, 90, 255}}
 
 // EncodePlot returns the cumulative distribution of lookup latency as SVG, one panel per condition.
 func (r *Report) EncodePlot() ([]byte, error) {

@@ -76,11 +76,15 @@ func await[R any](ctx context.Context, loop *eventloop.Loop, start func(timeout 
 }
 
 // Put ignores the version, because Client.Put chooses the sequence number.
-func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte) error {
+func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte, onStored func()) error {
 	owner := identity.NewKey(workload.DeriveOwnerSeed(keyIndex))
 	putErr, err := await(ctx, n.loop, func(timeout time.Duration, onDone func(error)) {
-		n.node.Client.Put(owner, record.Record{Name: recordName, Value: value}, lookup.WriteOptions{Timeout: timeout},
-			func(_ *record.Record, err error) { onDone(err) })
+		options := lookup.WriteOptions{Timeout: timeout, OnStored: func(commitWait time.Duration) {
+			if commitWait > 0 {
+				onStored()
+			}
+		}}
+		n.node.Client.Put(owner, record.Record{Name: recordName, Value: value}, options, func(_ *record.Record, err error) { onDone(err) })
 	})
 	return cmp.Or(err, putErr)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"pollen.example/pollen/bench/internal/report"
 	"pollen.example/pollen/bench/internal/system"
 	"pollen.example/pollen/bench/internal/workload"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 )
 
@@ -44,15 +46,21 @@ func forEachSystem(t *testing.T, test func(*testing.T, system.System)) {
 
 func TestWorkloadProducesAReport(t *testing.T) {
 	forEachSystem(t, func(t *testing.T, s system.System) {
-		result, err := workload.Run(t.Context(), s.Start, newNetwork(), testOptions, slog.New(slog.DiscardHandler))
+		options, hasCommitWait := testOptions, s.Name == "pollen-certified"
+		if hasCommitWait {
+			options.Timeout += ring.MaxCertificateLifetime
+		}
+		result, err := workload.Run(t.Context(), s.Start, newNetwork(), options, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		require.Len(t, result.Conditions, len(workload.Conditions))
 		healthy := result.Conditions[0]
 		require.Equal(t, testOptions.KeyCount, healthy.Writes.CorrectCount)
 		require.Equal(t, testOptions.LookupCount, healthy.Lookups.CorrectCount)
 		require.Greater(t, healthy.Writes.Bytes, uint64(testOptions.KeyCount*workload.ValueSize))
+		require.Equal(t, hasCommitWait, healthy.Writes.StoredP50Milliseconds > 0)
+		require.Less(t, healthy.Writes.StoredP50Milliseconds, healthy.Writes.P50Milliseconds)
 
-		comparison := report.New("test", testOptions, 1)
+		comparison := report.New("test", options, 1)
 		comparison.Systems = []report.System{{Name: s.Name, Result: result}}
 		require.Contains(t, comparison.FormatTables(), "| 20% dead | "+s.Name+" |")
 		encoded, err := comparison.EncodeJSON()
@@ -78,15 +86,15 @@ func TestFaultsTakeEffect(t *testing.T) {
 			defer node.Close()
 		}
 		require.NoError(t, err)
-		require.NoError(t, nodes[0].Put(ctx, 0, 1, []byte("old")))
-		require.NoError(t, nodes[0].Put(ctx, 0, 2, []byte("new")))
+		require.NoError(t, nodes[0].Put(ctx, 0, 1, []byte("old"), func() {}))
+		require.NoError(t, nodes[0].Put(ctx, 0, 2, []byte("new"), func() {}))
 		_, err = getWithTimeout(ctx, nodes[1], absentKeyIndex)
 		require.ErrorIs(t, err, workload.ErrNotFound)
 
 		setFault(nodes, workload.FaultStale)
 		value, err := getWithTimeout(ctx, nodes[1], 0)
 		require.NoError(t, err)
-		if s.Name == "pollen" {
+		if strings.HasPrefix(s.Name, "pollen") {
 			// The reader is a member, and its own vote outranks the old versions.
 			require.Positive(t, system.CountColluderActions(nodes, "rollback"))
 		} else {

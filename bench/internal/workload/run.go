@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/bench/internal/memnet"
@@ -115,7 +116,8 @@ func (r *runner) killNodes(firstIndex int) {
 	}
 }
 
-type operation func(ctx context.Context) outcome
+// operation is a lookup or a write. onStored is that of Node.Put.
+type operation func(ctx context.Context, onStored func()) outcome
 
 // planWrites returns one update of each key, from a random client.
 func (r *runner) planWrites() (operations []operation) {
@@ -124,8 +126,8 @@ func (r *runner) planWrites() (operations []operation) {
 		state.attemptedVersion++
 		state.writerIndex = r.random.IntN(r.countClients())
 		value := buildValue(keyIndex, state.attemptedVersion)
-		operations = append(operations, func(ctx context.Context) outcome {
-			if err := r.nodes[state.writerIndex].Put(ctx, keyIndex, state.attemptedVersion, value); err != nil {
+		operations = append(operations, func(ctx context.Context, onStored func()) outcome {
+			if err := r.nodes[state.writerIndex].Put(ctx, keyIndex, state.attemptedVersion, value, onStored); err != nil {
 				return outcomeFailed
 			}
 			state.savedVersion = state.attemptedVersion
@@ -141,7 +143,7 @@ func (r *runner) planLookups() (operations []operation) {
 		keyIndex := r.random.IntN(r.KeyCount)
 		state := r.keys[keyIndex]
 		reader := r.nodes[(state.writerIndex+1+r.random.IntN(r.countClients()-1))%r.countClients()]
-		operations = append(operations, func(ctx context.Context) outcome {
+		operations = append(operations, func(ctx context.Context, _ func()) outcome {
 			value, err := reader.Get(ctx, keyIndex)
 			return checkAnswer(keyIndex, state, value, err)
 		})
@@ -162,8 +164,9 @@ func (r *runner) measurePhase(ctx context.Context, operations []operation) (Phas
 			running.Go(func() {
 				operationCtx, cancel := context.WithDeadline(ctx, scheduledAt.Add(r.Timeout))
 				defer cancel()
-				samples[index].outcome = run(operationCtx)
-				samples[index].latency = time.Since(scheduledAt)
+				var storedLatency atomic.Int64
+				result := run(operationCtx, func() { storedLatency.Store(int64(time.Since(scheduledAt))) })
+				samples[index] = sample{result, time.Since(scheduledAt), time.Duration(storedLatency.Load())}
 			})
 		}
 		running.Wait()
