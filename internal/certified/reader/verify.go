@@ -22,6 +22,9 @@ func verifyReply(network *ring.Network, request *Request, knownHeader *certifica
 	if err := verifyRecord(network, request, answer.Record, certified); err != nil {
 		return Answer{}, err
 	}
+	if r := reply.Record; r != nil && r.Pruned && statement.IsBefore(r.ExpiresAt) {
+		return Answer{}, fmt.Errorf("%w: the value is missing, but expires only at %d", record.ErrInvalid, r.ExpiresAt)
+	}
 	if reply.Chain != nil {
 		if err := reply.Chain.Verify(network); err != nil {
 			return Answer{}, err

@@ -92,9 +92,15 @@ func (s *Service) FindBounds(origin timebound.OriginID) (timebound.Bounds, bool)
 	return bounds, found
 }
 
-// PrepareBounds starts a survey if the process has no upper bound for the origin that certificates probably use.
+// HasBounds reports whether the process has an upper bound for the origin that certificates probably use.
+func (s *Service) HasBounds() bool {
+	bounds, found := s.ChooseOrigin()
+	return found && bounds.Latest < timebound.Unbounded
+}
+
+// PrepareBounds starts a survey unless HasBounds holds.
 func (s *Service) PrepareBounds() {
-	if bounds, found := s.ChooseOrigin(); !found || bounds.Latest >= timebound.Unbounded {
+	if !s.HasBounds() {
 		s.SuggestSurvey()
 	}
 }

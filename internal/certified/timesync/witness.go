@@ -90,14 +90,16 @@ func (s *Service) resolveWitnesses(onDone func(isResolved bool)) {
 		*w = witnessSet{slots: s.env.Random().Perm(ring.MaxGroupSize), drawnAt: now}
 		binary.BigEndian.PutUint64(w.key[:], s.env.Random().Uint64())
 	}
-	if route := s.router.FindRoute(w.key); route != nil {
-		w.followConfig(route.Config, s.transport.Self())
+	// Most members of an expired route have left, and those that remain are more likely to collude.
+	cached := s.router.FindRoute(w.key)
+	if cached != nil && !cached.IsExpired(now) {
+		w.followConfig(cached.Config, s.transport.Self())
 	}
 	if w.config != nil {
 		onDone(true)
 		return
 	}
-	s.router.Search(w.key, routing.SearchOptions{Width: routing.MaxWidth}, func(route *routing.Route, err error) {
+	s.router.Search(w.key, routing.SearchOptions{Width: routing.MaxWidth, IsSuspect: cached != nil}, func(route *routing.Route, err error) {
 		if err == nil && route.Config.Prefix.Contains(w.key) {
 			w.followConfig(route.Config, s.transport.Self())
 		}

@@ -1,0 +1,26 @@
+package certified_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+)
+
+func TestReaderRejectsALiveRecordWithoutItsValue(t *testing.T) {
+	f := newFixture(t)
+	draft := record.Record{Name: "a", Sequence: 1, Value: []byte("value"), ExpiresAt: uint64(f.WallTime().Add(time.Hour).Unix())}
+	signed, err := record.Sign(draft, f.network.ID, ownerKey)
+	require.NoError(t, err)
+	for _, member := range f.members {
+		_, err := member.store.Put(signed)
+		require.NoError(t, err)
+	}
+	f.RunFor(lifetime)
+	f.requireSequence("a", 1, 0)
+	rewriteReplies(f.members, func(r *message.CertifiedReply) *message.CertifiedReply { r.Record = r.Record.Prune(); return r })
+	f.requireNoAnswer("a pruned record, which forces a quorum read")
+}
