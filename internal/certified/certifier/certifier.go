@@ -74,7 +74,8 @@ type group struct {
 	// baseState is the last state that the peer has proposed or served. Its next proposal continues it.
 	baseState store.Index
 	// holders are the members that have reconstructed its last proposal.
-	holders ring.Slots
+	holders       ring.Slots
+	repairBuckets [ring.MaxGroupSize]ratelimit.Bucket
 	// current is the servable certificate that expires last, or nil.
 	current *heldCertificate
 	// early is a later certificate whose state the peer lacks, or nil.

@@ -13,7 +13,7 @@ import (
 
 // maxUntaggedChanges is the number of changes that are faster to send whole than to repeat for the
 // members that lack them.
-const maxUntaggedChanges = 10
+const maxUntaggedChanges = 32
 
 func getStateTag(root store.Digest) message.ShortTag { return message.ShortTag(root[:]) }
 

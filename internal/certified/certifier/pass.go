@@ -1,17 +1,20 @@
 package certifier
 
 import (
-	"time"
-
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/wire"
 )
 
-// repairEntryCost is the budget of a member that each whole entry of a repair takes; see admitRequest.
-const repairEntryCost = 40 * time.Millisecond
+// repairRate limits the repairs that one member can request.
+var repairRate = ratelimit.ByteRate{PerSecond: 3000, Burst: 24_000}
+
+// proposalOverhead is the cost of a repair besides its encoding, in bytes.
+const proposalOverhead = 500
 
 // pass collects the signatures of one state. It continues beside the later passes of its round. It also
 // outlasts the certificate, so that slow members can sign when a later round needs them.
@@ -21,7 +24,7 @@ type pass struct {
 	proposal *message.StateProposal
 	shares   *shareSet
 	// These are slots of the configuration. The unready members are those that refused without a reason.
-	pending, refused, unready ring.Slots
+	pending, refused, unready, repaired ring.Slots
 }
 
 // startPass asks all members to sign claim with the root of state.
@@ -73,24 +76,24 @@ func (p *pass) askMember(slot int, proposal *message.StateProposal) {
 // repairState repeats the proposal for the holder of slot, which could not apply failed, with a delta of its own.
 func (p *pass) repairState(slot int, failed *message.StateDelta, vote *message.StateVote) {
 	r := p.round
-	if failed == nil || len(vote.Held)+len(vote.Unknown) == 0 || p != r.latest {
+	bucket, now := &r.group.repairBuckets[slot], r.certifier.Env.Now()
+	// The state of an earlier pass is the base of the next one, and costs little if only some entries are unknown.
+	isUseful := len(vote.Unknown) > 0 || len(vote.Held) > 0 && p == r.latest
+	if failed == nil || !isUseful || bucket.GetBacklog(now) > repairRate.ComputeCost(repairRate.Burst) {
 		return
 	}
 	baseTags := vote.Held
 	if len(baseTags) == 0 {
 		baseTags = []message.ShortTag{failed.Base}
 	}
-	repair, cost := *p.proposal, 2*smallRequestCost
+	repair := *p.proposal
 	repair.Delta, repair.Holders = nil, repair.Holders|r.group.holders
 	if base, found := r.group.states.findTagged(baseTags...); found {
 		repair.Delta = buildDelta(&repair.Claim, base, p.state, r.certifier.Store.Snapshot(), vote.Unknown)
 	}
-	if repair.Delta != nil {
-		cost += time.Duration(len(repair.Delta.Changes)+len(repair.Delta.Tags)/16) * repairEntryCost
-	}
-	if r.certifier.admitRequest(r.group, r.config, r.config.AllSlots(), r.config.Members[slot].ID, cost) {
-		p.askMember(slot, &repair)
-	}
+	bucket.Charge(now, repairRate.ComputeCost(len(wire.Encode(&repair))+proposalOverhead))
+	p.repaired = p.repaired.With(slot)
+	p.askMember(slot, &repair)
 }
 
 func (p *pass) addVote(slot int, vote *message.StateVote) {

@@ -115,13 +115,14 @@ func (r *round) closeRound() {
 // startNextPass proposes a state with the records of the refusing members, or asks the unready ones again.
 func (r *round) startNextPass() {
 	c, p := r.certifier, r.latest
-	if isRetired := c.findConfig(r.config.Ref) == nil; isRetired || c.Env.Now()-r.startedAt > r.config.CertificateLifetime()*2/3 {
+	if isRetired := c.findConfig(r.config.Ref) == nil; isRetired || c.Env.Now()-r.startedAt > r.config.CertificateLifetime()*4/5 {
 		r.abandon(isRetired)
 		return
 	}
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
 	// Refusals of colluders alone must not cost a second pass.
-	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
+	isRepairing := (p.pending & p.repaired).Count() > r.config.FaultLimit()/3
+	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && !isRepairing && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
 	// While most proposals are unanswered, another pass would only queue behind them.
 	isBlocked = isBlocked && (2*p.pending.Count() <= r.config.Size() || p.refused.Count() > r.config.FaultLimit()*3/4)
 	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != p.proposal.Claim.Root {
