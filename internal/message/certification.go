@@ -19,9 +19,9 @@ const (
 )
 
 func init() {
-	register[StateProposal](200, "state_proposal", PriorityMembership)
+	register[StateProposal](200, "state_proposal", PriorityCertification)
 	register[StateVote](201, "state_vote", PriorityMembership)
-	register[StateCertificate](202, "state_certificate", PriorityMembership)
+	register[StateCertificate](202, "state_certificate", PriorityCertification)
 	register[StateRecordRequest](203, "state_record_request", PriorityMembership)
 	register[CredentialRequest](205, "credential_request", PriorityMembership)
 	register[CredentialReply](206, "credential_reply", PriorityMembership)

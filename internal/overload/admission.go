@@ -24,6 +24,8 @@ const (
 	ClassHandoff
 	// ClassBulk is the copy of a range.
 	ClassBulk
+	// ClassCertification is the signing of states, whose lapse multiplies the cost of every read.
+	ClassCertification
 	// ClassCount is the number of classes.
 	ClassCount
 )

@@ -3,12 +3,13 @@ package overload
 // classWeights divide the upload between the busy classes. Lookups can be repeated, but a group that
 // cannot replace its members loses its records.
 var classWeights = [ClassCount]int{
-	ClassMembership: 4,
-	ClassHandoff:    4,
-	ClassOwn:        3,
-	ClassRead:       3,
-	ClassWrite:      1,
-	ClassBulk:       4,
+	ClassCertification: 16,
+	ClassMembership:    4,
+	ClassHandoff:       4,
+	ClassOwn:           3,
+	ClassRead:          3,
+	ClassWrite:         1,
+	ClassBulk:          4,
 }
 
 // quantum is the number of bytes that a flow sends in its turn.
