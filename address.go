@@ -3,7 +3,9 @@ package pollen
 import (
 	"encoding/hex"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -42,6 +44,47 @@ func (a *Address) UnmarshalText(text []byte) (err error) {
 }
 
 func (a Address) deriveKey() keyspace.Key { return record.DeriveKey(identity.ID(a.Owner), a.Name) }
+
+// BlobAddress names a blob or a large value. Its text form is OWNER/HASH, or OWNER/HASH@UNIX_SECONDS with an expiry.
+type BlobAddress struct {
+	Owner     Owner
+	ValueHash Hash
+	// ExpiresAt is the zero time for a blob that never expires.
+	ExpiresAt time.Time
+}
+
+// ParseBlobAddress parses the text form of a BlobAddress.
+func ParseBlobAddress(text string) (BlobAddress, error) {
+	address, err := ParseAddress(text)
+	if err != nil {
+		return BlobAddress{}, err
+	}
+	hashText, expiryText, hasExpiry := strings.Cut(address.Name, "@")
+	var expiresAt uint64
+	if hasExpiry {
+		if expiresAt, err = strconv.ParseUint(expiryText, 10, 64); err != nil || expiresAt == 0 || expiresAt > record.MaxExpiresAt {
+			return BlobAddress{}, fmt.Errorf("%w: expiry %.40q is not Unix seconds from 1 to %d", ErrInvalid, expiryText, uint64(record.MaxExpiresAt))
+		}
+	}
+	valueHash, err := ParseHash(hashText)
+	return BlobAddress{address.Owner, valueHash, decodeExpiry(expiresAt)}, err
+}
+
+func (a BlobAddress) String() string {
+	if a.ExpiresAt.IsZero() {
+		return fmt.Sprintf("%s/%s", a.Owner, a.ValueHash)
+	}
+	return fmt.Sprintf("%s/%s@%d", a.Owner, a.ValueHash, encodeExpiry(a.ExpiresAt))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (a BlobAddress) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *BlobAddress) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseBlobAddress(string(text))
+	return err
+}
 
 // Hash is a SHA-256 digest. Its text form is 64 hexadecimal digits.
 type Hash [32]byte

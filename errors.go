@@ -16,12 +16,15 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrDeleted means that the latest version is a tombstone. It also matches ErrNotFound.
 	ErrDeleted = fmt.Errorf("%w: deleted by its owner", ErrNotFound)
+	// ErrRevoked means that the latest version is a revocation. It accompanies ErrDeleted in a
+	// read, and ErrSuperseded in a write.
+	ErrRevoked = lookup.ErrRevoked
 	// ErrExpired means that the latest version has expired. It also matches ErrNotFound.
 	ErrExpired = fmt.Errorf("%w: expired", ErrNotFound)
 	// ErrUnavailable means that no quorum answered in time.
 	ErrUnavailable = lookup.ErrUnavailable
 	// ErrOutcomeUnknown accompanies the error of a write that may be or become the latest version.
-	// The next write of this client outranks it.
+	// The next write of this client outranks it, unless it is a revocation.
 	ErrOutcomeUnknown = lookup.ErrOutcomeUnknown
 	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
 	// after it had lost its records. Reads succeed again once the owner has written.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -26,42 +27,58 @@ const (
 	chunkReadWindow  = 8
 )
 
-// PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the hash for
+// PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for
 // [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat. Without a deadline
 // in ctx, each blob has the default timeout. onProgress may be nil, and runs on the caller's goroutine.
-func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int)) (Hash, error) {
+func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int), options ...PutOption) (BlobAddress, error) {
 	value, err := io.ReadAll(io.LimitReader(source, MaxLargeValueSize+1))
 	if len(value) > MaxLargeValueSize {
 		err = fmt.Errorf("%w: source exceeds the limit of %d bytes", ErrValueTooLarge, MaxLargeValueSize)
 	}
+	var expiresAt time.Time
+	if err == nil {
+		expiresAt, err = c.resolveExpiry(ctx, key.Owner(), options)
+	}
 	level := value
 	for err == nil && len(level) > maxRootBodySize {
 		isLeafLevel := len(level) == len(value)
-		level, err = c.putChunks(ctx, key, level, func(storedSize int) {
+		level, err = c.putChunks(ctx, key, level, expiresAt, func(storedSize int) {
 			if isLeafLevel && onProgress != nil {
 				onProgress(storedSize, len(value))
 			}
 		})
 	}
 	root := slices.Concat(binary.BigEndian.AppendUint32([]byte(rootMagic), uint32(len(value))), level)
+	var saved *Record
 	if err == nil {
-		_, err = c.PutBlob(ctx, key, root)
+		saved, err = c.PutBlob(ctx, key, root, WithExpiry(expiresAt))
 	}
 	if err != nil {
-		return Hash{}, wrapError("put large value of", key.Owner(), err)
+		return BlobAddress{}, wrapError("put large value of", key.Owner(), err)
 	}
-	return sha256.Sum256(root), nil
+	return saved.BlobAddress(), nil
+}
+
+// resolveExpiry converts a lifetime to a time, because all blobs of a large value share one expiry.
+func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOption) (time.Time, error) {
+	chosen, err := applyOptions(options)
+	if err != nil || chosen.lifetime == 0 {
+		return chosen.at, err
+	}
+	// The address only selects the group to ask.
+	now, err := c.GetNetworkTime(ctx, Address{owner, "time"})
+	return now.Add(chosen.lifetime), err
 }
 
 // putChunks saves level as blobs, and returns their concatenated hashes.
-func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, onStored func(storedSize int)) (hashes []byte, err error) {
+func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, expiresAt time.Time, onStored func(storedSize int)) (hashes []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
 	var writes []*PendingWrite
 	for index := range chunks {
 		for len(writes) < min(index+chunkWriteWindow, len(chunks)) {
-			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)]))
+			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)], WithExpiry(expiresAt)))
 		}
 		if _, err := writes[index].Stored(); err != nil {
 			return nil, err
@@ -78,32 +95,32 @@ func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, onStored
 	return hashes, nil
 }
 
-// GetLargeValue streams the value that owner saved with [Client.PutLargeValue] to destination. It writes
+// GetLargeValue streams the value that [Client.PutLargeValue] saved at address to destination. It writes
 // only verified bytes, so after an error destination holds a prefix of the value.
-func (c *Client) GetLargeValue(ctx context.Context, owner Owner, rootHash Hash, destination io.Writer) error {
-	root, err := c.GetBlob(ctx, owner, rootHash)
+func (c *Client) GetLargeValue(ctx context.Context, address BlobAddress, destination io.Writer) error {
+	root, err := c.GetBlobAt(ctx, address)
 	if err != nil {
 		return err
 	}
 	body, hasMagic := bytes.CutPrefix(root.Value, []byte(rootMagic))
 	if !hasMagic || len(body) < sizeFieldLength || binary.BigEndian.Uint32(body) > MaxLargeValueSize {
-		return fmt.Errorf("%w: blob %s is not the root of a large value", ErrInvalid, rootHash)
+		return fmt.Errorf("%w: blob %s is not the root of a large value", ErrInvalid, address)
 	}
-	err = c.copyLevel(ctx, owner, body[sizeFieldLength:], int(binary.BigEndian.Uint32(body)), destination)
-	return wrapError("get large value", rootHash, err)
+	err = c.copyLevel(ctx, address, body[sizeFieldLength:], int(binary.BigEndian.Uint32(body)), destination)
+	return wrapError("get large value", address, err)
 }
 
 // copyLevel writes the level of the tree under rootBody that has size bytes to destination.
-func (c *Client) copyLevel(ctx context.Context, owner Owner, rootBody []byte, size int, destination io.Writer) error {
+func (c *Client) copyLevel(ctx context.Context, root BlobAddress, rootBody []byte, size int, destination io.Writer) error {
 	if size <= maxRootBodySize {
 		return writeChunk(destination, rootBody, size)
 	}
 	var hashes bytes.Buffer
-	if err := c.copyLevel(ctx, owner, rootBody, (size+MaxValueSize-1)/MaxValueSize*sha256.Size, &hashes); err != nil {
+	if err := c.copyLevel(ctx, root, rootBody, (size+MaxValueSize-1)/MaxValueSize*sha256.Size, &hashes); err != nil {
 		return err
 	}
 	for window := range slices.Chunk(hashes.Bytes(), chunkReadWindow*sha256.Size) {
-		chunks, err := c.getChunks(ctx, owner, window)
+		chunks, err := c.getChunks(ctx, root, window)
 		if err != nil {
 			return err
 		}
@@ -117,15 +134,15 @@ func (c *Client) copyLevel(ctx context.Context, owner Owner, rootBody []byte, si
 	return nil
 }
 
-// getChunks reads the blobs of the concatenated hashes concurrently.
-func (c *Client) getChunks(ctx context.Context, owner Owner, hashes []byte) ([][]byte, error) {
+// getChunks reads the blobs of the concatenated hashes concurrently. They have the owner and the expiry of root.
+func (c *Client) getChunks(ctx context.Context, root BlobAddress, hashes []byte) ([][]byte, error) {
 	chunks := make([][]byte, len(hashes)/sha256.Size)
 	reads, ctx := errgroup.WithContext(ctx)
 	for index := range chunks {
 		reads.Go(func() error {
 			hash := Hash(hashes[index*sha256.Size:])
-			blob, err := c.GetBlob(ctx, owner, hash)
-			if errors.Is(err, ErrNotFound) {
+			blob, err := c.GetBlobAt(ctx, BlobAddress{root.Owner, hash, root.ExpiresAt})
+			if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired) {
 				return fmt.Errorf("%w: chunk %s was never saved", ErrInvalid, hash)
 			}
 			if err == nil {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,16 +21,16 @@ func TestLargeValuesRoundTrip(t *testing.T) {
 		value := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		var storedSizes []int
-		hash, err := writer.PutLargeValue(t.Context(), key, bytes.NewReader(value), func(storedSize, _ int) { storedSizes = append(storedSizes, storedSize) })
+		address, err := writer.PutLargeValue(t.Context(), key, bytes.NewReader(value), func(storedSize, _ int) { storedSizes = append(storedSizes, storedSize) })
 		require.NoError(t, err)
 		require.True(t, size <= 4076 || slices.IsSorted(storedSizes) && slices.Max(storedSizes) == size)
 		var received bytes.Buffer
-		require.NoError(t, reader.GetLargeValue(t.Context(), key.Owner(), hash, &received))
+		require.NoError(t, reader.GetLargeValue(t.Context(), address, &received))
 		require.Equal(t, sha256.Sum256(value), sha256.Sum256(received.Bytes()), "size %d", size)
 	}
 	_, err := writer.PutLargeValue(t.Context(), key, rand.NewChaCha8([32]byte{}), nil)
 	require.ErrorIs(t, err, pollen.ErrValueTooLarge)
-	require.ErrorIs(t, reader.GetLargeValue(t.Context(), key.Owner(), pollen.Hash{}, io.Discard), pollen.ErrNotFound)
+	require.ErrorIs(t, reader.GetLargeValue(t.Context(), pollen.BlobAddress{Owner: key.Owner()}, io.Discard), pollen.ErrNotFound)
 }
 
 func TestMalformedLargeValuesAreInvalid(t *testing.T) {
@@ -51,9 +52,34 @@ func TestMalformedLargeValuesAreInvalid(t *testing.T) {
 		"short chunk":   encodeRoot(4096, putBlob([]byte("short"))),
 	} {
 		var received bytes.Buffer
-		err := client.GetLargeValue(t.Context(), key.Owner(), pollen.Hash(putBlob(root)), &received)
+		err := client.GetLargeValue(t.Context(), pollen.BlobAddress{Owner: key.Owner(), ValueHash: pollen.Hash(putBlob(root))}, &received)
 		require.ErrorIs(t, err, pollen.ErrInvalid, name)
 		require.NotErrorIs(t, err, pollen.ErrNotFound, name)
 		require.Zero(t, received.Len(), name)
+	}
+}
+
+func TestLargeValueExpiresWithAllOfItsBlobs(t *testing.T) {
+	writer, reader, key := sharedNetwork().NewClient(), sharedNetwork().NewClient(), pollen.GenerateKey()
+	value := bytes.Repeat([]byte("x"), pollen.MaxValueSize+1)
+	live, err := writer.PutLargeValue(t.Context(), key, bytes.NewReader(value), nil, pollen.WithLifetime(time.Hour))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(time.Hour), live.ExpiresAt, time.Minute)
+	parsed, err := pollen.ParseBlobAddress(live.String())
+	require.NoError(t, err)
+	var received bytes.Buffer
+	require.NoError(t, reader.GetLargeValue(t.Context(), parsed, &received))
+	require.Equal(t, value, received.Bytes())
+
+	expired, err := writer.PutLargeValue(t.Context(), key, bytes.NewReader(value), nil, pollen.WithExpiry(time.Now().Add(-time.Minute)))
+	require.NoError(t, err)
+	require.ErrorIs(t, reader.GetLargeValue(t.Context(), expired, io.Discard), pollen.ErrExpired)
+	for _, hash := range []pollen.Hash{live.ValueHash, sha256.Sum256([]byte("x"))} {
+		_, err = reader.GetBlob(t.Context(), key.Owner(), hash)
+		require.ErrorIs(t, err, pollen.ErrNotFound, "a blob was saved without the expiry")
+	}
+	for _, suffix := range []string{"@", "@0", "@-1", "@1h", "@253402300800", "@1@2"} {
+		_, err = pollen.ParseBlobAddress(pollen.BlobAddress{Owner: key.Owner()}.String() + suffix)
+		require.ErrorIs(t, err, pollen.ErrInvalid, suffix)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 const outcomeCancelled = "cancelled"
 
-var lookupOutcomes = []string{"ok", "not_found", "deleted", "expired", "unavailable", outcomeCancelled}
+var lookupOutcomes = []string{"ok", "not_found", "deleted", "revoked", "expired", "unavailable", outcomeCancelled}
 
 // Histogram counts lookups by latency, from the call to its return.
 type Histogram struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,11 +25,13 @@ type Result struct {
 	Err     error
 }
 
-// Outcome returns "ok", "not_found", "deleted", "expired", "invalid", "quota" or "unavailable".
+// Outcome returns "ok", "not_found", "deleted", "revoked", "expired", "invalid", "quota" or "unavailable".
 func (r Result) Outcome() string {
 	switch {
 	case r.Err == nil:
 		return "ok"
+	case errors.Is(r.Err, ErrRevoked):
+		return "revoked"
 	case errors.Is(r.Err, ErrDeleted):
 		return "deleted"
 	case errors.Is(r.Err, ErrExpired):
@@ -100,10 +103,15 @@ func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
 	return results
 }
 
-// GetBlob returns the blob of owner whose value has the SHA-256 valueHash.
+// GetBlob returns the blob of owner whose value has the SHA-256 valueHash, and which never expires.
 func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Record, error) {
-	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(owner), valueHash, 0))
-	return found, wrapError("get blob", valueHash, err)
+	return c.GetBlobAt(ctx, BlobAddress{Owner: owner, ValueHash: valueHash})
+}
+
+// GetBlobAt returns the blob at address, or ErrExpired once the expiry in address has passed.
+func (c *Client) GetBlobAt(ctx context.Context, address BlobAddress) (*Record, error) {
+	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(address.Owner), address.ValueHash, encodeExpiry(address.ExpiresAt)))
+	return found, wrapError("get blob", address, err)
 }
 
 func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
@@ -144,6 +152,9 @@ func convertResult(result lookup.GetResult) (*Record, error) {
 	case lookup.OutcomeNotFound:
 		return nil, ErrNotFound
 	case lookup.OutcomeDeleted:
+		if result.Record.Kind == record.KindRevocation {
+			return newRecord(result.Record), fmt.Errorf("%w: %w", ErrDeleted, ErrRevoked)
+		}
 		return newRecord(result.Record), ErrDeleted
 	case lookup.OutcomeExpired:
 		return newRecord(result.Record), ErrExpired

@@ -70,7 +70,10 @@ type Receipt struct {
 	Hash     Hash   `json:"hash"`
 }
 
-// Address returns the address of a value or tombstone.
+// BlobAddress returns the address of a blob.
+func (r *Record) BlobAddress() BlobAddress { return BlobAddress{r.Owner, r.ValueHash, r.ExpiresAt} }
+
+// Address returns the address of a record that is no blob.
 func (r *Record) Address() Address { return Address{r.Owner, r.Name} }
 
 // Hash returns the digest of the signed fields, which identifies this version.

@@ -33,7 +33,7 @@ type Status struct {
 	Storage    Storage `json:"storage"`
 	Upload     Upload  `json:"upload"`
 	// Lookups counts the reads of Get, GetBatch and GetBlob since the start, by outcome: "ok",
-	// "not_found", "deleted", "expired", "unavailable", or "cancelled" by the caller.
+	// "not_found", "deleted", "revoked", "expired", "unavailable", or "cancelled" by the caller.
 	Lookups map[string]Histogram `json:"lookups"`
 	// HandoffCount counts the reconfigurations since the start, RecoveryCount included.
 	HandoffCount  uint64 `json:"handoff_count"`

@@ -15,13 +15,23 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// PutOption sets an optional field of the record that [Client.Put] saves. The last expiry option applies.
+// PutOption sets an optional field of the record that a put saves. The last expiry option applies.
 type PutOption func(*expiry)
 
 // expiry is an absolute time or a lifetime. The zero value means never.
 type expiry struct {
 	at       time.Time
 	lifetime time.Duration
+}
+
+func applyOptions(options []PutOption) (chosen expiry, err error) {
+	for _, apply := range options {
+		apply(&chosen)
+	}
+	if chosen.lifetime != 0 && chosen.lifetime < time.Second {
+		err = fmt.Errorf("%w: lifetime is %s, minimum is 1s", ErrInvalid, chosen.lifetime)
+	}
+	return chosen, err
 }
 
 // WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
@@ -48,9 +58,15 @@ func (c *Client) Delete(ctx context.Context, key *Key, name string) (*Record, er
 	return c.StartDelete(ctx, key, name).Saved()
 }
 
-// PutBlob saves an immutable value. Its address is the Owner and ValueHash of the result.
-func (c *Client) PutBlob(ctx context.Context, key *Key, value []byte) (*Record, error) {
-	return c.StartPutBlob(ctx, key, value).Saved()
+// Revoke deletes name permanently: every later write of it fails with ErrRevoked, whoever holds key.
+// It outranks every version, so a thief of key cannot prevent it. It is safe to repeat.
+func (c *Client) Revoke(ctx context.Context, key *Key, name string) (*Record, error) {
+	return c.StartRevoke(ctx, key, name).Saved()
+}
+
+// PutBlob saves an immutable value. Its address is the [Record.BlobAddress] of the result, which includes the expiry.
+func (c *Client) PutBlob(ctx context.Context, key *Key, value []byte, options ...PutOption) (*Record, error) {
+	return c.StartPutBlob(ctx, key, value, options...).Saved()
 }
 
 // Publish saves records that were signed elsewhere, of any owners, and needs no key. It sends
@@ -62,33 +78,36 @@ func (c *Client) Publish(ctx context.Context, records ...*Record) error {
 
 // StartPut begins a [Client.Put]. The puts and deletions of one address take effect in the order of their start.
 func (c *Client) StartPut(ctx context.Context, key *Key, name string, value []byte, options ...PutOption) *PendingWrite {
-	var chosen expiry
-	for _, apply := range options {
-		apply(&chosen)
-	}
-	address := Address{key.Owner(), name}
-	if chosen.lifetime != 0 && chosen.lifetime < time.Second {
-		return newFailedWrite(wrapError("put", address, fmt.Errorf("%w: lifetime is %s, minimum is 1s", ErrInvalid, chosen.lifetime)))
-	}
-	return c.startWrite(ctx, "put", address, newPut(key, Record{Name: name, Value: value, ExpiresAt: chosen.at}, chosen.lifetime))
+	return c.startDraft(ctx, "put", Address{key.Owner(), name}, key, Record{Name: name, Value: value}, options...)
 }
 
 // StartDelete begins a [Client.Delete].
 func (c *Client) StartDelete(ctx context.Context, key *Key, name string) *PendingWrite {
-	return c.startWrite(ctx, "delete", Address{key.Owner(), name}, newPut(key, Record{Kind: KindTombstone, Name: name}, 0))
+	return c.startDraft(ctx, "delete", Address{key.Owner(), name}, key, Record{Kind: KindTombstone, Name: name})
+}
+
+// StartRevoke begins a [Client.Revoke].
+func (c *Client) StartRevoke(ctx context.Context, key *Key, name string) *PendingWrite {
+	return c.startDraft(ctx, "revoke", Address{key.Owner(), name}, key, Record{Kind: KindRevocation, Name: name})
 }
 
 // StartPutBlob begins a [Client.PutBlob].
-func (c *Client) StartPutBlob(ctx context.Context, key *Key, value []byte) *PendingWrite {
-	return c.startWrite(ctx, "put blob of", key.Owner(), newPut(key, Record{Kind: KindBlob, Value: value}, 0))
+func (c *Client) StartPutBlob(ctx context.Context, key *Key, value []byte, options ...PutOption) *PendingWrite {
+	return c.startDraft(ctx, "put blob of", key.Owner(), key, Record{Kind: KindBlob, Value: value}, options...)
 }
 
-func newPut(key *Key, draft Record, lifetime time.Duration) writeStarter {
-	internalDraft := draft.toInternal()
-	return func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.Lifetime = lifetime
-		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
+// startDraft signs draft with key and saves it. operation and subject describe an error.
+func (c *Client) startDraft(ctx context.Context, operation string, subject any, key *Key, draft Record, putOptions ...PutOption) *PendingWrite {
+	chosen, err := applyOptions(putOptions)
+	if err != nil {
+		return newFailedWrite(wrapError(operation, subject, err))
 	}
+	draft.ExpiresAt = chosen.at
+	internalDraft := draft.toInternal()
+	return c.startWrite(ctx, operation, subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		options.Lifetime = chosen.lifetime
+		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
+	})
 }
 
 // StartPublish begins a [Client.Publish].

@@ -71,3 +71,24 @@ func TestUnsentWriteHasAKnownOutcome(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.NotErrorIs(t, err, pollen.ErrOutcomeUnknown)
 }
+
+func TestRevocationLocksOutAThief(t *testing.T) {
+	network, key := sharedNetwork(), pollen.GenerateKey()
+	owner, thief, address := network.NewClient(), network.NewClient(), pollen.Address{Owner: key.Owner(), Name: "profile"}
+	stolen := signDraft(t, network.Network, key, pollen.Record{Name: address.Name, Sequence: 1<<52 - 1})
+	require.NoError(t, thief.Publish(t.Context(), stolen))
+	results, err := network.NewClient().Watch(t.Context(), address)
+	require.NoError(t, err)
+	require.Equal(t, "ok", (<-results).Outcome())
+
+	revocation, err := owner.Revoke(t.Context(), key, address.Name)
+	require.NoError(t, err)
+	require.Equal(t, "revoked", (<-results).Outcome())
+	require.ErrorIs(t, thief.Publish(t.Context(), stolen), pollen.ErrRevoked)
+	_, err = thief.Put(t.Context(), key, address.Name, nil)
+	require.ErrorIs(t, err, pollen.ErrRevoked)
+	require.NotErrorIs(t, err, pollen.ErrNotFound)
+	found, err := thief.Get(t.Context(), address)
+	require.ErrorIs(t, err, pollen.ErrDeleted)
+	require.Equal(t, revocation.Hash(), found.Hash())
+}

@@ -49,10 +49,11 @@ func newUsageError(err error) error {
 // knownCauses classifies the errors of the library. The first match applies.
 var knownCauses = []commandError{
 	{pollen.ErrNotFound, exitNotFound, ""},
+	{pollen.ErrRevoked, exitError, "use another name or a new key"},
 	{pollen.ErrReopened, exitUnavailable, "the owner must write this record again"},
 	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered in time; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},
-	{pollen.ErrValueTooLarge, exitError, "split the value, or save a pointer to it"},
+	{pollen.ErrValueTooLarge, exitError, `"pollen large put" saves up to 1 MiB, and a record can hold the address that it prints`},
 	{pollen.ErrQuota, exitError, "the group of this record is full; try again later"},
 	{peer.ErrLocked, exitError, "stop that daemon, or give each one its own --data-dir"},
 	{syscall.EADDRINUSE, exitError, "stop the program on that port, or choose another with --listen or --api-listen"},

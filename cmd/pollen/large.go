@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"os"
 
 	"pollen.example/pollen"
@@ -20,6 +19,7 @@ type largeCommand struct {
 type largePutCommand struct {
 	clientFlags
 	keyFlag
+	blobExpiryFlag
 
 	File string `arg:"" default:"-" help:"The value, at most 1 MiB (default: standard input)."`
 }
@@ -34,22 +34,22 @@ func (c *largePutCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		rootHash, err := client.PutLargeValue(ctx, key, bytes.NewReader(value), func(storedSize, totalSize int) {
+		address, err := client.PutLargeValue(ctx, key, bytes.NewReader(value), func(storedSize, totalSize int) {
 			if storedSize%progressStepSize == 0 {
 				printProgress("stored %d of %d KiB", storedSize>>10, totalSize>>10)
 			}
-		})
+		}, pollen.WithLifetime(c.ExpiresIn))
 		if err != nil {
 			return err
 		}
-		return c.printResult(map[string]any{"owner": key.Owner(), "value_hash": rootHash}, fmt.Sprintf("%s/%s\n", key.Owner(), rootHash))
+		return c.printBlobAddress(address, savedInField{})
 	})
 }
 
 type largeGetCommand struct {
 	connectionFlags
 
-	Address recordAddress `arg:"" help:"OWNER/HASH."`
+	Address pollen.BlobAddress `arg:"" help:"OWNER/HASH or OWNER/HASH@EXPIRY."`
 }
 
 // progressWriter writes to standard output, and reports the size so far.
@@ -63,11 +63,7 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 }
 
 func (c *largeGetCommand) Run(ctx context.Context) error {
-	rootHash, err := pollen.ParseHash(c.Address.Name)
-	if err != nil {
-		return err
-	}
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		return client.GetLargeValue(ctx, c.Address.Owner, rootHash, new(progressWriter))
+		return client.GetLargeValue(ctx, c.Address, new(progressWriter))
 	})
 }

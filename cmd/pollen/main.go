@@ -35,6 +35,7 @@ type commandLine struct {
 	Put    putCommand    `cmd:"" group:"Records" help:"Save a value from a file or standard input."`
 	Get    getCommand    `cmd:"" group:"Records" help:"Write a value to standard output, byte for byte."`
 	Delete deleteCommand `cmd:"" group:"Records" help:"Replace a record with a tombstone."`
+	Revoke revokeCommand `cmd:"" group:"Records" help:"Delete a record permanently, so that a thief of the key cannot write it."`
 	Watch  watchCommand  `cmd:"" group:"Records" help:"Print records and then each new version."`
 	Blob   blobCommand   `cmd:"" group:"Records" help:"Save and read immutable values by their hash."`
 	Large  largeCommand  `cmd:"" group:"Records" help:"Save and read immutable values of up to 1 MiB." set:"default_timeout=10m"`

@@ -126,6 +126,16 @@ func TestRecordCommands(t *testing.T) {
 	require.Contains(t, traced.stdout, receipt.Hash.String())
 	require.Contains(t, traced.stderr, "quorum")
 	require.Equal(t, "from a file", s.run(0, "blob", "get", strings.TrimSpace(s.run(0, "blob", "put", "value").stdout)).stdout)
+	for _, command := range []string{"blob", "large"} {
+		address := strings.TrimSpace(s.run(0, command, "put", "--expires-in=1h", "value").stdout)
+		require.Contains(t, address, "@")
+		require.Equal(t, "from a file", s.run(0, command, "get", address).stdout)
+	}
+	s.run(exitUsage, "revoke", "stolen")
+	s.run(0, "put", "stolen", "value")
+	s.run(0, "revoke", "--yes", "stolen")
+	require.Contains(t, s.run(exitNotFound, "get", owner+"/stolen").stderr, "revoked")
+	require.Contains(t, s.run(exitError, "put", "stolen", "value").stderr, "revoked")
 	largeValue := strings.Repeat("manifest.", 8000)
 	largePut := s.runWithInput(0, largeValue, "large", "put")
 	require.Contains(t, largePut.stderr, "stored 64 of 70 KiB")

@@ -56,16 +56,16 @@ func (c *getCommand) Run(ctx context.Context) error {
 type blobGetCommand struct {
 	readFlags
 
-	Address recordAddress `arg:"" help:"OWNER/HASH."`
+	Address recordAddress `arg:"" help:"OWNER/HASH or OWNER/HASH@EXPIRY."`
 }
 
 func (c *blobGetCommand) Run(ctx context.Context) error {
-	valueHash, err := pollen.ParseHash(c.Address.Name)
+	address, err := pollen.ParseBlobAddress(pollen.Address(c.Address).String())
 	if err != nil {
 		return err
 	}
 	return c.printValue(ctx, pollen.Address(c.Address), func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
-		return client.GetBlob(ctx, c.Address.Owner, valueHash)
+		return client.GetBlobAt(ctx, address)
 	})
 }
 

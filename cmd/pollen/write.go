@@ -80,12 +80,17 @@ func (f writeFlags) printReceipt(written *pollen.Record, savedIn savedInField) e
 			savedInField
 		}{written.Receipt(), savedIn}, formatAddress(written.Address())+"\n")
 	}
+	return f.printBlobAddress(written.BlobAddress(), savedIn)
+}
+
+func (f jsonFlag) printBlobAddress(address pollen.BlobAddress, savedIn savedInField) error {
 	return f.printResult(struct {
 		savedInField
 
-		Owner     pollen.Owner `json:"owner"`
-		ValueHash pollen.Hash  `json:"value_hash"`
-	}{savedIn, written.Owner, written.ValueHash}, fmt.Sprintf("%s/%s\n", written.Owner, written.ValueHash))
+		Address   pollen.BlobAddress `json:"address"`
+		Owner     pollen.Owner       `json:"owner"`
+		ValueHash pollen.Hash        `json:"value_hash"`
+	}{savedIn, address, address.Owner, address.ValueHash}, address.String()+"\n")
 }
 
 // readValue returns the content of path, or of standard input for "-". It ends early with ctx.
@@ -152,6 +157,27 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	})
 }
 
+type revokeCommand struct {
+	writeFlags
+
+	Yes  bool       `help:"Confirm that the name can never be written again." env:"-"`
+	Name recordName `arg:"" help:"The name of the record."`
+}
+
+func (c *revokeCommand) Run(ctx context.Context) error {
+	if !c.Yes {
+		return &commandError{fmt.Errorf("a revocation of %q cannot be undone", c.Name), exitUsage, `confirm it with --yes, or use "pollen delete"`}
+	}
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
+		return client.StartRevoke(ctx, key, string(c.Name))
+	})
+}
+
+// blobExpiryFlag ignores the environment and the configuration file, whose lifetime is meant for "pollen put".
+type blobExpiryFlag struct {
+	ExpiresIn time.Duration `help:"Lifetime, such as 24h. The address then ends with @EXPIRY (default: unlimited)." env:"-"`
+}
+
 type blobCommand struct {
 	Put blobPutCommand `cmd:"" help:"Save an immutable value and print its address, OWNER/HASH."`
 	Get blobGetCommand `cmd:"" help:"Write a blob to standard output."`
@@ -159,6 +185,7 @@ type blobCommand struct {
 
 type blobPutCommand struct {
 	writeFlags
+	blobExpiryFlag
 
 	File string `arg:"" default:"-" help:"The value, at most 4096 bytes (default: standard input)."`
 }
@@ -169,6 +196,6 @@ func (c *blobPutCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
-		return client.StartPutBlob(ctx, key, value)
+		return client.StartPutBlob(ctx, key, value, pollen.WithLifetime(c.ExpiresIn))
 	})
 }

@@ -9,15 +9,15 @@ import (
 )
 
 func (a *peerAPI) postLargeValue(w http.ResponseWriter, r *http.Request) error {
-	value, err := readBody(r, pollen.MaxLargeValueSize)
+	value, expiry, err := readValue(r, pollen.MaxLargeValueSize)
 	if err != nil {
 		return err
 	}
-	rootHash, err := a.client.PutLargeValue(r.Context(), a.key, bytes.NewReader(value), nil)
+	address, err := a.client.PutLargeValue(r.Context(), a.key, bytes.NewReader(value), nil, expiry)
 	if err != nil {
 		return err
 	}
-	return WriteJSON(w, blobAddress{a.key.Owner(), rootHash})
+	return writeBlobReceipt(w, address)
 }
 
 // trackingWriter records whether a response has begun.
@@ -38,7 +38,7 @@ func (a *peerAPI) getLargeValue(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &trackingWriter{destination: w}
-	if err = a.client.GetLargeValue(r.Context(), address.Owner, address.ValueHash, body); err != nil && body.hasWritten {
+	if err = a.client.GetLargeValue(r.Context(), address, body); err != nil && body.hasWritten {
 		// Only a broken connection tells the client that the body is incomplete.
 		panic(http.ErrAbortHandler)
 	}

@@ -45,6 +45,8 @@ func TestPeerAPI(t *testing.T) {
 	t.Run("signed records", a.testSignedRecords)
 	t.Run("blobs", a.testBlobs)
 	t.Run("large values", a.testLargeValues)
+	t.Run("expiring blobs", a.testExpiringBlobs)
+	t.Run("revocation", a.testRevocation)
 	t.Run("batch", a.testBatch)
 	t.Run("watch", a.testWatch)
 	t.Run("monitoring", a.testMonitoring)
@@ -319,4 +321,22 @@ func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {
 	}
 	require.True(t, openStalledWatch())
 	require.Eventually(t, openStalledWatch, time.Minute, 500*time.Millisecond)
+}
+
+func (a *apiTest) testExpiringBlobs(t *testing.T) {
+	for path, operations := range map[string][2]string{"/v1/blobs/": {"postOwnBlob", "getBlob"}, "/v1/large-values/": {"postLargeValue", "getLargeValue"}} {
+		for query, status := range map[string]int{"expires_in=3600": 200, "expires_at=1000": 410} {
+			receipt := decodeJSON[map[string]string](t, a.expect(t, 200, call{operations[0], path + "self?" + query, "expiring", nil}).body)
+			a.expect(t, status, call{operation: operations[1], target: path + receipt["address"]})
+			a.expect(t, 404, call{operation: operations[1], target: path + "self/" + receipt["value_hash"]})
+		}
+	}
+}
+
+func (a *apiTest) testRevocation(t *testing.T) {
+	a.expect(t, 200, newPut("stolen", "x"))
+	a.expect(t, 200, call{operation: "revokeOwnRecord", target: "/v1/revocations/self/stolen"})
+	require.Contains(t, a.expect(t, 410, newGet("self/stolen")).body, `"revoked"`)
+	require.Contains(t, a.expect(t, 409, newPut("stolen", "x")).body, `"revoked"`)
+	a.expect(t, 409, call{operation: "getNextSequence", target: "/v1/next-sequence/self/stolen"})
 }

@@ -58,6 +58,9 @@ func convertToProblem(err error) *ProblemError {
 	for _, cause := range problemCauses {
 		if errors.Is(err, cause.err) {
 			problem := NewProblem(cause.status, cause.code, "%v", err)
+			if errors.Is(err, pollen.ErrRevoked) {
+				problem.Code = "revoked"
+			}
 			problem.OutcomeUnknown = errors.Is(err, pollen.ErrOutcomeUnknown)
 			return problem
 		}

@@ -17,10 +17,15 @@ const (
 
 // parseAddress parses OWNER/NAME, where OWNER may be "self".
 func (a *peerAPI) parseAddress(text string) (pollen.Address, error) {
+	return pollen.ParseAddress(a.replaceSelf(text))
+}
+
+// replaceSelf returns the address text with the daemon's owner in place of "self".
+func (a *peerAPI) replaceSelf(text string) string {
 	if owner, name, _ := strings.Cut(text, "/"); strings.EqualFold(owner, selfOwner) {
-		text = a.key.Owner().String() + "/" + name
+		return a.key.Owner().String() + "/" + name
 	}
-	return pollen.ParseAddress(text)
+	return text
 }
 
 func (a *peerAPI) parsePathAddress(r *http.Request) (pollen.Address, error) {

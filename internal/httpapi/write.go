@@ -74,12 +74,16 @@ func (a *peerAPI) checkPreconditions(r *http.Request, address pollen.Address) er
 	return nil
 }
 
-func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
-	expiry, err := parseExpiry(r)
-	if err != nil {
-		return err
+// readValue returns a body of at most limit bytes, and the expiry in the query.
+func readValue(r *http.Request, limit int) (value []byte, expiry pollen.PutOption, err error) {
+	if expiry, err = parseExpiry(r); err == nil {
+		value, err = readBody(r, limit)
 	}
-	value, err := readBody(r, pollen.MaxValueSize)
+	return value, expiry, err
+}
+
+func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
+	value, expiry, err := readValue(r, pollen.MaxValueSize)
 	if err != nil {
 		return err
 	}
@@ -92,6 +96,11 @@ func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
 func (a *peerAPI) deleteOwnRecord(w http.ResponseWriter, r *http.Request) error {
 	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
 	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartDelete(r.Context(), a.key, address.Name) })
+}
+
+func (a *peerAPI) revokeOwnRecord(w http.ResponseWriter, r *http.Request) error {
+	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
+	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartRevoke(r.Context(), a.key, address.Name) })
 }
 
 func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error {

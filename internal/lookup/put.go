@@ -32,7 +32,6 @@ type put struct {
 // Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved
 // record, which a concurrent write of another client may have replaced already. Puts of one key
 // through one client take effect in order; each starts when the previous one is stored or has failed.
-// The key of a blob depends on its expiry, so options.Lifetime must be zero for a blob.
 func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOptions, onDone func(*record.Record, error)) env.Cancel {
 	draft.Sequence = 1
 	if draft.Kind == record.KindRevocation {
@@ -112,7 +111,8 @@ func (p *put) signAndWrite() {
 		}
 	}
 	p.cancels = append(p.cancels, job.stop)
-	job.startBatch([]entry{{record: signed, key: p.key}})
+	// A lifetime has changed the key of a blob.
+	job.startBatch([]entry{{record: signed, key: signed.Key()}})
 }
 
 // leaveQueues frees the window, and starts the next Put of the key. It is idempotent.

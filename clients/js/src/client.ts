@@ -1,9 +1,19 @@
+import { randomUUID } from "node:crypto";
+
 import { type ApiRequest, type ApiResponse, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
-import { PollenError, hasCode } from "./error.js";
+import { PollenError, replaceErrorWithNull } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
-import { type SignedRecord, computeHash, decodeRecord, encodeRecord, validateName, verifyRecord } from "./record.js";
+import {
+  REVOCATION_SEQUENCE,
+  type SignedRecord,
+  computeHash,
+  decodeRecord,
+  encodeRecord,
+  validateName,
+  verifyRecord,
+} from "./record.js";
 import type { Result, ResultJson } from "./result.js";
 import type { PeerStatus } from "./status.js";
 import { ChangeFilter, streamResults } from "./watch.js";
@@ -44,7 +54,11 @@ export interface Settings {
 export interface BlobAddress {
   owner: string;
   valueHash: string;
+  /** Absent if the blob never expires. A read must name it. */
+  expiresAt?: Date;
 }
+
+export type BlobReadOptions = ReadOptions & Pick<BlobAddress, "expiresAt">;
 
 /** Identifies a saved version. */
 export interface Receipt {
@@ -89,7 +103,7 @@ export class PollenClient {
     return this.#connection.callJson({ method: "POST", path: "/v1/settings", query }, new Deadline(options));
   }
 
-  /** Returns the latest saved version, or null if there is none or it is deleted or expired. */
+  /** Returns the latest saved version, or null if there is none or it is deleted, revoked or expired. */
   async get(address: string, options?: ReadOptions): Promise<SignedRecord | null> {
     const [result] = await this.getBatch([address], options);
     if (result.outcome === "ok") return result.record;
@@ -121,8 +135,13 @@ export class PollenClient {
     return this.startDelete(name, options).saved;
   }
 
+  /** Deletes name permanently: every later write of it fails with the code "revoked", whoever holds the key. */
+  revoke(name: string, options?: SignOptions): Promise<Receipt> {
+    return this.startRevoke(name, options).saved;
+  }
+
   /** Saves an immutable value and returns its address for getBlob. */
-  putBlob(value: Uint8Array | string, options?: SignOptions): Promise<BlobAddress> {
+  putBlob(value: Uint8Array | string, options?: PutOptions): Promise<BlobAddress> {
     return this.startPutBlob(value, options).saved;
   }
 
@@ -141,13 +160,25 @@ export class PollenClient {
     return startWrite(options, (deadline) => this.#storeNamed(options.key, name, { method: "DELETE" }, deadline));
   }
 
-  startPutBlob(value: Uint8Array | string, { key, ...options }: SignOptions = {}): PendingWrite<BlobAddress> {
+  startRevoke(name: string, { key, ...options }: SignOptions = {}): PendingWrite<Receipt> {
     return startWrite(options, (deadline) => {
-      const body = Buffer.from(value);
       const request: ApiRequest = key
-        ? buildPublishRequest(key.sign(this.networkId, { kind: "blob", sequence: 1n, value: body }))
-        : { method: "POST", path: "/v1/blobs/self", body };
-      return this.#store(request, deadline, () => ({ owner: key?.owner ?? this.owner, valueHash: computeHash(body) }));
+        ? buildPublishRequest(key.sign(this.networkId, { kind: "revocation", name, sequence: REVOCATION_SEQUENCE }))
+        : { method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` };
+      return this.#store(request, deadline, decodeReceipt);
+    });
+  }
+
+  startPutBlob(value: Uint8Array | string, { key, ...options }: PutOptions = {}): PendingWrite<BlobAddress> {
+    return startWrite(options, async (deadline) => {
+      const body = Buffer.from(value);
+      const expiry = await this.#resolveExpiry(options, deadline);
+      const request: ApiRequest = key
+        ? buildPublishRequest(
+            key.sign(this.networkId, { kind: "blob", sequence: 1n, value: body, expiresAt: encodeTime(expiry.expiresAt) }),
+          )
+        : { method: "POST", path: "/v1/blobs/self", query: encodeExpiry(expiry), body };
+      return this.#store(request, deadline, () => ({ owner: key?.owner ?? this.owner, valueHash: computeHash(body), ...expiry }));
     });
   }
 
@@ -160,32 +191,24 @@ export class PollenClient {
     return BigInt((await this.#reserveSequence(owner, name, new Deadline(options))).sequence);
   }
 
-  /** Returns the value of a blob, checked against valueHash, or null. */
-  async getBlob(owner: string, valueHash: string, options?: ReadOptions): Promise<Buffer | null> {
-    try {
-      const path = `/v1/blobs/${encodePath(owner, valueHash)}`;
-      const request: ApiRequest = { method: "GET", path, query: encodeReadQuery(options) };
-      const { body } = await this.#connection.call(request, new Deadline(options));
-      if (computeHash(body) !== valueHash.toLowerCase())
-        throw new PollenError("invalid", `the blob does not match the hash ${valueHash}`);
-      return body;
-    } catch (error) {
-      if (hasCode(error, "not_found")) return null;
-      throw error;
-    }
+  /** Returns the value of a blob, checked against valueHash, or null if there is none or it has expired. */
+  async getBlob(owner: string, valueHash: string, options?: BlobReadOptions): Promise<Buffer | null> {
+    return replaceErrorWithNull("expired", this.#readBlob(owner, valueHash, options));
   }
 
   /** Saves up to 1 MiB as blobs and returns the address for getLargeValue. Without timeoutMs, each blob has the default timeout. */
-  async putLargeValue(value: Uint8Array | string, options: SignOptions = {}): Promise<BlobAddress> {
+  async putLargeValue(value: Uint8Array | string, { lifetimeMs, expiresAt, ...options }: PutOptions = {}): Promise<BlobAddress> {
     const getOptions = shareTimeout(options);
-    const valueHash = await writeTree(Buffer.from(value), (chunk) => this.startPutBlob(chunk, getOptions()));
-    return { owner: options.key?.owner ?? this.owner, valueHash };
+    const body = Buffer.from(value);
+    const expiry = await this.#resolveExpiry({ lifetimeMs, expiresAt }, new Deadline(options));
+    const valueHash = await writeTree(body, (chunk) => this.startPutBlob(chunk, { ...getOptions(), ...expiry }));
+    return { owner: options.key?.owner ?? this.owner, valueHash, ...expiry };
   }
 
-  /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" if there is none. */
-  getLargeValue(owner: string, valueHash: string, options: ReadOptions = {}): AsyncGenerator<Buffer, void> {
+  /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" or "expired" if there is none. */
+  getLargeValue(owner: string, valueHash: string, options: BlobReadOptions = {}): AsyncGenerator<Buffer, void> {
     const getOptions = shareTimeout(options);
-    return readTree(valueHash, (hash) => this.getBlob(owner, hash, getOptions()));
+    return readTree(valueHash, (hash) => this.#readBlob(owner, hash, getOptions()));
   }
 
   /**
@@ -200,6 +223,25 @@ export class PollenClient {
       const result = this.#verifyResult(json.address, json);
       if (filter.admitResult(result)) yield result;
     }
+  }
+
+  async #readBlob(owner: string, valueHash: string, options?: BlobReadOptions): Promise<Buffer | null> {
+    const path = encodeBlobPath(owner, valueHash, encodeTime(options?.expiresAt));
+    const request: ApiRequest = { method: "GET", path, query: encodeReadQuery(options) };
+    const response = await replaceErrorWithNull("not_found", this.#connection.call(request, new Deadline(options)));
+    if (response && computeHash(response.body) !== valueHash.toLowerCase()) {
+      throw new PollenError("invalid", `the blob does not match the hash ${valueHash}`);
+    }
+    return response && response.body;
+  }
+
+  /** Returns the expiry of a blob's address, which is a whole second of the network's time. */
+  async #resolveExpiry(options: PutOptions, deadline: Deadline): Promise<Pick<BlobAddress, "expiresAt">> {
+    const query = encodeExpiry(options);
+    if (!query) return {};
+    // The name only selects the group to ask.
+    const { expires_at } = query.expires_in ? await this.#reserveSequence("self", randomUUID(), deadline, query) : query;
+    return { expiresAt: new Date(Number(expires_at) * 1000) };
   }
 
   async #store<Value>(
@@ -271,8 +313,17 @@ function encodeReadQuery({ quorum }: ReadOptions = {}): ApiRequest["query"] {
   return quorum ? { quorum: "true" } : undefined;
 }
 
+/** Returns Unix seconds, in which 0 means never. */
+function encodeTime(expiresAt?: Date): number {
+  return expiresAt ? Math.max(Math.floor(expiresAt.getTime() / 1000), 1) : 0;
+}
+
+function encodeBlobPath(owner: string, valueHash: string, expiresAt: number): string {
+  return `/v1/blobs/${encodePath(owner, expiresAt === 0 ? valueHash : `${valueHash}@${expiresAt}`)}`;
+}
+
 function encodeExpiry({ lifetimeMs, expiresAt }: PutOptions): ApiRequest["query"] {
-  if (lifetimeMs === undefined) return expiresAt && { expires_at: String(Math.max(Math.floor(expiresAt.getTime() / 1000), 1)) };
+  if (lifetimeMs === undefined) return expiresAt && { expires_at: String(encodeTime(expiresAt)) };
   if (expiresAt) throw new PollenError("invalid", "lifetimeMs and expiresAt are both set, expected at most one");
   if (!(lifetimeMs >= 1000)) throw new PollenError("invalid", `lifetimeMs is ${lifetimeMs}, minimum is 1000`);
   return { expires_in: String(Math.ceil(lifetimeMs / 1000)) };
@@ -281,7 +332,7 @@ function encodeExpiry({ lifetimeMs, expiresAt }: PutOptions): ApiRequest["query"
 function buildPublishRequest(record: SignedRecord): ApiRequest {
   const path =
     record.kind === "blob"
-      ? `/v1/blobs/${encodePath(record.owner, record.valueHash)}`
+      ? encodeBlobPath(record.owner, record.valueHash, record.expiresAt)
       : `/v1/records/${encodePath(record.owner, record.name)}`;
   return { method: "PUT", path, body: JSON.stringify(encodeRecord(record)) };
 }

@@ -5,6 +5,7 @@ export type ErrorCode =
   | "forbidden"
   | "not_found"
   | "deleted"
+  | "revoked"
   | "expired"
   | "superseded"
   | "too_large"
@@ -33,4 +34,14 @@ export class PollenError extends Error {
 
 export function hasCode(error: unknown, code: ErrorCode): boolean {
   return error instanceof PollenError && error.code === code;
+}
+
+/** Resolves to null where promise fails with code. */
+export async function replaceErrorWithNull<Value>(code: ErrorCode, promise: Promise<Value>): Promise<Value | null> {
+  try {
+    return await promise;
+  } catch (error) {
+    if (hasCode(error, code)) return null;
+    throw error;
+  }
 }

@@ -83,6 +83,29 @@ for (const key of [undefined, new OwnerKey()]) {
     assert.ok(record && Math.abs(record.expiresAt - Date.now() / 1000 - 3600) < 60);
   });
 
+  test(`revokes a name with ${signer}`, async () => {
+    await writer.put("stolen", "x", { key });
+    for await (const { outcome } of reader.watch([`${owner}/stolen`])) {
+      if (outcome === "revoked") break;
+      assert.equal(outcome, "ok");
+      await writer.revoke("stolen", { key });
+    }
+    assert.equal(await reader.get(`${owner}/stolen`), null);
+    await assert.rejects(writer.put("stolen", "x", { key }), { code: "revoked", outcomeUnknown: false });
+  });
+
+  test(`makes the expiry part of a blob's address with ${signer}`, async () => {
+    const value = "x".repeat(5000);
+    const live = await writer.putLargeValue(value, { key, lifetimeMs: 3_600_000 });
+    assert.equal(String(await buffer(reader.getLargeValue(owner, live.valueHash, live))), value);
+    const address = `${owner}/${live.valueHash}@${Number(live.expiresAt) / 1000}`;
+    assert.equal(runProgram("pollen", "large", "get", ...networkFlags, address), value);
+    assert.equal(await reader.getBlob(owner, live.valueHash), null);
+    const expired = await writer.putLargeValue(value, { key, expiresAt: new Date(1e6) });
+    await assert.rejects(buffer(reader.getLargeValue(owner, expired.valueHash, expired)), { code: "expired" });
+    assert.equal(await reader.getBlob(owner, expired.valueHash, expired), null);
+  });
+
   test(`applies overlapping writes in the order of their calls with ${signer}`, async () => {
     const receipts = await Promise.all(
       Array.from({ length: 30 }, (_, index) =>

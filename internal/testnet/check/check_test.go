@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -53,6 +54,7 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 	setDeleted, setExpired := func(e *history.Entry) { e.Deleted = true }, func(e *history.Entry) { e.Expired = true }
 	setWatch := func(e *history.Entry) { e.Watch = true }
 	deletion := modify(makePut(70, 80, history.Saved, 4, "dd"), setDeleted)
+	revocation := modify(makePut(70, 80, history.Saved, math.MaxUint64, "ff"), setDeleted)
 	expiring := modify(makePut(70, 80, history.Saved, 4, "dd"), func(e *history.Entry) { e.Expiry = &history.Expiry{Earliest: 100, Latest: 110} })
 	for name, test := range map[string]struct {
 		added    entries
@@ -70,6 +72,11 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 		"lost update":                       {entries{makePut(61, 62, history.Saved, 5, "ee"), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
 		"failed write outranks a later one": {entries{makePut(61, 62, history.Unknown, 5, "ee"), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
 		"deletion":                          {entries{deletion, modify(makeGet("a", 81, 82, history.NotFound, 4, "dd"), setDeleted)}, Result{}},
+		"revocation":                        {entries{revocation, modify(makeGet("a", 81, 82, history.NotFound, math.MaxUint64, "ff"), setDeleted)}, Result{}},
+		"value after a revocation":          {entries{revocation, makeGet("a", 81, 82, history.OK, 3, "cc")}, Result{RolledBack: 1}},
+		"write after a revocation":          {entries{revocation, makePut(81, 82, history.Saved, math.MaxUint64-1, "ee")}, Result{LostWrites: 1}},
+		"replay after a revocation":         {entries{revocation, makePut(81, 82, history.Saved, 2, "bb")}, Result{LostWrites: 1}},
+		"write after a failed revocation":   {entries{makePut(61, 62, history.Unknown, math.MaxUint64, "ff"), makePut(63, 64, history.Saved, 4, "dd")}, Result{}},
 		"false deletion":                    {entries{modify(makeGet("a", 41, 45, history.NotFound, 2, "bb"), setDeleted)}, Result{FalseNotFound: 1}},
 		"tombstone as a value":              {entries{deletion, makeGet("a", 81, 82, history.OK, 4, "dd")}, Result{Forged: 1}},
 		"expiry within the clock error":     {entries{expiring, modify(makeGet("a", 99, 100, history.NotFound, 4, "dd"), setExpired), makeGet("b", 110, 120, history.OK, 4, "dd")}, Result{}},

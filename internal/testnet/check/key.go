@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"sort"
 	"unique"
 
@@ -18,6 +19,8 @@ type version struct {
 func (v version) isOlderThan(other version) bool {
 	return cmp.Or(cmp.Compare(v.sequence, other.sequence), cmp.Compare(v.hash, other.hash)) < 0
 }
+
+func (v version) isRevocation() bool { return v.sequence == math.MaxUint64 }
 
 func (v version) String() string {
 	if v == (version{}) {
@@ -122,17 +125,19 @@ func (c *keyChecker) checkPuts(operations []operation) {
 		if first := c.firstPuts[put.version]; put.isPut && (first == nil || put.start < first.start) {
 			c.firstPuts[put.version] = put
 		}
-		if put.isPut {
+		// A client cannot outrank its own failed revocation.
+		if put.isPut && !put.isRevocation() {
 			sentByClient[put.client] = sentByClient[put.client].add(put)
 		}
-		if put.outcome.Value() != history.Saved || isSaved[put.version] {
+		// A record may be saved again, except after a revocation.
+		if newer := c.findNewer(c.saved, put); put.outcome.Value() != history.Saved || isSaved[put.version] && (newer == nil || !newer.isRevocation()) {
 			continue
 		}
 		if newer := cmp.Or(c.findNewer(c.saved, put), c.findNewer(sentByClient[put.client], put)); newer != nil {
 			c.addViolation(&c.result.LostWrites, put, "lost", fmt.Sprintf("saved %v after %v wrote %v", put.version, newer.origin, newer.version))
 		}
 		isSaved[put.version], c.saved = true, c.saved.add(put)
-		if first := firstSaved[put.sequence]; first != nil {
+		if first := firstSaved[put.sequence]; first != nil && first.version != put.version {
 			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but %v saved %v", put.version, first.origin, first.version))
 		} else {
 			firstSaved[put.sequence] = put
@@ -193,7 +198,7 @@ func (c *keyChecker) checkOutcome(lookup *operation) {
 		return fmt.Sprintf("reported %v as %s, which contradicts %v", lookup.version, outcome, put.origin)
 	}
 	switch isLive := lookup.outcome.Value() == history.OK; {
-	case isLive && put.isDeleted:
+	case isLive && (put.isDeleted || put.isRevocation()):
 		c.addViolation(&c.result.Forged, lookup, "forged", describe("live"))
 	case isLive && put.expiry != nil && lookup.start > put.expiry.Latest+int64(c.ClockError):
 		c.addViolation(&c.result.RolledBack, lookup, "rolled back", describe("live"))
