@@ -98,3 +98,22 @@ nothing (storm p99 1,560 ms against 1,240 without; one run each, on different ma
 - Records at 22 or more members cannot be refuted, and must move during the freeze: about 30 ms for each.
 - Pruning removes keys, not unsaved versions of keys that all members hold. Those go into the checkpoint.
 - A recovery, and the restart of a whole group, still merge pairwise.
+
+## Large differences
+
+**A handoff with 3,000 partial updates never ended**, even without load. We found that while looking into `sustained_overload`. Updates cannot be
+pruned, so one client could have stopped a range's writes. Three things repeated work: a comparison discarded its result at its timeout, every
+proposer restarted its merge at least once a minute, and each member hedged its download of the index to seven sources that were merely busy.
+
+Simulated, 64 members, 1% loss, 1 KB records, one run each. A *scattered* update is at a random number of members, a *rare* one at one member.
+Cells are seconds until every member has the checkpoint. In the first row the silent members could also be early proposers.
+
+| Change, cumulative | 300 scattered | 300 rare | 1,000 scattered | 3,000 scattered |
+|---|--:|--:|--:|--:|
+| Before | 17 | | 62 | Over 600 |
+| No overall timeout; a hedge waits for a source that is sending; busy sources refuse downloads; merges repeat after twice the age | 8.4 | 18 | 24 | 95 |
+| A partly answered request resets the backoff | 8.3 | 17 | 25 | |
+| Requests name the lowest useful sequence (measured with old versions of 1 KB instead of empty ones) | 8.2 | 14 | 27 | |
+
+The upload limit alone would allow 1.2, 2.4, 4 and 12 s. Rejected: fetching in random order gained nothing, and a fetch timeout in proportion
+to the difference cost 45% more time with 300 scattered updates, because silent members then hold a worker longer.

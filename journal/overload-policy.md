@@ -98,6 +98,31 @@ test, but showed no gain here. The logs of the first three runs show three furth
 - With over f/2 vacancies, a handoff counts as stalled after 5 s plus the load extension (`lacksSources`). Stall reports came 10 to 30 s after the freeze, while proposers were still working.
 - The recovery then needs its new members' copies for a quorum, and merges pairwise.
 
+## Finishing begun writes
+
+The three delays above were not the cause. We logged the size of each anti-entropy difference: **with the write pause, two stores still differed by about 400
+records**, and the checkpoint could not hand that many over under load ([checkpoint](checkpoint.md#large-differences)). A write has eight forwarders, each
+of which decided alone, and the later probes of a refused write were small enough to pass any admission.
+
+Now a new write has the highest level and a begun one level 0, a refused one retries with one full share instead of probes, and a member stores
+a copy that has arrived. The pause is deleted. Copies have weight 4 instead of 1.
+
+| 1,200 writes at four times the capacity, simulated | Saved | Failed, but on a member |
+|---|--:|--:|
+| Random levels, no pause | 175 | 663 |
+| Begun writes first | 306 | 71 |
+| Also no new write for 1 s after any refusal. Rejected: a real preload lost 13% of its writes | 277 | 39 |
+
+| `sustained_overload`, one run each | Difference of two stores | Outcome |
+|---|--:|---|
+| Weight 4 alone; 400 real processes on 8 saturated cores, same total load | 400 | No handoff ends |
+| Begun writes first as well | Up to 210 | Keeps the group |
+| The same, unchanged scenario, simulated, seeds 1 and 2 | Up to 240 | Keeps the group; freezes of up to 72 s |
+| With the checkpoint changes and the pacer fix; 2,000 real processes, seed 1 | Up to 120 | Keeps the group; freezes of up to 28 s |
+
+The price is lookups. Quorum reads fell from about 60% to between 7 and 16% of the offered load in the worst minute: writes and copies now take their
+shares, and with 15 members gone a read needs nearly all others.
+
 ## One saturated core (real processes)
 
 30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy
