@@ -84,6 +84,8 @@ type call struct {
 	exchanges []*exchange
 	hedger    *fanout.Hedger
 	locator   locator
+	// permits are those of the current round of a read.
+	permits permits
 	// fastestReply is the shortest time from a direct query to its vote, or zero. Faulty members cannot
 	// delay it if an honest one was asked.
 	fastestReply time.Duration
@@ -118,6 +120,7 @@ func (c *call) isDone() bool { return c.state == callDone }
 // stop ends the call. Queries in flight go on, because their replies update the ranking.
 func (c *call) stop() {
 	c.state = callDone
+	c.permits.release(false)
 	c.hedger.Stop()
 	c.cancelBackoff.Stop()
 	c.locator.cancelStep.Stop()
@@ -142,6 +145,7 @@ func (c *call) failAtDeadline(onFailure func(error)) {
 func (c *call) succeed(t *tally) {
 	t.route.NoteQuorum(c.client.env.Now())
 	c.measureCollection(t)
+	c.permits.release(true)
 	c.stop()
 }
 
@@ -168,11 +172,16 @@ func (c *call) advance() {
 	if c.reviewTarget(); c.isDone() {
 		return
 	}
+	refusalCount := 0
 	for _, x := range c.exchanges {
 		if !x.request.IsPending() {
 			x.rateForwarder()
 		}
+		if x.isRefused && x.isClosed {
+			refusalCount++
+		}
 	}
+	c.permits.reportRefusals(refusalCount)
 	c.fetchConfiguration()
 	useful := c.operation.listUseful(c.target)
 	canSucceed := c.target.IsQuorum(useful | c.target.listUnanswered())
@@ -210,11 +219,29 @@ func (c *call) startBackoff() {
 		// Small probes would pass admission, and leave the record on a few members.
 		minWindow = forwarderFanout
 	}
-	c.state, c.cancelBackoff = callBackingOff, c.client.env.After(delay, func() {
+	c.scheduleRound(delay, func() {
 		if c.startRound(minWindow); delegatesAgain && !c.isDone() {
 			c.state = callDelegating
 		}
 		c.advance()
+	})
+}
+
+// scheduleRound backs off, and runs startRound after delay. A read frees its permits meanwhile, so a
+// retry competes with new reads instead of adding to them.
+func (c *call) scheduleRound(delay time.Duration, startRound func()) {
+	c.permits.reportCongestion()
+	c.permits.release(false)
+	c.state, c.cancelBackoff = callBackingOff, c.client.env.After(delay, func() {
+		if c.permits == (permits{}) {
+			startRound()
+			return
+		}
+		c.cancelBackoff = func() { c.permits.release(false) }
+		c.client.acquirePermits(&c.permits, c.key, c.deadline, func() {
+			c.cancelBackoff = nil
+			startRound()
+		})
 	})
 }
 

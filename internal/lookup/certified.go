@@ -49,6 +49,7 @@ type certifiedGet struct {
 	deadline   time.Duration
 	trace      tracing.Tracer
 	onDone     func(observation)
+	permits    permits
 	cancelStep env.Cancel
 }
 
@@ -56,20 +57,38 @@ type certifiedGet struct {
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
-	return func() { g.cancelStep() }
+	return func() {
+		g.permits.release(false)
+		g.cancelStep()
+	}
 }
 
+// startAttempt asks the servers once the read windows have capacity.
 func (g *certifiedGet) startAttempt() {
 	c := g.client
+	g.cancelStep = c.env.After(c.getRemainingTime(g.deadline), func() {
+		g.permits.release(false)
+		g.onDone(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
+	})
+	c.acquirePermits(&g.permits, g.key, g.deadline, g.askServers)
+}
+
+func (g *certifiedGet) askServers() {
+	c := g.client
+	g.cancelStep()
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key),
 		Timeout: min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), (g.deadline-c.env.Now())/2),
-		Trace:   g.trace,
+		Trace:   g.trace, OnRefusal: g.permits.reportRefusals,
 	}, g.handleAnswer)
 }
 
 func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	c := g.client
+	if errors.Is(err, reader.ErrTimeout) {
+		g.permits.reportCongestion()
+	}
+	g.permits.release(err == nil)
 	var result GetResult
 	if err == nil {
 		result, err = g.convertAnswer(answer)

@@ -75,7 +75,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation:     aggregation.NewClient(e, t, network, router),
 		ranges:          lru.New[keyspace.Prefix, *rangeLimits](maxRanges),
-		reads:           semaphore{env: e, capacity: maxRunningReads},
+		reads:           newSemaphore(e, maxRunningReads),
 		writes:          writeQueue{env: e, transport: t, findRoute: router.Find, flowEnds: map[flow]int64{}},
 		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences),
 		puts:            map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},

@@ -6,36 +6,69 @@ import (
 	"pollen.example/pollen/internal/env"
 )
 
-// semaphore admits reads in order of arrival. A read that has spent half of its time in the queue
-// yields to all others, because an overloaded client would otherwise start each read too late to finish it.
+// semaphore is a congestion window of reads. Its capacity halves when a read meets congestion, and grows
+// with each that succeeds without. The excess of an overload thus waits in the client, where it costs nothing.
+//
+// Reads start in order of arrival. One that has spent a quarter of its time in the queue yields to all others,
+// because an overloaded client would otherwise start each read too late to finish it.
 type semaphore struct {
-	env            env.Env
-	capacity, used int
+	env                         env.Env
+	maxCapacity, capacity, used int
+	decreasedAt                 time.Duration
 	// waiting and late are in order of arrival. The newest of late is admitted first.
 	waiting, late []*permit
 	isScheduled   bool
 }
 
-// permit is one read's claim on a semaphore.
-type permit struct {
-	lateAt                time.Duration
-	onGranted             func()
-	isGranted, isReleased bool
+func newSemaphore(e env.Env, maxCapacity int) semaphore {
+	return semaphore{env: e, maxCapacity: maxCapacity, capacity: maxCapacity}
 }
 
-// acquire runs onGranted later, once the semaphore has capacity. It returns the function that releases
-// or withdraws the claim.
-func (s *semaphore) acquire(deadline time.Duration, onGranted func()) (release env.Cancel) {
-	p := &permit{lateAt: s.env.Now() + (deadline-s.env.Now())/2, onGranted: onGranted}
+// permit is one read's claim on a semaphore. The methods of a nil permit do nothing.
+type permit struct {
+	semaphore *semaphore
+	onGranted func()
+	// grantedAt is zero while the claim waits.
+	lateAt, grantedAt       time.Duration
+	isCongested, isReleased bool
+}
+
+// acquire runs onGranted later, once the semaphore has capacity.
+func (s *semaphore) acquire(deadline time.Duration, onGranted func()) *permit {
+	now := s.env.Now()
+	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, failureMemory) {
+		s.capacity = s.maxCapacity
+	}
+	p := &permit{semaphore: s, lateAt: now + (deadline-now)/4, onGranted: onGranted}
 	s.waiting = append(s.waiting, p)
 	s.scheduleGrants()
-	return func() {
-		if p.isGranted && !p.isReleased {
-			s.used--
-		}
-		p.isReleased, p.onGranted = true, nil
-		s.scheduleGrants()
+	return p
+}
+
+// reportCongestion halves the capacity, unless that has happened since p was granted.
+func (p *permit) reportCongestion() {
+	if p == nil || p.isReleased {
+		return
 	}
+	p.isCongested = true
+	if s := p.semaphore; p.grantedAt > s.decreasedAt {
+		s.capacity, s.decreasedAt = max(min(s.capacity, s.used)/2, 1), s.env.Now()
+	}
+}
+
+// release ends or withdraws the claim. It is idempotent.
+func (p *permit) release(succeeded bool) {
+	if p == nil || p.isReleased {
+		return
+	}
+	s := p.semaphore
+	if p.grantedAt != 0 {
+		if s.used--; succeeded && !p.isCongested {
+			s.capacity = min(s.capacity+1, s.maxCapacity)
+		}
+	}
+	p.isReleased, p.onGranted = true, nil
+	s.scheduleGrants()
 }
 
 func (s *semaphore) scheduleGrants() {
@@ -54,7 +87,7 @@ func (s *semaphore) grant() {
 			p, s.late = s.late[len(s.late)-1], s.late[:len(s.late)-1]
 		}
 		if !p.isReleased {
-			p.isGranted, s.used = true, s.used+1
+			p.grantedAt, s.used = s.env.Now(), s.used+1
 			p.onGranted()
 		}
 	}

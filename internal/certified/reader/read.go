@@ -1,7 +1,6 @@
 package reader
 
 import (
-	"container/list"
 	"errors"
 	"time"
 
@@ -50,9 +49,7 @@ type read struct {
 	reader  *Reader
 	request Request
 	onDone  func(Answer, error)
-	// queued is the element of Reader.waiting until the read starts.
-	queued *list.Element
-	isDone bool
+	isDone  bool
 
 	startedAt time.Duration
 	check     *timesync.Check
@@ -62,6 +59,7 @@ type read struct {
 	// servers are the slots to ask next. pendingCount is the number of those that may yet give an answer.
 	servers      []int
 	pendingCount int
+	refusalCount int
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
@@ -170,6 +168,9 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header)
 		}
 		switch {
 		case errors.Is(err, rpc.ErrUnexpectedReply):
+			if d.refusalCount++; d.request.OnRefusal != nil {
+				d.request.OnRefusal(d.refusalCount)
+			}
 			d.rejectServer(server.ID, errRefused)
 		case err != nil:
 			// Honest servers seldom do this, so it counts for much longer than a refusal.
@@ -270,10 +271,5 @@ func (d *read) stop() {
 	d.isDone = true
 	d.cancelTimeout.Stop()
 	d.cancelStep.Stop()
-	if d.queued != nil {
-		d.reader.waiting.Remove(d.queued)
-		return
-	}
 	d.reader.runningCount--
-	d.reader.startWaitingReads()
 }

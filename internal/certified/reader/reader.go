@@ -3,7 +3,6 @@
 package reader
 
 import (
-	"container/list"
 	"errors"
 	"time"
 
@@ -27,11 +26,8 @@ var (
 	ErrTimeout  = errors.New("no certified answer before the timeout")
 )
 
-const (
-	// maxRunningReads limits the reads in flight. The others wait until their timeout.
-	maxRunningReads = 256
-	maxRanges       = 1024
-)
+// maxRanges limits the groups that a Reader remembers.
+const maxRanges = 1024
 
 // Request describes one read.
 type Request struct {
@@ -40,6 +36,8 @@ type Request struct {
 	Known   *record.Record
 	Timeout time.Duration
 	Trace   tracing.Tracer
+	// OnRefusal, if set, receives the number of servers that have refused so far.
+	OnRefusal func(refusalCount int)
 }
 
 // Answer is a version that is no older than any write that was saved before the read began.
@@ -60,9 +58,7 @@ type Reader struct {
 	time      *timesync.Service
 
 	runningCount int
-	// waiting holds the reads that have not started.
-	waiting list.List
-	ranges  *lru.Cache[keyspace.Prefix, *rangeState]
+	ranges       *lru.Cache[keyspace.Prefix, *rangeState]
 }
 
 // rangeState is what a Reader remembers of one group.
@@ -84,18 +80,10 @@ func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Rout
 // Read passes an Answer or one of this package's errors to onDone, never from inside the call.
 func (r *Reader) Read(request Request, onDone func(Answer, error)) env.Cancel {
 	d := &read{reader: r, request: request, onDone: onDone}
-	d.queued = r.waiting.PushBack(d)
+	r.runningCount++
+	d.cancelStep = r.env.After(0, d.findRoute)
 	d.cancelTimeout = r.env.After(request.Timeout, func() { d.finish(Answer{}, ErrTimeout) })
-	r.startWaitingReads()
 	return d.stop
-}
-
-func (r *Reader) startWaitingReads() {
-	for r.runningCount < maxRunningReads && r.waiting.Len() > 0 {
-		d := r.waiting.Remove(r.waiting.Front()).(*read)
-		r.runningCount++
-		d.queued, d.cancelStep = nil, r.env.After(0, d.findRoute)
-	}
 }
 
 func (r *Reader) getRangeState(prefix keyspace.Prefix) *rangeState {
