@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -160,6 +161,31 @@ func TestRunLoadsTheKeysOfAMachineLostBeforeGenesis(t *testing.T) {
 	assert.Equal(t, []int{lostIndex}, report.Missing)
 	assert.Equal(t, recordCount, report.Setup.PreloadedVersions)
 	assert.Less(t, report.Check.Unverified, report.AuditedKeys, "only the answers for the lost machine's own keys")
+}
+
+func TestRunSurvivesAMachineLostDuringThePreload(t *testing.T) {
+	t.Parallel()
+	const lostIndex, recordCount = 2, 128
+	r := newMachineRun(t, "testdata/preload_loss.toml", 5, 31)
+	r.arguments = append(r.arguments, "--machine-timeout", "5s")
+	first := startInBackground(t, r.buildCommand(0)...)
+	for _, index := range []int{1, 3, 4} {
+		startInBackground(t, r.buildCommand(index)...)
+	}
+	lost := exec.CommandContext(t.Context(), testnetPath, r.buildCommand(lostIndex)[1:]...)
+	progress, err := lost.StdoutPipe()
+	require.NoError(t, err)
+	lost.Stderr = lost.Stdout
+	require.NoError(t, lost.Start())
+	for lines := bufio.NewScanner(progress); !strings.Contains(lines.Text(), "preloading"); {
+		require.True(t, lines.Scan())
+	}
+	require.NoError(t, lost.Process.Kill())
+	require.Error(t, lost.Wait())
+	require.NoError(t, first.Wait())
+	report := r.readReport()
+	assert.Equal(t, []int{lostIndex}, report.Missing)
+	assert.GreaterOrEqual(t, report.Setup.PreloadedVersions, recordCount)
 }
 
 func TestRunSurvivesAPauseAndARestartOfMachines(t *testing.T) {

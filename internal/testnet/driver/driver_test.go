@@ -53,6 +53,19 @@ func TestRunProducesTheConfiguredLoad(t *testing.T) {
 	assert.Equal(t, 200, r.AuditedKeys)
 }
 
+func TestColludersStartBeforeGenesisIsDue(t *testing.T) {
+	backend, colluderCount := newFakeBackend(t), 0
+	backend.clock.After(90*startInterval, func() {
+		for _, spec := range backend.running {
+			if spec.Profile.Role == link.Colluder {
+				colluderCount++
+			}
+		}
+	})
+	runScenario(t, "attack = { share = 0.05 }"+steadyScenario, backend)
+	assert.Equal(t, 5, colluderCount)
+}
+
 func TestRunPerformsEveryEventReproducibly(t *testing.T) {
 	text, err := os.ReadFile("testdata/all_events.toml")
 	require.NoError(t, err)

@@ -19,11 +19,11 @@ const (
 	minPeersPerWorker = 16
 	// genesisShare is the share of the peers that must register before the first groups are sampled.
 	genesisShare = 0.98
-	// minSurvivingShare limits how far the allowance for lost machines lowers that share.
-	minSurvivingShare = 0.75
+	// workersPerEarlyLoss limits how far the allowance for lost machines lowers that share.
+	workersPerEarlyLoss = 50
 	// The initial peers start at intervals of startInterval, but all within maxStartDuration.
 	startInterval    = 5 * time.Millisecond
-	maxStartDuration = 150 * time.Second
+	maxStartDuration = 90 * time.Second
 	// ringTimeout limits the wait for active groups, in addition to the probation.
 	ringTimeout = 15 * time.Minute
 	// stragglerTimeout limits the wait for the last members once every group has a quorum.
@@ -85,7 +85,8 @@ func (d *driver) buildNetwork() *ring.Network {
 	}
 	connectedShare := 1 - d.scenario.Network.NAT[string(link.UDPBlocked)]
 	if d.shard.IsPartial() {
-		connectedShare *= max(minSurvivingShare, 1-float64(d.scenario.Expect.MaxMissingMachines)/float64(d.shard.WorkerCount()))
+		lostCount := min(d.scenario.Expect.MaxMissingMachines, 1+d.shard.WorkerCount()/workersPerEarlyLoss, d.shard.WorkerCount()/4)
+		connectedShare *= 1 - float64(lostCount)/float64(d.shard.WorkerCount())
 	}
 	network.GenesisPeers = int(math.Ceil(genesisShare * connectedShare * float64(d.scenario.PeerCount())))
 	network.GenesisDepth = uint8(max(0, math.Round(math.Log2(float64(d.scenario.PeerCount())/float64(options.GroupSize)))))
@@ -101,8 +102,13 @@ func (d *driver) startNetwork(onReady func()) {
 		len(d.processes)-1, d.initialColluderCount, 1<<d.setup.Network.GenesisDepth, d.setup.Network.GroupSize)
 	interval := min(startInterval, maxStartDuration/time.Duration(d.scenario.PeerCount()))
 	for _, p := range d.processes {
+		delay := time.Duration(p.number) * interval
+		if p.isColluder() && d.setup.Network.GenesisPeers < d.scenario.PeerCount() {
+			// They have the highest numbers, and genesis does not wait for the last peers.
+			delay /= 2
+		}
 		if p.spec.Kind != KindSupervisor || d.shard.Index == 0 {
-			d.backend.After(time.Duration(p.number)*interval, func() { d.startProcess(p) })
+			d.backend.After(delay, func() { d.startProcess(p) })
 		}
 	}
 	d.backend.After(time.Duration(d.shard.Globalize(len(d.processes)))*interval, func() { d.waitForRing(onReady) })

@@ -96,6 +96,8 @@ type Groups struct {
 	SlotsByNAT       map[string]int `json:"honest_slots_by_nat"`
 	MaxColluders     int            `json:"max_colluders"`
 	MaxColluderShare Number         `json:"max_colluder_share"`
+	// ColluderSlotShare is the mean over all groups and polls.
+	ColluderSlotShare Number `json:"colluder_slot_share"`
 	// MaxTargetColluders is the largest number of colluders in the group of the first target key.
 	MaxTargetColluders int `json:"max_target_colluders"`
 	// RefilledSeconds is the time by which each group had been full since the last departure that
@@ -167,6 +169,7 @@ func summarizeGroups(series []Health, transitions Transitions, duration time.Dur
 		groupHours += float64(health.Groups) * duration.Hours() / float64(len(series))
 		groups.MaxColluders = max(groups.MaxColluders, health.MaxColluders)
 		groups.MaxColluderShare = max(groups.MaxColluderShare, Number(health.MaxColluderShare))
+		groups.ColluderSlotShare += Number(health.ColluderSlots) / Number(max(1, health.Slots)*len(series))
 		groups.MaxTargetColluders = max(groups.MaxTargetColluders, health.TargetColluders)
 		groups.RefilledSeconds = min(groups.RefilledSeconds, Number(health.Time.Seconds()))
 		if health.NotRefilled > 0 {

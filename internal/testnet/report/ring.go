@@ -63,7 +63,9 @@ type Health struct {
 	NotRefilled                   int
 	MaxColluders, TargetColluders int
 	MaxColluderShare              float64
-	SlotsByNAT                    map[string]int
+	// ColluderSlots of all Slots are held by ready colluders.
+	ColluderSlots, Slots int
+	SlotsByNAT           map[string]int
 }
 
 // Transitions counts the configurations that became active.
@@ -163,6 +165,7 @@ func (r *Ring) assessHealth(poll Poll, configs map[ring.Ref]memberCounts) Health
 		if !g.isRefilled {
 			health.NotRefilled++
 		}
+		health.ColluderSlots, health.Slots = health.ColluderSlots+members.readyColluders, health.Slots+g.size
 		health.MaxColluders = max(health.MaxColluders, members.readyColluders)
 		health.MaxColluderShare = max(health.MaxColluderShare, float64(members.readyColluders)/float64(g.size))
 		if g.ref.Prefix.Contains(r.TargetKey) {

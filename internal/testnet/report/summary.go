@@ -45,6 +45,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	groups := r.Groups
 	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations (%.1f per group-hour), %d splits, %d merges, %d recoveries",
 		groups.Count, groups.Full, groups.MaxColluders, groups.Reconfigurations, groups.EpochsPerGroupHour, groups.Splits, groups.Merges, groups.Recoveries)
+	if len(r.AttackActions) > 0 {
+		printLine("Colluders", "%.2f%% of the slots; %d strategies and tactics counted", 100*groups.ColluderSlotShare, len(r.AttackActions))
+	}
 	if r.Processes != nil {
 		printLine("Peer process", "one slot: p50 %.1f MB, max %.1f MB; CPU p50 %.2f%% of a core, with shared wake-ups",
 			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)

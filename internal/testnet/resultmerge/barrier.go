@@ -3,7 +3,6 @@ package resultmerge
 import (
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -35,8 +34,10 @@ type Opening struct {
 
 const (
 	// A barrier opens when all machines have arrived that were at the one before, or
-	// Options.Timeout after arrivalShare of them.
+	// Options.Timeout after all but Options.MaxMissing (at most about a tenth), or after arrivalShare of them if none may be missing.
 	arrivalShare = 0.75
+	// If more than a positive MaxMissing are absent, most are only slow, and the wait is longer by this factor.
+	slowMachineFactor = 3
 	// barrierTimeout limits one machine's wait.
 	barrierTimeout = 20 * time.Minute
 	// openingDelay lets every machine learn the opening time before it has passed.
@@ -54,7 +55,6 @@ type barrier struct {
 
 	mutex      sync.Mutex
 	hasArrived map[int]bool
-	timer      *time.Timer
 }
 
 func newBarrier(options *Options, previous *barrier) *barrier {
@@ -75,15 +75,30 @@ func (b *barrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (b *barrier) recordArrival(index int) {
 	b.mutex.Lock()
-	b.hasArrived[index] = true
-	machineCount := len(b.options.Hosts)
-	requiredCount := min(int(math.Ceil(arrivalShare*float64(machineCount))), machineCount-b.options.MaxMissing)
-	if b.timer == nil && len(b.hasArrived) >= requiredCount {
-		b.timer = time.AfterFunc(b.options.Timeout, b.open)
+	if timeout := b.options.computeBarrierTimeout(len(b.hasArrived) + 1); !b.hasArrived[index] && timeout > 0 {
+		time.AfterFunc(timeout, b.open)
 	}
+	b.hasArrived[index] = true
 	b.mutex.Unlock()
 	if absent := b.listAbsent(); len(absent) == 0 || len(absent) <= b.options.MaxMissing && b.previous.lacksAll(absent) {
 		b.open()
+	}
+}
+
+// computeBarrierTimeout returns the longest wait after arrivalCount arrivals, or zero for no limit.
+func (o *Options) computeBarrierTimeout(arrivalCount int) time.Duration {
+	machineCount := len(o.Hosts)
+	switch {
+	case 2*arrivalCount <= machineCount:
+		return 0
+	case machineCount-arrivalCount <= min(o.MaxMissing, 1+machineCount/10):
+		return o.Timeout
+	case float64(arrivalCount) < arrivalShare*float64(machineCount):
+		return 0
+	case o.MaxMissing > 0:
+		return slowMachineFactor * o.Timeout
+	default:
+		return o.Timeout
 	}
 }
 

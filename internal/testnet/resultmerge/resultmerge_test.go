@@ -231,6 +231,15 @@ func TestBarrierGivesAllMachinesOneTime(t *testing.T) {
 	}
 }
 
+func TestBarrierWaitsLongerForManyMachinesThanForFew(t *testing.T) {
+	for _, test := range []struct{ machineCount, maxMissing, arrivalCount, expectedMinutes int }{
+		{1000, 20, 749, 0}, {1000, 20, 750, 3}, {1000, 20, 980, 1}, {1000, 0, 750, 1}, {11, 20, 1, 0}, {11, 20, 8, 0}, {11, 20, 9, 1},
+	} {
+		options := Options{Hosts: make([]netip.AddrPort, test.machineCount), MaxMissing: test.maxMissing, Timeout: time.Minute}
+		assert.EqualValues(t, test.expectedMinutes, options.computeBarrierTimeout(test.arrivalCount).Minutes(), "%+v", test)
+	}
+}
+
 func TestRunFailsWithoutIndexZero(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.startMachine(1, time.Millisecond).MergeResults(t.Context(), f.scenario, makeMeasurements(1))
