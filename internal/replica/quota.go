@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/store"
 )
 
 const (
@@ -29,8 +30,10 @@ const (
 
 // Limits are the write quotas of one range.
 type Limits struct {
-	// MaxRecordCount and MaxByteCount are the hard caps, at which new keys are refused.
+	// MaxRecordCount and MaxByteCount are the hard caps on live records, at which new keys are refused.
 	MaxRecordCount, MaxByteCount uint64
+	// KeyRate limits the new keys of a range that exceeds those caps with its tombstones and expired headers.
+	KeyRate ratelimit.Rate
 	// FreeRate, in bytes per second, and FreeBurst, in bytes, are accepted without proof of
 	// work. A record counts as its value plus 1 KiB. Both are positive.
 	FreeRate, FreeBurst float64
@@ -39,7 +42,10 @@ type Limits struct {
 // DefaultLimits returns limits of about 20 times the size and write rate of a production range.
 // The burst admits a whole production range twice over.
 func DefaultLimits() Limits {
-	return Limits{MaxRecordCount: 256 << 10, MaxByteCount: 256 << 20, FreeRate: 20 << 10, FreeBurst: 64 << 20}
+	return Limits{
+		MaxRecordCount: 256 << 10, MaxByteCount: 256 << 20, FreeRate: 20 << 10, FreeBurst: 64 << 20,
+		KeyRate: ratelimit.Rate{Interval: 10 * time.Second, Burst: 2048},
+	}
 }
 
 // ComputeFill returns the usage of a range as a share of the nearer hard cap.
@@ -47,11 +53,12 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// rateAccount names the volume of one owner in a range, or that of the whole range.
+// rateAccount names the volume of one owner in a range, that of the whole range, or its new keys.
 type rateAccount struct {
 	prefix       keyspace.Prefix
 	owner        identity.ID
 	isWholeRange bool
+	countsKeys   bool
 }
 
 // quota holds a token bucket for each account that was charged recently.
@@ -60,9 +67,24 @@ type quota struct {
 	buckets *lru.Cache[rateAccount, ratelimit.Bucket]
 }
 
+// computeFill returns the share of its cap that prefix has used. Headers stay for ever, so they count
+// only as far as the range has used its burst of new keys: they slow it down, but never fill it.
+func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix) float64 {
+	bucket, rate := q.getBucket(rateAccount{prefix: prefix, countsKeys: true}), q.limits.KeyRate
+	burstShare := float64(bucket.GetBacklog(now)) / float64(rate.Interval) / float64(rate.Burst)
+	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.Usage(prefix)), burstShare))
+}
+
+// chargeKeys accounts for the keys that a write has added to prefix.
+func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Prefix, keyCount int) {
+	if q.limits.ComputeFill(s.Usage(prefix)) > freeFill {
+		q.addDelay(now, rateAccount{prefix: prefix, countsKeys: true}, time.Duration(keyCount)*q.limits.KeyRate.Interval)
+	}
+}
+
 // isRefusedAt reports whether a range at fill has no space for c.
 func (c change) isRefusedAt(fill float64) bool {
-	return c.addsKey && fill >= 1 || c.growth > 0 && fill >= maxUpdateFill
+	return c.newKeyCount > 0 && fill >= 1 || c.growth > 0 && fill >= maxUpdateFill
 }
 
 // computeWorkBits returns the proof of work that planned needs: for the bytes that it adds to a range
@@ -114,7 +136,11 @@ func (q *quota) countUsedBursts(now time.Duration, account rateAccount) float64 
 }
 
 func (q *quota) addBacklog(now time.Duration, account rateAccount, byteCount float64) {
+	q.addDelay(now, account, time.Duration(byteCount/q.limits.FreeRate*float64(time.Second)))
+}
+
+func (q *quota) addDelay(now time.Duration, account rateAccount, delay time.Duration) {
 	bucket := q.getBucket(account)
-	bucket.Charge(now, time.Duration(byteCount/q.limits.FreeRate*float64(time.Second)))
+	bucket.Charge(now, delay)
 	q.buckets.Add(account, bucket)
 }

@@ -112,8 +112,8 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 
 // change is the part of a write that the store lacks.
 type change struct {
-	records []*record.Record
-	addsKey bool
+	records     []*record.Record
+	newKeyCount int
 	// growth is the number of bytes that records add. A new key counts for at least recordCost.
 	growth int
 }
@@ -126,7 +126,9 @@ func (v *Replica) planChange(records []*record.Record) (planned change, conflict
 		switch {
 		case r.Sequence > entry.Version.Sequence:
 			planned.records = append(planned.records, r)
-			planned.addsKey = planned.addsKey || !exists
+			if !exists {
+				planned.newKeyCount++
+			}
 			planned.growth += computeGrowth(r, entry)
 		case r.Version() != entry.Version:
 			return change{}, r
@@ -151,7 +153,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
-	fill := v.quota.limits.ComputeFill(v.store.Usage(membership.Config.Prefix))
+	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix)
 	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}
@@ -172,5 +174,6 @@ func (v *Replica) applyChange(membership Membership, planned change) message.Vot
 		v.scheduleNotifications(r)
 	}
 	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned.records)
+	v.quota.chargeKeys(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
 	return message.VoteSaved
 }

@@ -50,6 +50,8 @@ type Entry struct {
 	// Size is the length of the record's encoding.
 	Size   uint32
 	Pruned bool
+	// isHeader marks a record that only prevents a replay: a tombstone, a revocation or a pruned record.
+	isHeader bool
 }
 
 func (e *Entry) location() location { return location{e.offset, e.Size} }
@@ -91,7 +93,8 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 }
 
 func describeRecord(r *record.Record) Entry {
-	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned}
+	isHeader := r.Pruned || r.Kind == record.KindTombstone || r.Kind == record.KindRevocation
+	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned, isHeader: isHeader}
 }
 
 func (s *Store) indexRecord(entry Entry, at location) {
@@ -126,6 +129,12 @@ func (s *Store) Entries(prefix keyspace.Prefix) iter.Seq[Entry] {
 // Usage returns the number of records in prefix and the total size of their encodings.
 func (s *Store) Usage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
 	return Index{s.index}.Usage(prefix)
+}
+
+// GetLiveUsage is Usage without tombstones, revocations and pruned records.
+func (s *Store) GetLiveUsage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
+	selected := s.index.selectRange(prefix)
+	return selected.liveCount, selected.liveByteCount
 }
 
 // DeleteOutside deletes the records that are in none of the prefixes keep.

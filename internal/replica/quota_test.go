@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+)
+
+func TestHeadersLimitTheRateOfNewKeysButNeverFillARange(t *testing.T) {
+	f, limits := newFixture(t), DefaultLimits()
+	limits.MaxRecordCount, limits.MaxByteCount, limits.KeyRate.Burst = 64, 16<<10, 16
+	f.voter.SetLimits(limits)
+	for index := range 5 * limits.MaxRecordCount {
+		draft := record.Record{Name: fmt.Sprint(index), Sequence: 1, ExpiresAt: index % 2, Value: []byte("value")}
+		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(draft), "key %d", index)
+		if draft.ExpiresAt == 0 {
+			require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: draft.Name, Sequence: 2, Kind: record.KindTombstone}))
+		}
+		f.voter.store.PruneExpired(1)
+		f.RunFor(limits.KeyRate.Interval)
+	}
+
+	var status message.VoteStatus
+	for index := range limits.KeyRate.Burst {
+		status = f.voteOnOtherOwner(record.Record{Name: fmt.Sprint("flood", index), Sequence: 1, Kind: record.KindTombstone})
+	}
+	require.Equal(t, message.VoteNeedsWork, status)
+	f.voter.quota.chargeKeys(f.voter.env.Now(), f.voter.store, keyspace.Prefix{}, limits.KeyRate.Burst)
+	draft := record.Record{Name: "later", Sequence: 1}
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(draft))
+	f.RunFor(2 * time.Duration(limits.KeyRate.Burst) * limits.KeyRate.Interval)
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(draft))
+}
