@@ -29,6 +29,7 @@ type commands struct {
 	Campaign     campaignCommand     `cmd:"" help:"Test small rings with random faults, over many seeds."`
 	Check        checkCommand        `cmd:"" help:"Check a history against the promises."`
 	Placement    placementCommand    `cmd:"" help:"Simulate targeted joining under sortition and three other placement rules."`
+	Risk         riskCommand         `cmd:"" help:"Compute the risk of a captured group, and simulate nights and supervisor outages."`
 	Registration registrationCommand `cmd:"" help:"Measure the supervisor while simulated peers register and reconnect."`
 	Child        childCommand        `cmd:"" hidden:""`
 }
