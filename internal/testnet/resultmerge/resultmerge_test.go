@@ -236,7 +236,7 @@ func TestBarrierWaitsLongerForManyMachinesThanForFew(t *testing.T) {
 		{1000, 20, 749, 0}, {1000, 20, 750, 3}, {1000, 20, 980, 1}, {1000, 0, 750, 1}, {11, 20, 1, 0}, {11, 20, 8, 0}, {11, 20, 9, 1},
 	} {
 		options := Options{Hosts: make([]netip.AddrPort, test.machineCount), MaxMissing: test.maxMissing, Timeout: time.Minute}
-		assert.EqualValues(t, test.expectedMinutes, options.computeBarrierTimeout(test.arrivalCount).Minutes(), "%+v", test)
+		assert.Equal(t, time.Duration(test.expectedMinutes)*time.Minute, options.computeBarrierTimeout(test.arrivalCount), "%+v", test)
 	}
 }
 
