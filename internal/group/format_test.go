@@ -101,7 +101,7 @@ func TestFormat1Membership(t *testing.T) {
 	require.Len(t, saved.recoveryPlans, 2)
 	for index, plan := range saved.recoveryPlans {
 		require.True(t, plan.IsComplete())
-		require.Equal(t, index == 0, plan.isRequested)
+		require.Equal(t, index == 0, plan.IsRequested)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/recovery"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -23,9 +24,9 @@ type membership struct {
 	handoff
 	resumption
 	planning
-	recovery
-	arbitration
+	recoveryState
 
+	arbiter   *recovery.Arbiter
 	agreement *agreement.Machine
 	channel   *gossip.Channel
 	watcher   *detector.Watcher
@@ -51,6 +52,7 @@ func (g *Manager) addMembership(v *view) *membership {
 		ReportDelay: g.timing.debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
+	m.arbiter = m.newArbiter()
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
 	return m

@@ -6,28 +6,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/wire"
 )
-
-// maxRecoveryPlans is the number of signed plans that a member can still match with an order. Up to
-// maxRequestedPlans of them are kept because they were requested.
-const (
-	maxRecoveryPlans  = 8
-	maxRequestedPlans = 6
-)
-
-// recoveryPlan is a successor that the member has signed.
-type recoveryPlan struct {
-	ring.Succession
-	// isRequested is set once enough members have signed it that it may be ordered.
-	isRequested bool
-}
-
-// Code implements wire.Value.
-func (p *recoveryPlan) Code(c *wire.Codec) {
-	p.Succession.Code(c)
-	c.Flags(&p.isRequested)
-}
 
 // listRecoveryPredecessors returns this configuration and every known one that might serve
 // after it: decided successors, the other half of a merge, and earlier recoveries that are not void.
@@ -151,25 +130,6 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
 }
 
-func (m *membership) findRecoveryPlan(hash ring.Hash) *ring.Succession {
-	for _, plan := range m.recoveryPlans {
-		if plan.Config.Hash() == hash {
-			return &plan.Succession
-		}
-	}
-	return nil
-}
-
-func (m *membership) addRecoveryPlan(plan *recoveryPlan) {
-	if len(m.recoveryPlans) == maxRecoveryPlans {
-		requested := slices.DeleteFunc(slices.Clone(m.recoveryPlans), func(p *recoveryPlan) bool { return !p.isRequested })
-		evictsRequested := len(requested) > maxRequestedPlans
-		index := slices.IndexFunc(m.recoveryPlans, func(p *recoveryPlan) bool { return p.isRequested == evictsRequested })
-		m.recoveryPlans = slices.Delete(m.recoveryPlans, index, index+1)
-	}
-	m.recoveryPlans = append(m.recoveryPlans, plan)
-}
-
 // inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may
 // have ordered one, and then accepts a recovery of this epoch only if it covers that one.
 func (m *membership) inheritRecoveryPlans() {
@@ -178,8 +138,8 @@ func (m *membership) inheritRecoveryPlans() {
 			continue
 		}
 		for _, plan := range predecessor.member.recoveryPlans {
-			if plan.isRequested && slices.Contains(plan.Config.Predecessors, m.hash) {
-				m.addRecoveryPlan(plan)
+			if plan.IsRequested && slices.Contains(plan.Config.Predecessors, m.hash) {
+				m.recoveryPlans.Add(plan)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/recovery"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -30,7 +31,7 @@ type savedMembership struct {
 	successors        []*message.Description
 	ordered, promised *message.Description
 	agreement         agreement.State
-	recoveryPlans     []*recoveryPlan
+	recoveryPlans     recovery.Plans
 }
 
 // Code implements wire.Value.
@@ -45,7 +46,7 @@ func (s *savedMembership) Code(c *wire.Codec) {
 	s.agreement.Prevote.Code(c)
 	s.agreement.Precommit.Code(c)
 	wire.Optional(c, &s.agreement.Lock)
-	wire.SliceFunc(c, &s.recoveryPlans, maxRecoveryPlans, wire.Ref[recoveryPlan])
+	s.recoveryPlans.Code(c)
 }
 
 func (s *services) writeState(name string, value wire.Value) {
