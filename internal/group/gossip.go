@@ -37,13 +37,13 @@ func (m *membership) push(statement *ring.Statement) {
 
 // ListRecipients implements gossip.Host.
 func (m *membership) ListRecipients(kind ring.ClaimKind) []*ring.Config {
-	switch recovery := cmp.Or(m.promised, m.ordered); {
+	switch successor := cmp.Or(m.promised, m.ordered); {
 	case kind == ring.ClaimReady:
 		return listConfigs(m.predecessors)
 	case kind == ring.ClaimRetire:
 		return listConfigs(m.successors)
-	case kind == ring.ClaimPromise && recovery != nil:
-		return listConfigs(recovery.predecessors)
+	case kind == ring.ClaimPromise && successor != nil:
+		return listConfigs(successor.predecessors)
 	default:
 		return nil
 	}

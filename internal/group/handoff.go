@@ -37,7 +37,7 @@ func (m *membership) freeze(successor *view) {
 	if slices.Contains(m.successors, successor) || len(m.successors) >= maxSuccessors {
 		return
 	}
-	m.successors = append(m.successors, successor)
+	m.markFrozen(successor)
 	m.frozenAt = m.env.Now()
 	m.log("frozen", "successor", successor.config.Ref)
 	m.manager.acceptList(m.deferredList)
@@ -151,7 +151,7 @@ func (m *membership) advanceHandoff() {
 
 func (m *membership) retireIfSuccessorsAreReady() {
 	if !m.retired && m.areAllReplacements(func(v *view) bool { return v.isActive() || v.certifyReady() != nil }) {
-		m.retired = true
+		m.markRetired()
 	}
 	if m.retired {
 		m.publish(ring.Claim{Kind: ring.ClaimRetire})

@@ -1,6 +1,8 @@
 package group
 
-// lifecycleState is the stage of a membership. It follows from facts that only accumulate, so within
+import "pollen.example/pollen/internal/ring"
+
+// lifecycleState is the stage of a membership. Only the events in this file change it, and within
 // one process it never decreases. A member that is late skips stages.
 type lifecycleState uint8
 
@@ -23,28 +25,61 @@ func (s lifecycleState) String() string {
 	return [...]string{"catching_up", "ready", "active", "frozen", "promised", "retired"}[s]
 }
 
-func (m *membership) getState() lifecycleState {
-	switch {
-	case m.retired || m.isReplaced():
-		return stateRetired
-	case m.promised != nil:
-		return statePromised
-	case len(m.successors) > 0:
-		return stateFrozen
-	case !m.caughtUp:
-		return stateCatchingUp
-	case m.isActive():
-		return stateActive
-	default:
-		return stateReady
+func (m *membership) enterState(state lifecycleState) { m.state = max(m.state, state) }
+
+// markCaughtUp records that the store holds every saved write of the configuration.
+func (m *membership) markCaughtUp() {
+	m.caughtUp = true
+	if m.enterState(stateReady); m.isActive() {
+		m.enterState(stateActive)
+	}
+}
+
+// markActive opens the local membership in v, and retires those that v replaces.
+func (v *view) markActive(activation []*ring.Certificate) {
+	v.activation = activation
+	if m := v.member; m != nil && m.state == stateReady {
+		m.enterState(stateActive)
+	}
+	for _, predecessor := range v.predecessors {
+		if m := predecessor.member; m != nil {
+			m.retireIfReplaced()
+		}
+	}
+}
+
+// markFrozen records the decided successor.
+func (m *membership) markFrozen(successor *view) {
+	m.successors = append(m.successors, successor)
+	m.enterState(stateFrozen)
+	m.retireIfReplaced()
+}
+
+// markPromised records the promise to the recovery successor.
+func (m *membership) markPromised(successor *view) {
+	m.promised = successor
+	m.enterState(statePromised)
+	m.retireIfReplaced()
+}
+
+// markRetired records that the member signs its retirement.
+func (m *membership) markRetired() {
+	m.retired = true
+	m.enterState(stateRetired)
+}
+
+// retireIfReplaced handles successors that became active without the member's retirement.
+func (m *membership) retireIfReplaced() {
+	if m.isReplaced() {
+		m.enterState(stateRetired)
 	}
 }
 
 // answersReads reports whether the member may vote on reads.
-func (m *membership) answersReads() bool { return m.caughtUp && m.getState() <= stateFrozen }
+func (m *membership) answersReads() bool { return m.caughtUp && m.state <= stateFrozen }
 
 // isOpen reports whether the member may acknowledge writes and vote on a successor.
-func (m *membership) isOpen() bool { return m.getState() == stateActive }
+func (m *membership) isOpen() bool { return m.state == stateActive }
 
 // isBusy reports whether a transition waits for other members.
 func (m *membership) isBusy() bool {

@@ -20,6 +20,7 @@ type membership struct {
 	*view
 	manager *Manager
 	slot    int
+	state   lifecycleState
 
 	handoff
 	resumption

@@ -71,7 +71,8 @@ func (m *membership) promise(successor *view) {
 	if m.promised != nil && successor.config.Compare(m.promised.config.Ref) <= 0 {
 		return
 	}
-	m.promised, m.orderedAt, m.stalled, m.request = successor, m.env.Now(), false, nil
+	m.markPromised(successor)
+	m.orderedAt, m.stalled, m.request = m.env.Now(), false, nil
 	m.stopTransfers()
 	m.log("promised", "successor", successor.config.Ref)
 	m.startServing()

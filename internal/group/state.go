@@ -107,17 +107,23 @@ func (g *Manager) restore() error {
 
 func (g *Manager) restoreMembership(saved *savedMembership) {
 	m := g.addMembership(g.internDescription(saved.own))
-	m.activation, m.ready, m.retired = saved.activation, saved.ready, saved.retired
+	m.ready = saved.ready
+	if saved.activation != nil {
+		m.markActive(saved.activation)
+	}
+	if saved.retired {
+		m.markRetired()
+	}
 	m.agreement = agreement.New(m.config, m.slot, saved.agreement)
 	m.recoveryPlans, m.reportedActive = saved.recoveryPlans, m.isActive()
 	for _, successor := range saved.successors {
-		m.successors = append(m.successors, g.internDescription(successor))
+		m.markFrozen(g.internDescription(successor))
 	}
 	if saved.ordered != nil {
 		m.ordered = g.internDescription(saved.ordered)
 	}
 	if saved.promised != nil {
-		m.promised = g.internDescription(saved.promised)
+		m.markPromised(g.internDescription(saved.promised))
 	}
 	m.served = m.listServedViews()
 	g.publishRoute(m.view)

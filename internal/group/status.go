@@ -37,9 +37,9 @@ func (g *Manager) Statuses() (statuses []Status) {
 	for _, m := range g.memberships {
 		if m.proof != nil {
 			statuses = append(statuses, Status{
-				Config: m.config, Slot: m.slot, State: m.getState().String(),
+				Config: m.config, Slot: m.slot, State: m.state.String(),
 				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
-				Retired: m.getState() == stateRetired, Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
+				Retired: m.state == stateRetired, Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}

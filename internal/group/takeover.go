@@ -128,12 +128,14 @@ func (m *membership) finishTakeover() {
 	m.ready, m.hasTakenOver = true, true
 	m.log("ready")
 	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.caughtUp })
-	m.caughtUp = m.store.IsNew() || isContinuing
+	if m.store.IsNew() || isContinuing {
+		m.markCaughtUp()
+	}
 	m.stopTransfers()
 }
 
 func (m *membership) finishCatchUp() {
-	m.caughtUp = true
+	m.markCaughtUp()
 	m.log("caught up")
 	m.announceCatchUp()
 	m.stopTransfers()

@@ -133,7 +133,7 @@ func (v *view) updateActivation() {
 		}
 	}
 	if !slices.Contains(certificates, nil) {
-		v.activation = certificates
+		v.markActive(certificates)
 	}
 }
 
@@ -144,7 +144,7 @@ func (v *view) acceptActivation(certificates []*ring.Certificate) {
 	}
 	if v.config.Origin == ring.OriginRecovery {
 		if certificates[0].Verify(v.config, ring.ClaimReady, v.hash, v.config.Quorum()) == nil {
-			v.activation = certificates[:1]
+			v.markActive(certificates[:1])
 		}
 		return
 	}
@@ -152,7 +152,7 @@ func (v *view) acceptActivation(certificates []*ring.Certificate) {
 		return certificate.Verify(predecessor.config, ring.ClaimRetire, ring.Hash{}, predecessor.config.Quorum()) == nil
 	}
 	if slices.EqualFunc(certificates, v.predecessors, isRetired) {
-		v.activation = certificates
+		v.markActive(certificates)
 	}
 }
 

@@ -56,11 +56,11 @@ var campaignMutations = []mutation{
 	},
 	{
 		"no_catch_up_after_restart", "internal/group/state.go",
-		[]string{"m.activation, m.ready, m.retired = saved", "m.caughtUp = saved.ready; m.activation, m.ready, m.retired = saved"}, lostWrite,
+		[]string{"m.ready = saved.ready", "if m.ready = saved.ready; m.ready { m.markCaughtUp() }"}, lostWrite,
 	},
 	{
 		"reads_after_retirement", "internal/group/lifecycle.go",
-		[]string{"m.getState() <= stateFrozen", "m.promised == nil"}, lostWrite,
+		[]string{"m.state <= stateFrozen", "m.promised == nil"}, lostWrite,
 	},
 }
 
