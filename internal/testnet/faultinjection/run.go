@@ -66,6 +66,7 @@ type run struct {
 	// erasedIDs are the identities that never return, and restoredIDs those that have run from a backup.
 	erasedIDs, restoredIDs        map[identity.ID]bool
 	oldDiskCount, wrongClockCount int
+	orderedConfigs                []*ring.Config
 
 	scheduler
 	workload
@@ -156,8 +157,10 @@ func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
 	}
 	var refs []ring.Ref
 	for _, config := range r.monitor.ListCurrent() {
-		if r.countSurvivors(config) < config.Majority() {
-			r.monitor.ReportBrokenAssumption(config.Prefix, "%s has less than a majority of honest members left", config.Ref)
+		for _, needed := range append(r.listOrderedSuccessors(config), config) {
+			if r.countSurvivors(needed) < needed.Majority() {
+				r.monitor.ReportBrokenAssumption(needed.Prefix, "%s has less than a majority of honest members left", needed.Ref)
+			}
 		}
 		refs = append(refs, config.Ref)
 	}

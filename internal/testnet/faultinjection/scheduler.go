@@ -101,6 +101,7 @@ type scheduledTransport struct {
 // schedule calls deliver now, later or never.
 func (t *scheduledTransport) schedule(m message.Message, deliver func()) (isDropped bool) {
 	t.run.fireTriggers(classifyMessage(m))
+	t.run.recordOrders(m)
 	if write, isWrite := m.(*message.Write); isWrite && t.run.isMissedBy(write, t.Self()) {
 		return true
 	}
