@@ -128,7 +128,7 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 		return
 	}
 	g := overlapping[index]
-	assignment := &message.Assignment{Proof: g.proof}
+	assignment := &message.Assignment{Proof: g.proof, LastListNumber: max(s.lastListNumber, uint64(max(0, s.env.WallTime().UnixMilli())))}
 	if slot := g.config().FindSlot(request.From); slot >= 0 {
 		if g.config().Ref == announced.Ref {
 			g.announcedAt = s.env.Now()

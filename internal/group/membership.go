@@ -45,7 +45,7 @@ type membership struct {
 // addMembership starts the local peer's membership in v.
 func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
-	m := &membership{services: &g.services, manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
+	m := &membership{services: &g.services, manager: g, view: v, state: stateCatchingUp, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
 	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,

@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"pollen.example/pollen/internal/ring"
@@ -10,8 +11,8 @@ import (
 const (
 	// forgottenListStateName holds the highest list number of a configuration that a restore can have made the peer forget.
 	forgottenListStateName = "group/forgotten_list"
-	// maxListLag is the number of list intervals by which the list of one group can be older than that of another.
-	maxListLag = 4
+	// unknownListNumber is its value until the supervisor has answered.
+	unknownListNumber = math.MaxUint64
 )
 
 // knowsOwnHistory reports whether the member's store is free of any sign that it has lost a write
@@ -24,20 +25,34 @@ func (m *membership) maySign(kind ring.ClaimKind) bool {
 }
 
 // markStoreOriginal ends the restored state of the store once the peer has caught up in all its known groups.
-// Their lists date the restore without the local clock.
 func (g *Manager) markStoreOriginal() {
 	if g.store.IsRestored() {
 		if len(g.memberships) == 0 || slices.ContainsFunc(g.memberships, func(m *membership) bool { return !m.caughtUp }) {
 			return
 		}
-		var listNumber uint64
-		for _, m := range g.memberships {
-			listNumber = max(listNumber, m.config.ListNumber)
-		}
-		margin := uint64((maxListLag * g.network.Timing.ListInterval).Milliseconds())
-		g.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, listNumber+margin))
+		g.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, unknownListNumber))
 	}
 	g.store.MarkOriginal()
+}
+
+func (s *services) isRestoreUndated() bool {
+	maxListNumber, _ := binary.Uvarint(s.store.State(forgottenListStateName))
+	return maxListNumber == unknownListNumber
+}
+
+// requestRestoreDate asks the supervisor for its last list number. The lists of the peer's own groups
+// can be arbitrarily old, and its clock can be wrong.
+func (g *Manager) requestRestoreDate() {
+	if index := slices.IndexFunc(g.memberships, (*membership).isOpen); index >= 0 && g.isRestoreUndated() {
+		g.memberships[index].announce()
+	}
+}
+
+// recordRestoreDate takes lastListNumber from the supervisor's reply to this process, which started after the restore.
+func (s *services) recordRestoreDate(lastListNumber uint64) {
+	if s.isRestoreUndated() {
+		s.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, lastListNumber))
+	}
 }
 
 // markStoreRestoredIfForgotten returns to the restored state if the peer, which now joins config, may have

@@ -54,10 +54,13 @@ type Assignment struct {
 	Proof *ring.Proof
 	// List may be nil.
 	List *ring.CandidateList
+	// LastListNumber, in a reply, is at least the number of every list issued so far.
+	LastListNumber uint64
 }
 
 // Code implements wire.Value.
 func (m *Assignment) Code(c *wire.Codec) {
+	wire.Uint(c, &m.LastListNumber)
 	wire.Ref(c, &m.Proof)
 	wire.Optional(c, &m.List)
 }

@@ -131,6 +131,11 @@ func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
 
 // The backups are older than the peers' slots in the upper group, and the peers catch up in the lower group first.
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
+	t.Run("current lists", func(t *testing.T) { testForgottenGroup(t, 0) })
+	t.Run("lower list ten hours older", func(t *testing.T) { testForgottenGroup(t, 10*time.Hour) })
+}
+
+func testForgottenGroup(t *testing.T, listLag time.Duration) {
 	n := startNetwork(t, 24, 7, 1, disableResizes)
 	n.RunFor(time.Minute)
 	configs := n.waitUntilHealthy(time.Second)
@@ -142,11 +147,15 @@ func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
 	absent, current := others[:2], others[2:]
 	restoreFiles := backUpPeers(restored)
 	upper := n.sendDecision(configs[1], func(next *ring.Config) {
-		next.Members = nil
+		next.Members, next.ListNumber = nil, next.ListNumber+uint64(listLag.Milliseconds())
 		for _, peer := range slices.Concat(restored, others) {
 			next.Members = append(next.Members, ring.Member{ID: peer.key.ID(), Address: peer.host.Address()})
 		}
 	})
+	if listLag != 0 {
+		// It would give the lower group a current list.
+		n.supervisorHost.Kill()
+	}
 	n.RunFor(6 * time.Minute)
 	require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
 
@@ -163,7 +172,28 @@ func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
 			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
 		}
 	}
+	for _, peer := range restored {
+		require.NotNil(t, peer.Groups.FindConfig(upper.Ref))
+		require.True(t, peer.Groups.Store().IsRestored(), "the peer would promise in a recovery")
+	}
 	n.restartPeers(current)
 	n.waitUntilHealthy(3 * time.Minute)
 	n.requireAllSaved()
+}
+
+func TestRestoredPeerTrustsItsHistoryInAGroupFromALaterList(t *testing.T) {
+	n := startNetwork(t, 24, 7, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:1]
+	crashPeers(restored)
+	backUpPeers(restored)()
+	n.restartPeers(restored)
+	n.RunFor(3 * time.Minute)
+	upper := n.sendDecision(n.waitUntilHealthy(time.Minute)[1], func(next *ring.Config) {
+		next.Members = append(slices.Clone(next.Members[1:]), ring.Member{ID: restored[0].key.ID(), Address: restored[0].host.Address()})
+		next.ListNumber = uint64(n.supervisorHost.WallTime().UnixMilli())
+	})
+	require.True(t, n.RunUntil(time.Minute, func() bool { return restored[0].Groups.FindConfig(upper.Ref) != nil }))
+	require.False(t, restored[0].Groups.Store().IsRestored())
 }
