@@ -4,6 +4,7 @@ package fileio
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,8 @@ const (
 	PrivateMode   os.FileMode = 0o600
 	DirectoryMode os.FileMode = 0o700
 )
+
+const createFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
 // maxTextSize limits a configuration or key file.
 const maxTextSize = 1 << 20
@@ -95,11 +98,11 @@ func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) erro
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	file, err := createFile(filepath.Join(filepath.Dir(path), ".pollen-"+rand.Text()), mode)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), restrictAccess(file, mode), fillAndClose(file)); err == nil {
+	if err = errors.Join(file.Chmod(mode), fillAndClose(file)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -115,15 +118,22 @@ func Create(path string, data []byte, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := createFile(path, mode)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(restrictAccess(file, mode), writeAndClose(file, data)); err != nil {
+	if err := writeAndClose(file, data); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	return nil
+}
+
+func createFile(path string, mode os.FileMode) (*os.File, error) {
+	if mode == PrivateMode {
+		return createPrivateFile(path)
+	}
+	return os.OpenFile(path, createFlags, mode)
 }
 
 // prepareTarget follows the symbolic links of path, and creates the directory of the result.

@@ -4,5 +4,6 @@ package fileio
 
 import "os"
 
-// restrictAccess does nothing where the mode of a file controls the access to it.
-func restrictAccess(*os.File, os.FileMode) error { return nil }
+func createPrivateFile(path string) (*os.File, error) {
+	return os.OpenFile(path, createFlags, PrivateMode)
+}

@@ -2,27 +2,46 @@ package fileio
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
 
-// restrictAccess replaces the inherited access list of a private file with one that names only the user.
-func restrictAccess(file *os.File, mode os.FileMode) error {
-	if mode != PrivateMode {
-		return nil
-	}
+// createPrivateFile gives the new file an access list that names only the user. Setting that list
+// later would not close a handle that another user had opened meanwhile.
+func createPrivateFile(path string) (*os.File, error) {
 	user, err := windows.GetCurrentProcessToken().GetTokenUser()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	descriptor, err := windows.SecurityDescriptorFromString("D:P(A;;FA;;;" + user.User.Sid.String() + ")")
+	attributes := windows.SecurityAttributes{Length: uint32(unsafe.Sizeof(windows.SecurityAttributes{}))}
+	if attributes.SecurityDescriptor, err = windows.SecurityDescriptorFromString("D:P(A;;FA;;;" + user.User.Sid.String() + ")"); err != nil {
+		return nil, err
+	}
+	name, err := encodeLongPath(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	accessList, _, err := descriptor.DACL()
+	handle, err := windows.CreateFile(name, windows.GENERIC_READ|windows.GENERIC_WRITE, windows.FILE_SHARE_READ, &attributes, windows.CREATE_NEW, windows.FILE_ATTRIBUTE_NORMAL, 0)
 	if err != nil {
-		return err
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	const fields = windows.DACL_SECURITY_INFORMATION | windows.PROTECTED_DACL_SECURITY_INFORMATION
-	return windows.SetNamedSecurityInfo(file.Name(), windows.SE_FILE_OBJECT, fields, nil, nil, accessList, nil)
+	return os.NewFile(uintptr(handle), path), nil
+}
+
+// encodeLongPath returns the form of path that may exceed 260 characters.
+func encodeLongPath(path string) (*uint16, error) {
+	path, err := filepath.Abs(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasPrefix(path, `\\?\`), strings.HasPrefix(path, `\\.\`):
+	case strings.HasPrefix(path, `\\`):
+		path = `\\?\UNC` + path[1:]
+	default:
+		path = `\\?\` + path
+	}
+	return windows.UTF16PtrFromString(path)
 }

@@ -70,7 +70,9 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	endpoint := Endpoint{URL: "http://" + listener.Addr().String(), Token: token}
 	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))
 	urlPath := filepath.Join(dataDirectory, URLFileName)
-	if err := fileio.ReplaceCache(urlPath, []byte(endpoint.URL+"\n")); err != nil {
+	// On Windows, a file that a virus scanner has open can be overwritten, but not replaced.
+	urlLine := []byte(endpoint.URL + "\n")
+	if err := fileio.ReplaceCache(urlPath, urlLine); err != nil && os.WriteFile(urlPath, urlLine, fileio.PrivateMode) != nil {
 		// An outdated URL would send the token to whichever program has that port now.
 		logger.Warn("API URL not saved", "api_url", endpoint.URL, "error", errors.Join(err, os.Remove(urlPath)))
 	}
