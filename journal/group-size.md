@@ -21,13 +21,14 @@ leave each hour.
 | 64 | 43 | 21 | 1.9e-7 | 0.35 | 6.5% |
 | 82 | 55 | 27 | 4.2e-10 | 0.036 | 4.5% |
 
-These are expectations at one moment. A year has about 2,200 terms, and a group can also cross the limit
-between two of them, so the yearly risk is at least 2,200 times higher: 7% for n = 49 and 0.04% for n = 64.
+These are expectations at one moment. We first multiplied them by the 2,200 terms of a year, and got 0.04% for n = 64. That was wrong: a group
+stays over the limit for minutes, not for a term, so it crosses far more often. **The yearly risk is about 1%.** `pollen-testnet risk` counts the crossings
+exactly for four slots that rotate every 15 minutes, and gets 0.62%. With the 6.5% above and crossings of 9 minutes, as when slots rotate one by one, it is 1.1 to 1.2%.
 
 ## Decision
 
-n = 64. Size 49 saves a quarter of the votes but fails about once in 14 years with exactly 5% colluders, and
-has no margin above that. Size 82 costs 28% more votes, and a set of slots no longer fits one `uint64`.
+n = 64. Size 49 saves a quarter of the votes but fails about once a year with exactly 5% colluders.
+Size 82 costs 28% more votes, and a set of slots no longer fits one `uint64`.
 
 The [placement simulation](placement.md) agrees with the formula's slot share, and no group in it exceeded 21.
 
@@ -47,3 +48,6 @@ The [placement simulation](placement.md) agrees with the formula's slot share, a
 | 8 | 17.5% | 3.7 | 1.0e-14 |
 | 12 | 28.2% | 690 | 4.4e-7 |
 | 16 | 42.4% | 3,800 | 0.23 |
+
+A simulation with the product's rules agrees: 3 groups after 8 hours, and 651 after 12. A population that halves meanwhile [roughly halves those times](../docs/admission.md#risk-of-a-captured-group).
+We did not extend them. Rotating from the old list would not help, because its honest candidates leave as fast as the members do. Only fresh samples would.

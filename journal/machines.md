@@ -96,3 +96,16 @@ missing, that run failed, as it should.
 between the sites took success to 93%, the partition to 57%, and it then fell to 1% and stayed there through the audit. No message type dominated: reads and votes were 6.1 million
 datagrams, summaries 3.0, pings 1.7, routes and referrals 1.7, updates 1.4 and address discovery 1.2. Load shedding had already landed, so it does not end this collapse, and we found no single
 amplifier to remove. With two cores each, at 1b03613, the run passed. We changed the machines and the commit together, so we do not know whether the later commit would hold on one core.
+
+## Before a run on 1,000 machines
+
+These came from reading the runner, and have tests but no measurement at that size.
+
+| Finding | Change |
+|---|---|
+| Colluders started last, and with 20 machines allowed to be lost, genesis waits for only 94% of the peers | They start halfway, and the report gives their share of the slots |
+| A barrier took the slowest quarter of the machines for lost after 2 minutes, and their keys were loaded twice. Preloads differ by more | It waits three times as long while more are absent than allowed |
+| With more allowed losses than machines, that timeout began at the first arrival, and genesis at 72% of the peers | Both are limited by the machine count |
+
+The preload must use the write path, and is bound by the processor: 128 local processes needed 2.1 core-seconds for each slot, of which signature checks are 31%, system calls 13%, and nothing else over 10%.
+So expect at least 140 s on one core with 65 slots. We only shortened the start of 50,000 peers, from 150 to 90 s.

@@ -24,10 +24,30 @@ most of the load. It was not built, because after a long outage those groups wou
 - **Trust the generator.** When it lagged, it timed out calls whose replies it had not read, and collapsed by itself. It also cannot solve the puzzles of more
   than about 4,000 registrations a second, so real peers would return faster than in this test.
 
-The event loop is still saturated after a restart in a storm, mostly by the cost of each datagram. A relayed challenge takes six. A million peers need fewer, or several loops.
+## With certified reads
 
-## Tombstones
+The load test then got time polls, header requests and rotation, and a virtual machine with 8 cores to itself. The supervisor failed it.
 
-Ranges now split by their record count too. By calculation, at 128 new keys a second and 300,000 peers, that moves the refusal of new keys from day 92 to about day 390.
-Only forgetting tombstones removes it. That is not built: a vote for "absent" counts for every version, so one colluder could then return a deleted
-value. Readers would need a certified lower bound on the sequence numbers of the keys that a range no longer holds.
+| 600,000 peers, one run each | Before | After |
+|---|---|---|
+| All lists after a start from the key | 1,243 s | 769 s |
+| Lists after a restart in a storm | 2,770 of 8,192 in 1,356 s | All in 901 s |
+| Event loop, ninth minute of the first phase | 93% busy | 73%, with lists on schedule |
+
+In the failing run, the supervisor twice took its own overload for a partition, because most challenges of a list failed, and paused all lists for five minutes.
+
+| Change | Gain, from the profiles |
+|---|---|
+| BLS keys are verified on other threads, with three times the budget | 13% of the loop; 39% of a core in the storm. By calculation, the first headers of 1,024 groups take 133 s instead of 400 |
+| So are proofs | 4%; 12% in the storm |
+| A new route no longer scans the table | 4% |
+| A challenge behind NAT returns a token instead of answering a second ping | 4 datagrams instead of 6; not isolated |
+| Resizes are reviewed less often in a large ring, and the group table holds its keys | Up to 5%; not isolated |
+
+The emulated members also began to answer health probes between the two runs, so the first had more of those than a real network.
+
+**A million peers fail.** After 1,843 s, 11,364 of 16,384 groups had a list, and the supervisor had paused three times for failed challenges. That run used a scratch build, with cached
+keys in the generator and easier puzzles, because 8 cores cannot emulate that many peers otherwise. We did not establish whether the supervisor or the generator stalled. Next steps: judge a partition by
+several lists, put the time poll into the renewal, and replace the LRU list of the links, whose cache misses take 12% of the loop.
+
+[Tombstones](tombstones.md) have their own entry.
