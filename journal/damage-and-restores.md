@@ -38,7 +38,17 @@ That rule alone deadlocks with 22 restored members of 64: the other 42 are no qu
 So when more than f sources say that they are restored, 33 others suffice. To abuse that, k colluders claim a restore and
 12 more lie as sources, which needs 13 real restores beside all 21 colluders.
 
+Recording the mode and owner would excuse a `chmod -R`, but also `cp -a` in place followed by `chown -R`, which is how operators restore.
+The metadata of the two are the same, and a missed restore can give a wrong answer, so the false positive stays.
+
+A backup can predate a slot. The first bound on the forgotten configurations was the newest list of the peer's groups plus four
+intervals, which fails when those groups are further behind. The local clock can be wrong too. The supervisor's last list number, from a reply
+to the new process, needs no margin. Its cost is that the peer distrusts itself in every new group while the supervisor is down.
+
 ## Erasure
 
 Overwriting one value in place would break the checksums that detect damage. A forced compaction reuses tested code. By calculation, a member at the
 production write rate compacts about every 4 hours anyway, so a deadline of 6 hours adds little; one of an hour would rewrite 1 GB a day for three ranges.
+
+Former members kept deleted values for as long as their range was stalled or reopened. An age limit would discard last copies, as the
+size limit did. They now fetch newer versions of the keys that they hold, and refuse new slots above the size limit.
