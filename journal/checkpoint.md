@@ -106,7 +106,7 @@ pruned, so one client could have stopped a range's writes. Three things repeated
 proposer restarted its merge at least once a minute, and each member hedged its download of the index to seven sources that were merely busy.
 
 Simulated, 64 members, 1% loss, 1 KB records, one run each. A *scattered* update is at a random number of members, a *rare* one at one member.
-Cells are seconds until every member has the checkpoint. In the first row the silent members could also be early proposers.
+Cells are seconds until every member has the checkpoint. Four members are silent, and 18 in the last column. In the first row the silent members could also be early proposers.
 
 | Change, cumulative | 300 scattered | 300 rare | 1,000 scattered | 3,000 scattered |
 |---|--:|--:|--:|--:|
@@ -117,3 +117,15 @@ Cells are seconds until every member has the checkpoint. In the first row the si
 
 The upload limit alone would allow 1.2, 2.4, 4 and 12 s. Rejected: fetching in random order gained nothing, and a fetch timeout in proportion
 to the difference cost 45% more time with 300 scattered updates, because silent members then hold a worker longer.
+
+Three attempts to shorten ordinary freezes stayed within the noise, and none was kept. They ran in a shortened `peak_and_storm` with 256 simulated peers and
+about 15 handoffs for each of three seeds.
+
+| Change | Median freeze, s | Longest, s |
+|---|---|---|
+| None | 3.1, 3.3, 3.2 | 7.3, 13.0, 6.5 |
+| 256 hints instead of 96 | 2.7, 3.6, 3.7 | 5.5, 12.7, 7.8 |
+| Anti-entropy every 0.4 s before a handoff, also after a failed session | 3.3, 3.7, 3.8 | 5.6, 8.3, 8.8 |
+| Both | 3.0, 4.2, 3.8 | 6.5, 8.3, 8.8 |
+
+A median freeze is 1.1 s of merging, 0.7 s of signing, 0.7 s of fetching and 0.9 s of statements. A p99 of 2 s would need the merge before the freeze.
