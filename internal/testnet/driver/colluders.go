@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -149,7 +150,8 @@ func (d *driver) startRequestFlood(event *scenario.Event) {
 	})
 	d.repeatForColluders(event.At, d.getEnd(event), event.ColluderWriteRate, func(p *process) {
 		name := fmt.Sprintf("flood/%x", d.random.Uint64())
-		send(p, Request{Action: ActionPut, Drafts: []Draft{{Owner: p.number, Name: name, ValueSize: floodValueSize}}})
+		position := record.DeriveKey(DeriveOwnerKey(d.scenario.Seed, p.number).ID(), name)
+		send(p, Request{Action: ActionPut, Drafts: []Draft{{Owner: p.number, Name: name, ValueSize: floodValueSize, Key: position}}})
 	})
 	if event.ColluderRegistrationRate > 0 {
 		d.repeatForColluders(event.At, d.getEnd(event), event.ColluderRegistrationRate, func(p *process) {
