@@ -135,3 +135,21 @@ func TestCongestedRelayIsTheLastChoice(t *testing.T) {
 	}
 	assert.Equal(t, 2*testRTT, n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{}).elapsed)
 }
+
+func TestCallsToOtherPeersAvoidAnOvertakenRelay(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, slow, fast := n.addPeer(0), n.addPeer(0), n.addPeer(0)
+	var contacts []ring.Contact
+	for range 4 {
+		server := n.addPeer(1)
+		server.Send(slow.getContact(), &message.Heartbeat{})
+		server.Send(fast.getContact(), &message.Heartbeat{})
+		contacts = append(contacts, ring.Contact{ID: server.Self(), Relays: []ring.Contact{fast.getContact(), slow.getContact()}})
+	}
+	n.RunFor(time.Second)
+	n.limitUplink(slow, 200, time.Minute)
+	assert.Greater(t, n.runCall(client, contacts[0], &message.Ack{}, rpc.CallOptions{}).elapsed, 2*testRTT)
+	for _, contact := range contacts[1:] {
+		assert.Equal(t, 2*testRTT, n.runCall(client, contact, &message.Ack{}, rpc.CallOptions{}).elapsed)
+	}
+}

@@ -48,6 +48,9 @@ type link struct {
 
 	// relayed is nil until a datagram of the peer arrives through a relay.
 	relayed *relayedPath
+	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
+	// through this relay resets it.
+	overtakenAt time.Duration
 	// relayCursor rotates the first choice among the relays of a contact.
 	relayCursor uint8
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -87,9 +88,11 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 	if len(paths) == 0 {
 		peer.relayCursor++
 	}
+	knownCount := len(paths)
 	for index := range contact.Relays {
 		add(t.findRelayPath(peer, contact.Relays[(index+int(peer.relayCursor))%len(contact.Relays)]))
 	}
+	slices.SortStableFunc(paths[knownCount:], func(a, b path) int { return cmp.Compare(a.relay.overtakenAt, b.relay.overtakenAt) })
 	slices.SortStableFunc(paths, func(a, b path) int { return a.getPenalty() - b.getPenalty() })
 	add(verified)
 	if peer.relayed != nil && len(paths) == 0 {
@@ -99,6 +102,22 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 		add(path{address: peer.candidate, isReturn: true})
 	}
 	return paths
+}
+
+// rateRelays handles the first response to c, which took winner. The relays that c tried earlier are slow
+// or drop datagrams. A timeout would not show that, because the peer itself may be slow or gone.
+func (c *call) rateRelays(winner path, now time.Duration) {
+	for _, tried := range c.paths[:min(c.attemptCount, len(c.paths))] {
+		if tried.address == winner.address {
+			break
+		}
+		if tried.relay != nil {
+			tried.relay.overtakenAt = now
+		}
+	}
+	if winner.relay != nil {
+		winner.relay.overtakenAt = 0
+	}
 }
 
 // findRelayPath returns the zero path if relay cannot forward to peer.
