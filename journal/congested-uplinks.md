@@ -1,0 +1,54 @@
+# Congested uplinks
+
+## Problem
+
+`congested_uplinks.toml` adds 650 ms to 30% of the uplinks and leaves them 7% of their rate. It
+[fails on real processes](../reports/congested-uplinks.md). We traced each slow operation with a temporary build.
+
+| Symptom | What the traces show |
+|---|---|
+| Slow lookups of unaffected clients | Nearly all met refusals. With 2,000 peers at 150-300 s, 631 of a sample of 697 were for one hot key |
+| That key's group | No certificate from 63 to 500 s, nor after 661 s. Its median failed round had 1 to 3 signers. The cause is not established |
+| Lookups in a group with a certificate | The five servers of a read can all be colluders or saturated. Refusals during a lapse lower the rank of the honest ones |
+| Failed lookups of affected clients | Most were at peers with 3 to 7 kB/s left. A request's 1.1 kB of padding is about their whole queue (computed), and the pacer stops at 8 kB/s |
+| Failed writes | Frozen members, or busy forwarders in the read for the sequence number. The commit wait leaves 5.2 s for both steps |
+
+A lapse in a hot group turns 120 lookups a second into quorum reads. With 500 peers a hot key has a quarter of that rate, so such
+runs understate the problem.
+
+## Relays (kept)
+
+Members behind NAT reach each other through monitors, and each pair found out by itself that a relay is saturated or drops datagrams. A
+relay is now avoided for all destinations once a later attempt on another path has overtaken it. We rejected timing the relayed
+calls on paper: a slow or dead destination would discredit good relays.
+
+Simulated with 400 peers, 8 records each, 40% hourly churn and only the saturation, for 200 s; seeds 1, 2 and 3:
+
+| Variant | Freeze p50, s | Freeze p99, s | Writes saved, % |
+|---|---|---|---|
+| Relays in rotation | 7.7, 8.8, 14.1 | 10.8, 14.6, 18.3 | 94.7, 93.4, 88.1 |
+| **Overtaken relays last** | 6.4, 5.4, 8.2 | 9.3, 8.1, 10.0 | 91.8, 95.2, 93.2 |
+| Also the relay in use, and a slow answer does not restore a rank | 13.4, 2.6, 16.2 | 19.2, 2.8, 16.6 | 94.1, 96.6, 91.8 |
+
+A run has few handoffs, and the last row suggests that the noise is as large as the gain. No row keeps freezes under 8 s.
+
+## Choice of servers (not merged)
+
+An experimental reader went on past silent servers, and gave up after five refusals, which it spaced by 300 ms. It lowered the rank of a refusing
+server only if another one answered. Simulated with 500 peers, 8 records each, the events compressed into 260 s and one hot key at its
+rate for 2,000 peers; seed 1 only:
+
+| Build | Unaffected p99, s | Reads that fell back |
+|---|--:|--:|
+| Before | 2.75 | 2,830 |
+| That reader | 7.1 | 2,891 |
+| Also a delta for each signer, and a priority for certification | Under 2 | 1,762 |
+
+So it showed no gain by itself. We took the last row as a sign that 2,000 processes would nearly pass, which was wrong.
+
+## Background traffic and processor time
+
+In the real run with 500 peers, heartbeats, pings, pongs, acknowledgements and address validation were 1.5 of a peer's 29.8 datagrams a
+second. Time checks were 4.8, copies 3.5, and quorum queries with their votes 6.7. Fewer keep-alives cannot reach 10.
+
+`BenchmarkCall` takes 9 µs for both ends of a call, of which encryption is a fifth and allocation another fifth. We left it as it is.
