@@ -43,7 +43,7 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"objections_ignored", "certified/timesync/check.go", "balance--", "", "TestObjectionsOutweighConfirmations"},
 	{"nonce_ignored", "certified/timesync/check.go", " && reply.Nonce == c.request.Nonce", "", "TestReplayedWitnessReplies"},
 	{"minimum_version_ignored", "lookup/certified.go", "case version.Compare(cache.getMinVersion(g.key)) < 0:", "case false:", "TestCertifiedAnswersThatNeedAQuorum"},
-	{"era_ignored", "lookup/certified.go", "case !quorum.", "case false && !quorum.", "TestCertifiedAnswersThatNeedAQuorum"},
+	{"era_ignored", "lookup/certified.go", "case !r.IsValidInEra(", "case false && !r.IsValidInEra(", "TestCertifiedAnswersThatNeedAQuorum"},
 	{"wall_time_not_checked", "certified/certifier/sign.go", "if !claim.MatchesWallTime(c.Time.GetWallTime()) {", "if false {", "TestSignerChecksTheWallTime"},
 	{"expiry_without_the_lifetime", "certified/certificate/statement.go", "+uint64(ring.AddDrift(s.Lifetime)/time.Second)", "", "TestExpiryAgreesWithEverySigner"},
 	{"expiry_without_the_tolerance", "certified/certificate/statement.go", "unixSeconds+wallToleranceSeconds <=", "unixSeconds <=", "TestExpiryAgreesWithEverySigner"},
