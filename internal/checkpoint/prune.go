@@ -19,6 +19,8 @@ const (
 	// the filters of all members cost less than the transfer of such records to all members.
 	sampleSize      = 3
 	minRareKeyCount = 4
+	// maxSampleInterval limits the backoff between two samples.
+	maxSampleInterval = 16 * callTimeout
 )
 
 // pruner discards the keys that a quorum of frozen, running members lacks: none of them can have been
@@ -51,7 +53,7 @@ func startPruner(g *signer) *pruner {
 
 func (p *pruner) scheduleSample(sampleCount int) {
 	h := p.signer.handoff
-	delay := ratelimit.ComputeBackoff(callTimeout/2, 16*callTimeout, sampleCount)
+	delay := ratelimit.ComputeBackoff(callTimeout/2, maxSampleInterval, sampleCount)
 	p.cancelSample = overload.StartTimer(h.env, h.transport, delay, overload.Fallback, func() {
 		if h.stored != nil {
 			return

@@ -32,10 +32,6 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 	request.Reply(reply)
 }
 
-func (m *membership) hasPendingRequest() bool { return m.arbiter.HasPendingRequest() }
-
-func (m *membership) allowsOrder(isStrict bool) bool { return m.arbiter.AllowsOrder(isStrict) }
-
 func (m *membership) deriveOrder(isStrict bool) *ring.Config {
 	order := m.arbiter.BuildOrder(isStrict)
 	if order == nil {

@@ -52,7 +52,7 @@ func (m *membership) reviewPlan() {
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.hasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
+	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -194,7 +194,7 @@ func (m *membership) chooseTransition() message.Transition {
 
 func (m *membership) allowsTransition(transition message.Transition) bool {
 	if transition == message.TransitionOrder || transition == message.TransitionStrictOrder {
-		return m.allowsOrder(transition == message.TransitionStrictOrder)
+		return m.arbiter.AllowsOrder(transition == message.TransitionStrictOrder)
 	}
 	return m.allowsResize(transition)
 }

@@ -93,8 +93,7 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 }
 
 func describeRecord(r *record.Record) Entry {
-	isHeader := r.Pruned || r.Kind == record.KindTombstone || r.Kind == record.KindRevocation
-	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned, isHeader: isHeader}
+	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned, isHeader: r.Pruned || r.IsDeletion()}
 }
 
 func (s *Store) indexRecord(entry Entry, at location) {
