@@ -11,7 +11,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
 # Write pollen and pollen-testnet to bin/.
 build:
-	$(BUILD) -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
+	$(BUILD) -ldflags "-X pollen.example/pollen/internal/capabilities.version=$(VERSION)" -o bin/ ./cmd/...
 
 # Start a local network, save and read records under faults, and stop it.
 run: build

@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"strings"
+
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/httpapi"
 )
@@ -12,6 +14,7 @@ func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
 		return
 	}
 	collectRangeMetrics(samples, status)
+	collectUpgradeMetrics(samples, status)
 	if offset := status.ClockOffsetSeconds; offset != nil {
 		samples.AddGauge("clock_offset_seconds", "How far the supervisor's clock is ahead of the median member's.", *offset, nil)
 	}
@@ -51,4 +54,21 @@ func collectRangeMetrics(samples httpapi.Samples, status Status) {
 	}
 	samples.AddGauge("ring_gaps", "Ranges without a known configuration.", float64(len(status.Gaps)), nil)
 	samples.AddGauge("late_lists", "Groups whose next candidate list is overdue by a list interval.", float64(status.LateListCount), nil)
+}
+
+func collectUpgradeMetrics(samples httpapi.Samples, status Status) {
+	for _, build := range status.Admission.Builds {
+		labels := httpapi.Labels{"version": build.Version, "capabilities": strings.Join(build.Capabilities, ",")}
+		samples.AddGauge("peers_by_version", "Registered peers that answer, by their advertised build.", float64(build.PeerCount), labels)
+	}
+	samples.AddGauge("groups_with_old_key", "Groups that may still depend on a previous supervisor key.", float64(status.OldKeyGroupCount), nil)
+	groupCounts := map[string]float64{}
+	for _, group := range status.Groups {
+		for _, feature := range group.Features {
+			groupCounts[feature]++
+		}
+	}
+	for feature, groupCount := range groupCounts {
+		samples.AddGauge("groups_by_feature", "Groups that have turned a feature on.", groupCount, httpapi.Labels{"feature": feature})
+	}
 }

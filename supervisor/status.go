@@ -12,17 +12,21 @@ type Status struct {
 	// Role is "supervisor".
 	Role      string `json:"role"`
 	NetworkID string `json:"network_id"`
+	// NetworkRevision is the newest known revision of the network file, or zero without a root key.
+	NetworkRevision uint64 `json:"network_revision"`
 	// State is "awaiting_genesis", "refilling" (after a restart) or "running".
 	State string `json:"state"`
 	// Health is the worst Group.Health, with a gap as "unknown". Summary is one sentence about all ranges.
 	Health  string `json:"health"`
 	Summary string `json:"summary"`
-	// Warnings describe problems of the supervisor itself: its disk, its clock and late lists.
+	// Warnings describe problems of the supervisor itself: its disk, its clock, late lists and its network file.
 	Warnings []string `json:"warnings"`
 	// ClockOffsetSeconds is how far the supervisor's clock is ahead of the median member's, or nil if that is unknown.
 	ClockOffsetSeconds *float64 `json:"clock_offset_seconds"`
 	// LateListCount is the number of groups whose next candidate list is overdue by a list interval.
 	LateListCount int `json:"late_list_count"`
+	// OldKeyGroupCount is the number of groups that may still depend on a previous supervisor key.
+	OldKeyGroupCount int `json:"old_key_group_count"`
 	// Groups are in key order.
 	Groups []Group `json:"groups"`
 	// Gaps are the prefixes without a known configuration.
@@ -41,6 +45,8 @@ type Group struct {
 
 	// Era is the number of reopenings of the range.
 	Era uint16 `json:"era"`
+	// Features are the optional features that the group has turned on, such as "certify".
+	Features []string `json:"features"`
 	// Health is "ok", "degraded", "unknown", "read_only" or "unavailable", from probes of the members.
 	Health string `json:"health"`
 	// Cause and NextStep are sentences for the operator. They are empty if Health is "ok".
@@ -65,6 +71,8 @@ type Group struct {
 type Admission struct {
 	// PeerCount is the number of registered peers that answer.
 	PeerCount int `json:"peer_count"`
+	// Builds divides PeerCount, the most common build first.
+	Builds []Build `json:"builds"`
 	// EntryCount includes abandoned registrations, and AddressCount is their distinct addresses.
 	EntryCount   int `json:"entry_count"`
 	AddressCount int `json:"address_count"`
@@ -78,6 +86,13 @@ type Admission struct {
 	FailedChallengeCount uint64 `json:"failed_challenge_count"`
 }
 
+// Build counts the peers that advertise one version and set of capabilities.
+type Build struct {
+	Version      string   `json:"version"`
+	Capabilities []string `json:"capabilities"`
+	PeerCount    int      `json:"peer_count"`
+}
+
 // Status returns a snapshot. Its only error is pollen.ErrClosed.
 func (s *Supervisor) Status() (status Status, err error) {
 	err = pollen.ErrClosed
@@ -89,26 +104,33 @@ func (s *Supervisor) Status() (status Status, err error) {
 	})
 	status.NetworkID = s.network.ID()
 	addSummary(&status)
+	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)
 	return status, err
 }
 
 func describeStatus(local coordinator.Status) Status {
 	status := Status{
-		Role: "supervisor", State: local.State, Groups: []Group{}, Gaps: []string{},
+		Role: "supervisor", NetworkRevision: local.NetworkRevision, State: local.State, Groups: []Group{}, Gaps: []string{},
 		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures, ClockOffsetSeconds: local.ClockOffsetSeconds,
 		Admission: Admission{
-			PeerCount: local.PeerCount, EntryCount: local.EntryCount, AddressCount: local.AddressCount,
+			PeerCount: local.PeerCount, Builds: []Build{}, EntryCount: local.EntryCount, AddressCount: local.AddressCount,
 			Demand: local.Demand, Work: local.Work, RegistrationCount: local.Counters.Registrations,
 			RefusalCount: local.Counters.RefusedRegistrations, FailedChallengeCount: local.Counters.FailedChallenges,
 		},
+	}
+	for _, count := range local.Builds {
+		status.Admission.Builds = append(status.Admission.Builds, Build{count.Build.Version, count.Build.Capabilities.ListNames(), count.PeerCount})
 	}
 	for _, group := range local.Groups {
 		status.Groups = append(status.Groups, Group{
 			Configuration: describeRef(group.Ref), Era: group.Era, Health: group.Health, Cause: group.Cause, NextStep: group.NextStep,
 			OutageSeconds: convertToSeconds(group.OutageDuration), RecoveredSecondsAgo: convertToSeconds(group.RecoveryAge),
 			Size: group.Size, RegisteredCount: group.RegisteredCount, AgeSeconds: convertToSeconds(group.Age),
-			Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
+			Features: group.Features.ListNames(), Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
 		})
+		if group.MayUseOldKey {
+			status.OldKeyGroupCount++
+		}
 		if group.IsListLate {
 			status.LateListCount++
 		}

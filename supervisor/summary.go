@@ -57,5 +57,8 @@ func listWarnings(status Status) []string {
 	if status.LateListCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("Candidate lists are late for %d of %d groups. Check that peers register.", status.LateListCount, len(status.Groups)))
 	}
+	if status.OldKeyGroupCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of %d groups may still depend on the old supervisor key. Retire it later, unless it is stolen.", status.OldKeyGroupCount, len(status.Groups)))
+	}
 	return warnings
 }

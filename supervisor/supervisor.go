@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/coordinator"
@@ -59,7 +60,8 @@ type Supervisor struct {
 	network *pollen.Network
 	daemon  *daemon.Supervisor
 	// api is nil without Options.APIAddress.
-	api *httpapi.Server
+	api                *httpapi.Server
+	defaultRootKeyFile string
 }
 
 // Start starts the supervisor of network.
@@ -78,7 +80,7 @@ func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) 
 	if err != nil {
 		return nil, fmt.Errorf("start supervisor: %w", err)
 	}
-	s := &Supervisor{network: network, daemon: d}
+	s := &Supervisor{network: network, daemon: d, defaultRootKeyFile: filepath.Join(options.DataDirectory, RootKeyFileName)}
 	if options.APIAddress != "" {
 		if s.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, s.buildRoutes(), options.Logger); err != nil {
 			return nil, errors.Join(fmt.Errorf("start supervisor: %w", err), s.Close())

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
@@ -62,7 +63,7 @@ type runningDaemon interface {
 // serveUntilStopped waits for a signal or a failure, and closes daemon.
 func serveUntilStopped(ctx context.Context, daemon runningDaemon, directory string, logger *slog.Logger) error {
 	url, _ := daemon.API()
-	logger.Info("started", "version", findVersion(), "data_dir", directory, "api_url", url)
+	logger.Info("started", "version", capabilities.GetVersion(), "data_dir", directory, "api_url", url)
 	select {
 	case <-ctx.Done():
 	case <-daemon.Done():

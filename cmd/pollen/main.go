@@ -7,18 +7,15 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strconv"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/httpapi"
 	"pollen.example/pollen/supervisor"
 )
-
-// version is set by the linker.
-var version string
 
 const description = `A distributed hash table for owner-signed records that tolerates colluding peers.
 
@@ -66,7 +63,7 @@ func run(ctx context.Context, arguments []string) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{
-			"version": "pollen " + findVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
+			"version": "pollen " + capabilities.GetVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
 			"cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,
 			"group_size": strconv.Itoa(supervisor.DefaultGroupSize), "genesis_peers": strconv.Itoa(supervisor.DefaultGenesisPeers),
 		})
@@ -75,13 +72,6 @@ func run(ctx context.Context, arguments []string) error {
 		return newUsageError(err)
 	}
 	return command.Run()
-}
-
-func findVersion() string {
-	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return build.Main.Version
-	}
-	return version
 }
 
 // printProgress writes one line to standard error, which keeps standard output for results.

@@ -66,7 +66,7 @@ func (c *replaceKeyCommand) Run() error {
 	case "prepare":
 		return c.editNetwork(supervisor.NetworkEditor.PrepareKey, `Back up supervisor.next.key, and run the step "activate".`)
 	case "activate":
-		err := c.editNetwork(supervisor.NetworkEditor.ActivateKey, publishStep+` When it is ready again, run the step "retire".`)
+		err := c.editNetwork(supervisor.NetworkEditor.ActivateKey, publishStep+` When it is ready, and "pollen ring status" does not warn of the old key, run the step "retire".`)
 		return addHint(err, supervisor.ErrNotPrepared, `run the step "prepare" first`)
 	default:
 		return c.editNetwork(supervisor.NetworkEditor.RetireKeys, publishStep)

@@ -11,13 +11,17 @@ import (
 func formatSupervisorStatus(status supervisor.Status) string {
 	header := fmt.Sprintf("Network\t%s\nState\t%s\nPeers\t%d at %d addresses\nGroups\t%d\n",
 		status.NetworkID, status.State, status.Admission.PeerCount, status.Admission.AddressCount, len(status.Groups))
+	for _, build := range status.Admission.Builds {
+		header += fmt.Sprintf("Version\t%s: %d peers\n", strings.Join(append([]string{build.Version}, build.Capabilities...), " +"), build.PeerCount)
+	}
 	var rows, notes []string
 	for _, prefix := range status.Gaps {
-		rows = append(rows, prefix+"\tgap\tunknown\t\t")
+		rows = append(rows, prefix+"\tgap\tunknown\t\t\t")
 	}
 	for _, group := range status.Groups {
-		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%s of %d\t%s",
-			group.Prefix, group.Generation, group.Epoch, group.Health, formatOptional(group.RegisteredCount), group.Size, formatOptional(group.RecordCount)))
+		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%s of %d\t%s\t%s",
+			group.Prefix, group.Generation, group.Epoch, group.Health, formatOptional(group.RegisteredCount), group.Size, formatOptional(group.RecordCount),
+			strings.Join(group.Features, ",")))
 		if group.Cause != "" {
 			notes = append(notes, fmt.Sprintf("Range %s is %s. %s\n  %s", group.Prefix, group.Health, group.Cause, group.NextStep))
 		}
@@ -26,7 +30,7 @@ func formatSupervisorStatus(status supervisor.Status) string {
 		}
 	}
 	notes = append(append(notes, status.Warnings...), status.Summary)
-	return formatReport(header, "PREFIX\tEPOCH\tHEALTH\tREGISTERED\tRECORDS", rows) + "\n" + strings.Join(notes, "\n") + "\n"
+	return formatReport(header, "PREFIX\tEPOCH\tHEALTH\tREGISTERED\tRECORDS\tFEATURES", rows) + "\n" + strings.Join(notes, "\n") + "\n"
 }
 
 func formatOptional[T any](value *T) string {

@@ -20,6 +20,8 @@ type RegistryCounts struct {
 	// Population is PeerCount with caps per address and block, so that free identities and
 	// IPv6 prefixes cannot inflate it. The ring is sized by it.
 	Population int
+	// Builds divides PeerCount.
+	Builds []BuildCount
 }
 
 // EntryCount returns the number of entries, abandoned ones included.
@@ -31,6 +33,7 @@ func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
 	peerCounts := make([]int, 0, len(r.addresses))
 	// shares holds the number of addresses by their peer count, reduced for blocks over their cap.
 	shares := map[int]float64{}
+	buildCounts := map[buildHandle]int{}
 	for _, a := range r.addresses {
 		peerCount := 0
 		for _, entry := range a.entries {
@@ -38,6 +41,7 @@ func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
 				registryCounts.LeaseCount++
 				if !entry.isSilent {
 					peerCount++
+					buildCounts[entry.build]++
 				}
 			}
 		}
@@ -47,6 +51,7 @@ func (r *Registry) CountEntries(now time.Duration) RegistryCounts {
 			shares[peerCount] += a.computePopulationShare()
 		}
 	}
+	registryCounts.Builds = listBuilds(buildCounts)
 	slices.Sort(peerCounts)
 	for peerCount, share := range shares {
 		registryCounts.Population += int(share * float64(min(peerCount, populationCapFactor*peerCounts[len(peerCounts)/2])))

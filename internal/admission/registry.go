@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 )
@@ -33,6 +34,7 @@ type Entry struct {
 	Source netip.AddrPort
 
 	address *address
+	build   buildHandle
 	// index and registryIndex are the positions in address.entries and Registry.entries.
 	index, registryIndex              int32
 	expiresAt, eligibleAt, answeredAt time.Duration
@@ -113,6 +115,7 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 func (r *Registry) addEntry(ip netip.Addr) *Entry {
 	a := r.acquireAddress(ip)
 	entry := &Entry{address: a, index: int32(len(a.entries)), registryIndex: int32(len(r.entries))}
+	entry.SetBuild(capabilities.Build{})
 	a.entries, r.entries = append(a.entries, entry), append(r.entries, entry)
 	return entry
 }

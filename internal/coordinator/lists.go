@@ -89,7 +89,7 @@ func (s *Supervisor) isListDue(g *group) bool {
 		return true
 	case g.list == nil:
 		return config.ReplacementCount >= earlyRenewalCount
-	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
+	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number, s.hasLostFeature(g):
 		return true
 	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
 		return true
@@ -147,7 +147,7 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	if number == 0 || number != g.config().ListNumber {
 		number = s.allocateListNumber()
 	}
-	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.network.Timing.CertificateLifetime}
+	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.chooseCertificateLifetime(g.config())}
 	g.candidates = admission.ArrangeCandidates(entries, size)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare

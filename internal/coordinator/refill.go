@@ -24,6 +24,7 @@ type refill struct {
 	firstRegistrationAt time.Duration
 	// depletedAt is the latest census that found too few peers for the ring.
 	depletedAt time.Duration
+	responses  []probeResponse
 }
 
 func (r *refill) noteRegistration(now time.Duration) {
@@ -50,7 +51,10 @@ func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
 		s.startRefill("most leases ended")
 	}
 	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population
-	if isDepleted && s.env.Now()-s.refill.firstRegistrationAt < maxDepletedLists*s.network.Timing.ListInterval {
+	elapsed := s.env.Now() - s.refill.firstRegistrationAt
+	// Peers that know the supervisor have all registered after half a lease. Without a known group, nobody can be probed.
+	isDepleted = isDepleted || elapsed > s.network.Timing.Lease/2 && (len(s.groups) == 0 || s.lacksRunningPeers())
+	if isDepleted && elapsed < maxDepletedLists*s.network.Timing.ListInterval {
 		s.refill.depletedAt = s.env.Now()
 	}
 	if !s.refill.isActive || !s.hasRefilled(previous) {

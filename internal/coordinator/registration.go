@@ -38,6 +38,7 @@ func (s *Supervisor) handleRegistration(request *rpc.Request, registration *mess
 	if err != nil {
 		return
 	}
+	s.registry.Find(request.From).SetBuild(registration.Build)
 	s.counters.Registrations++
 	s.refill.noteRegistration(s.env.Now())
 	if registration.Proof != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
@@ -48,8 +49,13 @@ type GroupStatus struct {
 
 	Ref ring.Ref
 	Era uint16
+	// Features are those that the configuration has turned on.
+	Features capabilities.Set
 	// OutageDuration is that of the current or latest outage, and RecoveryAge the time since it ended.
 	OutageDuration, RecoveryAge *time.Duration
+	// MayUseOldKey reports that a previous supervisor key is accepted, and that no member has asked for a
+	// countersignature since the supervisor started.
+	MayUseOldKey bool
 	// IsListLate reports that the next candidate list is overdue by more than a list interval.
 	IsListLate bool
 	// Size is the number of members, and RegisteredCount the number that hold a lease.
@@ -104,6 +110,10 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
 	status := GroupStatus{
 		Diagnosis: s.getDiagnosis(g), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
+		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && g.announcedAt == 0,
+	}
+	if config.CertificateLifetime() != 0 {
+		status.Features |= capabilities.Certify
 	}
 	if health := &g.health; health.isInOutage() {
 		status.OutageDuration = new(now - health.outageStartedAt)

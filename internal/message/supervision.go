@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -103,6 +104,7 @@ type Registration struct {
 	Nonce  uint64
 	// Proof proves PuzzleReply.Missing, or is nil.
 	Proof *ring.Proof
+	Build capabilities.Build
 }
 
 // Code implements wire.Value.
@@ -111,6 +113,9 @@ func (m *Registration) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
 	wire.Uint(c, &m.Nonce)
 	wire.Optional(c, &m.Proof)
+	if c.HasMore() {
+		m.Build.Code(c)
+	}
 }
 
 // RegistrationReply answers Registration.

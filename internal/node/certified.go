@@ -1,11 +1,15 @@
 package node
 
 import (
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/rpc"
 )
+
+// certificationCapability is what this file adds to a build. The commit wait does not depend on it.
+const certificationCapability = capabilities.Certify
 
 // startCertifiedReads adds the state machines of certified reads, if the network uses them.
 func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux *rpc.Mux) {

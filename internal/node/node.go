@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
@@ -146,6 +147,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.checkNetworkUpdates,
+		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: certificationCapability},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:  options.PublicAddress,

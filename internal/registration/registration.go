@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -53,6 +54,8 @@ type Options struct {
 	Proofs func() []*ring.Proof
 	// IsResigning, if set, reports that the peer must not be sampled at present.
 	IsResigning func() bool
+	// Build is advertised to the supervisor.
+	Build capabilities.Build
 	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
 	OnUnanswered func()
 }
@@ -198,7 +201,7 @@ func (c *Client) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) 
 		c.scheduleRetry(errResigning)
 		return
 	}
-	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle}
+	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle, Build: c.options.Build}
 	for _, proof := range proofs {
 		if reply.Missing != nil && proof.Config().Ref == *reply.Missing {
 			registration.Proof = proof

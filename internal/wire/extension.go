@@ -58,6 +58,10 @@ func (x Extensions) With(tag uint16, value Value) Extensions {
 	return slices.Concat(x[:index], Extensions{{tag, Encode(value)}}, rest)
 }
 
+// HasMore reports whether c encodes, or has bytes left. It guards a field that was appended to a
+// message, which an older build does not send.
+func (c *Codec) HasMore() bool { return !c.decoding || len(c.buffer) > 0 }
+
 // DecodePrefix is like Decode, but ignores the bytes after the encoding: the fields that a newer
 // build has appended.
 func DecodePrefix(data []byte, value Value) error {

@@ -11,10 +11,13 @@ const CONDITIONS = ["unavailable", "read_only", "unknown", "degraded", "resizing
 /**
  * @typedef {{prefix: string, health: string, cause?: string, next_step?: string, outage_seconds?: number,
  *   recovered_seconds_ago?: number, size: number, registered_count: number | null, generation: number,
- *   epoch: number, age_seconds: number | null, record_count: number | null, resize?: string}} Group
+ *   epoch: number, age_seconds: number | null, record_count: number | null, resize?: string,
+ *   features: string[] | null}} Group
+ * @typedef {{version: string, capabilities: string[], peer_count: number}} Build
  * @typedef {{prefix: string, condition: string, note: string, group?: Group}} KeyRange
  * @typedef {{network_id: string, state: string, health: string, summary: string, warnings: string[], groups: Group[],
- *   gaps: string[], list_count: number, countersignature_count: number, admission: Record<string, number>}} Status
+ *   gaps: string[], list_count: number, countersignature_count: number,
+ *   admission: Record<string, number> & {builds: Build[] | null}}} Status
  */
 
 /** The summary to show if the next request fails. */
@@ -81,6 +84,7 @@ function createRows({ prefix, condition, note, group }) {
         group.epoch,
         group.age_seconds === null ? "unknown" : `${formatDuration(group.age_seconds)} ago`,
         group.record_count ?? "unknown",
+        group.features?.join(", "),
       ]
     : [];
   const row = createElement("tr", "");
@@ -89,7 +93,7 @@ function createRows({ prefix, condition, note, group }) {
   if (!note) return [row];
   const noteRow = createElement("tr", "");
   noteRow.className = "note";
-  noteRow.appendChild(createElement("td", note)).setAttribute("colspan", "7");
+  noteRow.appendChild(createElement("td", note)).setAttribute("colspan", "8");
   return [row, noteRow];
 }
 
@@ -107,6 +111,12 @@ function renderCounters({ admission, list_count, countersignature_count }) {
   };
   getElement("counters").replaceChildren(
     ...Object.entries(counters).flatMap(([name, value]) => [createElement("dt", name), createElement("dd", value)]),
+  );
+  getElement("builds").replaceChildren(
+    ...(admission.builds ?? []).flatMap((build) => [
+      createElement("dt", [build.version, ...build.capabilities].join(" +")),
+      createElement("dd", build.peer_count),
+    ]),
   );
 }
 

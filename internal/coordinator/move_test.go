@@ -1,0 +1,45 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
+	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 40, depth)
+			lateNetwork := c.network
+			c.addPeers(32)
+			c.network = new(*lateNetwork)
+			c.addPeers(8)
+			c.waitForRing(10*time.Second, 1<<depth, 8)
+			snapshot := c.disk.Snapshot()
+			if name == "key alone" {
+				snapshot = store.Snapshot{}
+			}
+
+			// With the same key, the transport of each probed member would follow the supervisor.
+			c.network.PreviousSupervisorKeys, c.key = []identity.ID{c.key.ID()}, makeKey(9999)
+			c.network.Supervisor = ring.Contact{ID: c.key.ID(), Address: virtual.MakeAddress(1000)}
+			c.restartSupervisor(snapshot)
+			c.RunFor(10 * c.network.Timing.Lease)
+			status := c.supervisor.Status()
+			require.Equal(t, 8, status.PeerCount)
+			require.Equal(t, coordinator.StateRefilling, status.State)
+			require.Zero(t, status.Counters.Lists)
+
+			*lateNetwork = *c.network
+			c.waitUntil(2*time.Minute, func() bool { return c.supervisor.Status().Counters.Lists > 0 })
+			require.Equal(t, 40, c.supervisor.Status().PeerCount)
+		})
+	}
+}

@@ -1,0 +1,182 @@
+//go:build linux
+
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/overlay"
+)
+
+// fastTiming replaces the [timing] table, so that a new list or a refill takes seconds.
+const fastTiming = `[timing]
+list_interval = '5s'
+lease = '6s'
+probation = '0s'
+resize_delay = '1h'
+heartbeat = '2s'
+certificate_lifetime = '2s'
+
+`
+
+// upgradeRun has two groups with the same groupSize peers. Only the first peer is a bootstrap peer.
+type upgradeRun struct{ productionRun }
+
+func prepareUpgradeRun(t *testing.T) *upgradeRun {
+	r := &upgradeRun{productionRun{run: newRun(prepareNetwork(t, groupSize)), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250))}}
+	r.certificateLifetime, r.supervisor = 2*time.Second, r.buildProcess("supervisor", "supervisor")
+	for index := range groupSize {
+		r.peers = append(r.peers, r.buildProcess("peer", fmt.Sprint("peer-", index)))
+	}
+	runProgram(t, r.pollenPath, "network", "init", "--network", r.filePath, "--data-dir", r.supervisor.DataDirectory,
+		"--address", *r.supervisor.getListenAddress(), "--bootstrap", *r.peers[0].getListenAddress(),
+		"--group-size", strconv.Itoa(groupSize), "--genesis-peers", strconv.Itoa(groupSize), "--genesis-depth", "1")
+	r.editNetworkFile(`(?m)^\[timing\]\n(.+\n)+`, fastTiming)
+	r.loadSigner()
+	return r
+}
+
+func (r *upgradeRun) editNetworkFile(pattern, replacement string) {
+	content, err := os.ReadFile(r.filePath)
+	require.NoError(r.t, err)
+	require.Regexp(r.t, pattern, string(content))
+	require.NoError(r.t, os.WriteFile(r.filePath, regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement)), 0o600))
+}
+
+func (r *upgradeRun) startProcesses() {
+	processes := append([]*process{r.supervisor}, r.peers...)
+	r.t.Cleanup(func() { r.killProcesses(slices.DeleteFunc(processes, func(p *process) bool { return p.isDown })...) })
+	r.restartProcesses(processes...)
+	r.waitUntilHealed()
+}
+
+// waitForResponse waits until a GET of path from p succeeds with a body that matches pattern.
+func (r *upgradeRun) waitForResponse(p *process, path, pattern string) {
+	r.t.Helper()
+	r.waitUntil(func() error {
+		received, err := p.sendRequest(r.t.Context(), http.MethodGet, path, nil)
+		if err == nil && (received.status != http.StatusOK || !regexp.MustCompile(pattern).Match(received.body)) {
+			return fmt.Errorf("%s has status %d and does not match %s: %s", path, received.status, pattern, received.body)
+		}
+		return err
+	})
+}
+
+func (r *upgradeRun) restartGracefully(p *process) {
+	r.stopProcesses(syscall.SIGTERM, p)
+	r.restartProcesses(p)
+	r.waitForResponse(p, "/health/ready", "")
+}
+
+// rollPeers restarts one peer after another with the program at path.
+func (r *upgradeRun) rollPeers(peers []*process, path string) {
+	for _, p := range peers {
+		p.Command[0] = path
+		r.restartGracefully(p)
+		r.waitUntilHealed()
+	}
+}
+
+func (r *upgradeRun) waitForFeatures(expected ...string) {
+	r.t.Helper()
+	r.waitUntil(func() error {
+		var status struct{ Groups []struct{ Features []string } }
+		received, err := r.supervisor.sendRequest(r.t.Context(), http.MethodGet, "/v1/status", nil)
+		if err == nil {
+			err = json.Unmarshal(received.body, &status)
+		}
+		for _, group := range status.Groups {
+			if !slices.Equal(group.Features, expected) {
+				return fmt.Errorf("a group has the features %v, expected %v", group.Features, expected)
+			}
+		}
+		return err
+	})
+	r.waitUntilHealed()
+}
+
+// buildWithoutCertification returns a program that can neither sign, serve nor read certificates.
+func buildWithoutCertification(t *testing.T) string {
+	const sourcePath = "../../internal/node/certified.go"
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	signature := string(regexp.MustCompile(`func .* startCertifiedReads\(.*\n`).Find(source))
+	changes := overlay.Write(t, sourcePath, "= capabilities.Certify", "= capabilities.Set(0)", signature, signature+"return\n")
+	path := filepath.Join(t.TempDir(), "pollen")
+	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=old", "-o", path, "../../cmd/pollen")
+	return path
+}
+
+// requireCommitWait checks the writes of both builds until the last peer and a command, which have the old one, have saved some.
+func (r *upgradeRun) requireCommitWait() {
+	start := r.getTime()
+	var writes []operation
+	r.waitUntil(func() error {
+		writes = slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start || !o.isSaved() })
+		for _, client := range []string{"peer-0#", fmt.Sprintf("peer-%d#", groupSize-1), "single-"} {
+			if !slices.ContainsFunc(writes, func(o operation) bool { return strings.HasPrefix(o.Client, client) }) {
+				return fmt.Errorf("client %s has saved no write since %s", client, start)
+			}
+		}
+		return nil
+	})
+	for _, o := range writes {
+		require.GreaterOrEqual(r.t, o.End-o.Start, r.certificateLifetime, "commit wait of %s", o.Client)
+	}
+}
+
+func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
+	oldPath := buildWithoutCertification(t)
+	r := prepareUpgradeRun(t)
+	newPath := r.pollenPath
+	// Commands keep the old build throughout.
+	r.pollenPath = oldPath
+	for _, p := range r.peers {
+		p.Command[0] = oldPath
+	}
+	r.startProcesses()
+	r.injectFaults([]fault{
+		{"half upgraded", func() {
+			r.rollPeers(r.peers[:groupSize/2], newPath)
+			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version="old"\} 5\n.*_version\{capabilities="certify",.*\} 5\n`)
+			r.waitForFeatures()
+		}},
+		{"all but one upgraded", func() {
+			r.rollPeers(r.peers[groupSize/2:groupSize-1], newPath)
+			r.waitForFeatures("certify")
+			r.waitForCertifiedRead(newPath)
+			r.requireCommitWait()
+		}},
+		{"all upgraded", func() { r.rollPeers(r.peers[groupSize-1:], newPath) }},
+		{"three rolled back", func() {
+			r.rollPeers(r.peers[:faultLimit], oldPath)
+			r.waitForFeatures()
+		}},
+		{"all rolled back", func() { r.rollPeers(r.peers[faultLimit:], oldPath) }},
+	}, 1)
+}
+
+func (r *upgradeRun) waitForCertifiedRead(pollenPath string) {
+	r.waitUntil(func() error {
+		trace, _ := exec.Command(pollenPath, "get", "--network", r.filePath, "--trace", r.formatOwner()+"/absent").CombinedOutput() // The key is not found.
+		if !strings.Contains(string(trace), "has certified") {
+			return fmt.Errorf("no certificate answered the lookup: %s", trace)
+		}
+		return nil
+	})
+}
