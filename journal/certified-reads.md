@@ -105,6 +105,32 @@ and 6% of the lookups failed. Two shorter runs on a later commit did not repeat 
 A monitor at first waived its turn when it could not reconstruct a certified state. A colluding collector could then omit all monitors from its
 proposals, and 75 to 97% of the reads fell back. A monitor now ignores such a certificate: 0.4 to 6% fall back, with a p99 of 0.3 to 4.8 s (12 colluders in the group, three seeds).
 
+## Lapses
+
+The test is simulated: 90 peers, one group, L = 3.8 s, 80% hourly churn, the colluders and saturated uplinks of `congested_uplinks`, and its
+flood for the last 120 of 180 s. Each row adds to the one before, but other commits arrived between the rows too.
+
+| Change | Seconds without a certificate, by seed | Fallbacks of about 2,300 lookups |
+|---|--:|--:|
+| None | 3, 13 | 26, 147 |
+| A delta for each member that lacks the base; passes outlast the certificate; turns of at most 3.2 s | 0, 45 | 1, 348 |
+| A turn of 0.8 s for every monitor; no pass behind unanswered proposals | 8, 8 | 68, 63 |
+| Weight 16 for all membership traffic (removed) | 1, 47 | 5, 506 |
+| Repairs survive the next pass; up to 32 whole entries instead of 10 | 4, 3, 3 | 22, 38, 35 |
+| An upload class for proposals and certificates | 0, 0, 0 | 4, 16, 8 |
+
+Two loops seem to have sustained a lapse. Fallback reads filled the collectors' uplinks. And a quorum needs some congested members, whose
+round trips take 0.9 s, so each new pass restarted their repair. Naming entries by short tags was a wrong guess for small deltas, because
+it adds such a round trip. In the last row, lookup p99 is still 1.9 to 2.9 s, and only 87 to 98% of the writes are saved in time.
+
+## The default
+
+Certified reads were to become the default if they won overall, with a steady write p99 of at most 5 s. In
+[twelve real runs](../reports/certified-reads.md) they did not. On `peak_and_storm` they lower the median from 250 to 180 ms and the datagrams
+by a quarter, but two of three runs miss the storm's p99 of 2 s, which all quorum runs meet. Steady write p99 is 4.9, 5.9 and 4.9 s.
+On `congested_uplinks` both kinds fail, and certified reads fail worse. So the default stays L = 0. Those runs predate the last two rows above,
+and should be repeated. The aggregators stay, because quorum reads need them for a hot key.
+
 ## Not built
 
 Address tokens would save up to 1.1 kB of padding at a first contact. Reply caches at referring peers would serve a hot key. Both need a larger ring to be judged.
