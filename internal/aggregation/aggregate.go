@@ -41,7 +41,7 @@ const (
 
 // aggregator serves the readers of hot keys with one attestation for each batch of requests.
 type aggregator struct {
-	*Client
+	client *Client
 	// uploadRate is the upload budget, and upload holds the accepted work at that rate.
 	uploadRate ratelimit.ByteRate
 	upload     ratelimit.Bucket
@@ -55,7 +55,7 @@ type batcherKey struct {
 
 // batcher serves the requests for one key in one tier.
 type batcher struct {
-	*nonceQueue
+	queue *nonceQueue
 	// answered is the latest attestation that was passed on, and recipients are its receivers.
 	answered   *message.Attestation
 	recipients []identity.ID
@@ -65,7 +65,7 @@ type batcher struct {
 // a share of uploadLimit bytes per second.
 func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) (setUploadLimit func(int)) {
 	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
-	a := &aggregator{Client: c, batchers: batchers}
+	a := &aggregator{client: c, batchers: batchers}
 	a.setUploadLimit(uploadLimit)
 	rpc.Handle(mux, a.handleRequest)
 	return a.setUploadLimit
@@ -77,7 +77,7 @@ func (a *aggregator) setUploadLimit(bytesPerSecond int) {
 
 func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {
 	// An aggregator has an address, so a relayed request is misdirected.
-	if !request.Address.IsValid() && request.From != a.transport.Self() {
+	if !request.Address.IsValid() && request.From != a.client.transport.Self() {
 		return
 	}
 	if !request.Admit(overload.Work{Class: overload.ClassRead}) {
@@ -89,53 +89,53 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	} else if m.Tier == message.TierRoot {
 		maxBacklog = maxReaderToRootBacklog
 	}
-	if max(a.upload.GetBacklog(a.env.Now()), a.transport.GetQueueDelay()) > maxBacklog {
+	if max(a.upload.GetBacklog(a.client.env.Now()), a.client.transport.GetQueueDelay()) > maxBacklog {
 		a.refuseRequest(request, m)
 		return
 	}
 	b := a.openBatcher(batcherKey{m.Key, m.Tier == message.TierRoot})
 	switch {
-	case isBlob(b.held):
-		a.chargeBytes(attestationSize/2 + len(b.held.Value))
-		request.Reply(&message.Attestation{Record: b.held})
-	case len(b.pending) >= maxPendingNonces:
+	case isBlob(b.queue.held):
+		a.chargeBytes(attestationSize/2 + len(b.queue.held.Value))
+		request.Reply(&message.Attestation{Record: b.queue.held})
+	case len(b.queue.pending) >= maxPendingNonces:
 		a.refuseRequest(request, m)
 	default:
 		a.chargeBytes(attestationSize)
 		ack := &message.AttestAck{}
-		if home := a.router.FindRoute(m.Key); home != nil {
+		if home := a.client.router.FindRoute(m.Key); home != nil {
 			ack.Ref = home.Config.Ref
 		}
 		request.Reply(ack)
 		var cancelTimeout env.Cancel
-		withdraw := b.addNonce(m.Nonce, func(result attested, path []ring.Hash) {
+		withdraw := b.queue.addNonce(m.Nonce, func(result attested, path []ring.Hash) {
 			cancelTimeout()
 			a.sendAttestation(b, request, result, path)
 		})
-		cancelTimeout = a.env.After(attestTimeout, withdraw)
+		cancelTimeout = a.client.env.After(attestTimeout, withdraw)
 	}
 }
 
 // refuseRequest sends a reader to the next tier.
 func (a *aggregator) refuseRequest(request *rpc.Request, m *message.AttestRequest) {
-	if a.transport.GetQueueDelay() >= maxRefusalDelay {
+	if a.client.transport.GetQueueDelay() >= maxRefusalDelay {
 		return
 	}
 	refusal := &message.KeyHot{}
 	if !m.IsFromLeaf && m.Tier < message.TierLeaf {
-		refusal = a.suggestAggregators(m.Key, m.Tier+1, 1)
+		refusal = a.client.suggestAggregators(m.Key, m.Tier+1, 1)
 	}
 	request.Reply(refusal)
 }
 
 func (a *aggregator) chargeBytes(byteCount int) {
-	a.upload.Charge(a.env.Now(), a.uploadRate.ComputeCost(byteCount))
+	a.upload.Charge(a.client.env.Now(), a.uploadRate.ComputeCost(byteCount))
 }
 
 func (a *aggregator) openBatcher(id batcherKey) *batcher {
 	b, found := a.batchers.Get(id)
 	if !found {
-		b = &batcher{nonceQueue: a.newQueue(id)}
+		b = &batcher{queue: a.newQueue(id)}
 		a.batchers.Add(id, b)
 	}
 	return b
@@ -143,18 +143,18 @@ func (a *aggregator) openBatcher(id batcherKey) *batcher {
 
 func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
 	if !id.isRoot {
-		u := a.newUpstream(id.key, leafInterval)
+		u := a.client.newUpstream(id.key, leafInterval)
 		u.isLeaf, u.usesRoutes = true, true
-		return u.nonceQueue
+		return u.queue
 	}
-	q := &nonceQueue{Client: a.Client, key: id.key, interval: rootInterval}
+	q := &nonceQueue{client: a.client, key: id.key, interval: rootInterval}
 	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
-		home := a.router.FindRoute(id.key)
+		home := a.client.router.FindRoute(id.key)
 		if home == nil {
-			return a.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
+			return a.client.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
 		}
 		a.chargeBytes(home.Config.Size() * signRequestSize)
-		return a.collectAttestation(home, id.key, root, q.held, onDone)
+		return a.client.collectAttestation(home, id.key, root, q.held, onDone)
 	}
 	return q
 }

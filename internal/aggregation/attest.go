@@ -36,9 +36,9 @@ type attested struct {
 
 // attestCall is one request to one aggregator.
 type attestCall struct {
-	*upstream
-	to      aggregatorContact
-	request *message.AttestRequest
+	upstream *upstream
+	to       aggregatorContact
+	request  *message.AttestRequest
 	// known is the record of request.Known, or nil.
 	known  *record.Record
 	onDone func(attested)
@@ -56,11 +56,11 @@ func (u *upstream) fetchAttestation(root ring.Hash, onDone func(attested)) env.C
 	if !found {
 		return func() {}
 	}
-	x := &attestCall{upstream: u, to: to, known: u.held, onDone: onDone, nonceCount: u.batchedCount}
-	x.request = &message.AttestRequest{Key: u.key, Tier: to.tier, IsFromLeaf: u.isLeaf, Nonce: root, Known: getVersion(u.held)}
+	x := &attestCall{upstream: u, to: to, known: u.queue.held, onDone: onDone, nonceCount: u.queue.batchedCount}
+	x.request = &message.AttestRequest{Key: u.queue.key, Tier: to.tier, IsFromLeaf: u.isLeaf, Nonce: root, Known: getVersion(u.queue.held)}
 	options := rpc.CallOptions{Timeout: attestTimeout, Once: true, Stream: true}
-	x.cancelCall = u.transport.Call(to.Contact, x.request, options, x.handleReply)
-	x.setTimeout(u.estimateTimeout(to.ID))
+	x.cancelCall = u.queue.client.transport.Call(to.Contact, x.request, options, x.handleReply)
+	x.setTimeout(u.queue.client.estimateTimeout(to.ID))
 	u.open = append(u.open, x)
 	u.fillWidth()
 	return x.stop
@@ -82,14 +82,14 @@ func estimateBatchDelay(tier message.Tier) time.Duration {
 // setTimeout makes the request overdue after timeout.
 func (x *attestCall) setTimeout(timeout time.Duration) {
 	x.cancelTimer.Stop()
-	x.cancelTimer = x.env.After(timeout, func() { x.replaceAggregator(x) })
+	x.cancelTimer = x.upstream.queue.client.env.After(timeout, func() { x.upstream.replaceAggregator(x) })
 }
 
 func (x *attestCall) stop() {
 	x.isStopped = true
 	x.cancelTimer()
 	x.cancelCall()
-	x.open = slices.DeleteFunc(x.open, func(other *attestCall) bool { return other == x })
+	x.upstream.open = slices.DeleteFunc(x.upstream.open, func(other *attestCall) bool { return other == x })
 }
 
 func (x *attestCall) handleReply(reply message.Message, _ error) {
@@ -104,9 +104,9 @@ func (x *attestCall) handleReply(reply message.Message, _ error) {
 		x.handleAttestation(reply, true)
 		return
 	case *message.KeyHot:
-		x.handleRefusal(x.to, reply)
+		x.upstream.handleRefusal(x.to, reply)
 	}
-	x.replaceAggregator(x)
+	x.upstream.replaceAggregator(x)
 }
 
 // handleAcceptance uses the time of the batch to fetch a newer configuration, or else to prove the
@@ -116,13 +116,13 @@ func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 		return
 	}
 	x.isAccepted = true
-	x.setTimeout(estimateBatchDelay(x.to.tier) + x.transport.GetLink(x.to.ID).RTT/2)
-	switch home := x.router.FindRoute(x.key); {
-	case !x.isFetching && (home == nil || home.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
-		x.isFetching = true
-		x.router.Fetch(x.to.Contact, x.key, &ack.Ref, func(*routing.Route, error) { x.isFetching = false })
-	case x.preferred.ID != x.to.ID:
-		x.transport.Send(x.to.Contact, &message.Heartbeat{})
+	x.setTimeout(estimateBatchDelay(x.to.tier) + x.upstream.queue.client.transport.GetLink(x.to.ID).RTT/2)
+	switch home := x.upstream.queue.client.router.FindRoute(x.upstream.queue.key); {
+	case !x.upstream.isFetching && (home == nil || home.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
+		x.upstream.isFetching = true
+		x.upstream.queue.client.router.Fetch(x.to.Contact, x.upstream.queue.key, &ack.Ref, func(*routing.Route, error) { x.upstream.isFetching = false })
+	case x.upstream.preferred.ID != x.to.ID:
+		x.upstream.queue.client.transport.Send(x.to.Contact, &message.Heartbeat{})
 	}
 }
 
@@ -132,18 +132,18 @@ func (x *attestCall) handleAttestation(attestation *message.Attestation, mayFetc
 	result, err := x.verifyAttestation(attestation)
 	switch {
 	case err == nil:
-		x.preferred, x.failureCount = x.to, 0
+		x.upstream.preferred, x.upstream.failureCount = x.to, 0
 		x.onDone(result)
 	case mayFetch && errors.Is(err, errUnknownConfiguration):
-		x.setTimeout(x.estimateTimeout(x.to.ID))
-		x.router.Fetch(x.to.Contact, x.key, &attestation.Sets[0].Ref, func(*routing.Route, error) {
+		x.setTimeout(x.upstream.queue.client.estimateTimeout(x.to.ID))
+		x.upstream.queue.client.router.Fetch(x.to.Contact, x.upstream.queue.key, &attestation.Sets[0].Ref, func(*routing.Route, error) {
 			if !x.isStopped {
 				x.handleAttestation(attestation, false)
 			}
 		})
 	default:
-		x.env.Logger().Debug("attestation rejected", "key", x.key, "aggregator", x.to.ID, "error", err)
-		x.replaceAggregator(x)
+		x.upstream.queue.client.env.Logger().Debug("attestation rejected", "key", x.upstream.queue.key, "aggregator", x.to.ID, "error", err)
+		x.upstream.replaceAggregator(x)
 	}
 }
 
@@ -159,7 +159,7 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	}
 	result := attested{Attestation: attestation, record: x.known}
 	if getVersion(attestation.Record).Compare(x.request.Known) > 0 {
-		if err := attestation.Record.VerifyForKey(x.network.ID, x.key); err != nil {
+		if err := attestation.Record.VerifyForKey(x.upstream.queue.client.network.ID, x.upstream.queue.key); err != nil {
 			return attested{}, err
 		}
 		result.record = attestation.Record
@@ -167,10 +167,10 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	if isBlob(result.record) {
 		return result, nil
 	}
-	if len(attestation.Sets) == 0 || !attestation.Sets[0].Ref.Prefix.Contains(x.key) {
+	if len(attestation.Sets) == 0 || !attestation.Sets[0].Ref.Prefix.Contains(x.upstream.queue.key) {
 		return attested{}, errors.New("attestation has no votes from the range of the key")
 	}
-	proven := x.router.FindRef(attestation.Sets[0].Ref)
+	proven := x.upstream.queue.client.router.FindRef(attestation.Sets[0].Ref)
 	if proven == nil {
 		return attested{}, errUnknownConfiguration
 	}
@@ -178,7 +178,7 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	root := ComputeRoot(x.request.Nonce, attestation.Path)
 	signatures := identity.Batch{HasRecurringSigners: true}
 	for _, set := range attestation.Sets {
-		signed := set.EncodeForSigning(x.network.ID, x.key, root)
+		signed := set.EncodeForSigning(x.upstream.queue.client.network.ID, x.upstream.queue.key, root)
 		for index, slot := range slices.Collect(set.Voters.All()) {
 			if slot >= proven.Config.Size() {
 				return attested{}, fmt.Errorf("attestation has a vote of slot %d, and %s has %d", slot, set.Ref, proven.Config.Size())
@@ -190,7 +190,7 @@ func (x *attestCall) verifyAttestation(attestation *message.Attestation) (attest
 	if !signatures.Verify() {
 		return attested{}, fmt.Errorf("a vote in %s has an invalid signature", proven.Config.Ref)
 	}
-	if !result.tally.DecideRead(quorum.Read{Key: x.key, Held: quorum.NewCandidate(result.record)}).IsFinal() {
+	if !result.tally.DecideRead(quorum.Read{Key: x.upstream.queue.key, Held: quorum.NewCandidate(result.record)}).IsFinal() {
 		return attested{}, fmt.Errorf("votes in %s are no quorum for sequence %d", proven.Config.Ref, getVersion(result.record).Sequence)
 	}
 	return result, nil

@@ -33,7 +33,7 @@ type signedTally struct {
 
 // collection is the work of a root aggregator on one batch: it has the members sign the root.
 type collection struct {
-	*Client
+	client *Client
 	target *routing.Route
 	key    keyspace.Key
 	root   ring.Hash
@@ -57,7 +57,7 @@ type collection struct {
 // collectAttestation passes an attestation of key that covers root to onDone, unless the members
 // of target fail to give one in two attempts. held is a verified, unpruned record or nil.
 func (c *Client) collectAttestation(target *routing.Route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
-	x := &collection{Client: c, target: target, key: key, root: root, onDone: onDone}
+	x := &collection{client: c, target: target, key: key, root: root, onDone: onDone}
 	x.held.Add(held)
 	if held != nil {
 		// These votes also show that a newer version with a later expiry is live.
@@ -79,7 +79,7 @@ func (x *collection) askAgain() {
 		}
 	}
 	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.IncludesHonestMember(t.Voted()) }) {
-		x.cleanups = append(x.cleanups, x.router.Search(x.key, routing.SearchOptions{IsSuspect: true}, func(*routing.Route, error) {}))
+		x.cleanups = append(x.cleanups, x.client.router.Search(x.key, routing.SearchOptions{IsSuspect: true}, func(*routing.Route, error) {}))
 	}
 }
 
@@ -109,7 +109,7 @@ func (x *collection) isNewer(slot int) bool {
 func (x *collection) askMember(slot int, withRecord bool) {
 	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.Config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
-	x.cleanups = append(x.cleanups, rpc.Call(x.transport, x.target.Config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
+	x.cleanups = append(x.cleanups, rpc.Call(x.client.transport, x.target.Config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
 		if err == nil {
 			x.handleVoteReply(slot, voteReply)
 		}
@@ -125,7 +125,7 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 			x.askMember(slot, true)
 		}
 	}
-	if isFirst && x.router.FindRef(voteReply.Ref) == nil {
+	if isFirst && x.client.router.FindRef(voteReply.Ref) == nil {
 		if x.unprovenVoteCount++; x.unprovenVoteCount%sourceStep == 0 {
 			x.fetchConfiguration(slot)
 		}
@@ -136,7 +136,7 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 
 // fetchConfiguration asks a member for the configuration of its vote, and then counts all votes again.
 func (x *collection) fetchConfiguration(slot int) {
-	x.router.Fetch(x.target.Config.Contact(slot), x.key, &x.voteReplies[slot].Ref, func(_ *routing.Route, err error) {
+	x.client.router.Fetch(x.target.Config.Contact(slot), x.key, &x.voteReplies[slot].Ref, func(_ *routing.Route, err error) {
 		if err != nil || x.isDone {
 			return
 		}
@@ -157,7 +157,7 @@ func (x *collection) finishIfAttested() {
 }
 
 func (x *collection) addRecord(attachment *record.Record) {
-	if getVersion(attachment).Compare(x.held.Complete.Version) > 0 && attachment.Era() <= x.target.Config.Era && attachment.VerifyForKey(x.network.ID, x.key) == nil {
+	if getVersion(attachment).Compare(x.held.Complete.Version) > 0 && attachment.Era() <= x.target.Config.Era && attachment.VerifyForKey(x.client.network.ID, x.key) == nil {
 		x.held.Add(attachment)
 	}
 }
@@ -166,8 +166,8 @@ func (x *collection) addRecord(attachment *record.Record) {
 // it by the first one on a changed deadline.
 func (x *collection) addVote(slot int) {
 	voteReply := x.voteReplies[slot]
-	voter, proven := x.target.Config.Members[slot].ID, x.router.FindRef(voteReply.Ref)
-	if proven == nil || !voteReply.Ref.Prefix.Contains(x.key) || !voter.Verify(voteReply.EncodeForSigning(x.network.ID, x.key, x.root), voteReply.Signature) {
+	voter, proven := x.target.Config.Members[slot].ID, x.client.router.FindRef(voteReply.Ref)
+	if proven == nil || !voteReply.Ref.Prefix.Contains(x.key) || !voter.Verify(voteReply.EncodeForSigning(x.client.network.ID, x.key, x.root), voteReply.Signature) {
 		return
 	}
 	index := slices.IndexFunc(x.tallies, func(t *signedTally) bool { return t.Config().Ref == voteReply.Ref })

@@ -14,7 +14,7 @@ import (
 // leaves and roots all use it. A batch covers every unanswered nonce, so it also replaces earlier
 // batches that are late, and no request is ever repeated.
 type nonceQueue struct {
-	*Client
+	client   *Client
 	key      keyspace.Key
 	interval time.Duration
 	// fetch passes an attestation that covers root to onDone, or never calls it.
@@ -51,7 +51,7 @@ func (q *nonceQueue) addNonce(nonce ring.Hash, onDone func(result attested, path
 	p := &pendingNonce{nonce, onDone}
 	q.pending, q.addedCount = append(q.pending, p), q.addedCount+1
 	if q.cancelBatch == nil {
-		q.scheduleBatch(max(q.nextBatchAt-q.env.Now(), 0))
+		q.scheduleBatch(max(q.nextBatchAt-q.client.env.Now(), 0))
 	}
 	return func() {
 		p.onDone = nil
@@ -62,7 +62,7 @@ func (q *nonceQueue) addNonce(nonce ring.Hash, onDone func(result attested, path
 // scheduleBatch starts the next batch after delay, whatever the interval.
 func (q *nonceQueue) scheduleBatch(delay time.Duration) {
 	q.cancelBatch.Stop()
-	q.cancelBatch = q.env.After(delay, q.startBatch)
+	q.cancelBatch = q.client.env.After(delay, q.startBatch)
 }
 
 func (q *nonceQueue) startBatch() {
@@ -70,7 +70,7 @@ func (q *nonceQueue) startBatch() {
 	if len(q.pending) == 0 {
 		return
 	}
-	q.nextBatchAt, q.batchedCount = q.env.Now()+q.interval, q.addedCount
+	q.nextBatchAt, q.batchedCount = q.client.env.Now()+q.interval, q.addedCount
 	batch, leaves := &nonceBatch{nonces: slices.Clone(q.pending)}, make([]ring.Hash, len(q.pending))
 	for index, p := range batch.nonces {
 		leaves[index] = p.nonce

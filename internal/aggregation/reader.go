@@ -37,7 +37,7 @@ const (
 
 // hotKey is a key that the client has read through an aggregator.
 type hotKey struct {
-	*upstream
+	upstream *upstream
 	// hotUntil is when reads go to the members again.
 	hotUntil time.Duration
 }
@@ -96,7 +96,7 @@ func (r *Read) AddHint(from ring.Contact, hint *message.KeyHot, isDelegated bool
 		r.leafHintCount++
 	}
 	if r.hot != nil && r.leafHintCount > max(len(r.hinters)/2, 1) {
-		r.hot.minTier = message.TierLeaf
+		r.hot.upstream.minTier = message.TierLeaf
 	}
 	// A forwarder is the only member that was asked, so it may suggest more than one aggregator.
 	suggested := hint.Aggregators
@@ -105,8 +105,8 @@ func (r *Read) AddHint(from ring.Contact, hint *message.KeyHot, isDelegated bool
 	}
 	if len(suggested) > 0 {
 		r.Ask(hint.Tier)
-		r.hot.addSuggestions(from.Address.Addr(), hint.Tier, suggested)
-		r.hot.fillWidth()
+		r.hot.upstream.addSuggestions(from.Address.Addr(), hint.Tier, suggested)
+		r.hot.upstream.fillWidth()
 	}
 	r.reviewHints(hint.Tier)
 }
@@ -124,8 +124,8 @@ func (r *Read) reviewHints(tier message.Tier) {
 		return
 	}
 	r.Ask(tier)
-	r.hot.usesRoutes, r.hot.hotUntil = true, max(r.hot.hotUntil, e.Now()+fallbackDelay)
-	r.hot.fillWidth()
+	r.hot.upstream.usesRoutes, r.hot.hotUntil = true, max(r.hot.hotUntil, e.Now()+fallbackDelay)
+	r.hot.upstream.fillWidth()
 	r.reader.HandleHotKey()
 }
 
@@ -149,10 +149,10 @@ func (r *Read) Ask(tier message.Tier) {
 	}
 	c := r.client
 	hot, found := c.hotKeys.Get(r.key)
-	if !found || !c.IsHot(r.key) && len(hot.pending) == 0 {
+	if !found || !c.IsHot(r.key) && len(hot.upstream.queue.pending) == 0 {
 		// The queue needs no interval, because the reads of a key are ReadInterval apart.
 		hot = &hotKey{upstream: c.newUpstream(r.key, 0)}
-		hot.hintedTier, hot.held = tier, r.reader.GetHeldRecord()
+		hot.upstream.hintedTier, hot.upstream.queue.held = tier, r.reader.GetHeldRecord()
 		c.hotKeys.Add(r.key, hot)
 	}
 	var nonce ring.Hash
@@ -162,9 +162,9 @@ func (r *Read) Ask(tier message.Tier) {
 	delay := min(fallbackDelay, max(r.deadline-c.env.Now(), 0)/2)
 	r.hot, r.fallbackAt, r.cancelFallback = hot, c.env.Now()+delay, c.env.After(delay, r.reader.HandleFallback)
 	r.trace.Emit(tracing.Query, identity.ID{}, "key is hot, ask an aggregator")
-	r.cancelNonce = hot.addNonce(nonce, func(result attested, _ []ring.Hash) {
+	r.cancelNonce = hot.upstream.queue.addNonce(nonce, func(result attested, _ []ring.Hash) {
 		if len(r.hinters) > 1 || len(result.Path) >= minSharedPathLength {
-			hot.usesRoutes, hot.hotUntil = true, c.env.Now()+hotLifetime
+			hot.upstream.usesRoutes, hot.hotUntil = true, c.env.Now()+hotLifetime
 		}
 		r.reader.AddAttestation(result.record, result.tally)
 	})

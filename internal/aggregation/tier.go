@@ -47,7 +47,7 @@ func listTierKeys(key keyspace.Key, home keyspace.Prefix, tier message.Tier) (ke
 
 // tierRoutes is what the route cache holds of one tier.
 type tierRoutes struct {
-	*Client
+	client *Client
 	// home is the route of the key, or nil.
 	home *routing.Route
 	// groups holds the routes that have monitors, and outdated a key of each missing or old route.
@@ -56,7 +56,7 @@ type tierRoutes struct {
 }
 
 func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
-	t, home := tierRoutes{Client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
+	t, home := tierRoutes{client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
 	if t.home != nil {
 		home = t.home.Config.Prefix
 	}
@@ -76,9 +76,9 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 // resort to members of the key's group, which have no upload to spare, and to those that isUnused rejects.
 func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
 	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
-		group := t.groups[t.env.Random().IntN(len(t.groups))]
+		group := t.groups[t.client.env.Random().IntN(len(t.groups))]
 		slots := slices.Collect(group.Monitors.All())
-		drawn := group.Config.Members[slots[t.env.Random().IntN(len(slots))]]
+		drawn := group.Config.Members[slots[t.client.env.Random().IntN(len(slots))]]
 		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.Config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {
 			sample = append(sample, drawn)
@@ -89,11 +89,11 @@ func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool
 
 // searchRoute searches for a random route of t.outdated, which must not be empty.
 func (t tierRoutes) searchRoute(onDone func(*routing.Route, error)) {
-	key, options := t.outdated[t.env.Random().IntN(len(t.outdated))], routing.SearchOptions{ConfirmationCount: 1}
-	if t.router.FindRoute(key) == nil {
+	key, options := t.outdated[t.client.env.Random().IntN(len(t.outdated))], routing.SearchOptions{ConfirmationCount: 1}
+	if t.client.router.FindRoute(key) == nil {
 		options = routing.SearchOptions{Width: routing.MaxWidth}
 	}
-	t.router.Search(key, options, onDone)
+	t.client.router.Search(key, options, onDone)
 }
 
 // BuildHint returns the reply with which the local member sheds a read of key. It names up to

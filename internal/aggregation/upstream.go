@@ -41,7 +41,7 @@ type aggregatorContact struct {
 
 // upstream is a nonceQueue whose batches go to aggregators. Their choice affects only speed.
 type upstream struct {
-	*nonceQueue
+	queue *nonceQueue
 	// isLeaf is set for the queue of a leaf, which asks one root at a time.
 	isLeaf bool
 	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals or the hints of a crowd have led.
@@ -67,8 +67,8 @@ type upstream struct {
 }
 
 func (c *Client) newUpstream(key keyspace.Key, interval time.Duration) *upstream {
-	u := &upstream{nonceQueue: &nonceQueue{Client: c, key: key, interval: interval}}
-	u.fetch = u.fetchAttestation
+	u := &upstream{queue: &nonceQueue{client: c, key: key, interval: interval}}
+	u.queue.fetch = u.fetchAttestation
 	return u
 }
 
@@ -112,14 +112,14 @@ func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
 	if !u.usesRoutes || !u.needsRequest(tier) {
 		return aggregatorContact{}, false
 	}
-	t := u.findTierRoutes(u.key, tier)
+	t := u.queue.client.findTierRoutes(u.queue.key, tier)
 	u.updateRoutes(t)
 	sample := t.sampleAggregators(aggregatorSampleCount, u.isUnused)
 	if len(sample) == 0 {
 		return aggregatorContact{}, false
 	}
 	estimateRTT := func(member ring.Member) time.Duration {
-		return cmp.Or(u.transport.GetLink(member.ID).RTT, rpc.AssumedRTT)
+		return cmp.Or(u.queue.client.transport.GetLink(member.ID).RTT, rpc.AssumedRTT)
 	}
 	nearest := slices.MinFunc(sample, func(a, b ring.Member) int { return cmp.Compare(estimateRTT(a), estimateRTT(b)) })
 	return aggregatorContact{ring.Contact{ID: nearest.ID, Address: nearest.Address}, tier}, true
@@ -134,9 +134,9 @@ func (u *upstream) updateRoutes(t tierRoutes) {
 	t.searchRoute(func(found *routing.Route, _ error) {
 		u.isSearching = false
 		if len(t.groups) == 0 && found != nil {
-			u.scheduleBatch(0)
+			u.queue.scheduleBatch(0)
 		} else if len(t.groups) == 0 {
-			u.scheduleBatch(slowRetryDelay)
+			u.queue.scheduleBatch(slowRetryDelay)
 		}
 	})
 }
@@ -147,13 +147,13 @@ func (u *upstream) needsRequest(tier message.Tier) bool {
 	if !u.isLeaf && !u.preferred.IsReachable() {
 		width = requestWidths[tier]
 	}
-	return len(u.open) < width || u.open[len(u.open)-1].nonceCount < u.batchedCount
+	return len(u.open) < width || u.open[len(u.open)-1].nonceCount < u.queue.batchedCount
 }
 
 // fillWidth starts another batch if that may lead to a request, and none is scheduled.
 func (u *upstream) fillWidth() {
-	if u.needsRequest(u.minTier) && u.cancelBatch == nil {
-		u.scheduleBatch(0)
+	if u.needsRequest(u.minTier) && u.queue.cancelBatch == nil {
+		u.queue.scheduleBatch(0)
 	}
 }
 
@@ -175,8 +175,8 @@ func (u *upstream) replaceAggregator(x *attestCall) {
 		return
 	}
 	if u.failureCount++; u.failureCount <= fastRetryCount {
-		u.scheduleBatch(0)
+		u.queue.scheduleBatch(0)
 	} else {
-		u.scheduleBatch(env.AddJitter(u.env, slowRetryDelay))
+		u.queue.scheduleBatch(env.AddJitter(u.queue.client.env, slowRetryDelay))
 	}
 }
