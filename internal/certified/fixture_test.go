@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timesync"
@@ -43,6 +44,7 @@ type fixture struct {
 	members      []*process
 	client       *process
 	processCount int
+	caches       []ring.Member
 	// proposers holds the slot of the sender of each proposal.
 	proposers []int
 }
@@ -55,6 +57,7 @@ type process struct {
 	time      *timesync.Service
 	reader    *reader.Reader
 	store     *store.Store
+	tokens    *addresstoken.Service
 	// configs are those in which the process may answer reads.
 	configs []*ring.Config
 	// filterRequest, if set, may change each incoming request, and drops it by returning false.
@@ -110,7 +113,8 @@ func (f *fixture) startProcess() *process {
 		}
 	})
 	p.time = timesync.New(p, p.transport, f.network, f)
-	p.reader = reader.New(p, p.transport, f.network, f, fanout.NewRanker(p, p.transport), p.time)
+	p.tokens = addresstoken.New(p, p.transport, f.network, p.time)
+	p.reader = reader.New(p, p.transport, f.network, f, fanout.NewRanker(p, p.transport), p.time, p.tokens)
 	return p
 }
 
@@ -123,6 +127,8 @@ func (f *fixture) startMember() *process {
 	certifier.New(certifier.Options{
 		Env: p, Transport: p.transport, Mux: &p.mux, Network: f.network, Key: p.key, Store: p.store, Time: p.time,
 		Sync:        statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
+		Tokens:      p.tokens,
+		BuildHint:   func(keyspace.Key, message.Tier, int) *message.KeyHot { return &message.KeyHot{Aggregators: f.caches} },
 		ListConfigs: func() []*ring.Config { return slices.Clone(p.configs) },
 	})
 	return p

@@ -3,6 +3,7 @@ package message
 import (
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timebound"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/store"
@@ -16,15 +17,22 @@ func init() {
 	register[ClockReply](195, "clock_reply", PriorityControl)
 	register[OriginRequest](196, "origin_request", PriorityMembership)
 	register[OriginReply](197, "origin_reply", PriorityMembership)
+	register[CachedRead](198, "cached_read", PriorityControl)
+	register[TokenRequest](199, "token_request", PriorityControl)
+	register[AddressToken](204, "address_token", PriorityControl)
 }
 
 // CertifiedRead asks one peer for a record and the proof that it is fresh. The reply is a
-// CertifiedReply, or Ack if the peer has no certificate.
+// CertifiedReply, a KeyHot that names caches, or Ack if the peer has no certificate.
 type CertifiedRead struct {
 	Key keyspace.Key
 	// Known and KnownHeader are what the reader holds already.
 	Known       record.Version
 	KnownHeader *certificate.HeaderTag
+	// Token, if set, replaces the padding of a first request.
+	Token *AddressToken
+	// IsFromCache asks the server not to refer the sender to other caches.
+	IsFromCache bool
 }
 
 // Code implements wire.Value.
@@ -32,6 +40,36 @@ func (m *CertifiedRead) Code(c *wire.Codec) {
 	m.Key.Code(c)
 	m.Known.Code(c)
 	wire.Optional(c, &m.KnownHeader)
+	wire.Optional(c, &m.Token)
+	c.Flags(&m.IsFromCache)
+}
+
+// CachedRead is a CertifiedRead for a peer outside the key's group, which a KeyHot has named.
+type CachedRead struct {
+	Read CertifiedRead
+}
+
+// Code implements wire.Value.
+func (m *CachedRead) Code(c *wire.Codec) { m.Read.Code(c) }
+
+// TokenRequest asks the supervisor for an AddressToken. The reply is Ack if it refuses.
+type TokenRequest struct {
+	Origin timebound.OriginID
+}
+
+// Code implements wire.Value.
+func (m *TokenRequest) Code(c *wire.Codec) { m.Origin.Code(c) }
+
+// AddressToken is the supervisor's statement that a peer has received datagrams at an IP address after Origin.
+type AddressToken struct {
+	Origin    timebound.OriginID
+	Signature identity.Signature
+}
+
+// Code implements wire.Value.
+func (m *AddressToken) Code(c *wire.Codec) {
+	m.Origin.Code(c)
+	m.Signature.Code(c)
 }
 
 // CertifiedReply answers CertifiedRead.

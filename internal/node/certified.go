@@ -2,6 +2,7 @@ package node
 
 import (
 	"pollen.example/pollen/internal/capabilities"
+	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timesync"
@@ -18,12 +19,19 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 		return
 	}
 	timeService := timesync.New(e, messenger, network, n.Router)
-	n.Client.UseCertifiedReads(reader.New(e, messenger, network, n.Router, n.Router.Ranker(), timeService))
+	var tokens *addresstoken.Service
+	if n.Groups != nil {
+		tokens = addresstoken.New(e, messenger, network, timeService)
+	}
+	certifiedReader := reader.New(e, messenger, network, n.Router, n.Router.Ranker(), timeService, tokens)
+	n.Client.UseCertifiedReads(certifiedReader)
 	if n.Groups != nil {
 		timeService.ServePeers(mux)
+		certifiedReader.ServeCache(mux)
 		certifier.New(certifier.Options{
 			Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: options.Store,
 			Sync: n.Groups.GetSyncService(), Time: timeService, ListConfigs: n.Groups.ListReadableConfigs,
+			Tokens: tokens, BuildHint: n.Client.Aggregation().BuildHint,
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/bls"
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timesync"
@@ -15,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -42,6 +44,9 @@ type Options struct {
 	Store     *store.Store
 	Sync      *statesync.Service
 	Time      *timesync.Service
+	Tokens    *addresstoken.Service
+	// BuildHint names up to count peers outside the group of key, which can cache its replies.
+	BuildHint func(key keyspace.Key, tier message.Tier, count int) *message.KeyHot
 	// ListConfigs returns the configurations in which the local peer may answer reads now.
 	ListConfigs func() []*ring.Config
 }
@@ -49,10 +54,12 @@ type Options struct {
 // Certifier signs, collects and serves the certificates of one peer's ranges.
 type Certifier struct {
 	Options
-	secretKey       *bls.SecretKey
-	getCredential   func() *certificate.Credential
-	checkpoints     checkpointLog
-	groups          []*group
+	secretKey     *bls.SecretKey
+	getCredential func() *certificate.Credential
+	checkpoints   checkpointLog
+	groups        []*group
+	// keyBuckets limit the replies for hot keys. Keys with the same last byte count together.
+	keyBuckets      [256]ratelimit.Bucket
 	excludedSigners *lru.Cache[identity.ID, struct{}]
 	auditFailures   *lru.Cache[identity.ID, ratelimit.Bucket]
 }
@@ -117,6 +124,7 @@ func (c *Certifier) reviewGroups() []*ring.Config {
 			g = c.addGroup(config)
 		}
 		g.config, g.confirmedAt = config, now
+		g.keys.followRevision(c.Network)
 	}
 	c.groups = slices.DeleteFunc(c.groups, func(g *group) bool {
 		isOver := now-g.confirmedAt > groupRetention

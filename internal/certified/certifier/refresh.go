@@ -82,7 +82,7 @@ func (c *Certifier) authenticateUpdate(k *keyState, config *ring.Config, onDone 
 	table := k.chooseTable(config)
 	update, next := table.BuildUpdate(config, k.credentials)
 	hasSteps := table.Chain != nil && len(table.Chain.Steps) > 0
-	if update.Replaced.Slots == 0 && !hasSteps || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {
+	if update.Replaced.Slots == 0 && !hasSteps && !c.hasOldEndorsement(table) || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {
 		onDone(nil)
 		return
 	}

@@ -44,7 +44,7 @@ func (c *Certifier) startRound(g *group) {
 	if !found {
 		c.Time.RefreshOrigins()
 	}
-	if !found || g.schedule.round != nil || g.schedule.busyReviewCount > 1 || g.keys.chooseTable(g.config).ListMembers(g.config).Count() < g.config.Quorum() {
+	if !found || bounds.IsTooOld(g.config.CertificateLifetime()) || g.schedule.round != nil || g.schedule.busyReviewCount > 1 || g.keys.chooseTable(g.config).ListMembers(g.config).Count() < g.config.Quorum() {
 		return
 	}
 	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now(), isTakeover: g.schedule.collector != c.Key.ID()}

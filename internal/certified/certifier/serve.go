@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -15,9 +16,15 @@ import (
 const (
 	// minRemainingLifetime is about the width of a reader's bounds. It would reject an older certificate.
 	minRemainingLifetime = 200 * time.Millisecond
+	// usualDrift is that of an origin while the supervisor runs. More drift shortens the period.
+	usualDrift = 250 * time.Millisecond
 	// proofSize is the typical size of a CertifiedReply without its record, in bytes.
-	proofSize = 1800
+	proofSize     = 1800
+	cachesPerHint = 2
 )
+
+// hotKeyRate limits the reads of one key that a monitor answers itself, to about a quarter of its upload.
+var hotKeyRate = ratelimit.Rate{Interval: time.Second / 12, Burst: 16}
 
 // heldCertificate is a verified certificate with what a monitor needs to serve it.
 type heldCertificate struct {
@@ -28,6 +35,8 @@ type heldCertificate struct {
 	collector identity.ID
 	// expiresAt is on the local monotonic clock. Safety does not depend on it.
 	expiresAt time.Duration
+	// drift is the part of the lifetime that readers have lost to the age of the origin. expiresAt excludes it.
+	drift time.Duration
 }
 
 func (h *heldCertificate) isServable(now time.Duration) bool {
@@ -60,12 +69,14 @@ func (c *Certifier) acceptCertificate(g *group, collector identity.ID, verified 
 	bounds, found := c.Time.FindBounds(verified.Origin)
 	held := &heldCertificate{
 		Certificate: verified, collector: collector, chain: table.Chain, headerTag: table.GetHeader().ComputeTag(),
-		expiresAt: c.Env.Now() + min(verified.ExpiresAt-bounds.Earliest, verified.Lifetime),
+		expiresAt: c.Env.Now() + min(verified.ExpiresAt-bounds.Earliest, verified.Lifetime) - bounds.ComputeDrift(), drift: bounds.ComputeDrift(),
 	}
 	if !found || g.current != nil && (held.expiresAt <= g.current.expiresAt || held.Claim == g.current.Claim) {
 		return
 	}
-	g.keys.addTable(table, g.config)
+	if g.keys.findTable(held.headerTag) == nil {
+		g.keys.addTable(table, g.config)
+	}
 	c.serveCertificate(g, held)
 }
 
@@ -78,7 +89,8 @@ func (c *Certifier) serveCertificate(g *group, held *heldCertificate) {
 		return
 	}
 	g.current, g.baseState, g.early = held, held.state, nil
-	c.followCollector(g, held.collector, held.expiresAt-held.Lifetime+expiryMargin+c.getPeriod(g.config))
+	proposedAt, period := held.expiresAt+held.drift-held.Lifetime+expiryMargin, c.getPeriod(g.config)
+	c.followCollector(g, held.collector, proposedAt+min(period, max(period+usualDrift-held.drift, period/2)))
 }
 
 // findServingGroup returns the group whose certificate for key expires last, or nil.
@@ -93,6 +105,14 @@ func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 
 func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 	g := c.findServingGroup(m.Key)
+	if g != nil && !m.IsFromCache && !c.keyBuckets[m.Key[len(m.Key)-1]].Take(c.Env.Now(), hotKeyRate) {
+		if hint := c.BuildHint(m.Key, message.TierLeaf, cachesPerHint); len(hint.Aggregators) > 0 {
+			if request.Admit(overload.Work{Class: overload.ClassRead}) {
+				request.Reply(hint)
+			}
+			return
+		}
+	}
 	stored, _ := c.Store.Lookup(m.Key)
 	if g == nil || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: proofSize + int(stored.Size)}) {
 		request.Reply(&message.Ack{})
@@ -111,5 +131,6 @@ func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 			return
 		}
 	}
+	c.Tokens.RedeemToken(request, m.Token)
 	request.Reply(reply)
 }

@@ -60,6 +60,8 @@ type read struct {
 	servers      []int
 	pendingCount int
 	refusalCount int
+	// caches come before the servers.
+	caches []ring.Contact
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
@@ -84,7 +86,7 @@ func (d *read) findRoute() {
 // askSource asks the first member that a route search finds, without waiting for the route.
 func (d *read) askSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
 	if !d.isDone {
-		d.sendRequest(source, nil)
+		d.sendRequest(source, nil, false)
 	}
 	d.reader.env.After(0, func() { onFirstReply(false) })
 }
@@ -104,7 +106,7 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 	r, config := d.reader, route.Config
 	d.route, d.group = route, r.getRangeState(config.Prefix)
 	switch {
-	case config.CertificateLifetime() == 0:
+	case config.CertificateLifetime() == 0 || r.time.HasOnlyOldOrigins(config.CertificateLifetime()):
 		d.finish(Answer{}, ErrDisabled)
 	case env.IsRecent(d.group.failedAt, r.env.Now(), failureMemory):
 		d.finish(Answer{}, ErrNoAnswer)
@@ -113,6 +115,7 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 		servers := r.ranker.RankForwarders(config, config.Monitors()&config.Frontends(), func(int) time.Duration { return 0 })
 		d.servers = servers[:min(len(servers), maxServersPerRead)]
 		if d.pendingCount == 0 {
+			d.caches = d.listCaches()
 			d.askNextServer()
 		} else {
 			d.scheduleHedge(rpc.TimeoutMargin)
@@ -121,14 +124,25 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 }
 
 func (d *read) askNextServer() {
-	if d.cancelStep.Stop(); len(d.servers) > 0 {
+	if d.cancelStep.Stop(); len(d.caches) > 0 {
+		cache := d.caches[0]
+		d.caches = d.caches[1:]
+		d.scheduleHedge(d.sendRequest(cache, d.getKnownHeader(), true))
+	} else if len(d.servers) > 0 {
 		server := d.route.Config.Contact(d.servers[0])
 		d.servers = d.servers[1:]
-		d.scheduleHedge(d.sendRequest(server, d.group.header))
+		d.scheduleHedge(d.sendRequest(server, d.getKnownHeader(), false))
 	} else if d.pendingCount == 0 && d.route != nil {
 		d.group.failedAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrNoAnswer)
 	}
+}
+
+func (d *read) getKnownHeader() *certificate.Header {
+	if d.group == nil {
+		return nil
+	}
+	return d.group.header
 }
 
 // scheduleHedge asks another server after timeout, unless an answer only waits for its time check by then.
@@ -143,16 +157,19 @@ func (d *read) scheduleHedge(timeout time.Duration) {
 
 // sendRequest asks server, and returns the time after which its reply is overdue. The call outlives the
 // read, so that a missing reply lowers the server's rank.
-func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header) time.Duration {
+func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header, isCache bool) time.Duration {
 	r := d.reader
 	d.pendingCount++
 	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
 	timeout := min(r.ranker.EstimateTimeout(server.ID), maxHedgeDelay) + r.transport.GetQueueDelay()
-	if options.ReplySize == 0 || r.runningCount > minBurstSize {
+	token := r.tokens.GetToken()
+	if token != nil {
+		options.ReplySize = 0
+	} else if options.ReplySize == 0 || r.runningCount > minBurstSize {
 		options.ReplySize, timeout = 0, 2*timeout
 	}
 	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
-	query := &message.CertifiedRead{Key: d.request.Key}
+	query := &message.CertifiedRead{Key: d.request.Key, Token: token}
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
 	}
@@ -160,8 +177,20 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header)
 		query.KnownHeader = new(knownHeader.ComputeTag())
 	}
 	r.ranker.AddBacklog(server.ID, replyBacklog)
-	rpc.Call(r.transport, server, query, options, func(reply *message.CertifiedReply, err error) {
+	var request message.Message = query
+	if isCache {
+		request = &message.CachedRead{Read: *query}
+	}
+	r.transport.Call(server, request, options, func(received message.Message, err error) {
 		r.ranker.AddBacklog(server.ID, -replyBacklog)
+		if hint, isHint := received.(*message.KeyHot); isHint && !isCache {
+			d.followReferral(server, hint)
+			return
+		}
+		reply, isReply := received.(*message.CertifiedReply)
+		if err == nil && !isReply {
+			err = rpc.ErrUnexpectedReply
+		}
 		var answer Answer
 		if err == nil && !d.isDone {
 			answer, err = verifyReply(r.network, &d.request, knownHeader, reply)
@@ -250,6 +279,7 @@ func (d *read) acceptAnswer(server identity.ID, answer Answer) {
 
 func (d *read) rejectServer(server identity.ID, reason error) {
 	d.reader.ranker.AddOutcome(server, false)
+	d.forgetCache(server)
 	if d.pendingCount--; !d.isDone {
 		d.hasLastingAnswer = false
 		d.request.Trace.Emit(tracing.Rejected, server, "%v", reason)

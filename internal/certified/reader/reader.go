@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
@@ -56,6 +57,9 @@ type Reader struct {
 	router    timesync.Router
 	ranker    *fanout.Ranker
 	time      *timesync.Service
+	// tokens is nil for a client.
+	tokens    *addresstoken.Service
+	referrals *lru.Cache[keyspace.Key, *referral]
 
 	runningCount int
 	ranges       *lru.Cache[keyspace.Prefix, *rangeState]
@@ -65,14 +69,17 @@ type Reader struct {
 type rangeState struct {
 	// header is the last verified one, or nil.
 	header *certificate.Header
+	// revision is that of the network, which may revoke the endorsement of header.
+	revision uint64
 	// failedAt is when no server last had a certificate.
 	failedAt, refreshedAt time.Duration
 }
 
 // New returns a Reader.
-func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, ranker *fanout.Ranker, timeService *timesync.Service) *Reader {
+func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, ranker *fanout.Ranker, timeService *timesync.Service, tokens *addresstoken.Service) *Reader {
 	return &Reader{
 		env: e, transport: t, network: network, router: router, time: timeService,
+		tokens: tokens, referrals: lru.New[keyspace.Key, *referral](maxCachedKeys),
 		ranker: ranker, ranges: lru.New[keyspace.Prefix, *rangeState](maxRanges),
 	}
 }
@@ -88,8 +95,8 @@ func (r *Reader) Read(request Request, onDone func(Answer, error)) env.Cancel {
 
 func (r *Reader) getRangeState(prefix keyspace.Prefix) *rangeState {
 	state, found := r.ranges.Get(prefix)
-	if !found {
-		state = new(rangeState)
+	if !found || state.revision != r.network.Revision {
+		state = &rangeState{revision: r.network.Revision}
 		r.ranges.Add(prefix, state)
 	}
 	return state

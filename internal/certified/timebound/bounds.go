@@ -67,6 +67,15 @@ func (b Bounds) Advance(minElapsed, maxElapsed time.Duration) Bounds {
 	return b
 }
 
+// ComputeDrift returns the width that the age of the origin has added to everybody's bounds.
+func (b Bounds) ComputeDrift() time.Duration {
+	return ring.AddDrift(b.Earliest) - ring.SubtractDrift(b.Earliest)
+}
+
+// IsTooOld reports whether drift takes over half of a certificate's lifetime, which happens in a long
+// outage of the supervisor. Groups then stop certifying, and readers ask quorums.
+func (b Bounds) IsTooOld(lifetime time.Duration) bool { return b.ComputeDrift() > lifetime/2 }
+
 // Reading holds the bounds of several origins at one instant.
 type Reading []Bounds
 
