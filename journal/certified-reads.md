@@ -131,6 +131,7 @@ by a quarter, but two of three runs miss the storm's p99 of 2 s, which all quoru
 On `congested_uplinks` both kinds fail, and certified reads fail worse. So the default stays L = 0. Those runs predate the last two rows above,
 and should be repeated. The aggregators stay, because quorum reads need them for a hot key.
 
-## Not built
+## Caches and tokens
 
-Address tokens would save up to 1.1 kB of padding at a first contact. Reply caches at referring peers would serve a hot key. Both need a larger ring to be judged.
+`hot_key_nat`, simulated with 500 peers and 20 s of load, seed 1, L = 3.5 s: p50 / p99 falls from 907 / 3,600 ms to 161 / 497 ms, and fallbacks from 46% to 0.6%.
+The second build also has address tokens and the client's read window. The gain of tokens by themselves is not measured.
