@@ -19,20 +19,27 @@ const (
 	certifiedTimeout = 2500 * time.Millisecond
 	// certifiedRetryDelay precedes another certified read when the fallback is over its rate.
 	certifiedRetryDelay = 500 * time.Millisecond
+	// raceDelay is the time after which a quorum read races with a certified read, which may be waiting for
+	// a survey or for silent servers. A fallback after certifiedTimeout is too late for the promised 2 s.
+	raceDelay = 600 * time.Millisecond
 )
 
 // fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
 // The burst covers one login.
 var fallbackRate = ratelimit.Rate{Interval: 20 * time.Millisecond, Burst: 256}
 
-// CertifiedCounts are the numbers of Get calls that a certificate has answered, and of those that fell
-// back to a quorum read.
+// raceRate keeps a login from racing with all its reads, which would delay the survey that they wait for.
+var raceRate = ratelimit.Rate{Interval: time.Second, Burst: 4}
+
+// CertifiedCounts are the numbers of Get calls that a certificate has answered, and of those that
+// started a quorum read. A race can count as both.
 type CertifiedCounts struct{ Answered, FellBack uint64 }
 
 // certifiedState is the part of a Client that makes certified reads.
 type certifiedState struct {
 	reader         *reader.Reader
 	fallbackBucket ratelimit.Bucket
+	raceBucket     ratelimit.Bucket
 	counts         CertifiedCounts
 }
 
@@ -44,31 +51,57 @@ func (c *Client) GetCertifiedCounts() CertifiedCounts { return c.certified.count
 
 // certifiedGet is a Get that makes a quorum read only if no certificate answers it.
 type certifiedGet struct {
-	client     *Client
-	key        keyspace.Key
-	deadline   time.Duration
-	trace      tracing.Tracer
-	onDone     func(observation)
-	permits    permits
-	cancelStep env.Cancel
+	client                 *Client
+	key                    keyspace.Key
+	deadline               time.Duration
+	trace                  tracing.Tracer
+	onDone                 func(observation)
+	permits                permits
+	cancelStep, cancelRace env.Cancel
+	// cancelQuorumRead is nil until the quorum read has started.
+	cancelQuorumRead env.Cancel
 }
 
 // readCertified is like readQuorum, but asks for a certified answer first.
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
-	return func() {
-		g.permits.release(false)
-		g.cancelStep()
+	g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
+		if c.certified.raceBucket.Take(c.env.Now(), raceRate) {
+			g.startQuorumRead()
+		}
+	})
+	return g.stop
+}
+
+func (g *certifiedGet) stop() {
+	g.permits.release(false)
+	g.cancelStep.Stop()
+	g.cancelRace.Stop()
+	g.cancelQuorumRead.Stop()
+}
+
+func (g *certifiedGet) finish(seen observation) {
+	g.stop()
+	g.onDone(seen)
+}
+
+func (g *certifiedGet) startQuorumRead() {
+	c := g.client
+	g.cancelRace.Stop()
+	c.certified.counts.FellBack++
+	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1)}
+	if g.trace != nil {
+		options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
 	}
+	g.cancelQuorumRead = c.readQuorum(g.key, options, g.finish)
 }
 
 // startAttempt asks the servers once the read windows have capacity.
 func (g *certifiedGet) startAttempt() {
 	c := g.client
 	g.cancelStep = c.env.After(c.getRemainingTime(g.deadline), func() {
-		g.permits.release(false)
-		g.onDone(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
+		g.finish(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
 	})
 	c.acquirePermits(&g.permits, g.key, g.deadline, g.askServers)
 }
@@ -99,7 +132,7 @@ func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	}
 	g.trace.Emit(tracing.Quorum, identity.ID{}, "%s has certified sequence %d or older", answer.Statement.Ref, getVersion(answer.Record).Sequence)
 	c.certified.counts.Answered++
-	g.onDone(observation{GetResult: result})
+	g.finish(observation{GetResult: result})
 }
 
 // convertAnswer returns the result for answer, or the reason why it needs a quorum read.
@@ -124,17 +157,13 @@ func (g *certifiedGet) fallBack(reason error) {
 	remaining := g.deadline - c.env.Now()
 	g.trace.Emit(tracing.Rejected, identity.ID{}, "%v", reason)
 	switch {
+	case g.cancelQuorumRead != nil:
 	case errors.Is(reason, reader.ErrDisabled) || c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate):
-		c.certified.counts.FellBack++
 		c.env.Logger().Debug("certified read fell back", "reason", reason)
-		options := GetOptions{Timeout: max(remaining, 1)}
-		if g.trace != nil {
-			options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
-		}
-		g.cancelStep = c.readQuorum(g.key, options, g.onDone)
+		g.startQuorumRead()
 	case remaining < 2*certifiedRetryDelay:
 		err := fmt.Errorf("%w: %w, and quorum reads exceed their rate limit", ErrUnavailable, reason)
-		g.onDone(observation{GetResult: GetResult{Err: err}})
+		g.finish(observation{GetResult: GetResult{Err: err}})
 	default:
 		g.cancelStep = c.env.After(env.AddJitter(c.env, certifiedRetryDelay), g.startAttempt)
 	}
