@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 )
@@ -23,4 +24,12 @@ func TestReaderRejectsALiveRecordWithoutItsValue(t *testing.T) {
 	f.requireSequence("a", 1, 0)
 	rewriteReplies(f.members, func(r *message.CertifiedReply) *message.CertifiedReply { r.Record = r.Record.Prune(); return r })
 	f.requireNoAnswer("a pruned record, which forces a quorum read")
+}
+
+func TestSignerRefusesAnOriginThatReadersMayNotKnow(t *testing.T) {
+	f := newSignerFixture(t)
+	f.signer.time.Clock.Narrow(timebound.Bounds{Origin: timebound.OriginID{7}, Latest: time.Second}, f.signer.Now())
+	f.requireRefused(f.buildClaim(lifetime))
+	f.RunFor(f.network.Timing.Lease / 2)
+	f.requireSigned(f.buildClaim(lifetime))
 }

@@ -48,6 +48,9 @@ func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.Sta
 	if vote.LacksState = !found; config == nil || !found || errors.Is(c.Store.Err(), store.ErrCorrupt) {
 		return vote
 	}
+	if c.Time.IsPremature(claim.Origin) {
+		return vote
+	}
 	if !claim.MatchesWallTime(c.Time.GetWallTime()) {
 		c.Time.SuggestSurvey()
 		return vote

@@ -21,6 +21,8 @@ const (
 	// pollsPerLease makes the longest jittered poll interval shorter than the origin interval.
 	pollsPerLease = 3
 	maxNonces     = 4
+	// originSlackDivisor gives the part of the origin interval by which a collector may be ahead of a signer.
+	originSlackDivisor = 10
 )
 
 // Router finds the configuration of a key. routing.Router implements it.
@@ -92,15 +94,18 @@ func (s *Service) FindBounds(origin timebound.OriginID) (timebound.Bounds, bool)
 	return bounds, found
 }
 
-// HasBounds reports whether the process has an upper bound for the origin that certificates probably use.
-func (s *Service) HasBounds() bool {
-	bounds, found := s.ChooseOrigin()
-	return found && bounds.Latest < timebound.Unbounded
+// IsPremature reports whether origin is too young for all peers to know it, although an older one exists.
+// Readers and witnesses would reject its certificates.
+func (s *Service) IsPremature(origin timebound.OriginID) bool {
+	proposed, _ := s.Clock.Read().Find(origin)
+	chosen, _ := s.ChooseOrigin()
+	interval := getOriginInterval(s.network)
+	return proposed.Earliest+interval/originSlackDivisor < min(chosen.Earliest, interval)
 }
 
-// PrepareBounds starts a survey unless HasBounds holds.
+// PrepareBounds starts a survey if the process has no upper bound for the origin that certificates probably use.
 func (s *Service) PrepareBounds() {
-	if !s.HasBounds() {
+	if bounds, found := s.ChooseOrigin(); !found || bounds.Latest >= timebound.Unbounded {
 		s.SuggestSurvey()
 	}
 }

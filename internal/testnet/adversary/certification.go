@@ -17,6 +17,7 @@ import (
 func init() {
 	registerTactic(tactic{strategy: "forge", name: "invalid_share", occasion: "state proposal", onReply: sendInvalidShare})
 	registerTactic(tactic{strategy: "false_accusation", name: "invented_missing_entry", occasion: "state proposal", onReply: demandInventedEntries})
+	registerTactic(tactic{strategy: "stall_coordination", name: "false_repair_request", occasion: "state proposal", onReply: demandRepair})
 	registerTactic(tactic{strategy: "forge", name: "false_signing_key", occasion: "key request", onReply: replaceSigningKeys})
 	registerTactic(tactic{strategy: "stall_coordination", name: "seized_collection", occasion: "honest certificate", onRequest: ignoreCertificate, isOneWay: true})
 	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_state", occasion: "proposal to a monitor", onCall: hideStateFromMonitors})
@@ -44,6 +45,20 @@ func demandInventedEntries(c *Colluder, request *rpc.Request, _ message.Message)
 		return false
 	}
 	request.Reply(&message.StateVote{Missing: c.inventEntries(proposal.Claim.Ref, message.MaxMissingEntries)})
+	return true
+}
+
+// demandRepair claims to lack every entry of a delta, or else its base, so that the collector sends a larger one.
+func demandRepair(c *Colluder, request *rpc.Request, _ message.Message) bool {
+	proposal, isProposal := request.Message.(*message.StateProposal)
+	if !isProposal || c.isColluder(request.From) {
+		return false
+	}
+	vote := &message.StateVote{LacksState: true, Held: []message.ShortTag{proposal.CertifiedTag}}
+	if proposal.Delta != nil && len(proposal.Delta.Tags) > 0 {
+		vote.Held, vote.Unknown = nil, proposal.Delta.Tags
+	}
+	request.Reply(vote)
 	return true
 }
 

@@ -18,6 +18,8 @@ func init() {
 	registerTactic(tactic{strategy: "forge", name: "extended_certificate", occasion: occasion, onReply: alterAnswer(extendCertificate)})
 	registerTactic(tactic{strategy: "deny_existence", name: "certified_absence", occasion: occasion, onReply: alterAnswer(proveOtherAbsence)})
 	registerTactic(tactic{strategy: "record_substitution", name: "certified_substitute", occasion: occasion, onReply: alterAnswer(attachOtherRecord)})
+	registerTactic(tactic{strategy: "false_time", name: "pruned_answer", occasion: "certified read with an expiry", onReply: alterAnswer(pruneRecord)})
+	registerTactic(tactic{strategy: "selective_response", name: "false_refusal", occasion: occasion, onReply: refuseCertifiedRead})
 	registerTactic(tactic{strategy: "false_time", name: "false_bounds", occasion: "clock request", onReply: shiftBounds})
 }
 
@@ -74,6 +76,24 @@ func attachOldRecord(c *Colluder, read *message.CertifiedRead, answer *message.C
 func attachOtherRecord(c *Colluder, read *message.CertifiedRead, answer *message.CertifiedReply) bool {
 	answer.Record = c.lastRecord
 	return c.lastRecord != nil && c.lastRecord.Key() != read.Key
+}
+
+// pruneRecord drops a live value. The signature and the proof remain valid, but only a quorum read could return the value.
+func pruneRecord(_ *Colluder, _ *message.CertifiedRead, answer *message.CertifiedReply) bool {
+	if answer.Record == nil || answer.Record.ExpiresAt == 0 {
+		return false
+	}
+	answer.Record = answer.Record.Prune()
+	return true
+}
+
+// refuseCertifiedRead claims that the group has no certificate, or is overloaded.
+func refuseCertifiedRead(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	_, isAnswer := reply.(*message.CertifiedReply)
+	if isAnswer {
+		request.Reply(&message.Ack{})
+	}
+	return isAnswer
 }
 
 // proveOtherAbsence sends the valid proof that a nearby key is absent.
