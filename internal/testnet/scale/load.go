@@ -92,7 +92,10 @@ func (s *study) startClient(isPeer bool, routes []*ring.Proof) *peer {
 	p := s.addHomePeer()
 	own := []keyspace.Prefix{keyspace.Key(p.ID).Prefix(s.network.GenesisDepth)}
 	s.charge(&s.fingerTraffic, func() {
-		p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
+		messenger, _ := p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
+		if s.network.Timing.CertificateLifetime > 0 {
+			p.startCertifiedReads(messenger, isPeer)
+		}
 	})
 	return p
 }

@@ -142,6 +142,7 @@ func (p *peer) ensureRunning() {
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
 	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
+	p.serveCertifiedReads(mux)
 	p.stopWhenIdle()
 }
 

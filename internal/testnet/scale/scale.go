@@ -102,6 +102,7 @@ type study struct {
 	scenario                *scenario.Scenario
 	network                 *ring.Network
 	supervisorKey, ownerKey *identity.Key
+	signers                 *signerModel
 	attackPlan              adversary.Plan
 	topology                *link.Topology
 	clock                   *virtual.Network
@@ -150,6 +151,8 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 		// Nothing runs at the supervisor's address.
 		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{Host: link.MaxHosts - 1}.Address(0)},
 	}
+	s.network.Timing.CertificateLifetime = loaded.Pollen.CertificateLifetime
+	s.signers, s.err = newSignerModel(s.ownerKey, s.network.GroupSize)
 	for range bootstrapCount {
 		profile := driver.DrawHomeProfile(&loaded.Network, s.random)
 		profile.NAT = link.NAT{}

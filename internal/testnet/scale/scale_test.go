@@ -30,6 +30,16 @@ func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 	assert.ErrorContains(t, err, "power of two")
 }
 
+func TestCertifiedReadsNeedFewerDatagramsThanAQuorum(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	s.Pollen.CertificateLifetime = 4 * time.Second
+	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
+	require.NoError(t, err)
+	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
+	assert.Less(t, float64(result.Steady.Datagrams), float64(s.Pollen.GroupSize))
+}
+
 func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
