@@ -54,9 +54,9 @@ func newSignerModel(key *identity.Key, groupSize int) (*signerModel, error) {
 // readClock returns the bounds of a long-running peer, the youngest origin first.
 func (s *study) readClock() (reading timebound.Reading) {
 	now, interval := s.clock.Now(), s.network.Timing.Lease/2
-	for index := range time.Duration(originCount) {
-		age, bounds := now%interval+index*interval, timebound.Bounds{Latest: 2 * boundsError}
-		binary.BigEndian.PutUint64(bounds.Origin[:], uint64(now/interval-index))
+	for index := range originCount {
+		age, bounds := now%interval+time.Duration(index)*interval, timebound.Bounds{Latest: 2 * boundsError}
+		binary.BigEndian.PutUint64(bounds.Origin[:], uint64(now/interval)-uint64(index))
 		reading = append(reading, bounds.Advance(age, age))
 	}
 	return reading
