@@ -41,3 +41,8 @@ The same timeout broke the promised 2 s in the clock scenarios. So a quorum read
 | Simulated lookup p99, ms | Without the race | With it |
 |---|--:|--:|
 | Cold clients, with an earlier form: 500 ms, only without time bounds, and no wait for silent servers after two refusals | 1,160 | 1,009 |
+| `clock_faults`, 200 peers, unaffected clients, seeds 1 and 2 | 2,910 and 2,380 | Both under 2,000 |
+| `supervisor_outage_2h`, seed 1, worst 20 minutes | 2,680, from minute 60 | 2,660, from minute 120 |
+
+The last two rows also include other changes to certification, so they do not give the gain of the race by itself. Two limits are still missed.
+Seed 2 of `clock_faults` saves 97.9% of its writes, against 98%. `supervisor_outage_2h` has a p99 of 2,660 ms in the 20 minutes after the supervisor returns; the cause is unknown.
