@@ -59,3 +59,18 @@ The flag changes the random draws of a run, so we cannot tell how much of the tw
   `pollen-testnet scale`, 20 clients behind filtering NATs peaked at 173 to 451, the highest with timeouts above 200 s.
   That leaves out the mappings of their own groups, so some peers of a large network will pass 500. Fewer probes would
   avoid it, but they find the near forwarder, and a peer does not know its NAT's timeout. Not built.
+
+## A cap through the TCP gateways: tried, not merged
+
+Dropping datagrams at a cap would fail lookups for up to 5 minutes. So the trial counts the destinations of the last 5 minutes,
+and sends to further ones through the gateways of the TCP fallback. To make it bind in `login` cut to 400 peers and 100 s,
+gateways took over at 80 mappings, with a cap of 160. Seed 1, at 40% and 99% hourly churn:
+
+| | No cap | Cap |
+|---|---|---|
+| Failed lookups and writes | 0, 0 | 0, 0 |
+| Lookup p99, ms | 803, 990 | 900, 1,120 |
+| Peak mappings, at 40% | 168 | 166 |
+
+The peak stayed above the cap. The trial exempts peers with a translated address, whose mappings their callers open; we did
+not check that the peak is theirs. A real cap must also cover those peers.

@@ -18,7 +18,8 @@ const (
 	maxSupervisorStreams = 8192
 	// evictionIdleTime is the idle time after which a stream gives way to a new one at the limit.
 	evictionIdleTime = 10 * time.Second
-	// maxSourceStreams limits the streams from one IPv4 address or IPv6 /56.
+	// maxSourceStreams limits the streams from one IPv4 address or IPv6 /56, once half of all streams
+	// are in use. Until then, the many peers behind a carrier-grade NAT can all connect.
 	maxSourceStreams = 16
 	// idleTimeout closes a stream on which the dialling end has sent nothing.
 	idleTimeout = time.Minute
@@ -58,7 +59,8 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 		maxStreams = maxSupervisorStreams
 	}
 	isDuplicate := s.byRemote[remote] != nil || s.byCircuit[id] != nil
-	if isDuplicate || s.sourceCounts[ratelimit.GetSource(remote)] >= maxSourceStreams || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
+	isOverShare := s.sourceCounts[ratelimit.GetSource(remote)] >= maxSourceStreams && 2*len(s.byRemote) >= maxStreams
+	if isDuplicate || isOverShare || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
 		return nil
 	}
 	incoming := &incomingStream{server: s, stream: stream, remote: remote, circuit: id}

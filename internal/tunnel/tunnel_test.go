@@ -136,8 +136,8 @@ func TestServerLimitsStreams(t *testing.T) {
 		return count
 	}
 	oneHost := func(index int) netip.AddrPort { return netip.AddrPortFrom(makeIPv6Address(1).Addr(), uint16(index)) }
-	assert.Equal(t, maxSourceStreams, countAccepted(oneHost))
-	assert.Equal(t, maxPeerStreams-maxSourceStreams, countAccepted(virtual.MakeAddress))
+	assert.Equal(t, maxPeerStreams/2, countAccepted(oneHost))
+	assert.Equal(t, maxPeerStreams/2, countAccepted(virtual.MakeAddress))
 	peer.network.RunFor(evictionIdleTime)
 	assert.Equal(t, maxPeerStreams, countAccepted(func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }))
 	assert.Len(t, peer.server.byRemote, maxPeerStreams)
@@ -187,4 +187,18 @@ func TestDeadDestinationDoesNotLookLikeAUDPBlock(t *testing.T) {
 		assert.Empty(t, client.ping(peers[1]))
 	}
 	assert.Zero(t, n.dialCount)
+}
+
+func TestPeersBehindCarrierGradeNATShareAnIdleGateway(t *testing.T) {
+	gateway := newTestNetwork(virtual.MakeAddress).addPeers(1)[0]
+	countAccepted := func(hostIndex int) (acceptedCount int) {
+		for port := range uint16(maxPeerStreams) {
+			if gateway.server.accept(netip.AddrPortFrom(virtual.MakeAddress(hostIndex).Addr(), 1+port), nil) != nil {
+				acceptedCount++
+			}
+		}
+		return acceptedCount
+	}
+	require.Equal(t, maxPeerStreams/2, countAccepted(100))
+	require.Equal(t, maxSourceStreams, countAccepted(101))
 }
