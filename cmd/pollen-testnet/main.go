@@ -28,6 +28,7 @@ type commands struct {
 	Scale        scaleCommand        `cmd:"" help:"Simulate lookups in a ring of up to 4,096 groups."`
 	Campaign     campaignCommand     `cmd:"" help:"Test small rings with random faults, over many seeds."`
 	Check        checkCommand        `cmd:"" help:"Check a history against the promises."`
+	Plot         plotCommand         `cmd:"" help:"Print an SVG chart of the offered load and the goodput of runs."`
 	Placement    placementCommand    `cmd:"" help:"Simulate targeted joining under sortition and three other placement rules."`
 	Risk         riskCommand         `cmd:"" help:"Compute the risk of a captured group, and simulate nights and supervisor outages."`
 	Registration registrationCommand `cmd:"" help:"Measure the supervisor while simulated peers register and reconnect."`
