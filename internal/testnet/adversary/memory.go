@@ -72,6 +72,10 @@ func (c *Colluder) remember(m message.Message) {
 		for _, r := range m.Records {
 			c.rememberRecord(c.loadOwnRecord(r.Key()))
 			c.rememberRecord(r)
+			// The last answer before a write is the newest that could roll it back.
+			if answer, isCertified := c.askOwnNode(&message.CertifiedRead{Key: r.Key()}).(*message.CertifiedReply); isCertified {
+				c.oldAnswers.Add(r.Key(), answer)
+			}
 		}
 	case *message.RecordVoteReply:
 		c.rememberRecord(m.Record)
