@@ -115,7 +115,7 @@ func (p *peer) serveCertifiedReads(mux *rpc.Mux) {
 func (p *peer) startCertifiedReads(messenger rpc.Transport, isPeer bool) {
 	s, e, router := p.study, chargingEnv{p.host, p}, &witnessRouter{Router: p.node.Router, study: p.study}
 	service, startedAt := timesync.New(e, messenger, s.network, router), s.clock.Now()
-	p.node.Client.UseCertifiedReads(reader.New(e, messenger, s.network, p.node.Router, p.node.Router.Ranker(), service))
+	p.node.Client.UseCertifiedReads(reader.New(e, messenger, s.network, p.node.Router, p.node.Router.Ranker(), service, nil))
 	env.Repeat(e, time.Second, func() {
 		if router.group != nil {
 			router.group.sendHeartbeats()
