@@ -207,8 +207,8 @@ func (c *check) countDialers() (dialedCount, confirmedCount int) {
 	return dialedCount, confirmedCount
 }
 
-// evaluateDialBacks decides the reachability. Without evidence the previous decision stands,
-// and the first one is postponed or "reachable".
+// evaluateDialBacks decides the reachability. Without evidence the result of earlier dial-backs
+// stands. If there were none, the decision is postponed or follows from the kind of address.
 func (c *check) evaluateDialBacks() {
 	if !c.isDialing {
 		return
@@ -217,17 +217,17 @@ func (c *check) evaluateDialBacks() {
 	dialedCount, confirmedCount := c.countDialers()
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
-	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested() {
+	// Most NATs filter, so a translated address that was never dialed is the last resort.
+	isDoubtful := !c.wasDialed && !c.contact.IsReachable() && c.mappedPort == 0 && c.isTranslated(c.address)
+	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested(isDoubtful) {
 		c.retryCheck(maxCheckInterval)
 		return
 	}
 	switch {
 	case dialedCount == 0:
-		isReachable = !c.determined || c.contact.IsReachable()
-		settled = c.settled && (!isReachable || c.address == c.contact.Address)
-		// Most NATs filter, so a translated address that was never dialed is the last resort.
-		c.isLastResort = !c.wasDialed && !c.contact.IsReachable() && c.mappedPort == 0 && c.isTranslated(c.address)
-		isReachable = (isReachable || !c.wasDialed && c.mappedPort != 0) && !c.isLastResort
+		isReachable = c.contact.IsReachable() || !c.wasDialed && !isDoubtful
+		settled = c.settled && isReachable == c.contact.IsReachable() && (!isReachable || c.address == c.contact.Address)
+		c.isLastResort = isDoubtful && len(c.contact.Relays) == 0
 	case isReachable && settled:
 		c.confirmedAt = c.env.Now()
 	case !isReachable && c.settled && c.address == c.contact.Address:
@@ -244,8 +244,9 @@ func (c *check) evaluateDialBacks() {
 
 // shouldPublishUntested reports whether a peer that nobody could dial claims to be reachable. A new
 // network has no dialers or relays otherwise, but a wrong claim costs each of its groups an epoch.
-func (c *check) shouldPublishUntested() bool {
-	return c.checkInterval >= maxUntestedInterval || c.env.Random().IntN(untestedDivisor) == 0
+// A doubtful address is never early, because the first checks may know no seed peer that can relay.
+func (c *check) shouldPublishUntested(isDoubtful bool) bool {
+	return c.checkInterval >= maxUntestedInterval || !isDoubtful && c.env.Random().IntN(untestedDivisor) == 0
 }
 
 // selectRelays prefers the observers that answered, which start with the current relays.

@@ -48,3 +48,22 @@ func TestPeerPublishesTheGrantedPort(t *testing.T) {
 	n.RunFor(decisionTimeout)
 	assert.Equal(t, p.forwarded, p.contact.Address)
 }
+
+func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
+	for seed := range uint64(4 * untestedDivisor) {
+		n := newTestNetwork(seed, 4)
+		helpers, supervisor := n.seedPeers, n.addEndpoint(link.Public)
+		n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
+		p := n.addPeer(link.Symmetric)
+		n.RunFor(500 * time.Millisecond)
+		n.seedPeers = append(n.seedPeers, helpers...)
+		assert.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }), "seed %d", seed)
+	}
+}
+
+func TestPublicPeerOfASmallNetworkRecoversFromAStartOnTCP(t *testing.T) {
+	n := newTestNetwork(1, 3)
+	p := n.addPeer(link.Public)
+	p.options.IsTunnelled = func() bool { return !p.determined }
+	assert.True(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
+}
