@@ -264,3 +264,14 @@ func TestLateMemberNeedsOnePeerUntilTheRetentionEnds(t *testing.T) {
 		require.Empty(t, service.handoffs)
 	}
 }
+
+func TestSignerGivesUpOnARootThatNobodyServes(t *testing.T) {
+	f := newFixture(t, 1, 10)
+	member := f.members[8]
+	f.freezeMembers([]*syncgroup.Peer{member})
+	proposal := &message.CheckpointProposal{CheckpointRoot: f.nameRoot(store.Index{}.With(store.Entry{Version: record.Version{Sequence: 1}}))}
+	f.members[0].Transport.Send(member.Contact, proposal)
+	pending := &f.services[member].handoffs[proposal.Scope].signer.proposals[0]
+	f.WaitUntil(func() bool { return pending.cancel != nil })
+	require.True(t, f.RunUntil(5*time.Minute, func() bool { return pending.cancel == nil }))
+}

@@ -12,8 +12,12 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
-// maxRunningAttempts limits the comparisons of one download that run at once; the oldest gives way.
-const maxRunningAttempts = 8
+const (
+	// maxRunningAttempts limits the comparisons of one download that run at once; the oldest gives way.
+	maxRunningAttempts = 8
+	// maxAttemptCount attempts take one to two minutes.
+	maxAttemptCount = 8 * maxRunningAttempts
+)
 
 // indexHandler receives the index of a root, its hints, and the peer that they came from.
 type indexHandler func(index store.Index, hints []statesync.Entry, source ring.Contact)
@@ -30,6 +34,9 @@ type download struct {
 	firstDelay   time.Duration
 	chooseSource func(attemptIndex int) ring.Contact
 	onIndex      indexHandler
+	// onFailure, if set, runs when maxAttemptCount attempts have failed. Without it the download goes
+	// on until it is cancelled, which suits only a root that honest members hold.
+	onFailure func()
 
 	attemptCount int
 	running      []*attempt
@@ -65,6 +72,11 @@ func (d *download) startAttempt() {
 	h := d.handoff
 	if wait := d.computeWait(); wait > 0 {
 		d.cancelTimer = h.env.After(wait, d.startAttempt)
+		return
+	}
+	if d.onFailure != nil && d.attemptCount == maxAttemptCount {
+		d.stop()
+		d.onFailure()
 		return
 	}
 	if len(d.running) == maxRunningAttempts {

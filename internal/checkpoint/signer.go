@@ -222,5 +222,7 @@ func (g *signer) fetchProposal(proposer int) {
 		onIndex: func(index store.Index, hints []statesync.Entry, source ring.Contact) {
 			g.deliverIndex(digest, index, hints, source)
 		},
+		// An honest proposer repeats its proposal.
+		onFailure: func() { *own = proposal{} },
 	})
 }

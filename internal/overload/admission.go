@@ -43,9 +43,10 @@ const (
 // Work describes what a request would cost.
 type Work struct {
 	Class Class
-	// Bytes is about the upload that the request causes, including the calls on its behalf. It is zero
-	// if a refusal would cost as much.
+	// Bytes is about the upload that the request causes, including the calls on its behalf.
 	Bytes int
+	// IgnoresUplink marks work that is never refused for lack of upload, because a refusal would cost as much.
+	IgnoresUplink bool
 	// Level, up to MaxLevel, orders the work of one class: the highest level is refused first. An
 	// operation that needs a quorum gives all members one random level. They then refuse the same
 	// operations, and the others keep their quorums.

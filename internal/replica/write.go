@@ -48,7 +48,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
 func describeWrite(write *message.Write) overload.Work {
-	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel}
+	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel, IgnoresUplink: write.Forward == 0}
 	if write.Forward != 0 {
 		work.Bytes = write.Forward.Count() * len(wire.Encode(write))
 	}

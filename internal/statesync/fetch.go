@@ -150,10 +150,7 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 		keyCount = relayedKeyCount
 	}
 	batch = append(batch, f.takeBatch(keyCount-1)...)
-	request := &message.RecordBatchRequest{Bulk: f.isBulk}
-	for _, entry := range batch {
-		request.Keys, request.MinSequences = append(request.Keys, entry.Key), append(request.MinSequences, entry.Version.Sequence)
-	}
+	request := buildBatchRequest(batch, f.isBulk)
 	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: f.isBulk}
 	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
 		answeredCount := len(batch)
@@ -174,6 +171,18 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 		f.handleResult(worker, missCount, missing, err)
 	})
 	return true
+}
+
+// buildBatchRequest omits the sequences if any version of each key is useful, as in a copy.
+func buildBatchRequest(entries []Entry, isBulk bool) *message.RecordBatchRequest {
+	request := &message.RecordBatchRequest{Bulk: isBulk}
+	needsSequences := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version.Sequence > 1 })
+	for _, entry := range entries {
+		if request.Keys = append(request.Keys, entry.Key); needsSequences {
+			request.MinSequences = append(request.MinSequences, entry.Version.Sequence)
+		}
+	}
+	return request
 }
 
 func (f *fetch) handleResult(worker, missCount int, missing []Entry, err error) {

@@ -26,7 +26,7 @@ type servedRequest struct {
 func (s *servedRequest) Admit(work overload.Work) bool {
 	t := s.endpoint
 	var delay time.Duration
-	if work.Bytes > 0 {
+	if !work.IgnoresUplink {
 		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
 	}
 	now := t.env.Now()

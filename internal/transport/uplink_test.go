@@ -182,3 +182,24 @@ func TestQueuedAndShedRequestsAreSentOnce(t *testing.T) {
 	assert.Positive(t, client.Stats().Drops[dropQueueFull])
 	assert.Equal(t, uint64(64*4), client.Stats().Sent["route_reply"].Datagrams)
 }
+
+func TestFullUplinkRefusesWorkWithoutASize(t *testing.T) {
+	for _, ignoresUplink := range []bool{false, true} {
+		n := newTestNetwork(t, 1)
+		server := n.addPeer(0)
+		offerLoad(n, server, time.Second, getRemoteFlow(overload.ClassRead, 0))
+		request := &servedRequest{endpoint: server.Endpoint, deadline: noDeadline}
+		assert.Equal(t, ignoresUplink, request.Admit(overload.Work{Class: overload.ClassRead, IgnoresUplink: ignoresUplink}))
+	}
+}
+
+func TestOnlyStateTransfersWaitInALongQueue(t *testing.T) {
+	for class, expected := range map[overload.Class]bool{overload.ClassHandoff: true, overload.ClassBulk: true, overload.ClassCertification: false} {
+		x := &transfer{label: label{flow: overload.Flow{Class: class}}, payload: make([]byte, 2*DefaultUploadLimit), deadline: noDeadline}
+		n := newTestNetwork(t, 1)
+		p := n.addPeer(0)
+		offerLoad(n, p, 2*time.Second, x.flow, overload.Flow{Class: overload.ClassMembership})
+		p.queueEntry(&queueEntry{Value: outgoing{frame: frame{payload: x.payload}, transfer: x, address: virtual.MakeAddress(999)}})
+		assert.Equal(t, expected, p.admitTransfer(x), class)
+	}
+}
