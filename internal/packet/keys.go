@@ -8,8 +8,6 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 
-	"filippo.io/edwards25519"
-
 	"pollen.example/pollen/internal/identity"
 )
 
@@ -79,16 +77,4 @@ func (d *KeyDeriver) DeriveKeys(peer identity.ID) (Keys, error) {
 		keys.send, keys.receive = keys.receive, keys.send
 	}
 	return keys, nil
-}
-
-func (d *KeyDeriver) computeSharedSecret(peer identity.ID) ([]byte, error) {
-	point, err := new(edwards25519.Point).SetBytes(peer[:])
-	if err != nil {
-		return nil, err
-	}
-	public, err := ecdh.X25519().NewPublicKey(point.BytesMontgomery())
-	if err != nil {
-		return nil, err
-	}
-	return d.secret.ECDH(public)
 }
