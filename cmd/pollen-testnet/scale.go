@@ -11,6 +11,7 @@ import (
 type scaleCommand struct {
 	Scenario    string        `arg:"" help:"Scenario file with the links, records, load, churn and attack."`
 	Groups      int           `default:"4096" help:"Number of groups, a power of two."`
+	Peers       int           `placeholder:"N" help:"Number of peers, which gives that of the records. The default is one for each slot."`
 	Uniform     bool          `help:"Read uniform keys, instead of the scenario's distribution."`
 	Clients     int           `default:"32" help:"Long-running peers that read at the scenario's rate."`
 	Warmup      time.Duration `default:"30m" help:"Their time before the measurement."`
@@ -30,7 +31,7 @@ func (c *scaleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := scale.Options{
-		Groups: c.Groups, Clients: c.Clients, Warmup: c.Warmup, Duration: c.Duration, Logins: c.Logins, ColdClients: c.ColdClients,
+		Groups: c.Groups, Peers: c.Peers, Clients: c.Clients, Warmup: c.Warmup, Duration: c.Duration, Logins: c.Logins, ColdClients: c.ColdClients,
 	}
 	if c.Membership {
 		result, err := scale.MeasureGroup(ctx, loaded, options)

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,6 +35,11 @@ func (t Timing) ValidateCertification() error {
 		return fmt.Errorf("certificate_period is %s, expected 10%% to 75%% of certificate_lifetime (%s)", period, lifetime)
 	}
 	return nil
+}
+
+// GetCertificatePeriod returns the time between two certificates of a group whose L is lifetime.
+func (t Timing) GetCertificatePeriod(lifetime time.Duration) time.Duration {
+	return cmp.Or(t.CertificatePeriod, lifetime*2/5)
 }
 
 // certification is the extension of a Config with certified reads.

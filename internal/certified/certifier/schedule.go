@@ -1,7 +1,6 @@
 package certifier
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -75,7 +74,7 @@ func computeTurnDelay(elapsed time.Duration, rank int, config *ring.Config) time
 }
 
 func (c *Certifier) getPeriod(config *ring.Config) time.Duration {
-	return cmp.Or(c.Network.Timing.CertificatePeriod, config.CertificateLifetime()*2/5)
+	return c.Network.Timing.GetCertificatePeriod(config.CertificateLifetime())
 }
 
 // findRank returns the number of monitors from collector to the local peer, or -1 if that is no

@@ -100,7 +100,7 @@ func (c *Counters) merge(other *Counters) {
 	}
 	for name, traffic := range other.Messages {
 		total := c.Messages[name]
-		total.add(traffic)
+		total.Add(traffic)
 		c.Messages[name] = total
 	}
 	c.AttackActions = AddCounts(c.AttackActions, other.AttackActions)

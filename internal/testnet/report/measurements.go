@@ -120,7 +120,8 @@ type Traffic struct {
 	Datagrams uint64 `json:"datagrams"`
 }
 
-func (t *Traffic) add(other Traffic) {
+// Add adds other to t.
+func (t *Traffic) Add(other Traffic) {
 	t.Bytes, t.Datagrams = t.Bytes+other.Bytes, t.Datagrams+other.Datagrams
 }
 

@@ -161,7 +161,7 @@ func (i *Interval) merge(other Interval) {
 	AddCounts(i.Utilizations, other.Utilizations)
 	AddCounts(i.AddedDelays, other.AddedDelays)
 	AddCounts(i.Freezes, other.Freezes)
-	i.Sent.add(other.Sent)
+	i.Sent.Add(other.Sent)
 	i.PeerSeconds += other.PeerSeconds
 }
 
@@ -214,10 +214,10 @@ func (i *Interval) addUploads(s selection, uploads []Upload) {
 	periods := map[[2]int]Upload{}
 	for _, upload := range uploads {
 		if s.acceptClient(upload.Midpoint, upload.Tags) {
-			i.Sent.add(upload.Traffic)
+			i.Sent.Add(upload.Traffic)
 			i.PeerSeconds += upload.Elapsed.Seconds()
 			key := [2]int{upload.Peer, int((upload.Midpoint - s.From) / uploadPeriod)}
-			upload.add(periods[key].Traffic)
+			upload.Add(periods[key].Traffic)
 			upload.Elapsed += periods[key].Elapsed
 			upload.BacklogIntegral += periods[key].BacklogIntegral
 			periods[key] = upload

@@ -79,7 +79,7 @@ func describeMessages(messages map[string]Traffic) string {
 	const maxTypeCount = 10
 	var total Traffic
 	for _, traffic := range messages {
-		total.add(traffic)
+		total.Add(traffic)
 	}
 	names := slices.SortedFunc(maps.Keys(messages), func(a, b string) int {
 		return cmp.Or(cmp.Compare(messages[b].Datagrams, messages[a].Datagrams), cmp.Compare(a, b))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/bls"
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/reader"
@@ -28,7 +29,9 @@ const (
 	absentSignerDivisor = 8
 	// boundsError is the distance of a peer's bounds from the age of a new origin.
 	boundsError = 50 * time.Millisecond
-	originCount = 3
+	// A round of certification takes the lifetime divided by roundDivisor.
+	roundDivisor = 5
+	originCount  = 3
 )
 
 // signerModel makes certificates of the real size. Every slot of every group has the same key, so one
@@ -66,7 +69,7 @@ func (s *study) readClock() (reading timebound.Reading) {
 func (s *study) buildCertifiedReply(config *ring.Config, m *message.CertifiedRead) *message.CertifiedReply {
 	version := s.records[m.Key].Version()
 	entries := []statesync.Entry{{Key: m.Key, Version: version}}
-	for level := range int(math.Log2(s.scenario.Records.CountPerPeer*float64(config.Size()))) + 1 {
+	for level := range int(math.Log2(s.countRecords()/float64(s.Groups))) + 1 {
 		sibling, depth := m.Key, int(config.Prefix.Length)+level
 		sibling[depth/8] ^= 0x80 >> (depth % 8)
 		entries = append(entries, statesync.Entry{Key: sibling, Version: version})
@@ -74,7 +77,7 @@ func (s *study) buildCertifiedReply(config *ring.Config, m *message.CertifiedRea
 	state, bounds, lifetime := statesync.ApplyChanges(store.Index{}, entries), s.readClock()[1], config.CertificateLifetime()
 	statement := certificate.NewStatement(certificate.Claim{
 		Ref: config.Ref, Root: state.Digest(config.Prefix), Origin: bounds.Origin, WallTime: uint64(s.clock.WallTime().Unix()),
-		ExpiresAt: (bounds.Earliest + lifetime*2/5 + s.drawDuration(lifetime*2/5)).Truncate(time.Millisecond),
+		ExpiresAt: (bounds.Earliest + lifetime - lifetime/roundDivisor - s.drawDuration(s.network.Timing.GetCertificatePeriod(lifetime))).Truncate(time.Millisecond),
 	}, config)
 	var signers ring.Slots
 	for _, slot := range s.random.Perm(config.Size())[config.Size()/absentSignerDivisor:] {
@@ -96,13 +99,19 @@ func (s *study) buildCertifiedReply(config *ring.Config, m *message.CertifiedRea
 }
 
 // serveCertifiedReads makes the member p a server and a witness.
-func (p *peer) serveCertifiedReads(mux *rpc.Mux) {
-	s := p.study
+func (p *peer) serveCertifiedReads(messenger rpc.Transport, mux *rpc.Mux) {
+	s, e := p.study, chargingEnv{p.host, p}
+	timeService := timesync.New(e, messenger, s.network, nil)
+	tokens := addresstoken.New(e, messenger, s.network, timeService)
 	rpc.Handle(mux, func(request *rpc.Request, m *message.ClockRequest) {
 		request.Reply(&message.ClockReply{Nonce: m.Nonce, Reading: s.readClock(), WallTime: uint32(s.clock.WallTime().Unix())})
 	})
 	rpc.Handle(mux, func(request *rpc.Request, m *message.CertifiedRead) {
 		if membership, isMember := p.findMembership(); isMember && p.group.prefix.Contains(m.Key) && s.records[m.Key] != nil {
+			for _, bounds := range s.readClock() {
+				timeService.Clock.Narrow(bounds, e.Now())
+			}
+			tokens.RedeemToken(request, m.Token)
 			request.Reply(s.buildCertifiedReply(membership.Config, m))
 		} else {
 			request.Reply(&message.Ack{})
@@ -115,7 +124,11 @@ func (p *peer) serveCertifiedReads(mux *rpc.Mux) {
 func (p *peer) startCertifiedReads(messenger rpc.Transport, isPeer bool) {
 	s, e, router := p.study, chargingEnv{p.host, p}, &witnessRouter{Router: p.node.Router, study: p.study}
 	service, startedAt := timesync.New(e, messenger, s.network, router), s.clock.Now()
-	p.node.Client.UseCertifiedReads(reader.New(e, messenger, s.network, p.node.Router, p.node.Router.Ranker(), service, nil))
+	var tokens *addresstoken.Service
+	if isPeer {
+		tokens = addresstoken.New(e, messenger, s.network, service)
+	}
+	p.node.Client.UseCertifiedReads(reader.New(e, messenger, s.network, p.node.Router, p.node.Router.Ranker(), service, tokens))
 	env.Repeat(e, time.Second, func() {
 		if router.group != nil {
 			router.group.sendHeartbeats()

@@ -21,7 +21,6 @@ import (
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/transport"
 )
 
 const (
@@ -44,9 +43,8 @@ type GroupResult struct {
 // liveGroup is the group of complete nodes, and the stub that acts as its supervisor.
 type liveGroup struct {
 	*history
-	supervisor *transport.Endpoint
-	list       *ring.CandidateList
-	peersByID  map[identity.ID]*peer
+	list      *ring.CandidateList
+	peersByID map[identity.ID]*peer
 }
 
 // MeasureGroup runs one group through options.Warmup and options.Duration, without lookups.
@@ -62,8 +60,8 @@ func MeasureGroup(ctx context.Context, loaded *scenario.Scenario, options Option
 	result, firstEpoch := &GroupResult{Options: options, Upload: map[string]report.Number{}}, g.getProof(0).Config().Epoch
 	memberSeconds := options.Duration.Seconds() * float64(s.network.GroupSize)
 	for remaining := options.Duration; remaining > 0 && ctx.Err() == nil; remaining -= sampleInterval {
-		for name, byteCount := range g.measureUpload(min(remaining, sampleInterval)) {
-			result.Upload[name] += report.Number(byteCount / memberSeconds)
+		for name, traffic := range g.measureUpload(min(remaining, sampleInterval)) {
+			result.Upload[name] += report.Number(float64(traffic.Bytes) / memberSeconds)
 		}
 	}
 	var state report.Samples
@@ -81,37 +79,27 @@ func MeasureGroup(ctx context.Context, loaded *scenario.Scenario, options Option
 	return result, cmp.Or(s.err, ctx.Err())
 }
 
-// measureUpload runs for duration, and returns the bytes that the members sent, by message type.
-func (g *liveGroup) measureUpload(duration time.Duration) map[string]float64 {
-	before, after, nodes := map[string]float64{}, map[string]float64{}, []*node.Node{}
+// measureUpload runs for duration, and returns what the members sent.
+func (g *liveGroup) measureUpload(duration time.Duration) trafficByType {
+	before, after, nodes := trafficByType{}, trafficByType{}, []*node.Node{}
 	for _, p := range g.members {
 		if p.node != nil {
 			nodes = append(nodes, p.node)
-			addMessages(before, p.node)
+			before.addMessages(p.node)
 		}
 	}
 	g.study.clock.RunFor(duration)
 	for _, n := range nodes {
-		addMessages(after, n)
+		after.addMessages(n)
 	}
-	for name := range after {
-		after[name] -= before[name]
-	}
-	return after
+	return after.subtract(before)
 }
 
 func (s *study) startLiveGroup() *liveGroup {
 	prefix := keyspace.Key(s.supervisorKey.ID()).Prefix(s.network.GenesisDepth)
 	g := &liveGroup{history: s.getGroup(prefix.FirstKey()), peersByID: map[identity.ID]*peer{}}
 	g.isLive = true
-	stub := s.addPeer(link.Profile{})
-	stub.host = s.clock.AddHost("supervisor", stub.Address)
-	s.network.Supervisor.Address = stub.Address
-	g.supervisor = transport.New(chargingEnv{stub.host, stub}, s.supervisorKey, s.network.ID, transport.Options{UploadLimit: colluderUploadLimit})
-	stub.host.SetReceiver(g.supervisor.Receive)
-	mux := new(rpc.Mux)
-	g.supervisor.SetHandler(mux.Dispatch)
-	rpc.Handle(mux, g.handleAnnouncement)
+	rpc.Handle(&s.supervisor.mux, g.handleAnnouncement)
 
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: uint64(len(g.epochs))}, NetworkID: s.network.ID}
 	for range s.network.GroupSize {
@@ -122,7 +110,7 @@ func (s *study) startLiveGroup() *liveGroup {
 	g.adoptConfig(config)
 	s.charge(new(report.Traffic), func() {
 		g.sendAssignments()
-		env.Repeat(chargingEnv{stub.host, stub}, s.network.Timing.ListInterval, func() {
+		env.Repeat(s.supervisor.env, s.network.Timing.ListInterval, func() {
 			g.signList()
 			g.sendAssignments()
 		})
@@ -159,7 +147,7 @@ func (g *liveGroup) adoptConfig(config *ring.Config) {
 func (g *liveGroup) sendAssignments() {
 	assignment := &message.Assignment{Proof: g.getProof(0), List: g.list}
 	for slot := range g.members {
-		g.supervisor.Call(assignment.Proof.Config().Contact(slot), assignment, rpc.CallOptions{Timeout: assignmentTimeout}, func(message.Message, error) {})
+		g.study.supervisor.Call(assignment.Proof.Config().Contact(slot), assignment, rpc.CallOptions{Timeout: assignmentTimeout}, func(message.Message, error) {})
 	}
 }
 

@@ -19,13 +19,16 @@ import (
 const heartbeatLead = 2 * time.Second
 
 // tally collects one kind of lookup.
-type tally struct {
+type tally struct{ withRoute, withoutRoute *samples }
+
+func newTally() *tally { return &tally{newSamples(), newSamples()} }
+
+type samples struct {
 	milliseconds report.Histogram
 	traffic      report.Traffic
-	cachedCount  int
 }
 
-func newTally() *tally { return &tally{milliseconds: report.Histogram{}} }
+func newSamples() *samples { return &samples{milliseconds: report.Histogram{}} }
 
 // drawRank inverts the continuous form of a Zipf distribution over count ranks.
 func drawRank(uniform, count, exponent float64) int {
@@ -44,8 +47,7 @@ func (s *study) drawKey() keyspace.Key {
 			break
 		}
 	}
-	count := kind.Share * records.CountPerPeer * float64(s.network.GroupSize<<s.network.GenesisDepth)
-	name := fmt.Sprintf("%s/%d", kind.Name, drawRank(s.random.Float64(), count, s.ZipfExponent))
+	name := fmt.Sprintf("%s/%d", kind.Name, drawRank(s.random.Float64(), kind.Share*s.countRecords(), s.ZipfExponent))
 	key := record.DeriveKey(s.ownerKey.ID(), name)
 	if s.records[key] == nil {
 		unsigned := record.Record{Name: name, Sequence: 1, Value: make([]byte, int(kind.SizeBytes.Draw(s.random)))}
@@ -65,24 +67,25 @@ func (s *study) scheduleLookups(t *tally, count int, getClient func() *peer) {
 	s.clock.After(heartbeatLead, func() {
 		client := getClient()
 		for _, key := range keys {
-			s.charge(&t.traffic, func() { s.startLookup(t, client, key) })
+			part := t.withoutRoute
+			if client.node.Router.Find(key) != nil {
+				part = t.withRoute
+			}
+			s.charge(&part.traffic, func() { s.startLookup(part.milliseconds, client, key) })
 		}
 	})
 }
 
-func (s *study) startLookup(t *tally, client *peer, key keyspace.Key) {
+func (s *study) startLookup(milliseconds report.Histogram, client *peer, key keyspace.Key) {
 	start := s.clock.Now()
-	if client.node.Router.Find(key) != nil {
-		t.cachedCount++
-	}
 	client.node.Client.Get(key, lookup.GetOptions{Timeout: s.scenario.Load.LookupTimeout}, func(result lookup.GetResult) {
 		switch {
 		case result.Err != nil:
-			t.milliseconds.Add(math.Inf(1))
+			milliseconds.Add(math.Inf(1))
 		case result.Record == nil || result.Record.Version() != s.records[key].Version():
 			s.err = fmt.Errorf("the lookup of key %s returned a wrong answer", key)
 		default:
-			t.milliseconds.Add(float64(s.clock.Now()-start) / float64(time.Millisecond))
+			milliseconds.Add(float64(s.clock.Now()-start) / float64(time.Millisecond))
 		}
 	})
 }

@@ -26,8 +26,8 @@ import (
 const (
 	// idleTimeout stops an unused member. By then, other clients would have displaced its links.
 	idleTimeout = 10 * time.Minute
-	// colluderUploadLimit is in bytes per second.
-	colluderUploadLimit = 1 << 30
+	// unlimitedUpload is the upload limit of colluders and the supervisor, in bytes per second.
+	unlimitedUpload = 1 << 30
 )
 
 // peer is a member, a bootstrap peer or a client. A member runs only while it is in use.
@@ -102,7 +102,7 @@ func (p *peer) start(options routing.Options) (rpc.Transport, *rpc.Mux) {
 	e := chargingEnv{p.host, p}
 	var colluder *adversary.Colluder
 	if p.profile.Role == link.Colluder {
-		colluder, uploadLimit = adversary.New(s.network), colluderUploadLimit
+		colluder, uploadLimit = adversary.New(s.network), unlimitedUpload
 	}
 	p.node = &node.Node{Transport: transport.New(e, p.key, s.network.ID, transport.Options{UploadLimit: uploadLimit}), Groups: new(group.Manager)}
 	p.host.SetReceiver(p.node.Transport.Receive)
@@ -142,7 +142,7 @@ func (p *peer) ensureRunning() {
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
 	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
-	p.serveCertifiedReads(mux)
+	p.serveCertifiedReads(messenger, mux)
 	p.stopWhenIdle()
 }
 
@@ -170,7 +170,7 @@ func (p *peer) stopWhenIdle() {
 }
 
 func (p *peer) stop() {
-	addMessages(p.study.stoppedMessages, p.node)
+	p.study.stoppedMessages.addMessages(p.node)
 	p.host.Kill()
 	p.host, p.node, p.store = nil, nil, nil
 }

@@ -37,6 +37,8 @@ const (
 type Options struct {
 	// Groups is a power of two.
 	Groups int `json:"groups"`
+	// Peers gives the number of records. Zero selects one peer for each slot.
+	Peers int `json:"peers,omitempty"`
 	// ZipfExponent is zero for uniform keys.
 	ZipfExponent float64 `json:"zipf_exponent"`
 	// Clients is the number of long-running peers. They read during Warmup and then Duration.
@@ -52,6 +54,8 @@ func (o Options) validate() error {
 	switch {
 	case o.Groups < 1 || o.Groups > maxGroups || o.Groups&(o.Groups-1) != 0:
 		return fmt.Errorf("groups is %d, expected a power of two up to %d", o.Groups, maxGroups)
+	case o.Peers < 0:
+		return fmt.Errorf("peers is %d, expected at least 0", o.Peers)
 	case o.Clients < 1 || o.Duration <= 0 || o.Warmup+o.Duration > maxDuration:
 		return fmt.Errorf("expected at least one client, and a positive duration of at most %v with the warm-up", maxDuration)
 	}
@@ -62,10 +66,13 @@ func (o Options) validate() error {
 type Result struct {
 	Options
 	Steady Lookups `json:"steady"`
+	// SteadyWithRoute and SteadyWithoutRoute split Steady by whether a lookup began with a route to its key.
+	SteadyWithRoute    Lookups `json:"steady_with_route"`
+	SteadyWithoutRoute Lookups `json:"steady_without_route"`
 	// FingerBytes is the upkeep of the clients' fingers, for each steady lookup.
 	FingerBytes report.Number `json:"finger_bytes_per_lookup"`
-	// MessageBytes splits the bytes of a steady lookup and FingerBytes, without address validation.
-	MessageBytes map[string]report.Number `json:"message_bytes_per_lookup"`
+	// Messages splits the traffic of a steady lookup and of the fingers by type, without address validation.
+	Messages map[string]Cost `json:"messages_per_lookup"`
 	// Login covers the lookups that a new peer without routes starts at once.
 	Login Lookups `json:"login"`
 	// Cold is the first lookup of a client without routes, and ColdWithRoutes that of one with the
@@ -77,21 +84,35 @@ type Result struct {
 	HeapBytes int `json:"heap_bytes_per_client"`
 }
 
+// Cost is the mean traffic of a lookup.
+type Cost struct {
+	Bytes     report.Number `json:"bytes_per_lookup"`
+	Datagrams report.Number `json:"datagrams_per_lookup"`
+}
+
+func computeCost(traffic report.Traffic, lookupCount report.Number) Cost {
+	return Cost{report.Number(traffic.Bytes) / lookupCount, report.Number(traffic.Datagrams) / lookupCount}
+}
+
 // Lookups describes one kind of lookup.
 type Lookups struct {
 	report.Latency
-	Bytes     report.Number `json:"bytes_per_lookup"`
-	Datagrams report.Number `json:"datagrams_per_lookup"`
+	Cost
 	// CachedShare is the share that began with a route to the key, current or not.
 	CachedShare report.Number `json:"cached_route_share"`
 }
 
 func (t *tally) summarize() Lookups {
-	count := report.Number(t.milliseconds.Count())
-	return Lookups{
-		report.NewLatency(t.milliseconds), report.Number(t.traffic.Bytes) / count,
-		report.Number(t.traffic.Datagrams) / count, report.Number(t.cachedCount) / count,
+	all := newSamples()
+	for _, part := range []*samples{t.withRoute, t.withoutRoute} {
+		report.AddCounts(all.milliseconds, part.milliseconds)
+		all.traffic.Add(part.traffic)
 	}
+	return all.summarize(report.Number(t.withRoute.milliseconds.Count()) / report.Number(all.milliseconds.Count()))
+}
+
+func (s *samples) summarize(cachedShare report.Number) Lookups {
+	return Lookups{report.NewLatency(s.milliseconds), computeCost(s.traffic, report.Number(s.milliseconds.Count())), cachedShare}
 }
 
 // study is the state of one run.
@@ -102,6 +123,7 @@ type study struct {
 	scenario                *scenario.Scenario
 	network                 *ring.Network
 	supervisorKey, ownerKey *identity.Key
+	supervisor              *supervisorStub
 	signers                 *signerModel
 	attackPlan              adversary.Plan
 	topology                *link.Topology
@@ -116,7 +138,7 @@ type study struct {
 
 	account         *report.Traffic
 	fingerTraffic   report.Traffic
-	stoppedMessages map[string]float64
+	stoppedMessages trafficByType
 }
 
 // Run simulates one case with the links, records, load, churn and attack of s. A wrong answer is
@@ -138,7 +160,7 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 	s := &study{
 		Options: options, ctx: ctx, scenario: loaded, topology: setup.NewTopology(), clock: virtual.New(loaded.Seed),
 		supervisorKey: driver.DeriveOwnerKey(loaded.Seed, 0), ownerKey: driver.DeriveOwnerKey(loaded.Seed, 1), attackPlan: setup.NewAttackPlan(),
-		groups: map[keyspace.Prefix]*history{}, records: map[keyspace.Key]*record.Record{}, stoppedMessages: map[string]float64{},
+		groups: map[keyspace.Prefix]*history{}, records: map[keyspace.Key]*record.Record{}, stoppedMessages: trafficByType{},
 	}
 	// Forging a route needs a complete node. A client treats such a route like a misrouted one.
 	if index := slices.Index(s.attackPlan.Strategies, "forge"); index >= 0 {
@@ -148,10 +170,10 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 	s.random = rand.New(s.source)
 	s.network = &ring.Network{
 		GroupSize: loaded.Pollen.GroupSize, GenesisDepth: uint8(bits.Len(uint(options.Groups)) - 1), Timing: ring.DefaultTiming(),
-		// Nothing runs at the supervisor's address.
-		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{Host: link.MaxHosts - 1}.Address(0)},
+		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{}.Address(0)},
 	}
-	s.network.Timing.CertificateLifetime = loaded.Pollen.CertificateLifetime
+	s.network.Timing.CertificateLifetime, s.network.Timing.CertificatePeriod = loaded.Pollen.CertificateLifetime, loaded.Pollen.CertificatePeriod
+	s.startSupervisor()
 	s.signers, s.err = newSignerModel(s.ownerKey, s.network.GroupSize)
 	for range bootstrapCount {
 		profile := driver.DrawHomeProfile(&loaded.Network, s.random)
@@ -161,6 +183,10 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 		s.network.Bootstrap = append(s.network.Bootstrap, ring.Contact{Address: p.Address})
 	}
 	return s
+}
+
+func (s *study) countRecords() float64 {
+	return s.scenario.Records.CountPerPeer * float64(cmp.Or(s.Peers, s.network.GroupSize*s.Groups))
 }
 
 func (s *study) drawDuration(limit time.Duration) time.Duration {
@@ -192,11 +218,12 @@ func (s *study) measure() *Result {
 func (s *study) measureSteadyLoad(result *Result, clients []*peer) {
 	before := s.sumMessages()
 	s.fingerTraffic = report.Traffic{}
-	result.Steady = s.runSteadyLoad(clients, s.Duration).summarize()
+	steady := s.runSteadyLoad(clients, s.Duration)
+	result.Steady, result.SteadyWithRoute, result.SteadyWithoutRoute = steady.summarize(), steady.withRoute.summarize(1), steady.withoutRoute.summarize(0)
 	count := report.Number(result.Steady.Count)
-	result.FingerBytes, result.MessageBytes = report.Number(s.fingerTraffic.Bytes)/count, map[string]report.Number{}
-	for name, byteCount := range s.sumMessages() {
-		result.MessageBytes[name] = report.Number(byteCount-before[name]) / count
+	result.FingerBytes, result.Messages = report.Number(s.fingerTraffic.Bytes)/count, map[string]Cost{}
+	for name, traffic := range s.sumMessages().subtract(before) {
+		result.Messages[name] = computeCost(traffic, count)
 	}
 }
 

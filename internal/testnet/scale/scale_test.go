@@ -40,6 +40,16 @@ func TestCertifiedReadsNeedFewerDatagramsThanAQuorum(t *testing.T) {
 	assert.Less(t, float64(result.Steady.Datagrams), float64(s.Pollen.GroupSize))
 }
 
+func TestPeerWithATokenSendsNoPadding(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	s.Pollen.CertificateLifetime, s.Pollen.GroupSize, s.Attack.Share = 4*time.Second, 16, 0
+	result, err := Run(t.Context(), s, Options{Groups: 64, Clients: 1, Warmup: 3 * time.Minute, Duration: 3 * time.Minute})
+	require.NoError(t, err)
+	request := result.Messages["certified_read"]
+	assert.Less(t, float64(request.Bytes/request.Datagrams), 400.0, "bytes of one request")
+}
+
 func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)

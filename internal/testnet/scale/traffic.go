@@ -58,22 +58,36 @@ func (s *study) deliver(packet link.Packet, datagram []byte) {
 	}
 }
 
-func addMessages(bytesByType map[string]float64, n *node.Node) {
-	for name, traffic := range n.Transport.Stats().Sent {
-		bytesByType[name] += float64(traffic.Bytes)
+// trafficByType is indexed by the name of a message type.
+type trafficByType map[string]report.Traffic
+
+func (t trafficByType) addMessages(n *node.Node) {
+	for name, sent := range n.Transport.Stats().Sent {
+		t[name] = report.Traffic{Bytes: t[name].Bytes + sent.Bytes, Datagrams: t[name].Datagrams + sent.Datagrams}
 	}
 }
 
-// sumMessages returns the bytes that all peers have sent, by message type.
-func (s *study) sumMessages() map[string]float64 {
-	bytesByType := maps.Clone(s.stoppedMessages)
+// subtract returns the types that have grown since earlier, and their growth.
+func (t trafficByType) subtract(earlier trafficByType) trafficByType {
+	growth := trafficByType{}
+	for name, total := range t {
+		if total.Datagrams > earlier[name].Datagrams {
+			growth[name] = report.Traffic{Bytes: total.Bytes - earlier[name].Bytes, Datagrams: total.Datagrams - earlier[name].Datagrams}
+		}
+	}
+	return growth
+}
+
+// sumMessages returns what all peers have sent.
+func (s *study) sumMessages() trafficByType {
+	sum := maps.Clone(s.stoppedMessages)
 	for _, p := range s.peers {
 		if p.node != nil {
-			addMessages(bytesByType, p.node)
+			sum.addMessages(p.node)
 		}
 	}
 	// Most of these belong to the heartbeats.
-	delete(bytesByType, "heartbeat")
-	delete(bytesByType, "validation")
-	return bytesByType
+	delete(sum, "heartbeat")
+	delete(sum, "validation")
+	return sum
 }
