@@ -48,7 +48,7 @@ func newFixture(t *testing.T, seed uint64, size int, records ...*record.Record) 
 
 func (f *fixture) freezeMembers(members []*syncgroup.Peer) (cancels []env.Cancel) {
 	for _, p := range members {
-		cancels = append(cancels, f.services[p].Offer(f.predecessor, f.successor, func() bool { return !f.forbidsDiscarding }))
+		cancels = append(cancels, f.services[p].Offer(f.predecessor, f.successor, func(keyspace.Key) bool { return !f.forbidsDiscarding }))
 	}
 	return cancels
 }

@@ -36,7 +36,7 @@ type signer struct {
 	frozenAt    time.Duration
 	ranking     []int
 	collector   *collector
-	mayDiscard  func() bool
+	mayDiscard  func(keyspace.Key) bool
 	// proposals holds the latest proposal of each slot.
 	proposals                        []proposal
 	cancelOwnRoot, cancelPublication env.Cancel
@@ -55,8 +55,8 @@ type proposal struct {
 
 // Offer signs, collects and proposes checkpoints until it is cancelled. The local peer must be a
 // member of predecessor, and durably frozen for successor. mayDiscard reports whether no later
-// configuration relies on the local store yet.
-func (s *Service) Offer(predecessor, successor *ring.Config, mayDiscard func() bool) env.Cancel {
+// configuration relies on the local record of a key.
+func (s *Service) Offer(predecessor, successor *ring.Config, mayDiscard func(keyspace.Key) bool) env.Cancel {
 	h, release := s.acquireHandoff(predecessor, successor)
 	g := &signer{
 		handoff: h, slot: predecessor.FindSlot(h.transport.Self()), frozenAt: h.env.Now(), mayDiscard: mayDiscard,
@@ -113,7 +113,7 @@ func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
 		entry, _ := g.frozen.Lookup(key)
 		isCurrentEra := entry.Version.Era() >= g.handoff.predecessor.Era
-		if g.setFrozenState(g.frozen.Without(key)); isCurrentEra && g.mayDiscard() {
+		if g.setFrozenState(g.frozen.Without(key)); isCurrentEra && g.mayDiscard(key) {
 			g.handoff.sync.Store.Discard(key)
 		}
 	}

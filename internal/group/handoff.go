@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 )
@@ -27,15 +29,20 @@ type handoff struct {
 	openedAt time.Duration
 
 	repairer statesync.Repairer
+	// joint is set if the member was open at its freeze, in this process.
+	joint *replica.Joint
 
 	createdAt, frozenAt, replacedAt                                              time.Duration
 	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
 }
 
-// freeze stops writes in this configuration, because successor is decided.
+// freeze stops ordinary acknowledgements in this configuration, because successor is decided.
 func (m *membership) freeze(successor *view) {
 	if slices.Contains(m.successors, successor) || len(m.successors) >= maxSuccessors {
 		return
+	}
+	if m.isOpen() {
+		m.joint = &replica.Joint{Continuing: listJointSlots(m.config, successor.config), Keys: map[keyspace.Key]bool{}}
 	}
 	m.markFrozen(successor)
 	m.frozenAt = m.env.Now()
@@ -84,15 +91,16 @@ func (m *membership) updateCheckpointOffer() {
 		// One signature serves both halves of a split, so the member must have stored both.
 		isComplete := successor.config.Origin != ring.OriginSplit || len(m.served) > 1
 		if m.cancelOffer == nil && isComplete && successor.config.Origin != ring.OriginMergeRelease {
-			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config, m.mayDiscardUnsavedRecords)
+			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config, m.mayDiscardUnsavedRecord)
 		}
 	}
 }
 
-// mayDiscardUnsavedRecords reports whether the store holds nothing on behalf of a later configuration,
-// in which a record that this one never saved may have been saved.
-func (m *membership) mayDiscardUnsavedRecords() bool {
-	return !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
+// mayDiscardUnsavedRecord reports whether the store does not hold key on behalf of a later configuration,
+// in which a record that this one never saved may have been saved. After a restart, the member
+// no longer knows its joint acknowledgements.
+func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
+	return m.joint != nil && !m.joint.Keys[key] && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
 		return other.config.Supersedes(m.config.Ref) && (other.ready || !slices.Contains(m.successors, other.view))
 	})
 }

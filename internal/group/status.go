@@ -9,7 +9,9 @@ type Status struct {
 	// State is "catching_up", "ready", "active", "frozen", "retired" or "promised".
 	State                                   string
 	Ready, Active, Frozen, Retired, Stalled bool
-	Suspects                                ring.Slots
+	// IsJoint is set while a frozen member acknowledges writes.
+	IsJoint  bool
+	Suspects ring.Slots
 }
 
 // Counters count the configurations that became active with the local peer as a member.
@@ -39,7 +41,7 @@ func (g *Manager) Statuses() (statuses []Status) {
 			statuses = append(statuses, Status{
 				Config: m.config, Slot: m.slot, State: m.state.String(),
 				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
-				Retired: m.state == stateRetired, Stalled: m.stalled, Suspects: g.detector.ListSuspects(m.config),
+				Retired: m.state == stateRetired, Stalled: m.stalled, IsJoint: m.findJoint() != nil, Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}

@@ -177,7 +177,7 @@ func (b *batch) listUseful(t *tally) ring.Slots {
 	if b.hasNewerVersion {
 		return t.ListCovering()
 	}
-	return t.FilterStatus(message.VoteSaved)
+	return t.ListSaving()
 }
 
 func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }

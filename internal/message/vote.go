@@ -35,6 +35,10 @@ const (
 	VoteFull
 	// VoteInvalid says that a record is malformed, pruned or of another era.
 	VoteInvalid
+	// VoteJointSaved and VoteJointSuperseded replace VoteSaved and VoteSuperseded at a frozen member that
+	// is in the successor too. The checkpoint may lack such a write, so they count only with each other.
+	VoteJointSaved
+	VoteJointSuperseded
 )
 
 // Vote is one member's answer to a Query.
@@ -50,12 +54,14 @@ type Vote struct {
 	IsPastDeadline bool
 	// WorkBits is set with VoteNeedsWork.
 	WorkBits uint8
+	// Continuing is set with a joint status. It holds the slots whose members are in the successor.
+	Continuing ring.Slots
 }
 
 // Code implements wire.Value.
 func (v *Vote) Code(c *wire.Codec) {
 	wire.Uint(c, &v.Status)
-	c.Require(v.Status <= VoteInvalid, "unknown vote status")
+	c.Require(v.Status <= VoteJointSuperseded, "unknown vote status")
 	if v.Status != VoteAbstain {
 		v.Ref.Code(c)
 	}
@@ -69,6 +75,9 @@ func (v *Vote) Code(c *wire.Codec) {
 	}
 	if v.Status == VoteNeedsWork {
 		wire.Uint(c, &v.WorkBits)
+	}
+	if v.Status == VoteJointSaved || v.Status == VoteJointSuperseded {
+		wire.Uint(c, &v.Continuing)
 	}
 }
 

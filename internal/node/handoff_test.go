@@ -91,3 +91,31 @@ func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
 	n.restartPeers(members[1:2])
 	require.True(t, slices.ContainsFunc(members[1].Groups.Statuses(), func(status group.Status) bool { return status.Frozen }))
 }
+
+// The checkpoint is signed before the writes, so only their joint acknowledgements carry them over.
+func TestWritesAreSavedDuringAHandoff(t *testing.T) {
+	n := startNetwork(t, 16, 10, 0)
+	n.RunFor(time.Minute)
+	previous := n.waitUntilHealthy(time.Second)[0]
+	members, isReady := n.listMembers(previous), false
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		update, isUpdate := m.(*message.Update)
+		hasReady := isUpdate && slices.ContainsFunc(update.Statements, func(s *ring.Statement) bool { return s.Kind == ring.ClaimReady })
+		isReady = isReady || hasReady
+		return hasReady
+	}
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isPull := m.(*message.Pull)
+		return isPull
+	}
+	members[0].Leave()
+	require.True(t, n.RunUntil(time.Minute, func() bool { return isReady }))
+	n.RunFor(time.Second)
+	n.writeAll()
+	require.True(t, members[1].Groups.Statuses()[0].IsJoint)
+	n.requireAllSaved()
+
+	n.isWithheld, n.isCallDropped = nil, nil
+	n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > previous.Epoch })
+	n.requireAllSaved()
+}

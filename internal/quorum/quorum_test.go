@@ -105,11 +105,22 @@ func TestReadRule(t *testing.T) {
 func TestWriteRule(t *testing.T) {
 	saved, paused := makeVote(message.VoteSaved), makeVote(message.VotePaused)
 	full, invalid := makeVote(message.VoteFull), makeVote(message.VoteInvalid)
+	joint := message.Vote{Status: message.VoteJointSaved, Ref: testRef, Continuing: 1<<56 - 1}
+	otherJoint, jointSuperseded := joint, joint
+	otherJoint.Continuing, jointSuperseded.Status = 1<<60-1, message.VoteJointSuperseded
 	for _, test := range []struct {
 		name     string
 		script   []step
 		expected WriteOutcome
 	}{
+		{"43 joint acknowledgements save", []step{{0, 13, otherJoint}, {13, 43, joint}}, WriteSaved},
+		{"joint acknowledgements replace ordinary ones", []step{{0, 42, saved}, {0, 43, joint}, {0, 43, saved}}, WriteSaved},
+		{"joint and ordinary ones do not add up", []step{{0, 42, saved}, {42, 14, joint}}, WriteUndecided},
+		{"joint ones of departing members do not count", []step{{14, 50, joint}}, WriteUndecided},
+		{"joint ones with other slots do not add up", []step{{0, 42, joint}, {42, 14, otherJoint}}, WriteUndecided},
+		{"21 joint ones do not hide an ordinary quorum", []step{{0, 21, joint}, {21, 43, saved}}, WriteSaved},
+		{"joint votes for a newer version cover", []step{{0, 20, joint}, {20, 23, jointSuperseded}}, WriteCovered},
+		{"ordinary ones do not add to those", []step{{0, 42, jointSuperseded}, {42, 14, makeVote(message.VoteSuperseded)}}, WriteUndecided},
 		{"43 acknowledgements save", []step{{0, 43, saved}, {43, 21, invalid}}, WriteSaved},
 		{"42 acknowledgements do not save", []step{{0, 42, saved}, {42, 22, paused}}, WriteUndecided},
 		{"another configuration does not count", []step{{0, 42, saved}, {42, 22, message.Vote{Status: message.VoteSaved}}}, WriteUndecided},

@@ -31,8 +31,8 @@ func (t *Tally) Voted() ring.Slots { return t.voted }
 func (t *Tally) GetVote(slot int) message.Vote { return t.votes[slot] }
 
 // Add counts vote, which the caller has authenticated, if it names the configuration of t and voter
-// is a member. A later vote replaces an earlier one, except that an acknowledgement is final and the
-// lower of two versions stays: both were current at some time during the query.
+// is a member. A later vote replaces an earlier one, except that an acknowledgement yields only to a joint
+// one, and the lower of two versions stays: both were current at some time during the query.
 func (t *Tally) Add(voter identity.ID, vote message.Vote) {
 	slot := t.config.FindSlot(voter)
 	if slot < 0 || vote.Status == message.VoteAbstain || vote.Ref != t.config.Ref {
@@ -40,7 +40,8 @@ func (t *Tally) Add(voter identity.ID, vote message.Vote) {
 	}
 	previous := &t.votes[slot]
 	isLower := previous.Status == message.VoteVersion && previous.Version.Compare(vote.Version) < 0
-	if !t.voted.Has(slot) || previous.Status != message.VoteSaved && !isLower {
+	isFinal := previous.Status == message.VoteJointSaved || previous.Status == message.VoteSaved && vote.Status != message.VoteJointSaved
+	if !t.voted.Has(slot) || !isFinal && !isLower {
 		*previous, t.voted = vote, t.voted.With(slot)
 	}
 }

@@ -25,7 +25,7 @@ const (
 // DecideWrite applies the write rule.
 func (t *Tally) DecideWrite() WriteOutcome {
 	switch {
-	case t.IsQuorum(t.FilterStatus(message.VoteSaved)):
+	case t.IsQuorum(t.ListSaving()):
 		return WriteSaved
 	case t.IsQuorum(t.ListCovering()):
 		return WriteCovered
@@ -37,7 +37,34 @@ func (t *Tally) DecideWrite() WriteOutcome {
 	return WriteUndecided
 }
 
-// ListCovering returns the members that hold the only record of a write, or a newer version.
+// ListSaving returns the members that hold the records of a write, and whose votes add up.
+func (t *Tally) ListSaving() ring.Slots {
+	return t.selectAcknowledgements(t.FilterStatus(message.VoteSaved), t.FilterStatus(message.VoteJointSaved))
+}
+
+// ListCovering is ListSaving for the members that hold the only record of a write, or a newer version.
 func (t *Tally) ListCovering() ring.Slots {
-	return t.FilterStatus(message.VoteSaved) | t.FilterStatus(message.VoteSuperseded)
+	return t.selectAcknowledgements(t.FilterStatus(message.VoteSaved)|t.FilterStatus(message.VoteSuperseded),
+		t.FilterStatus(message.VoteJointSaved)|t.FilterStatus(message.VoteJointSuperseded))
+}
+
+// selectAcknowledgements returns the ordinary or the joint ones, whichever can still form a quorum.
+//
+// Joint votes add up if they name the same continuing slots and come from those. A quorum of them
+// includes an honest member, so the slots are true, and it is a quorum of the successor too.
+func (t *Tally) selectAcknowledgements(ordinary, joint ring.Slots) ring.Slots {
+	var largest, seen ring.Slots
+	for slot := range joint.All() {
+		if continuing := t.votes[slot].Continuing; !seen.Has(slot) {
+			equal := joint & t.Filter(func(vote *message.Vote) bool { return vote.Continuing == continuing })
+			if seen |= equal; (equal & continuing).Count() > largest.Count() {
+				largest = equal & continuing
+			}
+		}
+	}
+	// More than f frozen members leave no ordinary quorum.
+	if t.IncludesHonestMember(largest) || largest.Count() > ordinary.Count() {
+		return largest
+	}
+	return ordinary
 }

@@ -35,6 +35,16 @@ type Membership struct {
 	Config *ring.Config
 	// Writable reports whether the member may acknowledge writes.
 	Writable bool
+	// Joint is set instead of Writable if the member is frozen, but may acknowledge writes on behalf of the successor too.
+	Joint *Joint
+}
+
+// Joint is the state of a member that acknowledges writes during a handoff.
+type Joint struct {
+	// Continuing is as in message.Vote.
+	Continuing ring.Slots
+	// Keys holds the keys of the joint acknowledgements so far. The store must keep their records.
+	Keys map[keyspace.Key]bool
 }
 
 // Replica answers the queries that one peer receives.

@@ -91,6 +91,21 @@ func TestAcknowledgementFollowsSync(t *testing.T) {
 	require.Equal(t, *first, *repeated)
 }
 
+func TestJointAcknowledgementFollowsSyncAndKeepsItsKey(t *testing.T) {
+	f := newFixture(t)
+	f.disk.SyncDelay = time.Second
+	f.membership.Writable, f.membership.Joint = false, &Joint{Continuing: 7, Keys: map[keyspace.Key]bool{}}
+	write := f.buildWrite(2)
+	replies, olderReplies := f.send(write), f.send(f.buildWrite(1))
+	f.RunFor(900 * time.Millisecond)
+	require.Empty(t, append(*replies, *olderReplies...))
+	f.RunFor(2 * time.Second)
+	require.Equal(t, []message.Message{&message.VoteReply{Vote: message.Vote{Status: message.VoteJointSaved, Continuing: 7}}}, *replies)
+	superseded, _ := message.UnpackVoteReply((*olderReplies)[0])
+	require.Equal(t, message.VoteJointSuperseded, superseded.Status)
+	require.True(t, f.membership.Joint.Keys[write.Records[0].Key()])
+}
+
 func TestRefusedWriteStoresNothing(t *testing.T) {
 	signer := newFixture(t)
 	valid := signer.sign(record.Record{Name: "valid", Sequence: 1})

@@ -38,7 +38,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		return
 	}
 	vote, conflict := v.voteOnWrite(write)
-	if vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded {
+	if vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded || vote.Continuing != 0 {
 		v.store.Sync(func() { v.sendVote(request, write, vote, conflict) })
 	} else {
 		v.sendVote(request, write, vote, conflict)
@@ -65,17 +65,37 @@ func isWellFormed(write *message.Write) bool {
 }
 
 // voteOnWrite stores all records of write or none. It also returns the stored record that prevents
-// the write, if any. The caller sends VoteSaved and VoteSuperseded only after the store is synchronized.
+// the write, if any. The caller sends an acknowledgement only after the store is synchronized.
 func (v *Replica) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
 	if found {
-		return v.storeWrite(membership, write)
+		vote, conflict := v.storeWrite(membership, write)
+		if membership.Joint != nil {
+			membership.Joint.convertVote(&vote, write)
+		}
+		return vote, conflict
 	}
 	// A member that fell further behind with each write would have to compare it with every source.
 	if membership.Writable {
 		v.storeWrite(membership, write)
 	}
 	return message.Vote{}, nil
+}
+
+// convertVote turns an acknowledgement of write into a joint one.
+func (j *Joint) convertVote(vote *message.Vote, write *message.Write) {
+	switch vote.Status {
+	case message.VoteSaved:
+		vote.Status = message.VoteJointSaved
+	case message.VoteSuperseded:
+		vote.Status = message.VoteJointSuperseded
+	default:
+		return
+	}
+	vote.Continuing = j.Continuing
+	for _, r := range write.Records {
+		j.Keys[r.Key()] = true
+	}
 }
 
 func (v *Replica) storeWrite(membership Membership, write *message.Write) (message.Vote, *record.Record) {
@@ -102,7 +122,7 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
 	isInvalid := func(r *record.Record) bool { return !r.IsValidInEra(membership.Config.Era) }
 	switch {
-	case !membership.Writable || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
+	case !membership.Writable && membership.Joint == nil || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
 		return message.VotePaused
 	case slices.ContainsFunc(records, isInvalid):
 		return message.VoteInvalid

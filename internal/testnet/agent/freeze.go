@@ -15,8 +15,8 @@ import (
 // freezePollInterval is the resolution of the end of a freeze.
 const freezePollInterval = 100 * time.Millisecond
 
-// FreezeMeter measures the time from the freeze of a member until it is active in a successor. It
-// decorates the node's transport to notice a freeze, because a constant poll would add to the CPU
+// FreezeMeter measures the time from when a member stops acknowledging writes until it is active in a successor.
+// It decorates the node's transport to notice a freeze, because a constant poll would add to the CPU
 // time that a run measures.
 type FreezeMeter struct {
 	rpc.Transport
@@ -64,7 +64,7 @@ func (m *FreezeMeter) pollStatuses() {
 	}
 	for _, s := range statuses {
 		ref := s.Config.Ref
-		if s.Frozen && !s.Retired && !hasSuccessor(ref, true) && !slices.ContainsFunc(m.open, func(f freeze) bool { return f.ref == ref }) {
+		if s.Frozen && !s.IsJoint && (!s.Retired || hasSuccessor(ref, false)) && !hasSuccessor(ref, true) && !slices.ContainsFunc(m.open, func(f freeze) bool { return f.ref == ref }) {
 			m.open = append(m.open, freeze{ref: ref, start: m.env.Now()})
 		}
 	}

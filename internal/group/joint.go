@@ -1,0 +1,38 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/replica"
+	"pollen.example/pollen/internal/ring"
+)
+
+// A frozen member that keeps its slot goes on storing writes, and gives joint acknowledgements. A quorum
+// of those is a quorum of both configurations, so the write needs no checkpoint: the reads of either
+// find it, and the successor hands it on like its own writes. spec/joint.pml checks that.
+
+// listJointSlots returns the members of config that may give joint acknowledgements in the handoff to
+// successor. The writer knows only config, so its quorum and commit wait must suffice for both.
+func listJointSlots(config, successor *ring.Config) ring.Slots {
+	isOrdinary := successor.Origin == ring.OriginChange || successor.Origin == ring.OriginSplit
+	if !isOrdinary || successor.Size() > config.Size() || successor.CommitWait() > config.CommitWait() || config.IsListExhausted() || successor.IsListExhausted() {
+		return 0
+	}
+	// With hardly any spare members most writes would fail, and only take upload from the repair.
+	if continuing := config.AllSlots() &^ listNewcomers(successor, config); continuing.Count() >= config.Quorum()+config.FaultLimit()/4 {
+		return continuing
+	}
+	return 0
+}
+
+// findJoint returns nil unless the member may give joint acknowledgements now. It must neither have
+// promised in a successor nor be frozen there, or else the next takeover could miss the write.
+func (m *membership) findJoint() *replica.Joint {
+	if m.state != stateFrozen || m.joint == nil || !m.joint.Continuing.Has(m.slot) || m.pausedAt != 0 {
+		return nil
+	}
+	if slices.ContainsFunc(m.successors, func(v *view) bool { return v.member == nil || v.member.state >= stateFrozen }) {
+		return nil
+	}
+	return m.joint
+}
