@@ -92,8 +92,8 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		threshold = min(threshold, g.orderedThreshold-1)
 	}
 	if stalled.Prefix.Length > 0 {
-		// The members that answer must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
-		threshold = max(threshold, members.answerCount-stalled.FaultLimit())
+		// The members that can promise must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
+		threshold = max(threshold, members.promiserCount-stalled.FaultLimit())
 	}
 	s.orderRecovery(g, request, max(threshold, minThreshold), func(_ ring.Ref, err error) {
 		if err != nil {

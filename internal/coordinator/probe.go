@@ -15,21 +15,30 @@ const (
 	sampledGroupCount = 16
 )
 
-// probe counts pings and their answers. It is complete probeTimeout after startedAt.
+// probe counts requests and their answers. It is complete probeTimeout after startedAt.
 type probe struct {
 	sentCount, answerCount int
-	startedAt              time.Duration
+	// promiserCount counts the members that answer and could promise to an order.
+	promiserCount int
+	startedAt     time.Duration
 }
 
-// probeMembers pings the members of each of configs that is not nil.
+// probeMembers asks the members of each of configs that is not nil.
 func (s *Supervisor) probeMembers(configs ...*ring.Config) *probe {
 	p := &probe{startedAt: s.env.Now()}
 	for _, config := range configs {
-		for slot := 0; config != nil && slot < config.Size(); slot++ {
+		if config == nil {
+			continue
+		}
+		request := &message.HealthRequest{Tag: message.NewTag(config.Hash())}
+		for slot := range config.Members {
 			p.sentCount++
-			s.Transport.Call(s.findContact(config, slot), &message.Ping{}, rpc.CallOptions{Timeout: probeTimeout}, func(_ message.Message, err error) {
-				if err == nil {
-					p.answerCount++
+			rpc.Call(s.Transport, s.findContact(config, slot), request, rpc.CallOptions{Timeout: probeTimeout}, func(reply *message.HealthReply, err error) {
+				if err != nil {
+					return
+				}
+				if p.answerCount++; !reply.CannotPromise {
+					p.promiserCount++
 				}
 			})
 		}

@@ -95,7 +95,11 @@ type HealthRequest struct{ Tag Tag }
 func (m *HealthRequest) Code(c *wire.Codec) { m.Tag.Code(c) }
 
 // HealthReply answers HealthRequest.
-type HealthReply struct{ IsServing bool }
+type HealthReply struct {
+	IsServing bool
+	// CannotPromise says that the member's disk has failed or was restored, so it signs no promise in Tag.
+	CannotPromise bool
+}
 
 // Code implements wire.Value.
-func (m *HealthReply) Code(c *wire.Codec) { c.Flags(&m.IsServing) }
+func (m *HealthReply) Code(c *wire.Codec) { c.Flags(&m.IsServing, &m.CannotPromise) }

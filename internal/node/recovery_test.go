@@ -179,3 +179,25 @@ func TestSingleGroupWithoutSparePeersShrinksInItsRecovery(t *testing.T) {
 	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 	n.requireAllSaved()
 }
+
+func TestSupervisorNeedsNoPromisesFromRestoredMembers(t *testing.T) {
+	n := startNetwork(t, 32, 16, 1, disableResizes)
+	stalled := n.waitUntilHealthy(time.Second)[0]
+	members, plan := n.listMembers(stalled), buildRecovery(stalled)
+	cooperating, restored, withholding := members[:9], members[9:11], members[11:]
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		_, isSummary := m.(*message.SummaryRequest)
+		return isSummary && slices.Contains(restored, peer) && n.findMaxGeneration() == 0
+	}
+	crashPeers(restored)
+	backUpPeers(restored)()
+	n.restartPeers(restored)
+	for _, peer := range withholding {
+		peer.disk.SyncDelay = time.Hour
+	}
+	request := n.signRequest(stalled, plan)
+	env.Repeat(cooperating[0].host, time.Second, func() { cooperating[0].Transport.Send(n.parameters.Supervisor, request) })
+	require.True(t, n.RunUntil(30*time.Second, func() bool {
+		return cooperating[0].Router.Find(stalled.Prefix.FirstKey()).Config().Ref == plan.Config.Ref
+	}))
+}
