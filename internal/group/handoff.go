@@ -50,6 +50,10 @@ func (m *membership) freeze(successor *view) {
 	m.manager.acceptList(m.deferredList)
 	m.startServing()
 	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
+	if m.yielded != nil && successor.succeeds(m.yielded.predecessors[0]) {
+		// The upper half takes no part in the decision of a merge.
+		m.notify(m.yielded.config, m.yielded.config.AllSlots(), successor)
+	}
 }
 
 // listNewcomers returns the slots of successor whose members are not in predecessor.
@@ -175,6 +179,10 @@ func (m *membership) pullHandoffFacts() {
 		for _, predecessor := range m.predecessors {
 			if predecessor.member == nil || predecessor.member.retired {
 				m.manager.pull(predecessor, ring.ClaimRetire)
+			}
+			if predecessor.member == nil && !m.ready {
+				// A predecessor signs no checkpoint until it knows its successor.
+				m.notifyOne(predecessor.config, predecessor.config.AllSlots(), m.view)
 			}
 		}
 	}

@@ -95,7 +95,10 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
 		voidOrders = append(voidOrders, m.ordered.hash)
 	}
-	isIncomplete := func(v *view) bool { return v.config.Origin == ring.OriginMerge && v != m.view && !v.isComplete() }
+	// A plan that replaces a decided merge must also replace its other half.
+	isIncomplete := func(v *view) bool {
+		return v.config.Origin == ring.OriginMerge && slices.Contains(m.successors, v) && !v.isComplete()
+	}
 	if m.config.Prefix.Length == 0 && filled.unfilled.Count() > next.FaultLimit() {
 		// The single group of a small ring need not wait for a list that lets it shrink.
 		for _, slot := range slices.Backward(slices.Collect(filled.unfilled.All())) {

@@ -150,6 +150,20 @@ func (n *testNetwork) listMembers(config *ring.Config) (members []*testPeer) {
 	return members
 }
 
+func toMembers(peers []*testPeer) (members []ring.Member) {
+	for _, peer := range peers {
+		members = append(members, ring.Member{ID: peer.key.ID(), Address: peer.host.Address()})
+	}
+	return members
+}
+
+// listSparePeers returns the peers that hold no slot in configs.
+func (n *testNetwork) listSparePeers(configs ...*ring.Config) []*testPeer {
+	return slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool {
+		return slices.ContainsFunc(configs, func(config *ring.Config) bool { return config.FindSlot(peer.key.ID()) >= 0 })
+	})
+}
+
 // listHealthyGroups returns the configurations in which every member is running and active.
 func (n *testNetwork) listHealthyGroups() (configs []*ring.Config) {
 	activeCounts := map[ring.Ref]int{}

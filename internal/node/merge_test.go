@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// sendList gives the members of config a new list, with themselves as the only candidates.
+func (n *testNetwork) sendList(config *ring.Config, resize ring.Resize) {
+	list := &ring.CandidateList{Prefix: config.Prefix, Number: uint64(n.WallTime().UnixMilli()), Size: uint8(config.Size()), Resize: resize}
+	for index := range list.ReserveStart() {
+		list.Candidates = append(list.Candidates, config.Contact(index/ring.CandidatesPerSlot))
+	}
+	list.Sign(n.parameters.ID, supervisorKey)
+	n.sendToRange(config.Prefix.FirstKey(), &message.Assignment{Proof: ring.Countersign(supervisorKey, config), List: list})
+}
+
+// startDisjointGroups returns a network without a supervisor, in which no peer holds two slots.
+func startDisjointGroups(t *testing.T, groupSize int, depth uint8) (*testNetwork, []*ring.Config) {
+	n := startNetwork(t, groupSize<<depth, groupSize, depth, disableResizes)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	for index, config := range n.waitUntilHealthy(time.Second) {
+		n.sendDecision(config, func(next *ring.Config) { next.Members = toMembers(n.peers[index*groupSize:][:groupSize]) })
+	}
+	n.RunFor(2 * time.Minute)
+	return n, n.waitUntilHealthy(time.Second)
+}
+
+func (n *testNetwork) hasMembership(matches func(group.Status) bool) bool {
+	return slices.ContainsFunc(n.peers, func(peer *testPeer) bool {
+		return peer.host.IsRunning() && slices.ContainsFunc(peer.Groups.Statuses(), matches)
+	})
+}
+
+func (n *testNetwork) orderMerges(configs []*ring.Config) {
+	for _, config := range configs {
+		n.sendList(config, ring.ResizeMerge)
+	}
+}
+
+func TestHalvesWithoutACommonMemberMergeWithoutARecovery(t *testing.T) {
+	for name, lossDuration := range map[string]time.Duration{"no loss": 0, "first notifications lost": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n, configs := startDisjointGroups(t, 7, 1)
+			isMerged := func(status group.Status) bool { return status.Config.Origin == ring.OriginMerge }
+			isLossy := lossDuration > 0
+			n.isWithheld = func(_ *testPeer, m message.Message) bool {
+				update, isUpdate := m.(*message.Update)
+				return isLossy && isUpdate && len(update.Related) > 0 && n.hasFrozenLowerHalf()
+			}
+			n.orderMerges(configs)
+			require.True(t, n.RunUntil(5*time.Minute, func() bool { return n.hasMembership(isMerged) }))
+			n.RunFor(lossDuration)
+			isLossy = false
+			require.Zero(t, n.waitUntilHealthy(3*time.Second, hasGroupCount(1))[0].Generation)
+			n.serveFor(time.Second)
+		})
+	}
+}
+
+func (n *testNetwork) hasFrozenLowerHalf() bool {
+	return n.hasMembership(func(status group.Status) bool { return status.Config.MergePrepared && status.State == "frozen" })
+}
+
+func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
+	n, configs := startDisjointGroups(t, 7, 2)
+	n.orderMerges(configs)
+	halves := n.waitUntilHealthy(5*time.Minute, hasGroupCount(2))
+	n.orderMerges(halves[:1])
+	halves = n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].MergePrepared })
+	require.Equal(t, ring.OriginMerge, halves[1].Origin)
+
+	var request *message.OrderRequest
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		switch m := m.(type) {
+		case *message.OrderRequest:
+			if m.Stalled.Config().MergePrepared {
+				request = m
+			}
+		case *message.Describe:
+			// The lower half does not learn the predecessors of the upper half.
+			return m.Tag == message.NewTag(halves[1].Hash())
+		case *message.CheckpointSignature, *message.CheckpointProposal:
+			return true
+		}
+		return false
+	}
+	n.sendDecision(halves[1], func(next *ring.Config) { next.Origin = ring.OriginMergeRelease })
+	require.True(t, n.RunUntil(3*time.Minute, func() bool { return request != nil }))
+	require.Contains(t, request.Config.Predecessors, halves[1].Hash())
+	n.sendOrder(request.Succession)
+	n.isWithheld = nil
+	n.waitUntilHealthy(time.Minute, hasGroupCount(1))
+	n.serveFor(time.Second)
+}
