@@ -32,7 +32,7 @@ type handoff struct {
 	// joint is set if the member was open at its freeze, in this process.
 	joint *replica.Joint
 
-	createdAt, frozenAt, replacedAt                                              time.Duration
+	createdAt, frozenAt                                                          time.Duration
 	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
 }
 
@@ -128,10 +128,6 @@ func (m *membership) areAllReplacements(condition func(*view) bool) bool {
 
 // isReplaced reports whether the successors are active.
 func (m *membership) isReplaced() bool { return m.areAllReplacements((*view).isActive) }
-
-func (m *membership) isLingerOver() bool {
-	return m.replacedAt != 0 && m.env.Now()-m.replacedAt > m.timing.linger
-}
 
 func (m *membership) advanceHandoff() {
 	for _, v := range append(m.listReplacements(), m.view) {

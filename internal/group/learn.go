@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -28,6 +29,15 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
 		g.completeView(v)
 	}
+}
+
+// learnCurrentConfig asks other groups for the configuration that holds the first key of prefix.
+func (g *Manager) learnCurrentConfig(prefix keyspace.Prefix) {
+	g.router.Resolve(prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
+		if err == nil {
+			g.Learn(proof)
+		}
+	})
 }
 
 // completeView asks a member of v for the proof or the predecessors that v lacks.

@@ -23,6 +23,7 @@ type membership struct {
 	state   lifecycleState
 
 	handoff
+	lingering
 	resumption
 	planning
 	recoveryState
@@ -111,8 +112,7 @@ func (m *membership) scheduleTick(delay time.Duration) {
 // tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
 func (m *membership) tick() {
 	m.nextTickAt = 0
-	if m.isReplaced() && m.isLingerOver() {
-		m.drop(m.config.Prefix)
+	if m.dropIfUnneeded(); m.dropped {
 		return
 	}
 	if m.proof != nil && !m.isReplaced() {
@@ -143,6 +143,7 @@ func (m *membership) runPeriodicChecks() {
 	m.notifyLateMembers()
 	m.fetchList()
 	m.contactSupervisor()
+	m.requestRestoreDate()
 	m.prepareMerge()
 	m.reviewPlan()
 	m.reviewStall()
@@ -159,10 +160,6 @@ func (m *membership) checkForNewerConfiguration() {
 	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
 	isIsolated := m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
 	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
-		m.router.Resolve(m.config.Prefix.FirstKey(), true, func(proof *ring.Proof, err error) {
-			if err == nil {
-				m.manager.Learn(proof)
-			}
-		})
+		m.manager.learnCurrentConfig(m.config.Prefix)
 	}
 }

@@ -17,7 +17,22 @@ const (
 
 // knowsOwnHistory reports whether the member's store is free of any sign that it has lost a write
 // or a freeze in this configuration. Only then does the member count as a source.
-func (m *membership) knowsOwnHistory() bool { return m.caughtUp || !m.store.IsRestored() }
+func (m *membership) knowsOwnHistory() bool {
+	return m.caughtUp || !m.store.IsRestored() || !m.mayPredateRestore(m.config)
+}
+
+// mayPredateRestore reports whether the store was ever restored, and config may have existed then.
+func (s *services) mayPredateRestore(config *ring.Config) bool {
+	maxListNumber, byteCount := binary.Uvarint(s.store.State(forgottenListStateName))
+	return byteCount > 0 && config.ListNumber <= maxListNumber
+}
+
+// resetRestoreDate runs at the start of a process. A restored store may hold the date of an earlier restore.
+func (s *services) resetRestoreDate() {
+	if s.store.IsRestored() {
+		s.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, unknownListNumber))
+	}
+}
 
 // maySign excludes the claims that assert what the member has never done, unless it knows.
 func (m *membership) maySign(kind ring.ClaimKind) bool {
@@ -26,13 +41,9 @@ func (m *membership) maySign(kind ring.ClaimKind) bool {
 
 // markStoreOriginal ends the restored state of the store once the peer has caught up in all its known groups.
 func (g *Manager) markStoreOriginal() {
-	if g.store.IsRestored() {
-		if len(g.memberships) == 0 || slices.ContainsFunc(g.memberships, func(m *membership) bool { return !m.caughtUp }) {
-			return
-		}
-		g.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, unknownListNumber))
+	if !g.store.IsRestored() || len(g.memberships) > 0 && !slices.ContainsFunc(g.memberships, func(m *membership) bool { return !m.caughtUp }) {
+		g.store.MarkOriginal()
 	}
-	g.store.MarkOriginal()
 }
 
 func (s *services) isRestoreUndated() bool {
@@ -42,9 +53,9 @@ func (s *services) isRestoreUndated() bool {
 
 // requestRestoreDate asks the supervisor for its last list number. The lists of the peer's own groups
 // can be arbitrarily old, and its clock can be wrong.
-func (g *Manager) requestRestoreDate() {
-	if index := slices.IndexFunc(g.memberships, (*membership).isOpen); index >= 0 && g.isRestoreUndated() {
-		g.memberships[index].announce()
+func (m *membership) requestRestoreDate() {
+	if m.isRestoreUndated() && m.tryStartInterval(&m.manager.restoreDateRequestedAt, m.timing.heartbeat) {
+		m.announce()
 	}
 }
 
@@ -58,9 +69,8 @@ func (s *services) recordRestoreDate(lastListNumber uint64) {
 // markStoreRestoredIfForgotten returns to the restored state if the peer, which now joins config, may have
 // been its member before the restore. A predecessor whose history the peer knows rules that out.
 func (g *Manager) markStoreRestoredIfForgotten(config *ring.Config) {
-	maxListNumber, byteCount := binary.Uvarint(g.store.State(forgottenListStateName))
 	isKnownPredecessor := func(m *membership) bool { return slices.Contains(config.Predecessors, m.hash) && m.knowsOwnHistory() }
-	if byteCount > 0 && config.ListNumber <= maxListNumber && !slices.ContainsFunc(g.memberships, isKnownPredecessor) {
+	if g.mayPredateRestore(config) && !slices.ContainsFunc(g.memberships, isKnownPredecessor) {
 		g.store.MarkRestored()
 	}
 }

@@ -147,10 +147,7 @@ func testForgottenGroup(t *testing.T, listLag time.Duration) {
 	absent, current := others[:2], others[2:]
 	restoreFiles := backUpPeers(restored)
 	upper := n.sendDecision(configs[1], func(next *ring.Config) {
-		next.Members, next.ListNumber = nil, next.ListNumber+uint64(listLag.Milliseconds())
-		for _, peer := range slices.Concat(restored, others) {
-			next.Members = append(next.Members, ring.Member{ID: peer.key.ID(), Address: peer.host.Address()})
-		}
+		next.Members, next.ListNumber = toMembers(slices.Concat(restored, others)), next.ListNumber+uint64(listLag.Milliseconds())
 	})
 	if listLag != 0 {
 		// It would give the lower group a current list.
@@ -196,4 +193,27 @@ func TestRestoredPeerTrustsItsHistoryInAGroupFromALaterList(t *testing.T) {
 	})
 	require.True(t, n.RunUntil(time.Minute, func() bool { return restored[0].Groups.FindConfig(upper.Ref) != nil }))
 	require.False(t, restored[0].Groups.Store().IsRestored())
+}
+
+// With f silent sources, the restored peer catches up only if it counts itself.
+func TestRestoredPeerThatNeverCaughtUpIsASourceInAGroupFromALaterList(t *testing.T) {
+	n := startNetwork(t, 8, 7, 0, disableResizes)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members, restored := n.listMembers(config), n.listSparePeers(config)
+	crashPeers(restored)
+	backUpPeers(restored)()
+	n.restartPeers(restored)
+	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+		request, isSummary := m.(*message.SummaryRequest)
+		return isSummary && peer == restored[0] && request.Scope.Successor == [8]byte{} && (to.ID == members[0].key.ID() || to.ID == members[1].key.ID())
+	}
+	config = n.sendDecision(config, func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:6], restored)) })
+	n.RunFor(15 * time.Second)
+	require.Empty(t, n.listHealthyGroups(), "the list of this configuration predates the restore")
+
+	n.supervisorHost.Kill()
+	config = n.sendDecision(config, func(next *ring.Config) { next.ListNumber = uint64(n.WallTime().UnixMilli()) })
+	require.Equal(t, config.Ref, n.waitUntilHealthy(10 * time.Second)[0].Ref)
+	n.requireAllSaved()
 }

@@ -91,7 +91,7 @@ func (c *Collector) checkRange(released releasedRange) {
 		}
 		c.refresher.refreshIfDue(released, route.Config())
 		if !c.holdsEarlierEra(released.prefix, route.Config().Era) {
-			c.deleteIfServed(released.prefix, route.Config())
+			CheckServing(c.options.Sync.Transport, route.Config(), func() { c.deleteRange(released.prefix) })
 		}
 	})
 }
@@ -124,16 +124,16 @@ func (c *Collector) holdsEarlierEra(prefix keyspace.Prefix, era uint16) bool {
 	return false
 }
 
-// deleteIfServed deletes prefix once more than half of the monitors of config say that it serves.
-func (c *Collector) deleteIfServed(prefix keyspace.Prefix, config *ring.Config) {
+// CheckServing calls onServing if more than half of the monitors of config say that it serves.
+func CheckServing(transport rpc.Transport, config *ring.Config, onServing func()) {
 	request, missingCount := &message.HealthRequest{Tag: message.NewTag(config.Hash())}, config.Monitors().Count()/2+1
 	for slot := range config.Monitors().All() {
-		rpc.Call(c.options.Sync.Transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout, Once: true}, func(reply *message.HealthReply, err error) {
+		rpc.Call(transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout, Once: true}, func(reply *message.HealthReply, err error) {
 			if err != nil || !reply.IsServing {
 				return
 			}
 			if missingCount--; missingCount == 0 {
-				c.deleteRange(prefix)
+				onServing()
 			}
 		})
 	}
