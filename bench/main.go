@@ -1,5 +1,5 @@
 // Command bench compares Pollen with other DHTs on one in-memory network model and workload.
-// docs/comparison.md describes the method.
+// README.md describes the method.
 package main
 
 import (

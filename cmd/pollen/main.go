@@ -1,5 +1,5 @@
 // Command pollen creates Pollen networks, runs their daemons, and reads and writes records.
-// docs/cli.md is its manual.
+// docs/interfaces.md is its manual.
 package main
 
 import (

@@ -1,7 +1,11 @@
 // Package admission decides who can be sampled for a slot, and with which probability. It holds
 // the registry of online peers, the proof of work that guards it, and the sampling from which
 // candidate lists are built. It does no I/O: callers supply time and randomness.
-// docs/admission.md gives the rules.
+//
+// A sample picks an address by weight, and then one of its entries. An abandoned entry keeps its part
+// of the weight until its lease ends, so rejoining never adds weight. A full registry evicts an entry
+// instead of refusing one, so a host cannot exclude its neighbours. Loopback and private addresses
+// have no caps, which lets a test network run on one address. docs/membership.md gives the reasons.
 package admission
 
 import (

@@ -1,5 +1,17 @@
 // Package aggregation serves hot keys: peers outside the key's group batch the nonces of many readers,
-// and the members sign one vote for each batch. docs/hot-keys.md gives the rules.
+// and the members sign one vote for each batch.
+//
+// A reader draws its nonce after its call began. Each aggregator hashes the nonces that it has
+// received into a Merkle tree, and leaves pass their roots to a root aggregator. A member signs the
+// network ID, the key, the final root and its vote. The reader recomputes that root from its own
+// nonce, and counts the votes like any others, so an aggregator can only delay or withhold.
+//
+// Members name aggregators in hints when they shed a read, and choose the tier by the rate of shed
+// reads. A first read asks several at once, so that a dead one costs no timeout. A reader that gets
+// no attestation asks the members with a flag, and only a full upload queue sheds such a read.
+//
+// Any client can make an aggregator ask a whole group, within that aggregator's budget. A faulty
+// member can make a reader send a few small datagrams to public addresses of its choice.
 package aggregation
 
 import (

@@ -14,7 +14,7 @@ import (
 const minStrictGroupCount = 128
 
 // arbitration is the supervisor's state as the arbiter of last resort for one group.
-// docs/recovery.md gives the rules.
+// docs/membership.md explains recovery.
 type arbitration struct {
 	// pendingRequest is the best verified request while the probes for it run, or nil.
 	pendingRequest *ring.RecoveryRequest

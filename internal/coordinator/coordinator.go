@@ -1,7 +1,17 @@
 // Package coordinator is the supervisor's state machine. It registers peers, creates the ring,
 // signs candidate lists, countersigns configurations and orders splits and merges. It holds no
 // records and takes no part in lookups or in a group's agreement. All methods and callbacks run
-// on the thread of its env.Env. docs/admission.md gives the rules.
+// on the thread of its env.Env.
+//
+// It creates a ring only while the mark of "pollen network init" is in its data directory, and removes
+// that mark as soon as any peer proves that a ring exists.
+//
+// After a restart, or the loss of most peers, it signs no list until the registry has refilled,
+// because colluders would register first. A supervisor that a partition leaves with enough peers
+// resumes sampling from its side, which favours colluders that reach both sides.
+//
+// A split keeps its members, so it also waits until rotation has separated them from their previous
+// sibling. docs/membership.md explains admission, resizing and recovery.
 package coordinator
 
 import (

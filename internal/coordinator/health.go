@@ -74,9 +74,9 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 	}
 }
 
-// suggestRepair follows the table in docs/recovery.md.
+// suggestRepair follows the table in docs/operations.md.
 func suggestRepair(p *healthProbe) string {
-	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their disks are gone, read the risk in docs/recovery.md and run: "
+	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():
 		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)

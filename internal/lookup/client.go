@@ -1,9 +1,16 @@
-// Package lookup is the client's side of Pollen: quorum reads, writes and watches. docs/lookup.md
-// gives the rules.
+// Package lookup is the client's side of Pollen: quorum reads and writes.
 //
 // A routing.Router finds the proven configuration of a key. A call collects votes from its members, and
 // an operation (a read or a write batch) decides from those votes. All methods and callbacks run
 // on the thread of the env.Env, and no callback runs from inside the method that received it.
+//
+// Votes count separately for each configuration. A member votes in the one that the query names if it
+// can, or else in the oldest one in which it can, and the client fetches an unknown one from a voter.
+//
+// A call that arrives during a read of its key shares the next read, not the running one, so that
+// every vote is cast after the call began. A retry probes a few missing members and asks more only as
+// useful votes arrive, so a failing read costs at most twice as much as one that succeeds.
+// docs/lookups.md explains the design.
 package lookup
 
 import (

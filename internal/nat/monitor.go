@@ -1,5 +1,14 @@
 // Package nat finds out, from other peers only, whether the local peer accepts unsolicited
-// datagrams, and keeps its published contact valid. docs/transport.md describes the procedure.
+// datagrams, and keeps its published contact valid.
+//
+// A check takes the address that most seed peers observe, and asks other peers through them to dial
+// it back. A dial-back counts only between peers without recent contact, so that no NAT mapping
+// explains it. A peer that is not reachable publishes relays instead. If nobody can dial back and
+// there is no previous result, a peer claims an address of its own interfaces, because a new network
+// would otherwise have no relays.
+//
+// A reachable address that is on no local interface is flagged as translated. Its router holds a
+// mapping for each remote peer, so clients avoid it, and it rarely relays.
 package nat
 
 import (

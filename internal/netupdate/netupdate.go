@@ -1,5 +1,9 @@
 // Package netupdate spreads signed updates of the network file. Two processes compare their
-// revisions, and the newer one sends its update. docs/network-file.md gives the rules.
+// revisions, and the newer one sends its update.
+//
+// An update is complete, so a process needs only the newest. It compares revisions with peers that it
+// calls anyway, and a client sometimes with a bootstrap peer, in case all its routes are a thief's.
+// No lookup waits for that, so one that began before a revocation arrived may use a revoked route.
 package netupdate
 
 import (

@@ -1,6 +1,19 @@
 // Package overload is the policy of a peer that has more work than processor time or upload: one
 // load signal that extends every timeout, and one rule that admits the work of other peers.
-// docs/overload.md gives the reasons.
+//
+// The load signal is the larger of two delays: how long datagrams wait for the local processor, and
+// the median excess of recent round trips over each peer's shortest. Each peer has one sample, so
+// colluders cannot raise it.
+//
+// Work is refused if it cannot finish by its caller's deadline, or has queued too long. That limit is
+// lower for reads than for writes, for a higher level, and for a source that has recently caused much
+// work. Senders choose their levels, so a source over its budget ranks below every level. An idle
+// peer refuses nobody, so carrier-grade NAT costs nothing then.
+//
+// The classes of traffic share the upload by weight. The rate follows pings to a few reference peers.
+// A delay that stays the same after the rate has fallen is caused by others, and becomes the new base.
+// A faulty reference can hide congestion until it is replaced, and a peer that knows too few
+// reachable peers does not adapt. docs/lookups.md gives the reasons for the policy.
 package overload
 
 import "time"

@@ -1,5 +1,3 @@
-// Package packet defines the cleartext of all datagrams, and the keys and the encryption that
-// protect the rest. docs/transport.md specifies the formats.
 package packet
 
 import (

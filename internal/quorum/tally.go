@@ -1,5 +1,5 @@
 // Package quorum holds the rules by which authenticated votes decide a read, a write or an expiry.
-// It has no clock, does no I/O and verifies no signature. docs/lookup.md explains the rules.
+// It has no clock, does no I/O and verifies no signature. docs/lookups.md explains the rules.
 package quorum
 
 import (

@@ -1,6 +1,9 @@
 // Package recovery holds both sides of a request for a recovery order: the plans that a member of a
 // stalled group has signed, and the request that a member of its arbiter has received.
-// docs/recovery.md gives the rules.
+//
+// The arbiter needs a request from a majority, or from a strict majority if its probes of other
+// groups suggest a partition. It decides the order as part of its own next configuration, so that its
+// successors inherit the order. docs/membership.md explains recovery.
 package recovery
 
 import (

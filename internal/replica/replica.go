@@ -1,5 +1,5 @@
 // Package replica is the member's side of reads and writes: it votes, stores records, forwards
-// queries to other members and notifies subscribers. docs/lookup.md gives the rules.
+// queries to other members and notifies subscribers. docs/lookups.md gives the rules.
 package replica
 
 import (

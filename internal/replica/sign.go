@@ -22,7 +22,7 @@ type signer struct {
 }
 
 // ServeHotKeys registers in mux the handler that signs votes with key, and makes the replica send the
-// readers of hot keys to the aggregators that buildHint names; see docs/hot-keys.md.
+// readers of hot keys to the aggregators that buildHint names; see package aggregation.
 func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
 	v.reads.buildHint = buildHint
 	rpc.Handle(mux, (&signer{replica: v, key: key}).handleRequest)

@@ -27,7 +27,7 @@ type OrderProof struct {
 func (c *Config) MinPromises() int { return c.FaultLimit() + 1 }
 
 // MinAutomaticPromises returns the fewest promises that the supervisor accepts without an operator:
-// 29 of 64. docs/recovery.md gives the risk.
+// 29 of 64. docs/operations.md gives the risk.
 func (c *Config) MinAutomaticPromises() int { return c.Majority() - (c.Majority()-c.MinPromises())*2/5 }
 
 // SignOrder orders the recovery successor in place of an arbiter.

@@ -1,5 +1,11 @@
 // Package routing caches proven configurations, searches for missing ones, and answers the searches
-// of other peers. docs/lookup.md gives the rules.
+// of other peers.
+//
+// A request names only a prefix of the key, and the members that the requester already knows, which
+// the reply omits. The first peer that claims to be a member gets the request for the route and the
+// query together; its votes wait until the route is verified. A search races with the queries to a
+// route that has not been confirmed for long. The supervisor is the last contact, and is never
+// required. docs/lookups.md explains referrals.
 package routing
 
 import (

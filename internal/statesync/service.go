@@ -1,6 +1,11 @@
 // Package statesync moves records between the stores of peers that do not trust each other.
 // Compare finds the difference to one peer's index, and Fetch obtains records. Copy, Merge and
 // Repair combine the two. A store only gains versions, so concurrent transfers never conflict.
+//
+// Anyone can be an owner, so a source can add records of its own as well as omit others. A copy
+// therefore has one member list each part and others supply the records, and a repair fetches only
+// what several members hold. A copy proves nothing; it only keeps the handoff short. A sketch can
+// miss entries, so a merge checks its result against the source's root.
 package statesync
 
 import (

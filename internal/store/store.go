@@ -1,8 +1,3 @@
-// Package store keeps a peer's records, the newest per key, and its named state blobs in a
-// checksummed append-only log with an in-memory Merkle index.
-//
-// A Store is single-threaded. Changes are visible at once and become durable in order: a crash
-// reverts the Store to an earlier moment, never to one before a completed Sync.
 package store
 
 import (

@@ -1,7 +1,18 @@
 // Package tunnel carries the transport's datagrams over TCP where UDP is blocked. A blocked
 // process keeps streams to a few reachable peers, its gateways, which exchange its datagrams with
-// their destinations over UDP. To the layers above, that is one more NAT. docs/transport.md
-// specifies the procedure and the formats.
+// their destinations over UDP. To the layers above, that is one more NAT.
+//
+// A process that sends without receiving dials the destinations of its unanswered datagrams, and the
+// first few to connect become its gateways. Any UDP datagram ends the fallback. A gateway can drop or
+// delay the datagrams of its share of the destinations, but cannot read or alter them. The supervisor
+// is always dialled directly, because a gateway would hide the address on which admission depends.
+// Other destinations know a client by a local alias in 100::/8, which never reaches a socket.
+//
+// A frame on a stream is a 2-byte length, followed by a datagram or by one of these envelopes:
+//
+//	0x28, 0x29  probe, echo        no fields; over UDP or on a stream
+//	0x2a        addressed          destination or source address, datagram; on a stream
+//	0x2b, 0x2c  outbound, inbound  circuit ID, datagram; over UDP between gateway and destination
 package tunnel
 
 import (

@@ -1,5 +1,13 @@
 // Package watch follows keys for a client. Members push notifications under long leases, and
-// infrequent quorum reads bound the delay if all pushes fail. docs/watches.md gives the rules.
+// infrequent quorum reads bound the delay if all pushes fail.
+//
+// A watch delivers a pushed version once two notifiers agree that its writer has confirmed it. The
+// confirmation is not signed, but whoever can forge one for a record can also write that record. Any
+// other sign of a newer version starts a quorum read, whose result is delivered only if the members
+// without it are no quorum. A failed write that a later writer could overlook is thus never delivered.
+//
+// Leases and reads get rarer as the number of keys grows, so the idle traffic stays constant. Long
+// leases outlast NAT mappings, so all members notify a client through its few relays.
 package watch
 
 import (

@@ -182,7 +182,7 @@ func checkEventOrder(o operation, sameKey []operation, report reportFunc) {
 	}
 }
 
-// checkWriteEffect checks docs/writes.md for the call that wrote the value in the answer o. A value that
+// checkWriteEffect checks docs/applications.md for the call that wrote the value in the answer o. A value that
 // differs from its name is unique to one call.
 func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
 	if !o.isAnswer() || o.Value == "" || o.Value == o.Name {

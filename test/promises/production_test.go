@@ -25,7 +25,7 @@ const (
 	bootstrapCount = 3
 	// Each wave of the turnover replaces waveSize peers.
 	waveCount, waveSize = 3, 18
-	// maxOutageDuration is the time within which docs/recovery.md promises to heal a range with a majority.
+	// maxOutageDuration is the time within which docs/membership.md promises to heal a range with a majority.
 	maxOutageDuration = time.Minute
 	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
 	firstPort = 21000

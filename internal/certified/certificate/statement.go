@@ -1,5 +1,5 @@
 // Package certificate defines the state certificate of a group, the short headers that authenticate
-// its signers, and their verification. docs/certified-reads.md gives the rules.
+// its signers, and their verification. Package certified gives the rules.
 package certificate
 
 import (

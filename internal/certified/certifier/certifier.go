@@ -1,6 +1,6 @@
 // Package certifier is the member's side of certified reads. Every member signs the state of its
 // range. One monitor collects the signatures, the others stand by, and all of them serve reads.
-// docs/certified-reads.md gives the rules.
+// Package certified gives the rules.
 package certifier
 
 import (

@@ -1,5 +1,5 @@
 // Package reader makes certified reads: it fetches a record and its proof from one untrusted peer,
-// and checks the certificate's expiry time. docs/certified-reads.md gives the rules.
+// and checks the certificate's expiry time. Package certified gives the rules.
 package reader
 
 import (

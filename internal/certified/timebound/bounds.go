@@ -1,6 +1,6 @@
 // Package timebound measures time as the age of an origin, an instant that the supervisor has named.
 // A process knows a lower and an upper bound of that age, which rely only on the rate of its
-// monotonic clock. docs/certified-reads.md gives the rules.
+// monotonic clock. Package certified gives the rules.
 package timebound
 
 import (

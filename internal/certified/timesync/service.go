@@ -1,5 +1,5 @@
 // Package timesync obtains a process's time bounds, from the supervisor or from a majority of a
-// group, and has witnesses confirm that a certificate has not expired. docs/certified-reads.md gives the rules.
+// group, and has witnesses confirm that a certificate has not expired. Package certified gives the rules.
 package timesync
 
 import (

@@ -2,6 +2,10 @@
 // the transport of an unmodified node: the node tracks the protocol honestly, and the colluder's
 // tactics withhold, alter and add messages, signed with the node's key. The product does not
 // link this package.
+//
+// The seed ranks the tactics anew for each group, several times in a heartbeat, and the first one that
+// applies to a message takes it. So a reader hears the same lie from all colluders, and no tactic
+// hides another. To add a tactic, call registerTactic in a new file.
 package adversary
 
 import (

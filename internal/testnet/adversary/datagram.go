@@ -23,7 +23,7 @@ func init() {
 
 const pongDelay = 1400 * time.Millisecond
 
-// The parts of the frame format in docs/transport.md that the tactics need.
+// The parts of the frame format of package transport that the tactics need.
 const (
 	frameKindMask                                     = 0x0f
 	frameRequest, frameForward, frameOffer, frameEcho = 1, 5, 7, 8

@@ -1,5 +1,9 @@
 // Package invariant checks the safety of a simulated network from the state of all its peers, and
 // tells a violation of the protocol from a run that has left the protocol's assumptions.
+//
+// A range leaves the assumptions if it is reopened, if a configuration or a recovery has more faulty
+// members than it tolerates, or if it fails to converge without an honest majority. A peer is faulty
+// for the rest of the run once it has restarted from an old disk image.
 package invariant
 
 import (

@@ -1,6 +1,18 @@
 // Package scale simulates lookups in a ring of up to the production size. A few observed clients
 // read from members that run the product's transport, router and voter, but only while they are in
-// use. A model of churn replaces the membership protocol. docs/simulation.md lists the differences.
+// use. A model of churn replaces the membership protocol.
+//
+// The model differs from a real ring in these ways:
+//
+//   - Groups have equal depth, and each peer has one slot.
+//   - A member is replaced the moment it leaves, so routes become stale, but no group is in a handoff
+//     or short of members. Every configuration is countersigned.
+//   - Only the observed clients' lookups use the uplinks. Heartbeats are lossless and not counted.
+//   - A peer whose UDP is blocked is behind a symmetric NAT instead.
+//   - Colluders use the scenario's tactics on reads and routes, except forged routes, and do not rejoin.
+//   - Members run no certification: each answers a certified read with a new certificate.
+//
+// The bytes of a lookup are those of every datagram that it causes anywhere, at the IP layer.
 package scale
 
 import (

@@ -31,7 +31,7 @@ func decodeTable(table map[string]any, s *Scenario) error {
 		return fmt.Errorf("%s: %w", keyError.Name(), keyError.Unwrap())
 	}
 	if len(metadata.Unused) > 0 {
-		return fmt.Errorf("%s: unsupported key; docs/testing.md lists the keys", slices.Min(metadata.Unused))
+		return fmt.Errorf("%s: unsupported key; scenarios/README.md lists the keys", slices.Min(metadata.Unused))
 	}
 	return err
 }

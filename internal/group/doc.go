@@ -1,0 +1,55 @@
+// Package group runs a peer's memberships: failure detection, agreement on the next
+// configuration, handoff, splits, merges and recovery.
+//
+// The code is level-triggered. Messages and timers only add facts to a view; advance and review
+// then take every step that the facts allow. Facts are self-certifying, are pushed through
+// collectors, and are pulled from random members while a transition is incomplete.
+//
+// docs/membership.md explains the protocol. The rules below are those that it leaves out; f is the
+// fault limit.
+//
+// # Planning
+//
+// Every member derives the same successor from a proposal's vacant slots, skipped candidates and
+// list. At most f members are replaced in an epoch, so that the continuing ones can form the next
+// quorum. A candidate becomes a learner, and copies the range, once more than f members have invited
+// it. With more than f vacant slots and still a quorum in the agreement, the reports are taken to be
+// left over from a partition, and nobody is evicted unless the previous epoch already kept everyone.
+//
+// # Catching up
+//
+// A member that is too late for the checkpoint merges f + 1 ready members, of which one is honest.
+// A restarted member merges a quorum of ready members that have not retired. Frozen members do not
+// count unless it is frozen itself, so it must learn their decision first. Members that have not
+// caught up count only when too few others run, and an old disk that is counted that way counts
+// against f. A member refuses writes for a limited time until it knows that a quorum has caught up,
+// so that the stores stay equal while a whole group restarts.
+//
+// A member with a copied store is no source and signs no promise until it has caught up. If more than
+// f members say that they were restored, a majority of unrestored sources suffices. The copy may
+// predate a slot, so the same holds in a new group, unless its candidate list is newer than the restore.
+//
+// # Merges
+//
+// The lower half copies the upper half and commits to absorb it. The upper half yields, which freezes
+// it. Each of its members confirms the yield unless it has signed a recovery plan in that epoch, and
+// signs none afterwards, so a quorum of confirmations excludes a recovery of the upper half alone.
+// The lower half then decides the merged configuration, which is active when both have retired.
+//
+// # Recovery
+//
+// A plan replaces the stalled configuration and every later one that its signer knows: decided
+// successors, the other half of a merge, and earlier orders. A member promises only to an order that
+// replaces all of those. Survivors cannot tell whether the missing members of an ordered successor
+// have saved writes there, so every later recovery needs its promises and state too.
+//
+// An order can arrive after the handoff that it was to replace. It binds every configuration that it
+// names until it is void: one of them has handed its range to a configuration that the order leaves
+// out, as f + 1 ready statements there show. That handoff took members that never promise to the
+// order, so the order can never be proven, and the next plan lists it as void.
+//
+// A recovery must outrank everything that its predecessors can have decided, or its members would
+// drop it for a merge that never finds its sources. A merge takes the higher generation of its
+// halves, so the other half first reserves that generation in an epoch of its own, and a recovery
+// takes one above the reservation.
+package group

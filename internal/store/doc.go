@@ -1,0 +1,33 @@
+// Package store keeps a peer's records, the newest per key, and its named state blobs in a
+// checksummed append-only log with an in-memory Merkle index.
+//
+// A Store is single-threaded. Changes are visible at once and become durable in order: a crash
+// reverts the Store to an earlier moment, never to one before a completed Sync.
+//
+// # Files
+//
+//	store.lock          empty; locked while the store is open
+//	store.header        "pollen store\n", version (1 byte), start and synced end of the log (8 each), CRC-32C
+//	store-NNNNNNNN.log  the 2 MiB of the log from offset NNNNNNNN * 2 MiB
+//
+// The log is a sequence of frames, which may span files: CRC-32C seeded with the frame's offset
+// (4 bytes), kind (1), payload size (4), payload. Integers are big-endian.
+//
+// A commit is atomic. It syncs the log and then the header, so that damage to any acknowledged byte
+// is detected. A store that is damaged at its start keeps its valid records and discards all state
+// blobs, the peer's identity among them. One that finds damage while it runs acknowledges nothing
+// more. A commit that fails, as on a full disk, is retried while reads continue.
+//
+// Compaction copies the live frames and removes the old files. It needs free space for one copy of
+// the live data. It also runs on a timer, so that replaced and deleted values leave the files.
+//
+// An inode number and change times reveal a directory that was copied file by file. Renaming keeps a
+// directory the original. A restored disk image cannot be detected.
+//
+// # Digests
+//
+// The index is a copy-on-write binary trie. The SHA-256 digest of a prefix is zero if it has no
+// record; the hash of a 0 byte, the key, the sequence number and the version hash if it has one; and
+// otherwise the hash of a 1 byte and the digests of its two halves. Pruning an expired value changes
+// no digest.
+package store
