@@ -3,7 +3,7 @@
 ## Problem
 
 A quorum read costs over 100 datagrams and waits for the slowest of 43 home uplinks. Tuning cannot change either.
-[Certified reads](../docs/certified-reads.md) let one peer answer, and make writers wait instead.
+[Certified reads](../docs/lookups.md#certified-reads) let one peer answer, and make writers wait instead.
 
 Figures are simulated unless they say otherwise, on `peak_and_storm` with 20 records per peer. Small rings have warm links and routes, so they
 understate the cost of first contacts. Simulated time includes no signature work.

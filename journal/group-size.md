@@ -49,5 +49,5 @@ The [placement simulation](placement.md) agrees with the formula's slot share, a
 | 12 | 28.2% | 690 | 4.4e-7 |
 | 16 | 42.4% | 3,800 | 0.23 |
 
-A simulation with the product's rules agrees: 3 groups after 8 hours, and 651 after 12. A population that halves meanwhile [roughly halves those times](../docs/admission.md#risk-of-a-captured-group).
+A simulation with the product's rules agrees: 3 groups after 8 hours, and 651 after 12. A population that halves meanwhile [roughly halves those times](../docs/guarantees.md#the-attacker).
 We did not extend them. Rotating from the old list would not help, because its honest candidates leave as fast as the members do. Only fresh samples would.

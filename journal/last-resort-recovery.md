@@ -21,7 +21,7 @@ f of the members that answer it (`spec/threshold.pml`). Members that it cannot r
 
 ## The minimum
 
-[Recovery](../docs/recovery.md#risk) has the table. We first built 28, where the fault limit is exceeded in 4% to 11% of the groups. 30 gives
+[Operations](../docs/operations.md#repair-a-range) has the table. We first built 28, where the fault limit is exceeded in 4% to 11% of the groups. 30 gives
 0.4% to 2%, but 32 honest survivors lose three more during a lease in about 4% of the cases, at 15% hourly churn. 29 fails that way in 0.7%. All these figures are computed.
 The condition is that more than f leases have ended, not those of all silent members: a colluder would keep its lease.
 

@@ -4,7 +4,7 @@
 
 The transport had seven overload mechanisms with no common definition of overload. It decoded reads and writes to shed
 them, a read flood from 20 addresses made it refuse all writes, its queues knew neither sources nor deadlines, and only
-copies adapted to a slow uplink. [Overload](../docs/overload.md) describes what replaced them.
+copies adapted to a slow uplink. [Overload](../docs/lookups.md#overload) describes what replaced them.
 
 Unless stated, figures are single simulated runs with 200 peers. Other changes landed between the groups of rows.
 

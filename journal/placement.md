@@ -7,7 +7,7 @@ If a join selects the group, an attacker rejoins until it lands in its target. I
 
 ## Options
 
-All figures are from `pollen-testnet placement`, seed 1. [Admission](../docs/admission.md) has the full table.
+All figures are from `pollen-testnet placement`, seed 1. [The report](../reports/placement.json) has every case, and [the plot](../docs/placement.svg) each day.
 Moves are computed from the join rate, not measured.
 
 | Rule | Target group, mean | Worst group | Smallest group | Moves per peer-hour |

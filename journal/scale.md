@@ -4,7 +4,7 @@
 
 A test ring of 2,000 peers has 32 groups. Every route is cached and every member is known, so its figures flatter the
 production ring of 4,096 groups. All figures here are simulated, with one seed each, on a shared 32-core AMD EPYC
-machine under heavy load. [Simulation](../docs/simulation.md#the-production-ring) has the model and the current results.
+machine under heavy load. The comment of package `scale` describes the model, and [Performance](../docs/performance.md) has the current results.
 
 ## First attempt at 50,000 peers
 

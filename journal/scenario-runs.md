@@ -11,10 +11,10 @@ All had 2,000 real processes and seed 1. "Shared" is one 32-core machine that ra
 | `partition_30_70`, and one-way | c7b5865, shared | 4 and 14 late lookups |
 | `partition_30_70_one_way` | 1f50d0f | Passed |
 | `partition_30_70` | 4abc00a | Passed, on the machines that later had 1 late lookup at 1b03613 |
-| `full_restart` | d2a312c | 2 late lookups, and 1,353 that ended at their deadline outside the event loop. The passing run had twice the cores |
+| `full_restart` | An unmerged build | 2 late lookups, and 1,353 that ended at their deadline outside the event loop. The passing run had twice the cores |
 | `hot_key` | 431ed84, shared | p99 7,240 ms |
 | | 1f50d0f | p99 6,360 ms, so the shared machine was not the cause |
-| `hot_key_nat` | d2a312c | p99 2,140 ms. The passing run had twice the cores, and 550 ms between a client's reads |
+| `hot_key_nat` | An unmerged build | p99 2,140 ms. The passing run had twice the cores, and 550 ms between a client's reads |
 | `one_time_readers` | b1fbb22 | 1.2% of the new processes failed, on machines that were 72 to 91% busy. The later run had twice the cores and later tuning |
 | `request_flood` | Shared, then 238458f and 431ed84 alone | p99 4,960, 274 and 268 ms |
 | `all_strategies` | c7b5865, shared | Write p99 5.2 s; 665 ms at 5ef6efe on its own machines |
