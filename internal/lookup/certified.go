@@ -66,11 +66,6 @@ type certifiedGet struct {
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
-	g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
-		if c.certified.raceBucket.Take(c.env.Now(), raceRate) {
-			g.startQuorumRead()
-		}
-	})
 	return g.stop
 }
 
@@ -89,6 +84,8 @@ func (g *certifiedGet) finish(seen observation) {
 func (g *certifiedGet) startQuorumRead() {
 	c := g.client
 	g.cancelRace.Stop()
+	// Refusals may have shrunk the windows to this one read.
+	g.permits.release(false)
 	c.certified.counts.FellBack++
 	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1)}
 	if g.trace != nil {
@@ -109,6 +106,13 @@ func (g *certifiedGet) startAttempt() {
 func (g *certifiedGet) askServers() {
 	c := g.client
 	g.cancelStep()
+	if g.cancelRace == nil {
+		g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
+			if c.certified.raceBucket.Take(c.env.Now(), raceRate) {
+				g.startQuorumRead()
+			}
+		})
+	}
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key),
 		Timeout: min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), (g.deadline-c.env.Now())/2),
