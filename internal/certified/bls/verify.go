@@ -10,11 +10,26 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// maxCachedSignatures is the number of valid signatures that the process remembers.
-const maxCachedSignatures = 4096
+// The numbers of valid signatures and of decoded keys that the process remembers.
+const (
+	maxCachedSignatures = 4096
+	maxDecodedKeys      = 512
+)
 
 // validSignatures lets the reads under one certificate share its pairing. New fails only for a size below 1.
 var validSignatures, _ = lru.New[[sha256.Size]byte, struct{}](maxCachedSignatures)
+
+// decodedKeys saves the square root of each absent signer's key. A dozen of them cost as much as a pairing,
+// and the same members are absent from most certificates of a group.
+var decodedKeys, _ = lru.New[PublicKey, curve.G2Affine](maxDecodedKeys)
+
+func decodeKey(key PublicKey) (point curve.G2Affine, isValid bool) {
+	if point, isValid = decodedKeys.Get(key); !isValid && decodePoint(key[:], &point) {
+		decodedKeys.Add(key, point)
+		return point, true
+	}
+	return point, isValid
+}
 
 // decodePoint decodes a point of the curve, which may be outside the prime-order subgroup.
 func decodePoint(data []byte, point interface{ IsOnCurve() bool }) bool {
@@ -45,7 +60,7 @@ func sumKeyPoints(added, removed []PublicKey) (point curve.G2Affine, isValid boo
 	for _, keys := range [][]PublicKey{removed, added} {
 		sum.Neg(&sum)
 		for _, key := range keys {
-			if !decodePoint(key[:], &point) {
+			if point, isValid = decodeKey(key); !isValid {
 				return point, false
 			}
 			sum.AddMixed(&point)
