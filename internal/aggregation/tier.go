@@ -56,11 +56,17 @@ type tierRoutes struct {
 }
 
 func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
+	return c.findFirstRoutes(key, tier, int(tierGroupCounts[tier]))
+}
+
+// findFirstRoutes is findTierRoutes for the first groupCount groups of tier.
+func (c *Client) findFirstRoutes(key keyspace.Key, tier message.Tier, groupCount int) tierRoutes {
 	t, home := tierRoutes{client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
 	if t.home != nil {
 		home = t.home.Config.Prefix
 	}
-	for _, tierKey := range listTierKeys(key, home, tier) {
+	tierKeys := listTierKeys(key, home, tier)
+	for _, tierKey := range tierKeys[:min(len(tierKeys), groupCount)] {
 		group := c.router.FindRoute(tierKey)
 		if group != nil && group.Monitors != 0 {
 			t.groups = append(t.groups, group)
@@ -106,9 +112,25 @@ func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *mess
 // suggestAggregators names up to count random aggregators of key in tier, and none until the first
 // route of the tier has arrived.
 func (c *Client) suggestAggregators(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
+	return &message.KeyHot{Tier: tier, Aggregators: c.findTierRoutes(key, tier).suggestMembers(count)}
+}
+
+// SuggestCaches names up to count peers that can cache the certified replies of key. The caches of
+// message.TierRoot are the monitors of one group: each fetches every certificate, so more would save
+// nothing until those are full.
+func (c *Client) SuggestCaches(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
 	t := c.findTierRoutes(key, tier)
-	if len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {
+	if tier == message.TierRoot {
+		c.router.NoteHotKey()
+		t = c.findFirstRoutes(key, tier, 1)
+	}
+	return &message.KeyHot{Tier: tier, Aggregators: t.suggestMembers(count)}
+}
+
+// suggestMembers returns up to count random aggregators, and searches for an outdated route of t.
+func (t tierRoutes) suggestMembers(count int) []ring.Member {
+	if c := t.client; len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {
 		t.searchRoute(func(*routing.Route, error) {})
 	}
-	return &message.KeyHot{Tier: tier, Aggregators: t.sampleAggregators(count, func(identity.ID) bool { return true })}
+	return t.sampleAggregators(count, func(identity.ID) bool { return true })
 }

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
+	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
@@ -44,7 +45,7 @@ type fixture struct {
 	members      []*process
 	client       *process
 	processCount int
-	caches       []ring.Member
+	caches       [message.TierLeaf + 1][]ring.Member
 	// proposers holds the slot of the sender of each proposal.
 	proposers []int
 }
@@ -124,11 +125,15 @@ func (f *fixture) startMember() *process {
 	p.store, err = store.Open(store.NewMemoryDisk(p))
 	require.NoError(f.t, err)
 	p.time.ServePeers(&p.mux)
+	referrer := &referral.Referrer{Env: p, SuggestCaches: func(_ keyspace.Key, tier message.Tier, _ int) *message.KeyHot {
+		return &message.KeyHot{Tier: tier, Aggregators: f.caches[tier]}
+	}}
+	p.reader.ServeCache(&p.mux, referrer)
 	certifier.New(certifier.Options{
 		Env: p, Transport: p.transport, Mux: &p.mux, Network: f.network, Key: p.key, Store: p.store, Time: p.time,
 		Sync:        statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
 		Tokens:      p.tokens,
-		BuildHint:   func(keyspace.Key, message.Tier, int) *message.KeyHot { return &message.KeyHot{Aggregators: f.caches} },
+		Referrer:    referrer,
 		ListConfigs: func() []*ring.Config { return slices.Clone(p.configs) },
 	})
 	return p

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -165,4 +167,50 @@ func TestReadsContinueDespiteFaultyServersAndWitnesses(t *testing.T) {
 	_, err := f.readSequence("a")
 	require.NoError(t, err)
 	require.Less(t, f.Now()-startedAt, 4*virtual.DefaultDelay, "the reader still asks a faulty peer first")
+}
+
+func TestReadAsksEveryMonitorIfTheOthersAreSilent(t *testing.T) {
+	f := newFixture(t)
+	for slot, server := range f.members {
+		dropRequests[*message.CertifiedRead](f.members...)
+		server.filterRequest = nil
+		f.client = f.startProcess()
+		_, err := f.readSequence("a")
+		require.NoError(t, err, "slot %d", slot)
+	}
+}
+
+func TestBusyServersAreNoLapse(t *testing.T) {
+	f := newFixture(t)
+	for _, member := range f.members {
+		member.filterRequest = func(request *rpc.Request) bool {
+			request.Admission = refusingAdmission{request.Admission}
+			return true
+		}
+	}
+	_, err := f.readSequence("a")
+	require.ErrorIs(t, err, reader.ErrBusy)
+	f.members[0].filterRequest = nil
+	f.requireSequence("a", 0, 0)
+}
+
+type refusingAdmission struct{ rpc.Admission }
+
+func (refusingAdmission) Admit(overload.Work) bool { return false }
+
+func TestLapseEndsAReadWithoutWaitingForSilentServers(t *testing.T) {
+	f := newFixture(t)
+	f.requireSequence("a", 0, 0)
+	for _, member := range f.members {
+		member.configs = nil
+	}
+	dropRequests[*message.CertifiedRead](f.members[:2]...)
+	f.RunFor(lifetime)
+	for range groupSize {
+		f.client = f.startProcess()
+		startedAt := f.Now()
+		_, err := f.readSequence("a")
+		require.ErrorIs(t, err, reader.ErrNoAnswer)
+		require.Less(t, f.Now()-startedAt, time.Second)
+	}
 }

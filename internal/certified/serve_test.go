@@ -54,9 +54,8 @@ func TestTokenSavesTheChallengeOnlyForItsHolderAndAddress(t *testing.T) {
 func TestCachesServeAHotKeyAndFollowItsWrites(t *testing.T) {
 	f := newFixture(t)
 	cache, deadCache := f.startMember(), f.startProcess()
-	cache.reader.ServeCache(&cache.mux)
 	deadCache.Kill()
-	f.caches = []ring.Member{deadCache.getContact().ToMember(), cache.getContact().ToMember()}
+	f.caches[message.TierRoot] = []ring.Member{deadCache.getContact().ToMember(), cache.getContact().ToMember()}
 	monitorReplyCount, answerCount := 0, 0
 	rewriteReplies(f.members, func(reply *message.CertifiedReply) *message.CertifiedReply { monitorReplyCount++; return reply })
 	key := f.storeRecord("a", 1, f.members...).Key()
@@ -141,4 +140,29 @@ func TestMembersThatMissProposalsAndWritesSignWithoutAComparison(t *testing.T) {
 	members[3].Kill()
 	members[4].Kill()
 	f.requireSequence("2", 1, 2*lifetime)
+}
+
+func TestCacheAnswersItsFirstReaderDespiteSilentMonitors(t *testing.T) {
+	f := newFixture(t)
+	cache := f.startMember()
+	f.RunFor(time.Second)
+	dropRequests[*message.CertifiedRead](f.members[1:]...)
+	startedAt := f.Now()
+	callProcess[*message.CertifiedReply](f, f.client, cache, &message.CachedRead{Read: message.CertifiedRead{Key: f.storeRecord("a", 1).Key()}})
+	require.Less(t, f.Now()-startedAt, 1500*time.Millisecond)
+}
+
+func TestFullCacheRefersToTheLeavesWhichReferNoFurther(t *testing.T) {
+	f := newFixture(t)
+	cache, leaf := f.startMember(), f.startMember()
+	f.caches[message.TierLeaf] = []ring.Member{leaf.getContact().ToMember()}
+	f.RunFor(time.Second)
+	request := message.CachedRead{Read: message.CertifiedRead{Key: f.storeRecord("a", 1).Key()}}
+	callProcess[*message.CertifiedReply](f, f.client, cache, &request)
+	for range 20 {
+		f.client.transport.Send(cache.getContact(), &request)
+	}
+	require.Equal(t, f.caches[message.TierLeaf], callProcess[*message.KeyHot](f, f.client, cache, &request).Aggregators)
+	request.Tier = message.TierLeaf
+	callProcess[*message.CertifiedReply](f, f.client, cache, &request)
 }

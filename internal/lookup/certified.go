@@ -15,13 +15,16 @@ import (
 )
 
 const (
-	// certifiedTimeout is how long a Get waits for a certified answer before it makes a quorum read.
+	// certifiedTimeout is how long a Get waits for a certified answer before it also makes a quorum read.
 	certifiedTimeout = 2500 * time.Millisecond
-	// certifiedRetryDelay precedes another certified read when the fallback is over its rate.
+	// certifiedRetryDelay precedes another certified read when the servers are busy or the fallback is over its rate.
 	certifiedRetryDelay = 500 * time.Millisecond
 	// raceDelay is the time after which a quorum read races with a certified read, which may be waiting for
 	// a survey or for silent servers. A fallback after certifiedTimeout is too late for the promised 2 s.
 	raceDelay = 600 * time.Millisecond
+	// A client that had a certified answer in the last warmDuration has its bounds and witnesses. Its slow
+	// reads wait for busy monitors, which a race would load further.
+	warmDuration = time.Minute
 )
 
 // fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
@@ -38,37 +41,34 @@ type CertifiedCounts struct{ Answered, FellBack uint64 }
 // certifiedState is the part of a Client that makes certified reads.
 type certifiedState struct {
 	reader         *reader.Reader
-	startedAt      time.Duration
 	fallbackBucket ratelimit.Bucket
 	raceBucket     ratelimit.Bucket
 	counts         CertifiedCounts
+	answeredAt     time.Duration
 }
 
 // UseCertifiedReads makes Get try r before a quorum read.
-func (c *Client) UseCertifiedReads(r *reader.Reader) {
-	c.certified.reader, c.certified.startedAt = r, c.env.Now()
-}
+func (c *Client) UseCertifiedReads(r *reader.Reader) { c.certified.reader = r }
 
 // GetCertifiedCounts returns the outcomes of the certified reads so far.
 func (c *Client) GetCertifiedCounts() CertifiedCounts { return c.certified.counts }
 
 // certifiedGet is a Get that makes a quorum read only if no certificate answers it.
 type certifiedGet struct {
-	client                 *Client
-	key                    keyspace.Key
-	deadline               time.Duration
-	isForWrite             bool
-	trace                  tracing.Tracer
-	onDone                 func(observation)
-	permits                permits
-	cancelStep, cancelRace env.Cancel
+	client                                 *Client
+	key                                    keyspace.Key
+	deadline                               time.Duration
+	trace                                  tracing.Tracer
+	onDone                                 func(observation)
+	permits                                permits
+	cancelStep, cancelRace, cancelFallback env.Cancel
 	// cancelQuorumRead is nil until the quorum read has started.
 	cancelQuorumRead env.Cancel
 }
 
 // readCertified is like readQuorum, but asks for a certified answer first.
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
-	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), isForWrite: options.isForWrite, trace: tracing.New(c.env, options.Trace), onDone: onDone}
+	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
 	return g.stop
 }
@@ -77,6 +77,7 @@ func (g *certifiedGet) stop() {
 	g.permits.release(false)
 	g.cancelStep.Stop()
 	g.cancelRace.Stop()
+	g.cancelFallback.Stop()
 	g.cancelQuorumRead.Stop()
 }
 
@@ -91,7 +92,7 @@ func (g *certifiedGet) startQuorumRead() {
 	// Refusals may have shrunk the windows to this one read.
 	g.permits.release(false)
 	c.certified.counts.FellBack++
-	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1), isForWrite: g.isForWrite}
+	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1)}
 	if g.trace != nil {
 		options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
 	}
@@ -112,23 +113,26 @@ func (g *certifiedGet) askServers() {
 	g.cancelStep()
 	if g.cancelRace == nil {
 		g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
-			if c.certified.raceBucket.Take(c.env.Now(), raceRate) {
+			if !env.IsRecent(c.certified.answeredAt, c.env.Now(), warmDuration) && c.certified.raceBucket.Take(c.env.Now(), raceRate) {
 				g.startQuorumRead()
 			}
 		})
 	}
+	remaining := c.getRemainingTime(g.deadline)
+	g.cancelFallback = c.env.After(min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), remaining/2), func() {
+		g.permits.reportCongestion()
+		if g.cancelQuorumRead == nil && c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate) {
+			g.startQuorumRead()
+		}
+	})
 	g.cancelStep = c.certified.reader.Read(reader.Request{
-		Key: g.key, Known: c.cache.getRecord(g.key),
-		Timeout: min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), (g.deadline-c.env.Now())/2),
-		Trace:   g.trace, OnRefusal: g.permits.reportRefusals,
+		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.reportRefusals,
 	}, g.handleAnswer)
 }
 
 func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	c := g.client
-	if errors.Is(err, reader.ErrTimeout) {
-		g.permits.reportCongestion()
-	}
+	g.cancelFallback()
 	g.permits.release(err == nil)
 	var result GetResult
 	if err == nil {
@@ -140,15 +144,14 @@ func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	}
 	g.trace.Emit(tracing.Quorum, identity.ID{}, "%s has certified sequence %d or older", answer.Statement.Ref, getVersion(answer.Record).Sequence)
 	c.certified.counts.Answered++
-	g.finish(observation{GetResult: result, era: answer.Statement.Era})
+	c.certified.answeredAt = c.env.Now()
+	g.finish(observation{GetResult: result})
 }
 
 // convertAnswer returns the result for answer, or the reason why it needs a quorum read.
 func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
 	cache, r, version := g.client.cache, answer.Record, getVersion(answer.Record)
 	switch {
-	case g.isForWrite:
-		// Only the sequence matters, and ReserveSequence also outranks what the client has seen.
 	case version.Compare(cache.getMinVersion(g.key)) < 0:
 		return GetResult{}, errors.New("this client has seen a newer version")
 	case !r.IsValidInEra(answer.Statement.Era):
@@ -168,11 +171,11 @@ func (g *certifiedGet) fallBack(reason error) {
 	g.trace.Emit(tracing.Rejected, identity.ID{}, "%v", reason)
 	switch {
 	case g.cancelQuorumRead != nil:
-	case errors.Is(reason, reader.ErrDisabled) || c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate):
+	case errors.Is(reason, reader.ErrDisabled) || !errors.Is(reason, reader.ErrBusy) && c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate):
 		c.env.Logger().Debug("certified read fell back", "reason", reason)
 		g.startQuorumRead()
 	case remaining < 2*certifiedRetryDelay:
-		err := fmt.Errorf("%w: %w, and quorum reads exceed their rate limit", ErrUnavailable, reason)
+		err := fmt.Errorf("%w: key %.8s: %w, and no capacity remains for a quorum read", ErrUnavailable, g.key, reason)
 		g.finish(observation{GetResult: GetResult{Err: err}})
 	default:
 		g.cancelStep = c.env.After(env.AddJitter(c.env, certifiedRetryDelay), g.startAttempt)

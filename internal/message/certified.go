@@ -23,7 +23,7 @@ func init() {
 }
 
 // CertifiedRead asks one peer for a record and the proof that it is fresh. The reply is a
-// CertifiedReply, a KeyHot that names caches, or Ack if the peer has no certificate.
+// CertifiedReply, a KeyHot that names caches, Busy, or Ack if the peer has no certificate.
 type CertifiedRead struct {
 	Key keyspace.Key
 	// Known and KnownHeader are what the reader holds already.
@@ -47,10 +47,15 @@ func (m *CertifiedRead) Code(c *wire.Codec) {
 // CachedRead is a CertifiedRead for a peer outside the key's group, which a KeyHot has named.
 type CachedRead struct {
 	Read CertifiedRead
+	// Tier is that in which the receiver acts. Only a cache of TierRoot may name others.
+	Tier Tier
 }
 
 // Code implements wire.Value.
-func (m *CachedRead) Code(c *wire.Codec) { m.Read.Code(c) }
+func (m *CachedRead) Code(c *wire.Codec) {
+	m.Read.Code(c)
+	m.Tier.code(c)
+}
 
 // TokenRequest asks the supervisor for an AddressToken. The reply is Ack if it refuses.
 type TokenRequest struct {

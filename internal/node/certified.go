@@ -5,6 +5,7 @@ import (
 	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
+	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -27,11 +28,12 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 	n.Client.UseCertifiedReads(certifiedReader)
 	if n.Groups != nil {
 		timeService.ServePeers(mux)
-		certifiedReader.ServeCache(mux)
+		referrer := &referral.Referrer{Env: e, SuggestCaches: n.Client.Aggregation().SuggestCaches}
+		certifiedReader.ServeCache(mux, referrer)
 		certifier.New(certifier.Options{
 			Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: options.Store,
 			Sync: n.Groups.GetSyncService(), Time: timeService, ListConfigs: n.Groups.ListReadableConfigs,
-			Tokens: tokens, BuildHint: n.Client.Aggregation().BuildHint,
+			Tokens: tokens, Referrer: referrer,
 		})
 	}
 }

@@ -11,12 +11,12 @@ import (
 	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/bls"
 	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -45,8 +45,8 @@ type Options struct {
 	Sync      *statesync.Service
 	Time      *timesync.Service
 	Tokens    *addresstoken.Service
-	// BuildHint names up to count peers outside the group of key, which can cache its replies.
-	BuildHint func(key keyspace.Key, tier message.Tier, count int) *message.KeyHot
+	// Referrer sends the readers of hot keys to caches.
+	Referrer *referral.Referrer
 	// ListConfigs returns the configurations in which the local peer may answer reads now.
 	ListConfigs func() []*ring.Config
 }
@@ -54,12 +54,10 @@ type Options struct {
 // Certifier signs, collects and serves the certificates of one peer's ranges.
 type Certifier struct {
 	Options
-	secretKey     *bls.SecretKey
-	getCredential func() *certificate.Credential
-	checkpoints   checkpointLog
-	groups        []*group
-	// keyBuckets limit the replies for hot keys. Keys with the same last byte count together.
-	keyBuckets      [256]ratelimit.Bucket
+	secretKey       *bls.SecretKey
+	getCredential   func() *certificate.Credential
+	checkpoints     checkpointLog
+	groups          []*group
 	excludedSigners *lru.Cache[identity.ID, struct{}]
 	auditFailures   *lru.Cache[identity.ID, ratelimit.Bucket]
 }

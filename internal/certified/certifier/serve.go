@@ -8,7 +8,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -19,12 +18,8 @@ const (
 	// usualDrift is that of an origin while the supervisor runs. More drift shortens the period.
 	usualDrift = 250 * time.Millisecond
 	// proofSize is the typical size of a CertifiedReply without its record, in bytes.
-	proofSize     = 1800
-	cachesPerHint = 2
+	proofSize = 1800
 )
-
-// hotKeyRate limits the reads of one key that a monitor answers itself, to about a quarter of its upload.
-var hotKeyRate = ratelimit.Rate{Interval: time.Second / 12, Burst: 16}
 
 // heldCertificate is a verified certificate with what a monitor needs to serve it.
 type heldCertificate struct {
@@ -54,6 +49,9 @@ func (c *Certifier) handleCertificate(request *rpc.Request, m *message.StateCert
 		config = g.config
 	}
 	if !c.admitRequest(g, config, config.Monitors(), request.From, smallRequestCost) || c.hasFailedAudits(request.From) {
+		return
+	}
+	if g.current != nil && m.Statement.Origin == g.current.Origin && m.Statement.ExpiresAt <= g.current.ExpiresAt {
 		return
 	}
 	c.resolveKeyTable(g, config.Contact(config.FindSlot(request.From)), m.Header, func(table *certificate.KeyTable) {
@@ -105,17 +103,21 @@ func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 
 func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 	g := c.findServingGroup(m.Key)
-	if g != nil && !m.IsFromCache && !c.keyBuckets[m.Key[len(m.Key)-1]].Take(c.Env.Now(), hotKeyRate) {
-		if hint := c.BuildHint(m.Key, message.TierLeaf, cachesPerHint); len(hint.Aggregators) > 0 {
-			if request.Admit(overload.Work{Class: overload.ClassRead}) {
-				request.Reply(hint)
-			}
-			return
-		}
+	if g == nil {
+		request.Reply(&message.Ack{})
+		return
+	}
+	if !m.IsFromCache && c.Referrer.ReferReader(request, m.Key, message.TierRoot) {
+		return
 	}
 	stored, _ := c.Store.Lookup(m.Key)
-	if g == nil || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: proofSize + int(stored.Size)}) {
-		request.Reply(&message.Ack{})
+	work := overload.Work{Class: overload.ClassRead, Bytes: proofSize + int(stored.Size)}
+	if !m.IsFromCache {
+		// A reader has other servers, and asks them once a reply is overdue. So it is refused before that.
+		work.Level = overload.MaxLevel
+	}
+	if !request.Admit(work) {
+		request.Reply(&message.Busy{})
 		return
 	}
 	held := g.current

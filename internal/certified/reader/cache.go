@@ -1,16 +1,17 @@
 package reader
 
 import (
-	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/wire"
 )
@@ -20,7 +21,7 @@ const (
 	maxCacheWaiters = 64
 	// minCachedLifetime lets a reply pass the time check of its reader.
 	minCachedLifetime = 400 * time.Millisecond
-	// fetchInterval separates the fetches of one key, and so is their hedge delay.
+	// fetchInterval separates the fetches of one key.
 	fetchInterval = 300 * time.Millisecond
 )
 
@@ -30,6 +31,7 @@ var fetchRate = ratelimit.Rate{Interval: 100 * time.Millisecond, Burst: 16}
 // replyCache serves the hot keys of other groups. Readers trust it no more than a monitor.
 type replyCache struct {
 	reader      *Reader
+	referrer    *referral.Referrer
 	entries     *lru.Cache[keyspace.Key, *cacheEntry]
 	fetchBucket ratelimit.Bucket
 }
@@ -39,81 +41,89 @@ type cacheEntry struct {
 	// reply is verified and complete, or nil. The times are on the local monotonic clock.
 	reply                           *message.CertifiedReply
 	expiresAt, refreshAt, fetchedAt time.Duration
-	// waiters send their replies when the next one arrives.
+	isFetching                      bool
+	// waiters send their replies when the fetch ends.
 	waiters []func()
 }
 
 // ServeCache makes a peer answer the readers that monitors refer to it.
-func (r *Reader) ServeCache(mux *rpc.Mux) {
-	c := &replyCache{reader: r, entries: lru.New[keyspace.Key, *cacheEntry](maxCachedKeys)}
+func (r *Reader) ServeCache(mux *rpc.Mux, referrer *referral.Referrer) {
+	c := &replyCache{reader: r, referrer: referrer, entries: lru.New[keyspace.Key, *cacheEntry](maxCachedKeys)}
 	rpc.Handle(mux, c.handleRead)
 }
 
 func (c *replyCache) handleRead(request *rpc.Request, m *message.CachedRead) {
+	if m.Tier == message.TierRoot && c.referrer.ReferReader(request, m.Read.Key, message.TierLeaf) {
+		return
+	}
 	now := c.reader.env.Now()
 	entry, found := c.entries.Get(m.Read.Key)
 	if !found {
 		entry = &cacheEntry{key: m.Read.Key}
 		c.entries.Add(entry.key, entry)
 	}
-	if now >= entry.refreshAt && !env.IsRecent(entry.fetchedAt, now, fetchInterval) && c.fetchBucket.Take(now, fetchRate) {
-		entry.fetchedAt = now
-		c.reader.router.Search(entry.key, routing.SearchOptions{Width: routing.MaxWidth}, func(route *routing.Route, err error) {
-			if err == nil {
-				c.fetchReply(entry, route)
-			}
-		})
+	if now >= entry.refreshAt && !entry.isFetching && !env.IsRecent(entry.fetchedAt, now, fetchInterval) && c.fetchBucket.Take(now, fetchRate) {
+		c.fetchReply(entry)
 	}
-	if now < entry.expiresAt {
-		c.sendReply(request, &m.Read, *entry.reply)
-		return
+	if now >= entry.expiresAt && entry.isFetching && len(entry.waiters) < maxCacheWaiters {
+		entry.waiters = append(entry.waiters, func() { c.sendReply(request, &m.Read, entry) })
+	} else {
+		c.sendReply(request, &m.Read, entry)
 	}
-	entry.waiters = append(entry.waiters[max(0, len(entry.waiters)+1-maxCacheWaiters):], func() { c.sendReply(request, &m.Read, *entry.reply) })
 }
 
 // sendReply omits what the reader holds already.
-func (c *replyCache) sendReply(request *rpc.Request, m *message.CertifiedRead, reply message.CertifiedReply) {
+func (c *replyCache) sendReply(request *rpc.Request, m *message.CertifiedRead, entry *cacheEntry) {
+	if c.reader.env.Now() >= entry.expiresAt {
+		// Only a monitor can tell a lapse from an overload.
+		request.Reply(&message.Busy{})
+		return
+	}
+	reply := *entry.reply
 	if reply.Record != nil && reply.Record.Version().Compare(m.Known) <= 0 {
 		reply.Record = nil
 	}
 	if m.KnownHeader != nil && *m.KnownHeader == reply.Chain.GetHeader().ComputeTag() {
 		reply.Chain = nil
 	}
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(wire.Encode(&reply))}) {
-		request.Reply(&message.Ack{})
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(wire.Encode(&reply)), Level: overload.MaxLevel}) {
+		request.Reply(&message.Busy{})
 		return
 	}
 	c.reader.tokens.RedeemToken(request, m.Token)
 	request.Reply(&reply)
 }
 
-func (c *replyCache) fetchReply(entry *cacheEntry, route *routing.Route) {
-	r, servers := c.reader, slices.Collect((route.Config.Monitors() & route.Config.Frontends()).All())
-	if len(servers) == 0 {
-		return
-	}
-	server := route.Config.Contact(servers[r.env.Random().IntN(len(servers))])
-	options := rpc.CallOptions{Timeout: serverTimeout, ReplySize: expectedReplySize}
-	rpc.Call(r.transport, server, &message.CertifiedRead{Key: entry.key, IsFromCache: true}, options, func(reply *message.CertifiedReply, err error) {
+func (c *replyCache) fetchReply(entry *cacheEntry) {
+	r := c.reader
+	entry.isFetching, entry.fetchedAt = true, r.env.Now()
+	r.Read(Request{Key: entry.key, Timeout: serverTimeout, isForCache: true}, func(answer Answer, err error) {
 		if err == nil {
-			_, err = verifyReply(r.network, &Request{Key: entry.key}, nil, reply)
+			entry.reply, entry.expiresAt = answer.reply, r.env.Now()+r.computeCachedLifetime(answer.Statement)
+			entry.refreshAt = entry.expiresAt - fetchInterval
 		}
-		if err == nil {
-			c.storeReply(entry, reply)
+		waiters := entry.waiters
+		entry.isFetching, entry.waiters = false, nil
+		for _, sendReply := range waiters {
+			sendReply()
 		}
 	})
 }
 
-func (c *replyCache) storeReply(entry *cacheEntry, verified *message.CertifiedReply) {
-	now, statement := c.reader.env.Now(), &verified.Certificate.Statement
-	bounds, found := c.reader.time.FindBounds(statement.Origin)
-	expiresAt := now + min(statement.ExpiresAt-bounds.Earliest, statement.Lifetime) - bounds.ComputeDrift() - minCachedLifetime
-	if !found || expiresAt <= max(now, entry.expiresAt) {
-		return
+// computeCachedLifetime returns for how much longer a cache can serve replies under statement.
+func (r *Reader) computeCachedLifetime(statement *certificate.Statement) time.Duration {
+	bounds, found := r.time.FindBounds(statement.Origin)
+	if !found {
+		return 0
 	}
-	waiters := entry.waiters
-	entry.reply, entry.expiresAt, entry.refreshAt, entry.waiters = verified, expiresAt, expiresAt-2*fetchInterval, nil
-	for _, sendReply := range waiters {
-		sendReply()
+	return min(statement.ExpiresAt-bounds.Earliest, statement.Lifetime) - bounds.ComputeDrift() - minCachedLifetime
+}
+
+// checkCachedLifetime replaces the time check for a cache, whose readers make their own.
+func (d *read) checkCachedLifetime(server identity.ID, answer Answer) {
+	if d.reader.computeCachedLifetime(answer.Statement) > 0 {
+		d.acceptAnswer(server, answer)
+	} else {
+		d.rejectServer(server, errExpired)
 	}
 }

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/certified/certificate"
@@ -19,8 +20,12 @@ import (
 )
 
 const (
-	maxServersPerRead = 5
-	serverTimeout     = 1500 * time.Millisecond
+	// A read ends when maxLapseCount servers had no valid certificate, or when maxBusyCount were busy.
+	maxLapseCount = 5
+	maxBusyCount  = 8
+	serverTimeout = 1500 * time.Millisecond
+	// hedgeWidth is the number of further servers that a read asks when a reply is overdue.
+	hedgeWidth = 2
 	// maxHedgeDelay is the longest that a server can keep a read from asking another, without a local overload.
 	maxHedgeDelay = 300 * time.Millisecond
 	// maxLoadExtension leaves time for several servers before the fallback, which costs far more than they do.
@@ -40,7 +45,8 @@ const (
 )
 
 var (
-	errRefused = errors.New("the server has no certificate or is busy")
+	errBusy    = errors.New("the server is busy")
+	errLapsed  = errors.New("the server has no certificate")
 	errExpired = errors.New("the certificate has expired")
 )
 
@@ -56,16 +62,23 @@ type read struct {
 	// route and group are nil during the route search.
 	route *routing.Route
 	group *rangeState
-	// servers are the slots to ask next. pendingCount is the number of those that may yet give an answer.
-	servers      []int
-	pendingCount int
-	refusalCount int
-	// caches come before the servers.
-	caches []ring.Contact
+	// servers are those to ask next. pendingCount is the number of requests that may yet give an answer.
+	servers []server
+	// lapsed are the servers that had no valid certificate.
+	asked, lapsed           []identity.ID
+	pendingCount, busyCount int
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
 	cancelTimeout, cancelStep env.Cancel
+}
+
+// server is a monitor of the key's group, or a cache.
+type server struct {
+	ring.Contact
+	isCache bool
+	// tier is that of a cache.
+	tier message.Tier
 }
 
 func (d *read) findRoute() {
@@ -86,13 +99,13 @@ func (d *read) findRoute() {
 // askSource asks the first member that a route search finds, without waiting for the route.
 func (d *read) askSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
 	if !d.isDone {
-		d.sendRequest(source, nil, false)
+		d.sendRequest(server{Contact: source})
 	}
 	d.reader.env.After(0, func() { onFirstReply(false) })
 }
 
 func (d *read) startTimeCheck() {
-	if d.check == nil {
+	if d.check == nil && !d.request.isForCache {
 		d.startedAt, d.check = d.reader.env.Now(), d.reader.time.StartCheck()
 		d.reader.time.PrepareBounds()
 	}
@@ -112,54 +125,66 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 		d.finish(Answer{}, ErrNoAnswer)
 	default:
 		d.startTimeCheck()
-		servers := r.ranker.RankForwarders(config, config.Monitors()&config.Frontends(), func(int) time.Duration { return 0 })
-		d.servers = servers[:min(len(servers), maxServersPerRead)]
+		d.servers = d.listCaches()
+		for _, slot := range r.ranker.RankForwarders(config, config.Monitors()&config.Frontends(), func(int) time.Duration { return 0 }) {
+			d.servers = append(d.servers, server{Contact: config.Contact(slot)})
+		}
 		if d.pendingCount == 0 {
-			d.caches = d.listCaches()
-			d.askNextServer()
+			d.askServers(1)
 		} else {
 			d.scheduleHedge(rpc.TimeoutMargin)
 		}
 	}
 }
 
-func (d *read) askNextServer() {
-	if d.cancelStep.Stop(); len(d.caches) > 0 {
-		cache := d.caches[0]
-		d.caches = d.caches[1:]
-		d.scheduleHedge(d.sendRequest(cache, d.getKnownHeader(), true))
-	} else if len(d.servers) > 0 {
-		server := d.route.Config.Contact(d.servers[0])
-		d.servers = d.servers[1:]
-		d.scheduleHedge(d.sendRequest(server, d.getKnownHeader(), false))
-	} else if d.pendingCount == 0 && d.route != nil {
+// askServers asks the next count servers, or ends the read if none is likely to have an answer.
+func (d *read) askServers(count int) {
+	d.cancelStep.Stop()
+	if d.busyCount >= maxBusyCount {
+		d.servers = nil
+	}
+	switch isExhausted := len(d.servers)+d.pendingCount == 0; {
+	case d.route == nil:
+		return
+	case isExhausted && d.busyCount > len(d.lapsed):
+		d.finish(Answer{}, ErrBusy)
+		return
+	case isExhausted || len(d.lapsed) >= maxLapseCount:
 		d.group.failedAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrNoAnswer)
+		return
+	}
+	var timeouts []time.Duration
+	for ; count > 0 && len(d.servers) > 0; count, d.servers = count-1, d.servers[1:] {
+		timeouts = append(timeouts, d.sendRequest(d.servers[0]))
+	}
+	if len(timeouts) > 0 {
+		d.scheduleHedge(slices.Max(timeouts))
 	}
 }
 
 func (d *read) getKnownHeader() *certificate.Header {
-	if d.group == nil {
+	if d.group == nil || d.request.isForCache {
 		return nil
 	}
 	return d.group.header
 }
 
-// scheduleHedge asks another server after timeout, unless an answer only waits for its time check by then.
+// scheduleHedge asks further servers after timeout, unless an answer only waits for its time check by then.
 func (d *read) scheduleHedge(timeout time.Duration) {
 	extended := overload.ExtendTimeout(d.reader.transport, timeout, overload.Reply)
 	d.cancelStep = d.reader.env.After(min(extended, timeout+maxLoadExtension), func() {
 		if !d.hasLastingAnswer {
-			d.askNextServer()
+			d.askServers(hedgeWidth)
 		}
 	})
 }
 
 // sendRequest asks server, and returns the time after which its reply is overdue. The call outlives the
 // read, so that a missing reply lowers the server's rank.
-func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header, isCache bool) time.Duration {
-	r := d.reader
-	d.pendingCount++
+func (d *read) sendRequest(server server) time.Duration {
+	r, knownHeader := d.reader, d.getKnownHeader()
+	d.asked, d.pendingCount = append(d.asked, server.ID), d.pendingCount+1
 	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
 	timeout := min(r.ranker.EstimateTimeout(server.ID), maxHedgeDelay) + r.transport.GetQueueDelay()
 	token := r.tokens.GetToken()
@@ -169,7 +194,7 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header,
 		options.ReplySize, timeout = 0, 2*timeout
 	}
 	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
-	query := &message.CertifiedRead{Key: d.request.Key, Token: token}
+	query := &message.CertifiedRead{Key: d.request.Key, Token: token, IsFromCache: d.request.isForCache}
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
 	}
@@ -178,39 +203,52 @@ func (d *read) sendRequest(server ring.Contact, knownHeader *certificate.Header,
 	}
 	r.ranker.AddBacklog(server.ID, replyBacklog)
 	var request message.Message = query
-	if isCache {
-		request = &message.CachedRead{Read: *query}
+	if server.isCache {
+		request = &message.CachedRead{Read: *query, Tier: server.tier}
 	}
-	r.transport.Call(server, request, options, func(received message.Message, err error) {
+	r.transport.Call(server.Contact, request, options, func(received message.Message, err error) {
 		r.ranker.AddBacklog(server.ID, -replyBacklog)
-		if hint, isHint := received.(*message.KeyHot); isHint && !isCache {
-			d.followReferral(server, hint)
-			return
+		if err == nil {
+			err = d.handleReply(server, knownHeader, received)
 		}
-		reply, isReply := received.(*message.CertifiedReply)
-		if err == nil && !isReply {
-			err = rpc.ErrUnexpectedReply
-		}
-		var answer Answer
-		if err == nil && !d.isDone {
-			answer, err = verifyReply(r.network, &d.request, knownHeader, reply)
-		}
-		switch {
-		case errors.Is(err, rpc.ErrUnexpectedReply):
-			if d.refusalCount++; d.request.OnRefusal != nil {
-				d.request.OnRefusal(d.refusalCount)
-			}
-			d.rejectServer(server.ID, errRefused)
-		case err != nil:
+		if err != nil {
 			// Honest servers seldom do this, so it counts for much longer than a refusal.
 			r.ranker.AddForwardingOutcome(server.ID, false)
 			d.rejectServer(server.ID, err)
-		case !d.isDone:
-			d.learnFromReply(reply)
-			d.checkTime(server.ID, answer)
 		}
 	})
 	return timeout
+}
+
+// handleReply returns an error if received is invalid.
+func (d *read) handleReply(server server, knownHeader *certificate.Header, received message.Message) error {
+	switch reply := received.(type) {
+	case *message.CertifiedReply:
+		if d.isDone {
+			return nil
+		}
+		answer, err := verifyReply(d.reader.network, &d.request, knownHeader, reply)
+		if err != nil {
+			return err
+		}
+		d.learnFromReply(reply)
+		d.checkTime(server.ID, answer)
+	case *message.KeyHot:
+		if server.tier == message.TierLeaf || d.request.isForCache {
+			return rpc.ErrUnexpectedReply
+		}
+		d.followReferral(server, reply)
+	case *message.Busy:
+		if d.busyCount++; d.request.OnRefusal != nil {
+			d.request.OnRefusal(d.busyCount)
+		}
+		d.rejectServer(server.ID, errBusy)
+	case *message.Ack:
+		d.rejectServer(server.ID, errLapsed)
+	default:
+		return rpc.ErrUnexpectedReply
+	}
+	return nil
 }
 
 func (d *read) learnFromReply(verified *message.CertifiedReply) {
@@ -236,6 +274,10 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	if d.isDone {
 		return
 	}
+	if d.request.isForCache {
+		d.checkCachedLifetime(server, answer)
+		return
+	}
 	r.time.Clock.CheckAge(statement.Origin, statement.ExpiresAt-statement.Lifetime)
 	elapsed := r.env.Now() - d.startedAt
 	bounds, _ := r.time.FindBounds(statement.Origin)
@@ -247,6 +289,7 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 		d.hasLastingAnswer = d.hasLastingAnswer || bounds.Latest+statement.Lifetime/4 < statement.ExpiresAt
 		d.check.AwaitVerdict(statement.Origin, statement.ExpiresAt, func(isConfirmed bool) {
 			if !isConfirmed {
+				d.hasLastingAnswer = false
 				d.rejectServer(server, errExpired)
 			} else if !d.isDone {
 				d.acceptAnswer(server, answer)
@@ -270,6 +313,9 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 func (d *read) acceptAnswer(server identity.ID, answer Answer) {
 	d.reader.ranker.AddOutcome(server, true)
 	d.reader.ranker.AddForwardingOutcome(server, true)
+	for _, id := range d.lapsed {
+		d.reader.ranker.AddForwardingOutcome(id, id == server)
+	}
 	if d.route != nil && d.route.Config.Ref == answer.Statement.Ref {
 		d.route.NoteQuorum(d.reader.env.Now())
 	}
@@ -281,9 +327,13 @@ func (d *read) rejectServer(server identity.ID, reason error) {
 	d.reader.ranker.AddOutcome(server, false)
 	d.forgetCache(server)
 	if d.pendingCount--; !d.isDone {
-		d.hasLastingAnswer = false
+		if errors.Is(reason, errLapsed) || errors.Is(reason, errExpired) {
+			d.lapsed = append(d.lapsed, server)
+		}
 		d.request.Trace.Emit(tracing.Rejected, server, "%v", reason)
-		d.askNextServer()
+		if !d.hasLastingAnswer {
+			d.askServers(1)
+		}
 	}
 }
 

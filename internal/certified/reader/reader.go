@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -23,6 +24,7 @@ import (
 var (
 	ErrDisabled = errors.New("the group does not certify its state")
 	ErrNoAnswer = errors.New("no server has a valid certificate")
+	ErrBusy     = errors.New("the servers are overloaded")
 	ErrNoBounds = errors.New("the age of the certificate's origin is unknown")
 	ErrTimeout  = errors.New("no certified answer before the timeout")
 )
@@ -37,8 +39,10 @@ type Request struct {
 	Known   *record.Record
 	Timeout time.Duration
 	Trace   tracing.Tracer
-	// OnRefusal, if set, receives the number of servers that have refused so far.
+	// OnRefusal, if set, receives the number of servers that were busy so far.
 	OnRefusal func(refusalCount int)
+	// isForCache asks for a complete reply, without a referral or a time check.
+	isForCache bool
 }
 
 // Answer is a version that is no older than any write that was saved before the read began.
@@ -47,6 +51,7 @@ type Answer struct {
 	Record *record.Record
 	// Statement tells the era of the range and bounds the wall clocks of its members.
 	Statement *certificate.Statement
+	reply     *message.CertifiedReply
 }
 
 // Reader makes the certified reads of one client.
@@ -59,7 +64,7 @@ type Reader struct {
 	time      *timesync.Service
 	// tokens is nil for a client.
 	tokens    *addresstoken.Service
-	referrals *lru.Cache[keyspace.Key, *referral]
+	referrals *lru.Cache[keyspace.Key, *namedCaches]
 
 	runningCount int
 	ranges       *lru.Cache[keyspace.Prefix, *rangeState]
@@ -79,7 +84,7 @@ type rangeState struct {
 func New(e env.Env, t rpc.Transport, network *ring.Network, router timesync.Router, ranker *fanout.Ranker, timeService *timesync.Service, tokens *addresstoken.Service) *Reader {
 	return &Reader{
 		env: e, transport: t, network: network, router: router, time: timeService,
-		tokens: tokens, referrals: lru.New[keyspace.Key, *referral](maxCachedKeys),
+		tokens: tokens, referrals: lru.New[keyspace.Key, *namedCaches](maxCachedKeys),
 		ranker: ranker, ranges: lru.New[keyspace.Prefix, *rangeState](maxRanges),
 	}
 }

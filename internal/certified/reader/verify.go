@@ -18,7 +18,7 @@ func verifyReply(network *ring.Network, request *Request, knownHeader *certifica
 	if !isValid {
 		return Answer{}, fmt.Errorf("%w: invalid Merkle path for key %.8s in %s", ring.ErrUnproven, request.Key, statement.Ref)
 	}
-	answer := Answer{cmp.Or(reply.Record, request.Known), statement}
+	answer := Answer{cmp.Or(reply.Record, request.Known), statement, reply}
 	if err := verifyRecord(network, request, answer.Record, certified); err != nil {
 		return Answer{}, err
 	}

@@ -1,0 +1,45 @@
+// Package referral sends the readers of a hot key to caches. A monitor names the few caches of
+// message.TierRoot, and a cache that is full names the many of message.TierLeaf.
+package referral
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// CacheCount is the number of caches in a referral.
+const CacheCount = 2
+
+// answerRates limit the reads of one key that a peer answers itself, by the tier that it names beyond
+// that. A monitor also has to supply the caches.
+var answerRates = map[message.Tier]ratelimit.Rate{
+	message.TierRoot: {Interval: time.Second / 6, Burst: 12},
+	message.TierLeaf: {Interval: time.Second / 12, Burst: 16},
+}
+
+// Referrer counts the reads that one peer answers.
+type Referrer struct {
+	Env env.Env
+	// SuggestCaches names up to count caches of key in tier.
+	SuggestCaches func(key keyspace.Key, tier message.Tier, count int) *message.KeyHot
+	// Keys with the same last byte count together.
+	buckets [256]ratelimit.Bucket
+}
+
+// ReferReader answers request with caches of tier if key is hot, and reports whether it did.
+func (r *Referrer) ReferReader(request *rpc.Request, key keyspace.Key, tier message.Tier) bool {
+	if r.buckets[key[len(key)-1]].Take(r.Env.Now(), answerRates[tier]) {
+		return false
+	}
+	hint := r.SuggestCaches(key, tier, CacheCount)
+	if len(hint.Aggregators) > 0 && request.Admit(overload.Work{Class: overload.ClassRead}) {
+		request.Reply(hint)
+	}
+	return len(hint.Aggregators) > 0
+}
