@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,9 @@ const (
 	// outcomeUnavailable is status 503 or exit code 4. Such a write may still take effect.
 	outcomeUnavailable outcome = "unavailable"
 	outcomeSuperseded  outcome = "superseded"
-	outcomeInvalid     outcome = "invalid"
+	// outcomeRevoked is a write that was refused because its name is revoked.
+	outcomeRevoked outcome = "revoked"
+	outcomeInvalid outcome = "invalid"
 	// outcomeAborted is a connection error: the client's own daemon was down.
 	outcomeAborted outcome = "aborted"
 	// outcomeUnexpected is any other response.
@@ -28,6 +31,9 @@ type version struct {
 	Sequence uint64
 	Hash     string
 }
+
+// revocationSequence is the sequence of a revocation, and of no other record.
+const revocationSequence = math.MaxUint64
 
 func (v version) compare(other version) int {
 	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), cmp.Compare(v.Hash, other.Hash))
@@ -43,21 +49,26 @@ type operation struct {
 	// IsPresigned marks a write whose sequence the test chose, and HasNoEffect one whose error rules out an effect.
 	IsPresigned, HasNoEffect bool
 	// IsEvent marks an event of a watch. Client then names the stream, and Start is its request.
-	IsEvent    bool
-	Start, End time.Duration
-	Outcome    outcome
-	Detail     string
-	// Version, Value and IsTombstone describe the record that was sent or returned. Version is
+	IsEvent bool
+	// IsQuorumRead marks a get with ?quorum=true, and IsStaged a write with ?wait=stored. Such a write
+	// ends when it is saved, CommitWait after its response.
+	IsQuorumRead, IsStaged bool
+	CommitWait             time.Duration
+	Start, End             time.Duration
+	Outcome                outcome
+	Detail                 string
+	// Version, Value, IsTombstone and IsRevocation describe the record that was sent or returned. Version is
 	// zero for a failed write that the server signed.
-	Version     version
-	Value       string
-	IsTombstone bool
+	Version                   version
+	Value                     string
+	IsTombstone, IsRevocation bool
 	// ExpiresAt is in Unix seconds, or 0 for never. IsExpired marks the answer "expired".
 	ExpiresAt int64
 	IsExpired bool
 }
 
-// blobPrefix starts the Name of an operation on a blob. The value of that blob is the Name.
+// blobPrefix starts the Name of an operation on a blob. The value of that blob is the Name, which ends
+// with "@" and ExpiresAt if the blob expires.
 const blobPrefix = "blob-"
 
 func (o operation) isBlob() bool { return strings.HasPrefix(o.Name, blobPrefix) }
@@ -98,6 +109,8 @@ func checkHistory(h history) (violations []violation) {
 		h.checkAuthenticity(o, operationsByName[o.Name], report)
 		h.checkExpiry(o, operationsByName[o.Name], report)
 		checkOrder(o, operationsByName[o.Name], report)
+		checkStoredOrder(o, operationsByName[o.Name], report)
+		checkRevocation(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
 		checkWriteEffect(o, operationsByName[o.Name], report)
 	}
@@ -135,7 +148,7 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	}
 	if !slices.ContainsFunc(sameKey, func(write operation) bool {
 		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
-			write.ExpiresAt == o.ExpiresAt && (write.Version == version{} || o.Version == write.Version)
+			write.IsRevocation == o.IsRevocation && write.ExpiresAt == o.ExpiresAt && (write.Version == version{} || o.Version == write.Version)
 	}) {
 		report("P3", "the owner had not sent this record")
 	}
@@ -194,7 +207,7 @@ func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
 	}
 	failed := sameKey[index]
 	// A superseded record can be on some members, so it can appear if the newer one is not saved either.
-	if failed.HasNoEffect && (failed.Outcome != outcomeSuperseded || o.IsAudit) {
+	if failed.HasNoEffect && (failed.Outcome != outcomeSuperseded && failed.Outcome != outcomeRevoked || o.IsAudit) {
 		report("write", "the error of this write ruled out an effect: %+v", failed)
 	}
 	for _, other := range sameKey {
@@ -207,6 +220,29 @@ func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
 			continue
 		}
 		return
+	}
+}
+
+// checkStoredOrder checks that a quorum read or a write, which began during the commit wait of a
+// stored write, is not below it. checkOrder covers those that began later.
+func checkStoredOrder(o operation, sameKey []operation, report reportFunc) {
+	if !o.isSaved() && (!o.isAnswer() || !o.IsQuorumRead) {
+		return
+	}
+	if index := slices.IndexFunc(sameKey, func(write operation) bool {
+		return write.isSaved() && write.End-write.CommitWait < o.Start && o.Start <= write.End && o.Version.compare(write.Version) < 0
+	}); index >= 0 {
+		report("stored", "older than the stored write %+v", sameKey[index])
+	}
+}
+
+// checkRevocation checks that a write is refused as revoked only after the owner has sent a
+// revocation. checkOrder covers reads and successful writes, because no version is higher.
+func checkRevocation(o operation, sameKey []operation, report reportFunc) {
+	if o.Outcome == outcomeRevoked && !slices.ContainsFunc(sameKey, func(write operation) bool {
+		return write.IsWrite && write.IsRevocation && !write.IsForged && write.Start <= o.End
+	}) {
+		report("revocation", "the owner had not sent a revocation")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -50,6 +51,20 @@ var outcomesByStatus = map[int]outcome{
 	http.StatusServiceUnavailable: outcomeUnavailable, http.StatusConflict: outcomeSuperseded, http.StatusBadRequest: outcomeInvalid,
 }
 
+// formatQuery returns the parameters of the request for o.
+func formatQuery(o *operation, timeout time.Duration) string {
+	query := url.Values{"timeout": {timeout.String()}}
+	switch {
+	case o.IsQuorumRead:
+		query.Set("quorum", "true")
+	case o.IsStaged:
+		query.Set("wait", "stored")
+	case o.isBlob() && o.ExpiresAt != 0:
+		query.Set("expires_at", strconv.FormatInt(o.ExpiresAt, 10))
+	}
+	return query.Encode()
+}
+
 // buildRequest returns the request for o. A write that has a sequence number is signed here, and
 // any other by the daemon.
 func (n *network) buildRequest(o *operation) (method, path string, body []byte) {
@@ -60,13 +75,19 @@ func (n *network) buildRequest(o *operation) (method, path string, body []byte) 
 		o.Version.Hash = hashHeader(encodeHeader(n.getOwner(), *o))
 		return http.MethodPost, "/v1/blobs/self", []byte(o.Value)
 	case o.isBlob():
-		return http.MethodGet, fmt.Sprintf("/v1/blobs/%s/%x", n.formatOwner(), sha256.Sum256([]byte(o.Name))), nil
+		path = fmt.Sprintf("/v1/blobs/%s/%x", n.formatOwner(), sha256.Sum256([]byte(o.Name)))
+		if _, expiresAt, hasExpiry := strings.Cut(o.Name, "@"); hasExpiry {
+			path += "@" + expiresAt
+		}
+		return http.MethodGet, path, nil
 	case !o.IsWrite:
 		return http.MethodGet, ownerPath, nil
 	case o.Version.Sequence != 0:
 		o.IsPresigned = true
 		body, _ = json.Marshal(n.signRecord(o)) // It holds only strings, numbers and bytes.
 		return http.MethodPut, ownerPath, body
+	case o.IsRevocation:
+		return http.MethodPut, "/v1/revocations/self/" + o.Name, nil
 	case o.IsTombstone:
 		return http.MethodDelete, selfPath, nil
 	default:
@@ -80,7 +101,7 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+healTimeout)
 	defer cancel()
 	restartCount := p.restartCount.Load()
-	received, err := p.sendRequest(ctx, method, fmt.Sprintf("%s?timeout=%s", path, timeout), body)
+	received, err := p.sendRequest(ctx, method, path+"?"+formatQuery(o, timeout), body)
 	if restartCount == p.restartCount.Load() {
 		o.Client = fmt.Sprintf("%s#%d", filepath.Base(p.DataDirectory), restartCount)
 	}
@@ -93,6 +114,7 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 		o.Outcome, o.Detail = outcomeUnexpected, string(received.body)
 	case result != outcomeOK:
 		var problem struct {
+			Code             string
 			IsOutcomeUnknown bool `json:"outcome_unknown"`
 		}
 		if result == outcomeUnavailable && p.isTerminating.Load() {
@@ -100,9 +122,16 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 		}
 		o.Outcome, o.Detail = result, string(received.body)
 		o.HasNoEffect = o.IsWrite && json.Unmarshal(received.body, &problem) == nil && !problem.IsOutcomeUnknown
+		if problem.Code == "revoked" {
+			o.Outcome = outcomeRevoked
+		}
 	default:
 		o.Outcome = outcomeOK
 		readRecordResponse(o, received)
+		if o.IsStaged {
+			milliseconds, _ := strconv.Atoi(received.header.Get("Pollen-Saved-In-Ms")) // It is absent without a commit wait.
+			o.CommitWait = time.Duration(milliseconds) * time.Millisecond
+		}
 	}
 }
 
@@ -125,6 +154,8 @@ func readRecordResponse(o *operation, received response) {
 	case json.Unmarshal(received.body, &problem) == nil && problem.Code == "expired":
 		// The response omits the value, which is the name for every record that expires.
 		o.IsExpired, o.Value = true, o.Name
+	case problem.Code == "revoked":
+		o.IsRevocation = true
 	default:
 		o.IsTombstone = true
 	}
@@ -144,7 +175,7 @@ type jsonResult struct {
 // copyRecord makes the record of r the answer of o.
 func (r jsonResult) copyRecord(o *operation) {
 	o.Outcome, o.Version = outcomeOK, version{r.Record.Sequence, r.Hash}
-	o.Value, o.IsTombstone = string(r.Record.Value), r.Outcome == "deleted"
+	o.Value, o.IsTombstone, o.IsRevocation = string(r.Record.Value), r.Outcome == "deleted", r.Outcome == "revoked"
 	if o.ExpiresAt, o.IsExpired = r.Record.ExpiresAt, r.Outcome == "expired"; o.IsExpired {
 		o.Value = o.Name // A pruned record has no value.
 	}
@@ -153,7 +184,7 @@ func (r jsonResult) copyRecord(o *operation) {
 // copyOutcome makes r, which may be a failure, the answer of o.
 func (r jsonResult) copyOutcome(o *operation) {
 	switch r.Outcome {
-	case "ok", "deleted", "expired":
+	case "ok", "deleted", "revoked", "expired":
 		r.copyRecord(o)
 	case "not_found", "unavailable", "invalid":
 		o.Outcome, o.Detail = outcome(r.Outcome), r.Detail

@@ -51,6 +51,7 @@ func buildValidHistory() history {
 func (h *history) copyRecord(target, source int) {
 	to, from := &h.Operations[target], h.Operations[source]
 	to.Version, to.Value, to.IsTombstone, to.ExpiresAt = from.Version, from.Value, from.IsTombstone, from.ExpiresAt
+	to.IsRevocation = from.IsRevocation
 }
 
 func (h *history) setFailure(index int, result outcome) {
@@ -86,6 +87,20 @@ func (h *history) setSequence(index int, sequence uint64) {
 	o := &h.Operations[index]
 	o.Version.Sequence = sequence
 	o.Version.Hash = hashHeader(encodeHeader(h.Owner, *o))
+}
+
+// revokeKey makes savedDelete a revocation.
+func (h *history) revokeKey() {
+	h.Operations[savedDelete].IsTombstone, h.Operations[savedDelete].IsRevocation = false, true
+	h.setSequence(savedDelete, revocationSequence)
+	h.copyRecord(auditGet, savedDelete)
+}
+
+// missStoredWrite makes getOfSecond return the first version during the commit wait of secondPut.
+func (h *history) missStoredWrite() {
+	h.Operations[secondPut].CommitWait = 15 * time.Second
+	h.Operations[secondPut].End += 15 * time.Second
+	h.copyRecord(getOfSecond, firstPut)
 }
 
 func (h *history) getIntervals(index int) []interval {
@@ -125,6 +140,11 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h = buildValidHistory()
 	h.interruptWatch()
 	assert.Empty(t, checkHistory(h), "a watch repeats its state after an interruption")
+
+	h = buildValidHistory()
+	h.missStoredWrite()
+	h.revokeKey()
+	assert.Empty(t, checkHistory(h), "a default get may miss a write that is only stored, and a key may be revoked")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -191,6 +211,21 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 			h.setSequence(unknownPut, 5)
 			h.copyRecord(getOfUnknown, unknownPut)
 		}},
+		{"stored", "quorum read misses a stored write", func(h *history) {
+			h.missStoredWrite()
+			h.Operations[getOfSecond].IsQuorumRead = true
+		}},
+		{"revocation", "refused without a revocation", func(h *history) { h.Operations[forgedPut].Outcome = outcomeRevoked }},
+		{"P1", "saved after a revocation", func(h *history) {
+			h.revokeKey()
+			h.copyRecord(auditGet, unknownPut)
+			h.Operations[auditGet].IsWrite, h.Operations[auditGet].IsAudit = true, false
+		}},
+		{"P2", "revocation lost", func(h *history) {
+			h.revokeKey()
+			h.copyRecord(auditGet, secondPut)
+		}},
+		{"P3", "tombstone reported as a revocation", func(h *history) { h.Operations[auditGet].IsRevocation = true }},
 		{"API", "undocumented response", func(h *history) { h.setFailure(getOfSecond, outcomeUnexpected) }},
 	} {
 		t.Run(test.promise+" "+test.name, func(t *testing.T) {

@@ -46,7 +46,7 @@ type fault struct {
 
 func newRun(n *network) *run { return &run{workload: &workload{network: n, startedAt: time.Now()}} }
 
-// listLocalFaults returns faults that, except for the last, make at most faultLimit members of a group faulty.
+// listLocalFaults returns faults that, except for the last two, make at most faultLimit members of a group faulty.
 func (r *run) listLocalFaults() []fault {
 	return []fault{
 		{"kill and restart", r.restartWithIntactDisks},
@@ -56,6 +56,7 @@ func (r *run) listLocalFaults() []fault {
 		{"supervisor from its key, empty disks", r.restartWithEmptyDisks},
 		{"old disks, from before the replacements", r.restartWithOldDisks},
 		{"all killed", r.killAllProcesses},
+		{"all restored from backups", r.restoreWholeNetwork},
 	}
 }
 
@@ -126,11 +127,28 @@ func (r *run) restartWithEmptyDisks() {
 	r.restartProcesses(members...)
 }
 
-// killAllProcesses restarts less than a majority first, and the supervisor only after the ring has healed.
-func (r *run) killAllProcesses() {
+func (r *run) killAllProcesses() { r.restartAllProcesses(func() {}) }
+
+// restoreWholeNetwork follows the operator's steps with backups that lack no saved write.
+func (r *run) restoreWholeNetwork() {
+	r.restartAllProcesses(func() {
+		for _, p := range append([]*process{r.supervisor}, r.peers...) {
+			r.backUpDisk(p)
+			r.restoreDisk(p)
+		}
+		for _, p := range r.peers {
+			runProgram(r.t, r.pollenPath, "network", "accept-backup", "--network", r.filePath, "--data-dir", p.DataDirectory)
+		}
+	})
+}
+
+// restartAllProcesses calls changeDisks while all processes are down. It restarts less than a majority
+// first, and the supervisor only after the ring has healed.
+func (r *run) restartAllProcesses(changeDisks func()) {
 	outage := interval{Start: r.getTime()}
 	r.killProcesses(append([]*process{r.supervisor}, r.peers...)...)
 	noQuorum := interval{Start: r.getTime() + r.certificateLifetime}
+	changeDisks()
 	r.restartProcesses(r.peers[:r.groupSize/2]...)
 	time.Sleep(2*shortFault + r.certificateLifetime)
 	noQuorum.End = r.getTime()
@@ -181,8 +199,10 @@ func (r *run) checkRun() {
 	counts := map[string]int{}
 	for _, o := range r.history.Operations {
 		counts[o.getKind()+"/"+string(o.Outcome)]++
-		if o.IsExpired {
-			counts[o.getKind()+"/of_which_expired"]++
+		for property, holds := range map[string]bool{"expired": o.IsExpired, "expiring_blob": o.isBlob() && o.ExpiresAt != 0, "revocation": o.IsRevocation, "staged": o.IsStaged} {
+			if holds && o.Outcome == outcomeOK {
+				counts[o.getKind()+"/ok/"+property]++
+			}
 		}
 	}
 	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)

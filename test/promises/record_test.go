@@ -14,11 +14,13 @@ import (
 
 // encodeHeader returns the header of the record that o sent or returned.
 func encodeHeader(owner []byte, o operation) []byte {
-	const formatVersion, kindValue, kindTombstone, kindBlob = 1, 0, 1, 2
+	const formatVersion, kindValue, kindTombstone, kindBlob, kindRevocation = 1, 0, 1, 2, 3
 	kind, name := byte(kindValue), o.Name
 	switch {
 	case o.IsTombstone:
 		kind = kindTombstone
+	case o.IsRevocation:
+		kind = kindRevocation
 	case o.isBlob():
 		kind, name = kindBlob, ""
 	}
@@ -54,8 +56,12 @@ func (s signer) signRecord(o *operation) map[string]any {
 	if o.IsForged {
 		signature[0] ^= 1
 	}
+	kind := "value"
+	if o.IsRevocation {
+		kind = "revocation"
+	}
 	return map[string]any{
-		"owner": s.formatOwner(), "name": o.Name, "sequence": strconv.FormatUint(o.Version.Sequence, 10),
+		"kind": kind, "owner": s.formatOwner(), "name": o.Name, "sequence": strconv.FormatUint(o.Version.Sequence, 10),
 		"expires_at": o.ExpiresAt, "value": []byte(o.Value), "signature": signature,
 	}
 }

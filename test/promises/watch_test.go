@@ -43,7 +43,7 @@ func (p *process) formatStreamPrefix() string {
 }
 
 func listWatchedNames() []string {
-	names := []string{leaseName, presenceName}
+	names := []string{leaseName, presenceName, revocablePrefix + "5", revocablePrefix + "15"}
 	for index := range hotKeyCount {
 		names = append(names, fmt.Sprintf("hot-%d", index))
 	}
@@ -94,7 +94,7 @@ func (w *workload) appendEvent(event operation, stream string, start time.Durati
 }
 
 // waitUntilWatchesAreCurrent waits until each watching daemon and library has delivered the last saved version
-// of each hot key, or a newer one.
+// of each watched key that never expires, or a newer one.
 func (w *workload) waitUntilWatchesAreCurrent() {
 	var prefixes []string
 	for index := range watcherCount {
@@ -104,9 +104,9 @@ func (w *workload) waitUntilWatchesAreCurrent() {
 		prefixes = append(prefixes, l.formatStreamName())
 	}
 	w.waitUntil(func() error {
-		operations, lastSaved := w.listOperations(), map[string]version{}
+		operations, names, lastSaved := w.listOperations(), listWatchedNames(), map[string]version{}
 		for _, o := range operations {
-			if o.isSaved() && strings.HasPrefix(o.Name, "hot-") && o.Version.compare(lastSaved[o.Name]) > 0 {
+			if o.isSaved() && o.ExpiresAt == 0 && slices.Contains(names, o.Name) && o.Version.compare(lastSaved[o.Name]) > 0 {
 				lastSaved[o.Name] = o.Version
 			}
 		}

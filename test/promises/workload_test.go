@@ -23,6 +23,12 @@ const (
 	leaseName, leaseInterval = "lease", 150 * time.Millisecond
 	// In each libraryInterval one library is called. Only libraries write the expiring key presenceName.
 	presenceName, libraryInterval = "presence", 40 * time.Millisecond
+	// In each revocationInterval, a key is used that is written for revocationKeyDuration and then revoked.
+	revocablePrefix, revocationInterval, revocationKeyDuration = "revocable-", 160 * time.Millisecond, 2 * time.Second
+	// In each expiringBlobInterval, a blob with an expiry is written or read.
+	expiringBlobInterval = 210 * time.Millisecond
+	// In each stagedInterval, one of stagedKeyCount keys is written with ?wait=stored and read back.
+	stagedKeyCount, stagedInterval = 4, 400 * time.Millisecond
 	// recordLifetime is short enough that reads occur both before and after the expiry.
 	recordLifetime      = 3 * time.Second
 	maxRequestsInFlight = 512
@@ -48,19 +54,20 @@ type workload struct {
 
 func (w *workload) getTime() time.Duration { return time.Since(w.startedAt) }
 
-// recordOperation performs o through call. o is its own client unless call names one.
-func (w *workload) recordOperation(o operation, call func(*operation)) {
+// recordOperation performs o through call, and returns its end. o is its own client unless call names one.
+func (w *workload) recordOperation(o operation, call func(*operation)) time.Duration {
 	o.Client, o.Start = fmt.Sprintf("single-%d", w.operationCount.Add(1)), w.getTime()
 	call(&o)
-	w.appendOperation(o)
+	return w.appendOperation(o)
 }
 
-// appendOperation records o, which ends now.
-func (w *workload) appendOperation(o operation) {
-	o.End = w.getTime()
+// appendOperation records o, whose response has just arrived, and returns its end.
+func (w *workload) appendOperation(o operation) time.Duration {
+	o.End = w.getTime() + o.CommitWait
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.operations = append(w.operations, o)
+	return o.End
 }
 
 func (w *workload) listOperations() []operation {
@@ -145,6 +152,52 @@ func (w *workload) chooseLeaseRequest(random *rand.Rand) func() {
 	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
 }
 
+// chooseRevocationRequest returns a get or put of a recent key, or its revocation once it is no longer the newest.
+func (w *workload) chooseRevocationRequest(random *rand.Rand) func() {
+	age := random.Int64N(4)
+	o, timeout := operation{Name: fmt.Sprint(revocablePrefix, int64(w.getTime()/revocationKeyDuration)-age), IsWrite: random.IntN(2) == 0}, getTimeout
+	if o.IsWrite {
+		o.IsRevocation, timeout = age > 0 && random.IntN(2) == 0, w.chooseWriteTimeout(random)
+	}
+	switch {
+	case o.IsRevocation && random.IntN(2) == 0:
+		o.Version.Sequence, o.IsForged = revocationSequence, random.IntN(4) == 0
+	case o.IsWrite && !o.IsRevocation:
+		o.Value = fmt.Sprintf("%x", random.Uint64())
+	}
+	peer := w.peers[random.IntN(len(w.peers))]
+	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
+}
+
+// chooseExpiringBlobRequest returns a write of a blob that expires soon, or a get of one that expires around now.
+func (w *workload) chooseExpiringBlobRequest(random *rand.Rand) func() {
+	o, timeout, expiresAt := operation{IsWrite: random.IntN(4) == 0}, getTimeout, time.Now().Add(recordLifetime).Unix()
+	if !o.IsWrite {
+		expiresAt -= random.Int64N(int64(3 * recordLifetime / time.Second))
+	}
+	if o.Name = fmt.Sprintf("%s@%d", blobPrefix, expiresAt); o.IsWrite {
+		o.Value, o.ExpiresAt, timeout = o.Name, expiresAt, w.chooseWriteTimeout(random)
+	}
+	peer := w.peers[random.IntN(len(w.peers))]
+	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
+}
+
+// chooseStagedWrite returns a put that another daemon reads from a quorum as soon as it is stored,
+// and in the default way as soon as it is saved.
+func (w *workload) chooseStagedWrite(random *rand.Rand) func() {
+	write := operation{Name: fmt.Sprint("staged-", random.IntN(stagedKeyCount)), IsWrite: true, IsStaged: true, Value: fmt.Sprintf("%x", random.Uint64())}
+	writer, reader := w.peers[random.IntN(len(w.peers))], w.peers[random.IntN(len(w.peers))]
+	callReader := func(o *operation) { w.callAPI(reader, o, getTimeout) }
+	return func() {
+		savedAt := w.recordOperation(write, func(o *operation) { w.callAPI(writer, o, slices.Max(writeTimeouts)) })
+		var quorumRead sync.WaitGroup
+		defer quorumRead.Wait()
+		quorumRead.Go(func() { w.recordOperation(operation{Name: write.Name, IsQuorumRead: true}, callReader) })
+		time.Sleep(savedAt - w.getTime())
+		w.recordOperation(operation{Name: write.Name}, callReader)
+	}
+}
+
 // generateLoad starts one operation per period, unless maxInFlight are running, until ctx ends.
 func generateLoad(ctx context.Context, period time.Duration, maxInFlight int, choose func(*rand.Rand) func()) {
 	random, permits := rand.New(rand.NewPCG(1, uint64(period))), make(chan struct{}, maxInFlight)
@@ -168,6 +221,9 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 	generators.Go(func() { generateLoad(ctx, commandInterval, maxCommandsInFlight, w.chooseCommand) })
 	generators.Go(func() { generateLoad(ctx, extraInterval, maxRequestsInFlight, w.chooseExtraRequest) })
 	generators.Go(func() { generateLoad(ctx, leaseInterval, maxRequestsInFlight, w.chooseLeaseRequest) })
+	generators.Go(func() { generateLoad(ctx, revocationInterval, maxRequestsInFlight, w.chooseRevocationRequest) })
+	generators.Go(func() { generateLoad(ctx, expiringBlobInterval, maxRequestsInFlight, w.chooseExpiringBlobRequest) })
+	generators.Go(func() { generateLoad(ctx, stagedInterval, maxRequestsInFlight, w.chooseStagedWrite) })
 	if len(w.libraries) > 0 {
 		generators.Go(func() { generateLoad(ctx, libraryInterval, maxRequestsInFlight, w.chooseLibraryCall) })
 	}
