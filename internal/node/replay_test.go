@@ -31,7 +31,8 @@ type recorder struct {
 	requestTypes map[string]bool
 	stores       map[*testPeer]*store.Store
 	// firewalled holds the addresses of the peers that detect their reachability, and whether they are behind a firewall.
-	firewalled map[netip.AddrPort]bool
+	firewalled         map[netip.AddrPort]bool
+	isSupervisorCutOff bool
 }
 
 func (r *recorder) recordType(m message.Message) {
@@ -86,7 +87,7 @@ func startRecording(n *testNetwork) *recorder {
 	contacted := map[[2]netip.AddrPort]bool{}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		contacted[[2]netip.AddrPort{packet.From, packet.To}] = true
-		if r.firewalled[packet.To] && !contacted[[2]netip.AddrPort{packet.To, packet.From}] {
+		if r.firewalled[packet.To] && !contacted[[2]netip.AddrPort{packet.To, packet.From}] || r.isSupervisorCutOff && packet.To == n.supervisorHost.Address() {
 			return
 		}
 		r.packets = append(r.packets, packet)
@@ -100,11 +101,11 @@ func startRecording(n *testNetwork) *recorder {
 	return r
 }
 
-// listRequestTypes returns the message types for which the source of the product has a handler.
-func listRequestTypes(t *testing.T) (names []string) {
-	paths, err := filepath.Glob("../*/*.go")
+// listRequestTypes returns the message types for which a source file that matches pattern has a handler.
+func listRequestTypes(t *testing.T, pattern string) (names []string) {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
-	handlerPattern := regexp.MustCompile(`(?m)^func .*\*rpc\.Request, \w+ \*message\.(\w+)\) \{`)
+	handlerPattern := regexp.MustCompile(`(?m)(?:^func (?:\(.*\) )?[a-z]|rpc\.Handle\().*\*rpc\.Request, \w+ \*message\.(\w+)\) \{`)
 	for _, path := range paths {
 		if isTest, _ := filepath.Match("*_test.go", filepath.Base(path)); !isTest {
 			source, err := os.ReadFile(path)
@@ -114,7 +115,7 @@ func listRequestTypes(t *testing.T) (names []string) {
 			}
 		}
 	}
-	require.Contains(t, names, "Deregistration")
+	require.NotEmpty(t, names)
 	return names
 }
 
@@ -128,9 +129,10 @@ func (r *recorder) exerciseLookups() {
 	})()
 	r.serveFor(time.Second)
 	for index := range 600 {
+		routes := r.client.Router.Routes()
 		host := r.AddHost("reader", r.makeAddress(20000+index))
 		reader, err := node.New(node.Options{
-			Env: host, Network: r.parameters, Key: identity.GenerateKey(host.Random()), Routes: r.client.Router.Routes()[index%4:],
+			Env: host, Network: r.parameters, Key: identity.GenerateKey(host.Random()), Routes: routes[min(index%4, len(routes)):],
 			WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, r.testNetwork, nil} },
 		})
 		require.NoError(r.t, err)
@@ -144,6 +146,14 @@ func (r *recorder) exerciseLookups() {
 	}
 	r.RunFor(10 * time.Second)
 	require.Equal(r.t, r.saved[name], watchedValue)
+}
+
+// exerciseBurst has a peer read all keys at once.
+func (r *recorder) exerciseBurst() {
+	for index := range recordCount {
+		r.peers[0].Client.Get(deriveKey(buildName(index)), lookup.GetOptions{}, func(result lookup.GetResult) { require.NoError(r.t, result.Err) })
+	}
+	r.RunFor(lookup.DefaultTimeout)
 }
 
 // exerciseDivergentHandoff gives each member other unsaved records just before a handoff, enough to be pruned.
@@ -195,6 +205,24 @@ func (r *recorder) exerciseMembership() {
 	r.serveFor(time.Second)
 }
 
+// exerciseCertification has each member hold a record that the others lack, and then replaces
+// members while no supervisor endorses their keys.
+func (r *recorder) exerciseCertification() {
+	for _, member := range r.listMembers(r.waitUntilHealthy(time.Minute)[0]) {
+		unsaved, err := record.Sign(record.Record{Name: fmt.Sprint("unsaved/", member.index), Sequence: 1}, r.parameters.ID, ownerKey)
+		require.NoError(r.t, err)
+		_, err = r.stores[member].Put(unsaved)
+		require.NoError(r.t, err)
+	}
+	r.serveFor(3 * certificateLifetime)
+	r.isSupervisorCutOff = true
+	crashPeers(r.listMembers(r.waitUntilHealthy(time.Minute)[0])[1:3])
+	r.waitUntilHealthy(5 * time.Minute)
+	r.serveFor(time.Minute)
+	r.isSupervisorCutOff = false
+	r.RunFor(2 * r.parameters.Timing.Lease)
+}
+
 // describeState returns what no replay may change.
 func (r *recorder) describeState() (lines []string) {
 	for _, config := range r.waitUntilHealthy(time.Minute) {
@@ -212,9 +240,27 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 		timing.ListInterval, timing.ResizeDelay = 4*time.Minute, 24*time.Hour
 	}))
 	r.exerciseLookups()
+	r.exerciseBurst()
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()
-	for _, name := range listRequestTypes(t) {
+	r.replayRequests(listRequestTypes(t, "../*/*.go"))
+}
+
+func TestDelayedDuplicatesOfCertifiedRequestsChangeNothing(t *testing.T) {
+	r := startRecording(startNetwork(t, 14, 7, 0, func(timing *ring.Timing) {
+		timing.CertificateLifetime, timing.Lease = certificateLifetime, time.Minute
+	}))
+	r.exerciseLookups()
+	r.exerciseBurst()
+	r.exerciseCertification()
+	r.replayRequests(listRequestTypes(t, "../certified/*/*.go"))
+	r.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
+}
+
+// replayRequests delivers every recorded datagram again. They must include a request of each of expectedTypes.
+func (r *recorder) replayRequests(expectedTypes []string) {
+	t := r.t
+	for _, name := range expectedTypes {
 		assert.True(t, r.requestTypes[name], "no %s was sent: extend an exercise method of this test so that one is", name)
 	}
 
