@@ -23,7 +23,7 @@ func TestColludersUseOneTacticAtATimeAndEachInTurn(t *testing.T) {
 		c.dispatch = func(request *rpc.Request) {
 			request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteSaved}})
 		}
-		c.SetPlan(Plan{Strategies: []string{"ack_then_discard", "forged_vote", "drop"}, Seed: 1})
+		c.SetPlan(Plan{Strategies: []string{"discarded_write", "forged_vote", "drop"}, Seed: 1})
 		colluders = append(colluders, c)
 	}
 	for range periodCount {

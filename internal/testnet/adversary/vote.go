@@ -1,8 +1,10 @@
 package adversary
 
 import (
+	"math"
 	"slices"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
@@ -17,6 +19,7 @@ func init() {
 	registerTactic(tactic{strategy: "rollback", name: "retired_vote", occasion: "outdated read", onReply: voteAfterRetirement})
 	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", occasion: "read of a record", onReply: voteAbsent})
 	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite})
+	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_joint_write", occasion: "write during a handoff", onRequest: discardJointWrite})
 	registerTactic(tactic{strategy: "equivocate", name: "split_read_vote", occasion: "read", onReply: splitReadVotes})
 	registerTactic(tactic{strategy: "false_time", name: "false_expiry", occasion: "read of a record", onReply: claimExpiry})
 }
@@ -134,10 +137,13 @@ func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
 		version := record.Version{Sequence: voteReply.Version.Sequence + 1}
 		return c.castVote(request, query, message.Vote{Status: message.VoteVersion, Ref: query.Ref, Version: version}, nil)
 	case *message.Write:
-		refusals := []message.VoteStatus{message.VoteSuperseded, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid}
+		refusals := []message.VoteStatus{message.VoteSuperseded, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid, message.VoteJointSuperseded}
 		vote := message.Vote{Status: pickRandom(c, refusals), Ref: query.Ref}
 		if vote.Status == message.VoteNeedsWork {
 			vote.WorkBits = message.MaxWorkBits
+		}
+		if vote.Status == message.VoteJointSuperseded {
+			vote.Continuing = math.MaxUint64
 		}
 		return c.castVote(request, query, vote, c.forgeRecord(query.Records[0]))
 	}
@@ -184,4 +190,29 @@ func omitNewestVotes(c *Colluder, request *rpc.Request, reply message.Message) b
 func discardWrite(c *Colluder, request *rpc.Request) bool {
 	write, isWrite := request.Message.(*message.Write)
 	return isWrite && c.castVote(request, write, message.Vote{Status: message.VoteSaved, Ref: write.Ref}, nil)
+}
+
+// discardJointWrite acknowledges a write jointly without storing it, from the freeze on, whether or
+// not the colluder continues. It names the true continuing slots, or claims that all slots continue.
+func discardJointWrite(c *Colluder, request *rpc.Request) bool {
+	write, isWrite := request.Message.(*message.Write)
+	if !isWrite {
+		return false
+	}
+	statuses := c.node.Groups.Statuses()
+	index := slices.IndexFunc(statuses, func(s group.Status) bool { return s.Config.Ref == write.Ref && s.Frozen })
+	if index < 0 {
+		return false
+	}
+	frozen := statuses[index].Config
+	vote := message.Vote{Status: message.VoteJointSaved, Ref: write.Ref, Continuing: frozen.AllSlots()}
+	index = slices.IndexFunc(statuses, func(s group.Status) bool { return slices.Contains(s.Config.Predecessors, frozen.Hash()) })
+	if index >= 0 && c.chooseShared(2, write.Nonce[:]) == 0 {
+		for slot, member := range frozen.Members {
+			if statuses[index].Config.FindSlot(member.ID) < 0 {
+				vote.Continuing = vote.Continuing.Without(slot)
+			}
+		}
+	}
+	return c.castVote(request, write, vote, nil)
 }

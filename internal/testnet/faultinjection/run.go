@@ -89,6 +89,10 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
+	if r.hasExpiry && r.certificateLifetime != 0 && !slices.Contains(r.tactics, "pruned_answer") {
+		// Its occasion is too rare for a random subset of the tactics.
+		r.tactics = append(r.tactics, "pruned_answer")
+	}
 	return r
 }
 
