@@ -30,6 +30,9 @@ type Options struct {
 	ListenAddress string
 	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.
 	UploadLimit int
+	// DisableNATLimit is for a server behind a one-to-one NAT. By default, a host without a public
+	// IPv4 address keeps to 500 NAT mappings, and reaches further peers through others.
+	DisableNATLimit bool
 	// Logger receives diagnostics. The default discards them.
 	Logger *slog.Logger
 }
@@ -47,6 +50,7 @@ func Open(network *Network, options Options) (*Client, error) {
 	d, err := daemon.Start(daemon.Options{
 		Network: (*netfile.Resolved)(network).Network(), Resolver: (*netfile.Resolved)(network), ClientOnly: true,
 		DataDirectory: options.CacheDirectory, ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
+		DisableNATLimit: options.DisableNATLimit,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open client: %w", err)

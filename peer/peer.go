@@ -31,7 +31,8 @@ type Options struct {
 	DataDirectory string
 	// ListenAddress is the local UDP and TCP address. The default is a free port, kept across restarts.
 	ListenAddress string
-	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
+	// PublicAddress, if set, declares the peer reachable there and disables NAT detection and the
+	// limit of 500 NAT mappings.
 	PublicAddress netip.AddrPort
 	// MapPort asks the home router, with NAT-PMP or UPnP, to forward the port. It has no effect
 	// unless the supervisor has a public address.

@@ -44,8 +44,10 @@ type Options struct {
 	Clock         eventloop.Clock
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
 	PublicAddress netip.AddrPort
-	// IsLocalAddress replaces the list of interfaces for a daemon with a Socket. It may be nil.
-	IsLocalAddress func(address netip.Addr) bool
+	// IsLocalAddress and NeedsMapping replace the list of interfaces for a daemon with a Socket. They may be nil.
+	IsLocalAddress, NeedsMapping func(address netip.Addr) bool
+	// DisableNATLimit lifts the limit on NAT mappings. So does PublicAddress.
+	DisableNATLimit bool
 	// MapPort asks the home router to forward the port of a peer, if the network is public.
 	MapPort bool
 	// UploadLimit is in bytes per second. Zero selects the transport's default.
@@ -96,14 +98,19 @@ func (d *Daemon) start(options Options) (err error) {
 	nodeOptions := node.Options{
 		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
 		Network: d.network, Key: key, Store: d.store, ClientOnly: options.ClientRole, Routes: append(cache.load(), options.Routes...),
-		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress,
+		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress, NeedsMapping: options.NeedsMapping,
 		OnNetworkUpdate: func() {
 			updates.changed.notify()
 			hostsChanged.notify()
 		},
 	}
 	if options.Socket == nil {
-		nodeOptions.IsLocalAddress = isInterfaceAddress
+		interfaces := &interfaceList{env: d.loop}
+		nodeOptions.IsLocalAddress, nodeOptions.NeedsMapping = interfaces.hasAddress, interfaces.needsMapping
+		nodeOptions.GetIPv6Address = func() netip.AddrPort { return interfaces.getIPv6Address(d.address) }
+	}
+	if options.DisableNATLimit {
+		nodeOptions.NeedsMapping = nil
 	}
 	if d.address.Addr().IsLoopback() && !options.ClientOnly {
 		nodeOptions.PublicAddress = cmp.Or(options.PublicAddress, d.address)

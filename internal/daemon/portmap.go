@@ -23,6 +23,5 @@ func (d *Daemon) maintainPortMapping(ctx context.Context) {
 // isMappingUseful is false in every local network, so that none of them contacts a real router.
 // bound is zero if the caller supplied the socket.
 func isMappingUseful(bound, supervisor netip.AddrPort) bool {
-	isPublic := supervisor.Addr().IsGlobalUnicast() && !supervisor.Addr().IsPrivate()
-	return isPublic && bound.IsValid() && !bound.Addr().IsLoopback()
+	return isPublic(supervisor.Addr()) && bound.IsValid() && !bound.Addr().IsLoopback()
 }

@@ -131,7 +131,7 @@ func (c *check) evaluateAddress(observations []observation) {
 	}
 	observations = c.selectFamily(observations)
 	c.observations = observations
-	if c.options.IsTunnelled != nil && c.options.IsTunnelled() {
+	if c.needsRelays() {
 		c.selectRelays(true)
 		return
 	}

@@ -79,7 +79,7 @@ func TestRecheckFindsANewPortMapping(t *testing.T) {
 func TestTunnelledPeerIsNeverReachable(t *testing.T) {
 	n := newTestNetwork(1, 30)
 	p := n.addPeer(link.Public)
-	p.options.IsTunnelled = func() bool { return true }
+	p.options.NeedsRelays = func() bool { return true }
 	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
 	assert.Len(t, p.contact.Relays, ring.MaxRelays)
 	assert.True(t, n.pingFromNewClient(p))

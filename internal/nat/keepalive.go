@@ -22,7 +22,7 @@ const (
 func (m *Monitor) sendKeepalives() {
 	// Round(0) strips the monotonic reading, which may stop during a suspension.
 	now := m.env.WallTime().Round(0)
-	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold {
+	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold || m.contact.IsReachable() && m.needsRelays() {
 		m.requestCheck()
 	}
 	m.keepaliveTime = now

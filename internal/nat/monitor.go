@@ -38,8 +38,8 @@ type Options struct {
 	PublicAddress netip.AddrPort
 	// FindSeedPeers returns up to count peers that are believed to be reachable.
 	FindSeedPeers func(count int) []ring.Contact
-	// IsTunnelled, if set, reports whether UDP is blocked, which makes the peer unreachable.
-	IsTunnelled func() bool
+	// NeedsRelays, if set, reports that the peer cannot answer callers at an address of its own.
+	NeedsRelays func() bool
 	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other
 	// address is published as translated.
 	IsLocalAddress func(address netip.Addr) bool
@@ -129,6 +129,8 @@ func (m *Monitor) repeatCheck() {
 func (m *Monitor) isTranslated(address netip.AddrPort) bool {
 	return m.options.IsLocalAddress != nil && !m.options.IsLocalAddress(address.Addr())
 }
+
+func (m *Monitor) needsRelays() bool { return m.options.NeedsRelays != nil && m.options.NeedsRelays() }
 
 func (m *Monitor) scheduleCheck(delay time.Duration) {
 	m.stopTimer.Stop()

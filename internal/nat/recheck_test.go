@@ -64,6 +64,16 @@ func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
 func TestPublicPeerOfASmallNetworkRecoversFromAStartOnTCP(t *testing.T) {
 	n := newTestNetwork(1, 3)
 	p := n.addPeer(link.Public)
-	p.options.IsTunnelled = func() bool { return !p.determined }
+	p.options.NeedsRelays = func() bool { return !p.determined }
 	assert.True(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
+}
+
+func TestPeerWithdrawsAnAddressAtWhichItCannotAnswer(t *testing.T) {
+	n := newTestNetwork(1, 30)
+	p := n.addPeer(link.FullCone)
+	n.RunFor(time.Minute)
+	require.True(t, p.contact.IsReachable())
+	p.options.NeedsRelays = func() bool { return true }
+	n.RunFor(2 * keepaliveInterval)
+	assert.Len(t, p.contact.Relays, ring.MaxRelays)
 }

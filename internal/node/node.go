@@ -44,6 +44,10 @@ type Options struct {
 	PublicAddress netip.AddrPort
 	// IsLocalAddress reports whether an interface of the host has address. Nil accepts all.
 	IsLocalAddress func(address netip.Addr) bool
+	// NeedsMapping, if set, reports whether packets to a destination pass a NAT, whose mappings are limited.
+	NeedsMapping func(destination netip.Addr) bool
+	// GetIPv6Address, if set, returns the address at which processes without IPv4 can dial the peer, or zero.
+	GetIPv6Address func() netip.AddrPort
 	// WrapTransport, if set, decorates the transport that the state machines use.
 	WrapTransport func(rpc.Transport) rpc.Transport
 	// OnNetworkUpdate runs after a signed update has changed the keys in Network. The host must then
@@ -126,9 +130,21 @@ func (n *Node) startTransport(options Options) {
 	if options.Store == nil {
 		role = tunnel.RoleClient
 	}
-	n.tunnel = tunnel.New(tunnel.Options{Env: options.Env, Network: options.Network, Streams: options.Streams, Role: role})
+	tunnelOptions := tunnel.Options{Env: options.Env, Network: options.Network, Streams: options.Streams, Role: role, GetIPv6Address: options.GetIPv6Address}
+	if options.NeedsMapping != nil && !options.PublicAddress.IsValid() {
+		tunnelOptions.NeedsMapping = func(destination netip.Addr) bool {
+			return options.NeedsMapping(destination) && !n.isBootstrapPeer(options.Network)
+		}
+	}
+	n.tunnel = tunnel.New(tunnelOptions)
 	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit, Supervisor: options.Network.Supervisor.ID})
 	n.tunnel.Attach(n.Transport)
+}
+
+// isBootstrapPeer reports whether the network file names the local peer, which is then a server.
+func (n *Node) isBootstrapPeer(network *ring.Network) bool {
+	contact, _ := n.getContact()
+	return contact.IsReachable() && slices.ContainsFunc(network.Bootstrap, func(c ring.Contact) bool { return c.Address == contact.Address })
 }
 
 func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
@@ -152,10 +168,10 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	monitorOptions := nat.Options{
 		PublicAddress:  options.PublicAddress,
 		IsLocalAddress: options.IsLocalAddress,
-		IsTunnelled:    n.tunnel.IsActive,
+		NeedsRelays:    func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
 		FindSeedPeers: func(count int) []ring.Contact {
 			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))
-			seedPeers = append(seedPeers, network.Supervisor)
+			seedPeers = slices.DeleteFunc(append(seedPeers, network.Supervisor), func(c ring.Contact) bool { return !n.tunnel.IsCommonFamily(c.Address) })
 			return seedPeers[:min(count, len(seedPeers))]
 		},
 		OnChange: func(ring.Contact) { n.enrollment.Refresh() },

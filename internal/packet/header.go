@@ -45,6 +45,9 @@ const (
 	// FormOutbound carries a datagram from a gateway to its destination, and FormInbound back.
 	FormOutbound Form = 0x2b
 	FormInbound  Form = 0x2c
+	// FormIPv6Query asks a destination, through a gateway, for a FormIPv6Answer with its IPv6 address.
+	FormIPv6Query  Form = 0x2d
+	FormIPv6Answer Form = 0x2e
 )
 
 // GetVersion returns the version of the sender of a FormIdentity.
@@ -134,10 +137,19 @@ func ParseHeader(datagram []byte) (h Header, isValid bool) {
 	return h, true
 }
 
-// GetIPSize returns the size, at the IP layer, of a datagram to or from address.
+// AliasFirstByte puts the aliases of package tunnel in 100::/8, which is not routable.
+const AliasFirstByte = 0x01
+
+// IsAlias reports whether address stands for a process behind a gateway.
+func IsAlias(address netip.AddrPort) bool {
+	return address.Addr().Is6() && address.Addr().As16()[0] == AliasFirstByte
+}
+
+// GetIPSize returns the size, at the IP layer, of a datagram to or from address. An alias counts as
+// IPv4, as it does in the padding of its requests.
 func GetIPSize(address netip.AddrPort, datagramSize int) int {
 	const ipv4Overhead, ipv6Overhead = 28, 48
-	if address.Addr().Is4() {
+	if address.Addr().Is4() || IsAlias(address) {
 		return datagramSize + ipv4Overhead
 	}
 	return datagramSize + ipv6Overhead

@@ -7,14 +7,13 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
 	// maxAliases limits the circuits to which a destination can reply.
 	maxAliases = 1024
-	// aliasFirstByte puts all aliases in 100::/8, which is not routable.
-	aliasFirstByte = 0x01
 	// aliasPrefixBytes is the length of the IPv6 prefix that the transport limits as one source.
 	aliasPrefixBytes = 7
 )
@@ -37,16 +36,12 @@ func newAliasTable(e env.Env) *aliasTable {
 	return &aliasTable{salt: e.Random().Uint64(), circuits: circuits}
 }
 
-func isAlias(address netip.AddrPort) bool {
-	return address.Addr().Is6() && address.Addr().As16()[0] == aliasFirstByte
-}
-
 // add returns the alias of c. The circuits of one gateway host share a prefix.
 func (a *aliasTable) add(c circuit) netip.AddrPort {
 	host := ratelimit.GetSource(c.gateway).Addr().As16()
 	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(host[:], a.salt))
 	octets := [16]byte(digest[:16])
-	octets[0] = aliasFirstByte
+	octets[0] = packet.AliasFirstByte
 	binary.LittleEndian.PutUint32(octets[aliasPrefixBytes:], uint32(c.id))
 	alias := netip.AddrPortFrom(netip.AddrFrom16(octets), c.gateway.Port())
 	a.circuits.Add(alias, c)

@@ -22,7 +22,7 @@ const (
 	// recoveryInterval separates the UDP probes of a blocked process.
 	recoveryInterval = 30 * time.Second
 
-	// The datagrams that may be lost are kept within these limits, and repeated on a stream.
+	// The datagrams that may be lost, or that have no NAT mapping, are kept within these limits, and repeated on a stream.
 	maxBacklogCount = 64
 	maxBacklogAge   = 2 * time.Second
 )
@@ -72,23 +72,34 @@ func (c *client) confirmUDP(source netip.AddrPort) {
 		c.Logger().Info("UDP works, leaving TCP")
 	}
 	c.cancelCheck.Stop()
-	c.state, c.silentSince, c.backlog, c.cancelCheck = udpWorking, 0, nil, nil
+	if c.state != udpWorking {
+		c.backlog = nil
+	}
+	c.state, c.silentSince, c.cancelCheck = udpWorking, 0, nil
 	c.lastSource = source
 }
 
 func (c *client) send(to netip.AddrPort, datagram []byte) {
-	if c.state == udpBlocked {
-		c.pool.dialIfUseful(to)
+	if c.state == udpBlocked || !c.reserveMapping(flow{remote: to}, gatewayThreshold) {
+		c.pool.findGateway(to)
 		if c.pool.send(to, datagram) {
 			c.probeIfDue(to)
+			return
+		}
+		if !c.reserveMapping(flow{remote: to}, maxUDPMappings) {
+			c.addToBacklog(to, datagram)
 			return
 		}
 	}
 	c.Env.Send(to, datagram)
 	c.detectSilence(to)
 	if c.state != udpWorking {
-		c.backlog = append(c.backlog[max(0, len(c.backlog)+1-maxBacklogCount):], backlogEntry{to, bytes.Clone(datagram), c.Now()})
+		c.addToBacklog(to, datagram)
 	}
+}
+
+func (c *client) addToBacklog(to netip.AddrPort, datagram []byte) {
+	c.backlog = append(c.backlog[max(0, len(c.backlog)+1-maxBacklogCount):], backlogEntry{to, bytes.Clone(datagram), c.Now()})
 }
 
 // detectSilence advances the state after a UDP datagram to the address to.
@@ -116,21 +127,23 @@ func (c *client) startCheck(timeout time.Duration, probeQuota int) {
 		// An open stream would otherwise keep a wrong verdict for recoveryInterval.
 		c.state, c.probedAt = udpBlocked, c.Now()-recoveryInterval
 		for _, entry := range c.backlog {
-			c.pool.dialIfUseful(entry.to)
+			c.pool.findGateway(entry.to)
 		}
 		c.flushBacklog()
 	})
 }
 
 func (c *client) probeIfDue(to netip.AddrPort) {
-	if c.Now()-c.probedAt >= recoveryInterval {
+	if c.state == udpBlocked && c.Now()-c.probedAt >= recoveryInterval {
 		c.sendProbe(to)
 	}
 }
 
 func (c *client) sendProbe(to netip.AddrPort) {
-	c.probedAt = c.Now()
-	c.Env.Send(to, []byte{byte(packet.FormProbe)})
+	if c.IsCommonFamily(to) {
+		c.probedAt = c.Now()
+		c.sendUDP(to, []byte{byte(packet.FormProbe)})
+	}
 }
 
 // handleOpen uses a new stream. Its remote end is alive, so a probe there tests only UDP.
@@ -138,8 +151,8 @@ func (c *client) handleOpen(remote netip.AddrPort) {
 	if c.state == udpBlocked {
 		c.Logger().Debug("no UDP answer, using TCP", "remote", remote)
 		c.sendProbe(remote)
-		c.flushBacklog()
 	}
+	c.flushBacklog()
 }
 
 func (c *client) flushBacklog() {

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -36,6 +37,8 @@ type testProcess struct {
 	accept    func(netip.AddrPort, env.Stream) env.StreamHandler
 
 	isUDPBlocked bool
+	// destinations are the addresses to which the process has sent UDP.
+	destinations map[netip.AddrPort]bool
 }
 
 func makeIPv6Address(index int) netip.AddrPort {
@@ -44,12 +47,14 @@ func makeIPv6Address(index int) netip.AddrPort {
 
 func newTestNetwork(makeAddress func(int) netip.AddrPort) *testNetwork {
 	n := &testNetwork{Network: virtual.New(1), makeAddress: makeAddress, processes: map[netip.AddrPort]*testProcess{}}
-	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-		if isAlias(packet.To) {
+	n.SetLink(func(_ *virtual.Host, sent virtual.Packet) {
+		if packet.IsAlias(sent.To) {
 			panic("an alias reached the socket")
 		}
-		if receiver := n.processes[packet.To]; receiver != nil && !receiver.isUDPBlocked && !n.processes[packet.From].isUDPBlocked {
-			n.Deliver(oneWayDelay, packet)
+		sender, receiver := n.processes[sent.From], n.processes[sent.To]
+		sender.destinations[sent.To] = true
+		if receiver != nil && !receiver.isUDPBlocked && !sender.isUDPBlocked && isIPv4(sent.From) == isIPv4(sent.To) {
+			n.Deliver(oneWayDelay, sent)
 		}
 	})
 	n.supervisor = n.addProcess(RoleSupervisor)
@@ -59,9 +64,9 @@ func newTestNetwork(makeAddress func(int) netip.AddrPort) *testNetwork {
 
 func (n *testNetwork) addProcess(role Role) *testProcess {
 	index := len(n.processes)
-	p := &testProcess{network: n, host: n.AddHost(fmt.Sprint(index), n.makeAddress(index))}
+	p := &testProcess{network: n, host: n.AddHost(fmt.Sprint(index), n.makeAddress(index)), destinations: map[netip.AddrPort]bool{}}
 	p.Tunnel = New(Options{Env: p.host, Network: &n.parameters, Streams: p, Role: role})
-	p.transport = transport.New(p.Tunnel, identity.NewKey(identity.Seed{byte(index)}), [32]byte{}, transport.Options{})
+	p.transport = transport.New(p.Tunnel, identity.NewKey(identity.Seed{byte(index), byte(index >> 8)}), [32]byte{}, transport.Options{})
 	p.Attach(p.transport)
 	p.host.SetReceiver(p.Receive)
 	n.processes[p.host.Address()] = p
@@ -116,7 +121,7 @@ func (p *testProcess) Dial(address netip.AddrPort, handler env.StreamHandler) en
 	p.network.dialCount++
 	source := netip.AddrPortFrom(p.host.Address().Addr(), uint16(10000+p.network.dialCount))
 	dialer := &testStream{host: p.host, handler: handler}
-	if listener := p.network.processes[address]; listener != nil && listener.accept != nil {
+	if listener := p.network.processes[address]; listener != nil && listener.accept != nil && isIPv4(address) == isIPv4(source) {
 		listener.host.After(oneWayDelay, func() {
 			dialer.other = &testStream{host: listener.host, other: dialer}
 			dialer.other.notifyOther(env.StreamHandler.HandleOpen)

@@ -41,6 +41,7 @@ func (s *outgoingStream) isGateway() bool {
 
 func (s *outgoingStream) write(frame []byte) {
 	s.idle.usedAt = s.Now()
+	s.reserveMapping(flow{s.remote, true}, maxMappings)
 	if s.cancelTimeout == nil && (s.probedAt == 0 || s.Now()-s.probedAt > probeInterval) {
 		s.probedAt = s.Now()
 		s.writeFrame(s.stream, []byte{byte(packet.FormProbe)})
@@ -84,8 +85,13 @@ func (s *outgoingStream) HandleFrame(frame []byte) {
 }
 
 func (s *outgoingStream) deliverDatagram(from netip.AddrPort, datagram []byte) {
-	s.pinDestination(from)
-	s.endpoint.Receive(from, datagram)
+	switch p, isEnvelope := parseEnvelope(datagram); {
+	case !isEnvelope:
+		s.pinDestination(from)
+		s.endpoint.Receive(from, datagram)
+	case p.kind == packet.FormIPv6Answer:
+		s.handleIPv6Answer(from, p.address)
+	}
 }
 
 func (s *outgoingStream) HandleClose() {

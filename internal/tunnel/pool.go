@@ -12,7 +12,7 @@ import (
 const (
 	// gatewayCount gateways share the destinations, so a faulty one affects only its part.
 	gatewayCount = 4
-	// maxOutgoingStreams includes the streams that are being dialled or have failed recently.
+	// maxOutgoingStreams applies to each address family, and includes the streams that are being dialled or have failed recently.
 	// Many peers accept no TCP, so maxInitialStreams applies until one stream is open.
 	maxOutgoingStreams = 12
 	maxInitialStreams  = 40
@@ -29,6 +29,9 @@ type pool struct {
 	streams []*outgoingStream
 	pins    *lru.Cache[netip.AddrPort, pin]
 	onOpen  func(remote netip.AddrPort)
+	// queried is the destination that was asked for its IPv6 address at queriedAt.
+	queried   netip.AddrPort
+	queriedAt time.Duration
 }
 
 func newPool(t *Tunnel, onOpen func(netip.AddrPort)) *pool {
@@ -60,15 +63,37 @@ func (p *pool) isSupervisor(address netip.AddrPort) bool {
 	return address == p.options.Network.Supervisor.Address
 }
 
+func (p *pool) isBootstrapPeer(address netip.AddrPort) bool {
+	return slices.ContainsFunc(p.options.Network.Bootstrap, func(c ring.Contact) bool { return c.Address == address })
+}
+
+// findGateway uses the destination of a datagram to add a missing gateway, which must have the common family.
+func (p *pool) findGateway(destination netip.AddrPort) {
+	if p.IsCommonFamily(destination) || p.isSupervisor(destination) || p.isBootstrapPeer(destination) {
+		p.dialIfUseful(destination)
+	}
+	p.findIPv6Gateway(destination)
+}
+
+// countStreams returns the streams in the family of address.
+func (p *pool) countStreams(address netip.AddrPort) (count int) {
+	for _, s := range p.streams {
+		if isIPv4(s.remote) == isIPv4(address) {
+			count++
+		}
+	}
+	return count
+}
+
 // dialIfUseful dials remote if it is the supervisor or if a gateway is missing.
 func (p *pool) dialIfUseful(remote netip.AddrPort) {
-	hasCapacity := len(p.streams) < maxOutgoingStreams || len(p.streams) < maxInitialStreams && !p.hasOpenStream()
+	streamCount := p.countStreams(remote)
+	hasCapacity := streamCount < maxOutgoingStreams || streamCount < maxInitialStreams && !p.hasOpenStream()
 	isUseful := p.isSupervisor(remote) || hasCapacity && p.countGateways() < gatewayCount
-	if !isUseful || p.findStream(remote) != nil {
+	if !isUseful || p.findStream(remote) != nil || !p.reserveMapping(flow{remote, true}, maxStreamMappings) {
 		return
 	}
-	isBootstrap := slices.ContainsFunc(p.options.Network.Bootstrap, func(c ring.Contact) bool { return c.Address == remote })
-	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: isBootstrap || p.isSupervisor(remote)}
+	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.isBootstrapPeer(remote) || p.isSupervisor(remote)}
 	s.stream, s.cancelTimeout = p.options.Streams.Dial(remote, s), p.After(dialTimeout, s.HandleClose)
 	p.streams = append(p.streams, s)
 }

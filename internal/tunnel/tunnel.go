@@ -17,6 +17,7 @@ package tunnel
 
 import (
 	"net/netip"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/overload"
@@ -60,6 +61,10 @@ type Options struct {
 	// Streams may be nil, which leaves only UDP.
 	Streams env.Streams
 	Role    Role
+	// NeedsMapping, if set, reports whether the packets to a destination count against maxMappings.
+	NeedsMapping func(destination netip.Addr) bool
+	// GetIPv6Address, if set, returns the IPv6 address at which the peer accepts streams, or zero.
+	GetIPv6Address func() netip.AddrPort
 }
 
 // Tunnel is the env.Env of a transport. Its Send selects UDP or a stream.
@@ -70,6 +75,7 @@ type Tunnel struct {
 	endpoint Endpoint
 	aliases  *aliasTable
 	server   *server
+	mappings mappingTable
 	// client is nil if the process never falls back to streams.
 	client *client
 }
@@ -77,7 +83,7 @@ type Tunnel struct {
 // New returns a Tunnel. Attach must follow before the first datagram.
 func New(options Options) *Tunnel {
 	t := &Tunnel{Env: options.Env, options: options, aliases: newAliasTable(options.Env)}
-	t.server = newServer(t)
+	t.server, t.mappings.usedAt = newServer(t), map[flow]time.Duration{}
 	if options.Streams != nil && options.Role != RoleSupervisor {
 		t.client = newClient(t)
 	}
@@ -100,20 +106,23 @@ func (t *Tunnel) Send(to netip.AddrPort, datagram []byte) {
 	switch incoming := t.server.byRemote[to]; {
 	case incoming != nil:
 		t.writeFrame(incoming.stream, datagram)
-	case isAlias(to):
+	case packet.IsAlias(to):
 		if circuit, found := t.aliases.resolve(to); found {
-			t.Env.Send(circuit.gateway, (&envelope{kind: packet.FormInbound, circuit: circuit.id, datagram: datagram}).encode())
+			t.sendUDP(circuit.gateway, (&envelope{kind: packet.FormInbound, circuit: circuit.id, datagram: datagram}).encode())
 		}
 	case t.client != nil:
 		t.client.send(to, datagram)
 	default:
-		t.Env.Send(to, datagram)
+		t.sendUDP(to, datagram)
 	}
 }
 
 // Receive handles one datagram from the UDP socket.
 func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
-	if t.client != nil {
+	if !t.reserveMapping(flow{remote: from}, maxUDPMappings) {
+		t.mappings.refusedCallerAt = t.Now()
+	}
+	if t.client != nil && t.IsCommonFamily(from) {
 		t.client.confirmUDP(from)
 	}
 	switch p, isEnvelope := parseEnvelope(datagram); {
@@ -122,9 +131,19 @@ func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
 	case p.kind == packet.FormProbe:
 		t.endpoint.QueueDatagram(from, []byte{byte(packet.FormEcho)}, from)
 	case p.kind == packet.FormOutbound && t.options.Role == RolePeer:
-		t.endpoint.Receive(t.aliases.add(circuit{from, p.circuit}), p.datagram)
+		t.receiveOutbound(t.aliases.add(circuit{from, p.circuit}), p.datagram)
 	case p.kind == packet.FormInbound:
 		t.server.forwardInbound(from, &p)
+	}
+}
+
+// receiveOutbound handles a datagram that a gateway has forwarded for the process behind alias.
+func (t *Tunnel) receiveOutbound(alias netip.AddrPort, datagram []byte) {
+	switch p, isEnvelope := parseEnvelope(datagram); {
+	case !isEnvelope:
+		t.endpoint.Receive(alias, datagram)
+	case p.kind == packet.FormIPv6Query:
+		t.answerIPv6Query(alias)
 	}
 }
 

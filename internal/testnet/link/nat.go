@@ -43,6 +43,9 @@ func (n NAT) isPublic() bool { return n.Type == Public || n.Type == "" }
 // IsLocalAddress reports whether an interface of the host has the address that its peers observe.
 func (n NAT) IsLocalAddress(netip.Addr) bool { return n.isPublic() }
 
+// NeedsMapping reports whether the packets to a destination pass the router's table.
+func (n NAT) NeedsMapping(netip.Addr) bool { return !n.isPublic() }
+
 type mapping struct {
 	expiresAt time.Duration
 	port      uint16

@@ -143,7 +143,7 @@ func (c *child) startDaemon() (err error) {
 	options := daemon.Options{
 		Network: c.Setup.Network, DataDirectory: c.DataDirectory, Routes: agent.DecodeRoutes(c.Spec.Routes),
 		Socket: c.socket, Streams: c.streams, Clock: c.clock, UploadLimit: c.Spec.UploadLimit, Logger: c.logger,
-		IsLocalAddress: c.Spec.Profile.NAT.IsLocalAddress,
+		IsLocalAddress: c.Spec.Profile.NAT.IsLocalAddress, NeedsMapping: c.Spec.Profile.NAT.NeedsMapping,
 	}
 	if c.Spec.Kind == driver.KindClient {
 		options.ClientOnly, options.DataDirectory = true, ""

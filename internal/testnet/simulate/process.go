@@ -91,7 +91,7 @@ func (b *Backend) startPeer(m *machine, spec driver.ProcessSpec) (err error) {
 	p.peer, err = StartPeer(PeerOptions{
 		Node: node.Options{
 			Network: b.setup.Network, Streams: p.streams, Routes: agent.DecodeRoutes(spec.Routes),
-			IsLocalAddress: spec.Profile.NAT.IsLocalAddress, WrapTransport: wrapTransport,
+			IsLocalAddress: spec.Profile.NAT.IsLocalAddress, NeedsMapping: spec.Profile.NAT.NeedsMapping, WrapTransport: wrapTransport,
 		},
 		Host: p.host, Disk: m.disk, IsColluder: spec.Profile.Role == link.Colluder, Monitor: b.monitor,
 	})
