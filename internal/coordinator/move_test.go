@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
-	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2} {
+	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2, "same key, one group": 0, "same key": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 40, depth)
 			lateNetwork := c.network
@@ -27,11 +28,16 @@ func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
 				snapshot = store.Snapshot{}
 			}
 
-			// With the same key, the transport of each probed member would follow the supervisor.
-			c.network.PreviousSupervisorKeys, c.key = []identity.ID{c.key.ID()}, makeKey(9999)
+			if !strings.HasPrefix(name, "same key") {
+				c.network.PreviousSupervisorKeys, c.key = []identity.ID{c.key.ID()}, makeKey(9999)
+			}
 			c.network.Supervisor = ring.Contact{ID: c.key.ID(), Address: virtual.MakeAddress(1000)}
 			c.restartSupervisor(snapshot)
 			c.RunFor(10 * c.network.Timing.Lease)
+			if name == "same key" {
+				// That exceeds the longest wait for a registry that is merely small.
+				c.RunFor(50 * c.network.Timing.ListInterval)
+			}
 			status := c.supervisor.Status()
 			require.Equal(t, 8, status.PeerCount)
 			require.Equal(t, coordinator.StateRefilling, status.State)

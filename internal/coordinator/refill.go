@@ -53,8 +53,8 @@ func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
 	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population
 	elapsed := s.env.Now() - s.refill.firstRegistrationAt
 	// Peers that know the supervisor have all registered after half a lease. Without a known group, nobody can be probed.
-	isDepleted = isDepleted || elapsed > s.network.Timing.Lease/2 && (len(s.groups) == 0 || s.lacksRunningPeers())
-	if isDepleted && elapsed < maxDepletedLists*s.network.Timing.ListInterval {
+	hadTimeToRegister, isOverdue := elapsed > s.network.Timing.Lease/2, elapsed >= maxDepletedLists*s.network.Timing.ListInterval
+	if !isOverdue && (isDepleted || hadTimeToRegister && len(s.groups) == 0) || hadTimeToRegister && s.lacksRunningPeers(isOverdue) {
 		s.refill.depletedAt = s.env.Now()
 	}
 	if !s.refill.isActive || !s.hasRefilled(previous) {

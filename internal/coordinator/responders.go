@@ -25,8 +25,9 @@ func (r *refill) noteResponse(member identity.ID, now time.Duration) {
 
 // lacksRunningPeers reports whether more than a third of the members that have answered a health probe
 // in the last lease are not registered. Unlike the size of the registry, that tells peers that have not found a
-// moved supervisor from peers that are gone. Colluders are too few to cause it.
-func (s *Supervisor) lacksRunningPeers() bool {
+// moved supervisor from peers that are gone. Colluders are too few to cause it. If isOverdue, the
+// limit is two thirds, because some members may be unable to register.
+func (s *Supervisor) lacksRunningPeers(isOverdue bool) bool {
 	r := &s.refill
 	r.responses = slices.DeleteFunc(r.responses, func(response probeResponse) bool { return s.env.Now()-response.at > s.network.Timing.Lease })
 	unregisteredCount := 0
@@ -34,6 +35,9 @@ func (s *Supervisor) lacksRunningPeers() bool {
 		if s.registry.Find(response.member) == nil {
 			unregisteredCount++
 		}
+	}
+	if isOverdue {
+		return 3*unregisteredCount > 2*len(r.responses)
 	}
 	return 3*unregisteredCount > len(r.responses)
 }

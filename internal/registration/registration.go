@@ -171,7 +171,8 @@ func (c *Client) requestPuzzle() {
 		request.Known = append(request.Known, proof.Config().Ref)
 	}
 	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
-	options := rpc.CallOptions{Timeout: callTimeout, Once: c.unansweredAt != 0}
+	// Following a moved supervisor's probes would hide from it that most peers lack its address.
+	options := rpc.CallOptions{Timeout: callTimeout, Once: c.unansweredAt != 0, IsAddressFixed: true}
 	if request.NeedsSeedPeers {
 		options.ReplySize = puzzleReplySize
 	}
