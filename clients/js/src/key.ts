@@ -1,7 +1,7 @@
 import { type KeyObject, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
-import { writeFile } from "node:fs/promises";
 
 import { PollenError } from "./error.js";
+import { createPrivateFile } from "./file.js";
 import { encodeOwner } from "./owner.js";
 import { type Kind, type SignedRecord, buildSignedMessage, computeHash, validateFields } from "./record.js";
 import { readLine } from "./text.js";
@@ -44,13 +44,9 @@ export class OwnerKey {
     return key;
   }
 
-  /** Writes a new key file with mode 0600. It never overwrites. */
+  /** Writes a new key file that only the user can read. It never overwrites. */
   async save(path: string): Promise<void> {
-    await writeFile(path, `pollen-key-v1:${this.owner}:${this.exportSeed().toString("hex")}\n`, {
-      flag: "wx",
-      mode: 0o600,
-      flush: true,
-    });
+    await createPrivateFile(path, `pollen-key-v1:${this.owner}:${this.exportSeed().toString("hex")}\n`);
   }
 
   /** Returns the secret seed, for storage in a keychain. */

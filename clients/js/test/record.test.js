@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, stat } from "node:fs/promises";
+import { mkdir, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -53,4 +53,27 @@ test("saves a private key file once", async (t) => {
   await assert.rejects(new OwnerKey().save(path), { code: "EEXIST" });
   assert.equal((await OwnerKey.load(path)).owner, key.owner);
   if (process.platform !== "win32") assert.equal((await stat(path)).mode & 0o777, 0o600);
+});
+
+test("restricts the access list on Windows before it writes a key", { skip: process.platform !== "linux" }, async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "pollen-js-"));
+  const path = join(directory, "owner.key");
+  /** @type {(name: string, script: string) => Promise<void>} */
+  const writeProgram = (name, script) => writeFile(join(directory, "System32", name), `#!/bin/sh\n${script}\n`, { mode: 0o700 });
+  await mkdir(join(directory, "System32"));
+  await writeProgram("whoami.exe", `echo '"pc\\user","S-1-5-21-7-1001"'`);
+  await writeProgram("icacls.exe", 'echo "$(wc -c <"$1") $*" >"$1.log"');
+  process.env.SystemRoot = directory;
+  Object.defineProperty(process, "platform", { value: "win32" });
+  t.after(() => {
+    Object.defineProperty(process, "platform", { value: "linux" });
+    return rm(directory, { recursive: true });
+  });
+
+  await key.save(path);
+  assert.equal(await readFile(`${path}.log`, "utf8"), `0 ${path} /inheritance:r /grant:r *S-1-5-21-7-1001:F\n`);
+  assert.equal((await OwnerKey.load(path)).owner, key.owner);
+  await writeProgram("icacls.exe", "exit 1");
+  await assert.rejects(key.save(`${path}2`));
+  await assert.rejects(stat(`${path}2`), { code: "ENOENT" });
 });
