@@ -70,6 +70,16 @@ func ParseBlobAddress(text string) (BlobAddress, error) {
 	return BlobAddress{address.Owner, valueHash, decodeExpiry(expiresAt)}, err
 }
 
+// BlobReceipt identifies a saved blob or large value.
+type BlobReceipt struct {
+	Address   BlobAddress `json:"address"`
+	Owner     Owner       `json:"owner"`
+	ValueHash Hash        `json:"value_hash"`
+}
+
+// Receipt returns a with its parts, in the JSON form of the HTTP API and the command line.
+func (a BlobAddress) Receipt() BlobReceipt { return BlobReceipt{a, a.Owner, a.ValueHash} }
+
 func (a BlobAddress) String() string {
 	if a.ExpiresAt.IsZero() {
 		return fmt.Sprintf("%s/%s", a.Owner, a.ValueHash)

@@ -86,11 +86,8 @@ func (f writeFlags) printReceipt(written *pollen.Record, savedIn savedInField) e
 func (f jsonFlag) printBlobAddress(address pollen.BlobAddress, savedIn savedInField) error {
 	return f.printResult(struct {
 		savedInField
-
-		Address   pollen.BlobAddress `json:"address"`
-		Owner     pollen.Owner       `json:"owner"`
-		ValueHash pollen.Hash        `json:"value_hash"`
-	}{savedIn, address, address.Owner, address.ValueHash}, address.String()+"\n")
+		pollen.BlobReceipt
+	}{savedIn, address.Receipt()}, address.String()+"\n")
 }
 
 // readValue returns the content of path, or of standard input for "-". It ends early with ctx.

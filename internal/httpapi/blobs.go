@@ -6,17 +6,6 @@ import (
 	"pollen.example/pollen"
 )
 
-// blobReceipt is the answer to saving a blob or a large value.
-type blobReceipt struct {
-	Address   pollen.BlobAddress `json:"address"`
-	Owner     pollen.Owner       `json:"owner"`
-	ValueHash pollen.Hash        `json:"value_hash"`
-}
-
-func writeBlobReceipt(w http.ResponseWriter, address pollen.BlobAddress) error {
-	return WriteJSON(w, blobReceipt{address, address.Owner, address.ValueHash})
-}
-
 func (a *peerAPI) parseBlobAddress(r *http.Request) (pollen.BlobAddress, error) {
 	return pollen.ParseBlobAddress(a.replaceSelf(r.PathValue("owner") + "/" + r.PathValue("value_hash")))
 }
@@ -39,7 +28,7 @@ func (a *peerAPI) postOwnBlob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeBlobReceipt(w, saved.BlobAddress())
+	return WriteJSON(w, saved.BlobAddress().Receipt())
 }
 
 func (a *peerAPI) putSignedBlob(w http.ResponseWriter, r *http.Request) error {
@@ -57,5 +46,5 @@ func (a *peerAPI) putSignedBlob(w http.ResponseWriter, r *http.Request) error {
 	if _, err := runWrite(w, r, func() *pollen.PendingWrite { return a.client.StartPublish(r.Context(), &signed) }); err != nil {
 		return err
 	}
-	return writeBlobReceipt(w, address)
+	return WriteJSON(w, address.Receipt())
 }

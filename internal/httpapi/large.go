@@ -17,7 +17,7 @@ func (a *peerAPI) postLargeValue(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeBlobReceipt(w, address)
+	return WriteJSON(w, address.Receipt())
 }
 
 // trackingWriter records whether a response has begun.
