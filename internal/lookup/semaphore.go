@@ -14,7 +14,7 @@ import (
 type semaphore struct {
 	env                         env.Env
 	maxCapacity, capacity, used int
-	decreasedAt                 time.Duration
+	decreasedAt, succeededAt    time.Duration
 	// waiting and late are in order of arrival. The newest of late is admitted first.
 	waiting, late []*permit
 	isScheduled   bool
@@ -62,6 +62,9 @@ func (p *permit) release(succeeded bool) {
 		return
 	}
 	s := p.semaphore
+	if succeeded {
+		s.succeededAt = s.env.Now()
+	}
 	if p.grantedAt != 0 {
 		if s.used--; succeeded && !p.isCongested {
 			s.capacity = min(s.capacity+1, s.maxCapacity)

@@ -36,6 +36,17 @@ func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone
 	return r.client.readQuorum(key, GetOptions{ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
 }
 
+// GetReadWindow does not limit the reads of a range that has stopped answering, so that they fail together.
+func (r watchReader) GetReadWindow(key keyspace.Key) int {
+	c := r.client
+	if route := c.router.FindRoute(key); route != nil {
+		if reads := &c.openRange(route).reads; env.IsRecent(reads.succeededAt, c.env.Now(), DefaultTimeout) {
+			return min(reads.capacity, c.reads.capacity)
+		}
+	}
+	return maxRangeReads
+}
+
 func (r watchReader) GetMinVersion(key keyspace.Key) record.Version {
 	return r.client.cache.getMinVersion(key)
 }

@@ -230,3 +230,36 @@ func TestWatchDoesNotWaitForTheCommitWait(t *testing.T) {
 	require.False(t, outcome.isDone)
 	require.Equal(t, []GetResult{{}, {Record: outcome.attempts[0]}}, *results)
 }
+
+func TestRosterDoesNotTimeOutInItsOwnQueue(t *testing.T) {
+	const admissionInterval = 400 * time.Millisecond
+	c := newCluster(t)
+	members := c.addMembers(16)
+	watcher := c.addReader(c.startGroup("*", 1, members))
+	admitted, admittedAt := map[keyspace.Key]bool{}, c.Now()
+	for _, member := range members {
+		member.intercept = func(request *rpc.Request) bool {
+			read, isRead := request.Message.(*message.Read)
+			switch {
+			case !isRead || admitted[read.Key]:
+			case c.Now() >= admittedAt+admissionInterval:
+				admitted[read.Key], admittedAt = true, c.Now()
+			default:
+				request.Reply(&message.Busy{})
+				return true
+			}
+			return false
+		}
+	}
+	stateCount := 0
+	for index := range rosterSize {
+		watcher.client.Watch(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), func(result GetResult) {
+			if result.Err == nil {
+				stateCount++
+			}
+			require.NotContains(t, fmt.Sprint(result.Err), "no query sent")
+		})
+	}
+	c.RunFor(2 * rosterSize * admissionInterval)
+	require.Equal(t, rosterSize, stateCount)
+}

@@ -29,8 +29,9 @@ const (
 	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
 	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
 	maxScaledKeyCount = 300
-	// maxRunningReads keeps the reads of a large roster from timing out behind each other.
-	maxRunningReads = 32
+	// A Set runs minRunningReads at once, and one more for each that has ended, up to maxRunningReads or the
+	// reader's window. The others wait in the Set, where their timeouts have not started.
+	minRunningReads, maxRunningReads = 4, 32
 	// refreshSpacing separates the refreshes of two keys after an interruption.
 	refreshSpacing = 10 * time.Millisecond
 )
@@ -48,6 +49,8 @@ type Reader interface {
 	// ReadQuorum reads key, without the versions from ignored on unless that is zero. isConfirmed
 	// says that every later writer finds the result.
 	ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(result Result, isConfirmed bool)) env.Cancel
+	// GetReadWindow returns how many concurrent reads the range of key can take at present.
+	GetReadWindow(key keyspace.Key) int
 	// GetMinVersion returns the newest version of key that the client has returned, and Remember raises it.
 	GetMinVersion(key keyspace.Key) record.Version
 	Remember(result Result, isConfirmed bool)
@@ -68,9 +71,9 @@ type Set struct {
 	watches       []*watch
 	byKey         map[keyspace.Key]*watch
 	listenerCount int
-	// due holds the watches that wait for one of maxRunningReads, and readCount counts those in use.
-	due       []*watch
-	readCount int
+	// due holds the watches that wait to start a read. readCount counts the running reads.
+	due                       []*watch
+	readCount, endedReadCount int
 	// relays is nil while no key has subscriptions.
 	relays          *relaySet
 	serial          uint64
@@ -124,7 +127,7 @@ func (s *Set) HandleNotification(request *rpc.Request, notification *message.Not
 }
 
 func (s *Set) startDueReads() {
-	for len(s.due) > 0 && s.readCount < maxRunningReads {
+	for len(s.due) > 0 && s.readCount < min(minRunningReads+s.endedReadCount, maxRunningReads, s.reader.GetReadWindow(s.due[0].key)) {
 		w := s.due[0]
 		s.due = s.due[1:]
 		w.startRead()

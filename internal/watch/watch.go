@@ -88,6 +88,7 @@ func (w *watch) poll() {
 func (w *watch) endRead() {
 	w.cancelRead = nil
 	w.set.readCount--
+	w.set.endedReadCount++
 	w.set.startDueReads()
 }
 
