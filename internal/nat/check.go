@@ -71,8 +71,9 @@ func (m *Monitor) startCheck() {
 func (c *check) assignRoles() (observers []ring.Contact) {
 	var unmapped, failed []ring.Contact
 	for _, seedPeer := range c.seedPeers {
+		isBootstrapPeer := c.options.IsBootstrapAddress != nil && c.options.IsBootstrapAddress(seedPeer.Address)
 		switch link := c.transport.GetLink(seedPeer.ID); {
-		case !isMappingPossible(c.env, link.LastSent):
+		case !isBootstrapPeer && !isMappingPossible(c.env, link.LastSent):
 			unmapped = append(unmapped, seedPeer)
 		case link.FailureCount > 0:
 			failed = append(failed, seedPeer)

@@ -23,7 +23,7 @@ func (m *Monitor) sendKeepalives() {
 	// Round(0) strips the monotonic reading, which may stop during a suspension.
 	now := m.env.WallTime().Round(0)
 	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold || m.contact.IsReachable() && m.needsRelays() {
-		m.requestCheck()
+		m.repeatCheck()
 	}
 	m.keepaliveTime = now
 	m.keepaliveCount++

@@ -38,6 +38,9 @@ type Options struct {
 	PublicAddress netip.AddrPort
 	// FindSeedPeers returns up to count peers that are believed to be reachable.
 	FindSeedPeers func(count int) []ring.Contact
+	// IsBootstrapAddress, if set, names the peers that never dial back: a discovery opens a NAT mapping
+	// to them, of which neither transport keeps a record.
+	IsBootstrapAddress func(address netip.AddrPort) bool
 	// NeedsRelays, if set, reports that the peer cannot answer callers at an address of its own.
 	NeedsRelays func() bool
 	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 )
@@ -25,17 +26,22 @@ func TestRestartedHomePeerOfASmallNetworkDoesNotClaimToBePublic(t *testing.T) {
 }
 
 func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
-	n := newTestNetwork(1, 30)
-	p := n.addPeer(link.Public)
-	n.RunFor(time.Minute)
-	require.True(t, p.settled && p.contact.IsReachable())
-	p.host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
-		if site, _ := link.FindSite(from); isMappingPossible(p.host, p.endpoint.GetLink(n.peers[site.Host].endpoint.Self()).LastSent) {
-			p.endpoint.Receive(from, datagram)
-		}
-	})
-	n.RunFor(settledCheckInterval * 3 / 2)
-	assert.Len(t, p.contact.Relays, ring.MaxRelays)
+	for suspension, timeout := range map[time.Duration]time.Duration{0: settledCheckInterval * 3 / 2, time.Minute: 30 * time.Second} {
+		n := newTestNetwork(1, 30)
+		p := n.addPeer(link.Public)
+		n.RunFor(time.Minute)
+		require.True(t, p.settled && p.contact.IsReachable())
+		p.host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
+			if site, _ := link.FindSite(from); isMappingPossible(p.host, p.endpoint.GetLink(n.peers[site.Host].endpoint.Self()).LastSent) {
+				p.endpoint.Receive(from, datagram)
+			}
+		})
+		p.host.Suspend()
+		n.RunFor(suspension)
+		p.host.Resume()
+		n.RunFor(timeout)
+		assert.Len(t, p.contact.Relays, ring.MaxRelays, "suspension of %s", suspension)
+	}
 }
 
 func TestPeerPublishesTheGrantedPort(t *testing.T) {
@@ -76,4 +82,16 @@ func TestPeerWithdrawsAnAddressAtWhichItCannotAnswer(t *testing.T) {
 	p.options.NeedsRelays = func() bool { return true }
 	n.RunFor(2 * keepaliveInterval)
 	assert.Len(t, p.contact.Relays, ring.MaxRelays)
+}
+
+func TestDiscoveredBootstrapPeerIsNoDialer(t *testing.T) {
+	for seed := range uint64(10) {
+		n := newTestNetwork(seed, 4)
+		p, bootstrap := n.addPeer(link.PortRestricted), n.seedPeers[:2]
+		p.options.IsBootstrapAddress = (&ring.Network{Bootstrap: bootstrap}).IsBootstrapAddress
+		for _, peer := range bootstrap {
+			p.endpoint.Discover(peer.Address, time.Second, func(identity.ID, error) {})
+		}
+		assert.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }), "seed %d", seed)
+	}
 }

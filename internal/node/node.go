@@ -133,18 +133,14 @@ func (n *Node) startTransport(options Options) {
 	tunnelOptions := tunnel.Options{Env: options.Env, Network: options.Network, Streams: options.Streams, Role: role, GetIPv6Address: options.GetIPv6Address}
 	if options.NeedsMapping != nil && !options.PublicAddress.IsValid() {
 		tunnelOptions.NeedsMapping = func(destination netip.Addr) bool {
-			return options.NeedsMapping(destination) && !n.isBootstrapPeer(options.Network)
+			// A bootstrap peer is a server, whatever its address.
+			contact, _ := n.getContact()
+			return options.NeedsMapping(destination) && (!contact.IsReachable() || !options.Network.IsBootstrapAddress(contact.Address))
 		}
 	}
 	n.tunnel = tunnel.New(tunnelOptions)
 	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit, Supervisor: options.Network.Supervisor.ID})
 	n.tunnel.Attach(n.Transport)
-}
-
-// isBootstrapPeer reports whether the network file names the local peer, which is then a server.
-func (n *Node) isBootstrapPeer(network *ring.Network) bool {
-	contact, _ := n.getContact()
-	return contact.IsReachable() && slices.ContainsFunc(network.Bootstrap, func(c ring.Contact) bool { return c.Address == contact.Address })
 }
 
 func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
@@ -166,9 +162,10 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: certificationCapability},
 	})
 	monitorOptions := nat.Options{
-		PublicAddress:  options.PublicAddress,
-		IsLocalAddress: options.IsLocalAddress,
-		NeedsRelays:    func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
+		PublicAddress:      options.PublicAddress,
+		IsLocalAddress:     options.IsLocalAddress,
+		IsBootstrapAddress: network.IsBootstrapAddress,
+		NeedsRelays:        func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
 		FindSeedPeers: func(count int) []ring.Contact {
 			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))
 			seedPeers = slices.DeleteFunc(append(seedPeers, network.Supervisor), func(c ring.Contact) bool { return !n.tunnel.IsCommonFamily(c.Address) })

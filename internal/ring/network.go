@@ -127,3 +127,8 @@ func (p *Contact) codeDirect(c *wire.Codec) {
 	p.ID.Code(c)
 	c.FlaggedAddress(&p.Address, &p.IsTranslated)
 }
+
+// IsBootstrapAddress reports whether a bootstrap peer has address.
+func (n *Network) IsBootstrapAddress(address netip.AddrPort) bool {
+	return slices.ContainsFunc(n.Bootstrap, func(c Contact) bool { return c.Address == address })
+}

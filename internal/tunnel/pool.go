@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/lru"
-	"pollen.example/pollen/internal/ring"
 )
 
 const (
@@ -63,13 +62,9 @@ func (p *pool) isSupervisor(address netip.AddrPort) bool {
 	return address == p.options.Network.Supervisor.Address
 }
 
-func (p *pool) isBootstrapPeer(address netip.AddrPort) bool {
-	return slices.ContainsFunc(p.options.Network.Bootstrap, func(c ring.Contact) bool { return c.Address == address })
-}
-
 // findGateway uses the destination of a datagram to add a missing gateway, which must have the common family.
 func (p *pool) findGateway(destination netip.AddrPort) {
-	if p.IsCommonFamily(destination) || p.isSupervisor(destination) || p.isBootstrapPeer(destination) {
+	if p.IsCommonFamily(destination) || p.isSupervisor(destination) || p.options.Network.IsBootstrapAddress(destination) {
 		p.dialIfUseful(destination)
 	}
 	p.findIPv6Gateway(destination)
@@ -93,7 +88,7 @@ func (p *pool) dialIfUseful(remote netip.AddrPort) {
 	if !isUseful || p.findStream(remote) != nil || !p.reserveMapping(flow{remote, true}, maxStreamMappings) {
 		return
 	}
-	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.isBootstrapPeer(remote) || p.isSupervisor(remote)}
+	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.options.Network.IsBootstrapAddress(remote) || p.isSupervisor(remote)}
 	s.stream, s.cancelTimeout = p.options.Streams.Dial(remote, s), p.After(dialTimeout, s.HandleClose)
 	p.streams = append(p.streams, s)
 }
