@@ -23,7 +23,7 @@ type Disk interface {
 type Contents struct {
 	// Header is empty on a new disk.
 	Header []byte
-	// Start and End bound the log bytes that exist.
+	// Start and End bound the log bytes that exist. Zeros may follow the last commit.
 	Start, End int64
 	// Fingerprint is equal in every Load of the same files, and differs for a copy of them.
 	Fingerprint []byte

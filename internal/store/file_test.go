@@ -166,6 +166,39 @@ func TestFileDamage(t *testing.T) {
 	}
 }
 
+func TestSmallCommitsRarelyResizeALargeFile(t *testing.T) {
+	f := openFileFixture(t, t.TempDir())
+	putRecords(t, f.Store, 50, 1, 4000)
+	sizes := map[int64]bool{}
+	for sequence := range uint64(20) {
+		putRecords(t, f.Store, 1, sequence+2, 100)
+		f.waitUntilIdle()
+		info, err := os.Stat(f.files.log.buildPath(0))
+		require.NoError(t, err)
+		sizes[info.Size()] = true
+	}
+	require.LessOrEqual(t, len(sizes), 2)
+	expected := hashContents(t, f.Store)
+	f = f.reopen(t)
+	require.False(t, f.IsDamaged())
+	require.Equal(t, expected, hashContents(t, f.Store))
+}
+
+func TestTornCommitBeforePaddingIsNoDamage(t *testing.T) {
+	f := openFileFixture(t, t.TempDir())
+	putRecords(t, f.Store, 50, 1, 4000)
+	f.waitUntilIdle()
+	expected, syncedEnd := hashContents(t, f.Store), f.pendingOffset
+	putRecords(t, f.Store, 2, 2, 4000)
+	f.waitUntilIdle()
+	// The power failed when only the end of the commit had reached the disk.
+	require.NoError(t, f.files.log.write(make([]byte, 512), syncedEnd))
+	require.NoError(t, f.files.writeHeader(header{synced: syncedEnd}.encode()))
+	f = f.reopen(t)
+	require.False(t, f.IsDamaged())
+	require.Equal(t, expected, hashContents(t, f.Store))
+}
+
 func TestFileCommitIsRetriedAfterAnError(t *testing.T) {
 	f := openFileFixture(t, t.TempDir())
 	obstacle := f.files.log.buildPath(1)

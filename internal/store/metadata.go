@@ -58,7 +58,7 @@ func (f *trackedFile) writeDurably(data []byte, offset int64) error {
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	if err := f.Sync(); err != nil {
+	if err := syncData(f.File); err != nil {
 		return err
 	}
 	f.minSize = max(f.minSize, offset+int64(len(data)))

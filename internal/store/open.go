@@ -129,11 +129,21 @@ func (s *scanner) findCommittedEnd(offset int64) int64 {
 		if f == nil {
 			hasGap = true
 			offset++
-		} else if offset += int64(len(f)); f.kind() == frameCommit && (!hasGap || offset < s.end) {
+		} else if offset += int64(len(f)); f.kind() == frameCommit && (!hasGap || s.hasDataFrom(offset)) {
 			committedEnd, hasGap = offset, false
 		}
 	}
 	return committedEnd
+}
+
+// hasDataFrom reports whether the log has a byte other than zero from offset on.
+func (s *scanner) hasDataFrom(offset int64) bool {
+	for ; offset < s.end && s.err == nil; offset++ {
+		if s.read(offset, 1)[0] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // readFrame returns the frame at offset, or nil if there is no valid one. The next call

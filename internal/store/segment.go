@@ -17,6 +17,10 @@ import (
 const (
 	segmentSize       = 2 << 20
 	segmentNameFormat = "store-%08d.log"
+	// A file that has outgrown minPaddedSize grows by paddingSize, with zeros after the log. Most commits
+	// then replace bytes, and so need no commit of the file system's journal.
+	paddingSize   = 64 << 10
+	minPaddedSize = 2 * paddingSize
 )
 
 // segmentSet maps the log onto files of segmentSize bytes. Frames may span files. One goroutine
@@ -122,6 +126,9 @@ func (s *segmentSet) write(data []byte, offset int64) error {
 		file, err := s.openFile(partOffset / segmentSize)
 		if err != nil {
 			return err
+		}
+		if end := partOffset%segmentSize + int64(len(part)); end > max(file.minSize, minPaddedSize) {
+			part = append(slices.Clip(part), make([]byte, -end&(paddingSize-1))...)
 		}
 		if err := file.writeDurably(part, partOffset%segmentSize); err != nil {
 			return err
