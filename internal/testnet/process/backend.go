@@ -79,6 +79,7 @@ func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.
 	if err := checkPlatform(); err != nil {
 		return err
 	}
+	mapExecutableInHugePages()
 	// Holding the port keeps concurrent runs, which use the same addresses, apart.
 	reservation, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {

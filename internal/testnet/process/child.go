@@ -275,7 +275,7 @@ func (c *child) requireLoopTurn() {
 }
 
 func (c *child) setPreloading(isPreloading bool) {
-	c.socket.setPreloading(isPreloading)
+	c.socket.accessLink(func(l *link.Link) { l.SetBypass(isPreloading) })
 	limit := c.Spec.UploadLimit
 	if isPreloading {
 		limit = max(limit, driver.PreloadUploadLimit)

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -14,48 +13,77 @@ const (
 	deliveryTick = 4 * time.Millisecond
 	// maxDelayedCount limits the datagrams in flight to one process. Further ones are lost.
 	maxDelayedCount = 1 << 14
+	// maxUnusedCount limits the entries that a delayQueue keeps for reuse.
+	maxUnusedCount = 32
 )
 
 // delayQueue holds datagrams until their arrival time. One goroutine may push while another pops.
+// It reuses its entries, because an allocation is a large part of a short wake-up.
 type delayQueue struct {
 	clock     networkClock
 	wakeTimer eventloop.WakeTimer
 
-	mutex     sync.Mutex
-	datagrams []envelope // sorted by arrival time
+	mutex sync.Mutex
+	// first and last end a list of count entries, which is sorted by arrival time.
+	first, last *delayEntry
+	count       int
+	unused      []*delayEntry
+}
+
+type delayEntry struct {
+	envelope
+	previous, next *delayEntry
 }
 
 func newDelayQueue(clock networkClock) *delayQueue {
 	return &delayQueue{clock: clock, wakeTimer: eventloop.NewWakeTimer()}
 }
 
+// push copies the payload of datagram.
 func (q *delayQueue) push(datagram envelope) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.datagrams) >= maxDelayedCount {
+	if q.count >= maxDelayedCount {
 		return
 	}
-	index := len(q.datagrams)
-	for index > 0 && q.datagrams[index-1].ArrivesAt > datagram.ArrivesAt {
-		index--
+	q.count++
+	entry := q.takeEntry()
+	datagram.payload = append(entry.payload[:0], datagram.payload...)
+	*entry = delayEntry{envelope: datagram, previous: q.last}
+	for entry.previous != nil && entry.previous.ArrivesAt > datagram.ArrivesAt {
+		entry.previous, entry.next = entry.previous.previous, entry.previous
 	}
-	for range datagram.CopyCount {
-		q.datagrams = slices.Insert(q.datagrams, index, datagram)
+	if entry.next == nil {
+		q.last = entry
+	} else {
+		entry.next.previous = entry
 	}
-	if index == 0 {
-		q.wakeTimer.Set(q.computeDelay())
+	if entry.previous != nil {
+		entry.previous.next = entry
+		return
 	}
+	q.first = entry
+	q.wakeTimer.Set(q.computeDelay())
+}
+
+func (q *delayQueue) takeEntry() (entry *delayEntry) {
+	lastIndex := len(q.unused) - 1
+	if lastIndex < 0 {
+		return new(delayEntry)
+	}
+	entry, q.unused = q.unused[lastIndex], q.unused[:lastIndex]
+	return entry
 }
 
 // computeDelay returns the time until the first datagram is due.
 func (q *delayQueue) computeDelay() time.Duration {
-	return q.datagrams[0].ArrivesAt.Round(deliveryTick) - q.clock.now()
+	return q.first.ArrivesAt.Round(deliveryTick) - q.clock.now()
 }
 
-// pop waits until a datagram is due, or until close.
-func (q *delayQueue) pop() (datagram envelope, isOpen bool) {
+// pop waits until a datagram is due, or until close. The payload of the result is in buffer.
+func (q *delayQueue) pop(buffer []byte) (datagram envelope, isOpen bool) {
 	for {
-		if datagram, isDue := q.popIfDue(); isDue {
+		if datagram, isDue := q.popIfDue(buffer); isDue {
 			return datagram, true
 		}
 		if !q.wakeTimer.Wait() {
@@ -64,19 +92,35 @@ func (q *delayQueue) pop() (datagram envelope, isOpen bool) {
 	}
 }
 
-func (q *delayQueue) popIfDue() (datagram envelope, isDue bool) {
+func (q *delayQueue) popIfDue(buffer []byte) (datagram envelope, isDue bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.datagrams) == 0 {
+	if q.first == nil {
 		return envelope{}, false
 	}
 	if delay := q.computeDelay(); delay > 0 {
 		q.wakeTimer.Set(delay)
 		return envelope{}, false
 	}
-	datagram = q.datagrams[0]
-	q.datagrams[0], q.datagrams = envelope{}, q.datagrams[1:]
+	datagram = q.first.envelope
+	datagram.payload = buffer[:copy(buffer, datagram.payload)]
+	if q.first.CopyCount--; q.first.CopyCount <= 0 {
+		q.removeFirst()
+	}
 	return datagram, true
+}
+
+func (q *delayQueue) removeFirst() {
+	entry := q.first
+	q.count--
+	if q.first, entry.next = entry.next, nil; q.first == nil {
+		q.last = nil
+	} else {
+		q.first.previous = nil
+	}
+	if len(q.unused) < maxUnusedCount {
+		q.unused = append(q.unused, entry)
+	}
 }
 
 func (q *delayQueue) close() { q.wakeTimer.Close() }

@@ -1,42 +1,26 @@
 package process
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/wire"
 )
 
+// A real datagram is a sequence of envelopes. Each has a header with these offsets, and then its
+// payload. There is no format version, because all processes of a network run the same executable.
 const (
-	// maxPackedBytes and maxPackedCount end a real datagram. The count fits a one-byte varint.
-	maxPackedBytes = 32 << 10
-	maxPackedCount = 127
+	fromOffset          = 0
+	toOffset            = 6
+	arrivesAtOffset     = 12
+	roleOffset          = 20
+	copyCountOffset     = 21
+	payloadSizeOffset   = 22
+	envelopeHeaderBytes = 24
 )
 
-// envelopeList is the content of a real datagram.
-type envelopeList []envelope
-
-// Code implements wire.Value.
-func (l *envelopeList) Code(c *wire.Codec) { wire.Slice(c, (*[]envelope)(l), maxPackedCount) }
-
-// packedDatagram is the encoding of an envelopeList that grows.
-type packedDatagram struct {
-	to   netip.AddrPort
-	data []byte
-}
-
-func (p *packedDatagram) add(e *envelope) (isFull bool) {
-	if len(p.data) == 0 {
-		p.data = append(p.data, 0)
-	}
-	p.data = wire.Append(p.data, e)
-	p.data[0]++
-	return p.data[0] == maxPackedCount || len(p.data) >= maxPackedBytes
-}
-
-// envelope is a datagram with its emulated addresses and arrival time. It has no format version,
-// because all processes of a network run the same executable.
+// envelope is a datagram with its emulated addresses and arrival time.
 type envelope struct {
 	link.Packet
 	payload []byte
@@ -44,20 +28,32 @@ type envelope struct {
 	readableAt time.Duration
 }
 
-// Code implements wire.Value.
-func (e *envelope) Code(c *wire.Codec) {
-	arrivesAt, isDuplicated := uint64(e.ArrivesAt), e.CopyCount > 1
-	c.Address(&e.From)
-	c.Address(&e.To)
-	wire.Uint(c, &e.SenderRole)
-	wire.Uint(c, &arrivesAt)
-	c.Flags(&isDuplicated)
-	c.Bytes(&e.payload, maxDatagramBytes)
-	if c.IsDecoding() {
-		c.Require(e.From.Addr().Is4() && e.To.Addr().Is4(), "envelope address is not IPv4")
-		e.ArrivesAt, e.CopyCount = time.Duration(arrivesAt), 1
-		if isDuplicated {
-			e.CopyCount = 2
-		}
+//nolint:gosec // A link has no negative times, and its counts and sizes are small.
+func (e *envelope) appendTo(data []byte) []byte {
+	for _, address := range [...]netip.AddrPort{e.From, e.To} {
+		ip := address.Addr().As4()
+		data = binary.BigEndian.AppendUint16(append(data, ip[:]...), address.Port())
 	}
+	data = append(binary.BigEndian.AppendUint64(data, uint64(e.ArrivesAt)), byte(e.SenderRole), byte(e.CopyCount))
+	return append(binary.BigEndian.AppendUint16(data, uint16(len(e.payload))), e.payload...)
+}
+
+// parseEnvelope returns the first envelope in data, whose payload aliases data, and the bytes after it.
+func parseEnvelope(data []byte) (e envelope, rest []byte, isValid bool) {
+	if len(data) < envelopeHeaderBytes {
+		return envelope{}, nil, false
+	}
+	end := envelopeHeaderBytes + int(binary.BigEndian.Uint16(data[payloadSizeOffset:]))
+	if end > len(data) {
+		return envelope{}, nil, false
+	}
+	return envelope{payload: data[envelopeHeaderBytes:end], Packet: link.Packet{
+		From: parseAddress(data[fromOffset:]), To: parseAddress(data[toOffset:]),
+		ArrivesAt:  time.Duration(binary.BigEndian.Uint64(data[arrivesAtOffset:])), //nolint:gosec // See appendTo.
+		SenderRole: link.Role(data[roleOffset]), CopyCount: int(data[copyCountOffset]),
+	}}, data[end:], true
+}
+
+func parseAddress(data []byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(data)), binary.BigEndian.Uint16(data[4:]))
 }

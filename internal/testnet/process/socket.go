@@ -11,12 +11,16 @@ import (
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
-	"pollen.example/pollen/internal/wire"
 )
 
 const (
 	// maxDatagramBytes exceeds any datagram of the product together with its envelope.
 	maxDatagramBytes = 4096
+	// A datagram of minFragmentBytes is probably followed by another to the same destination. They
+	// share a real datagram, and keep their own losses and arrival times.
+	minFragmentBytes = 900
+	// maxPackedBytes ends a real datagram.
+	maxPackedBytes = 32 << 10
 	// receiveBufferBytes lets the kernel hold a burst while the process waits for a core.
 	receiveBufferBytes = 1 << 20
 	// instancesPerPort is the number of addresses that a link.Site has.
@@ -50,11 +54,11 @@ type emulatedSocket struct {
 	// readableAt is that of the datagram that was read last.
 	readableAt time.Duration
 
-	mutex   sync.Mutex
-	link    *link.Link
-	pending packedDatagram
-	// isPacking lets consecutive datagrams to one destination share a real datagram.
-	isPacking bool
+	mutex sync.Mutex
+	link  *link.Link
+	// pending holds the envelopes of the next real datagram, which goes to pendingTo.
+	pending   []byte
+	pendingTo netip.AddrPort
 	// offlineUntil is the time before which packets are dropped, because the machine was suspended.
 	offlineUntil time.Duration
 }
@@ -89,12 +93,13 @@ func (s *emulatedSocket) WriteToUDPAddrPort(payload []byte, to netip.AddrPort) (
 		return len(payload), nil
 	}
 	site, _ := link.FindSite(to)
-	if destination := s.plan.findSocket(site); destination != s.pending.to {
+	if destination := s.plan.findSocket(site); destination != s.pendingTo {
 		s.flushLocked()
-		s.pending.to = destination
+		s.pendingTo = destination
 	}
-	isFirst := len(s.pending.data) == 0
-	if isFull := s.pending.add(&envelope{Packet: packet, payload: payload}); isFull || !s.isPacking {
+	isFirst := len(s.pending) == 0
+	s.pending = (&envelope{Packet: packet, payload: payload}).appendTo(s.pending)
+	if len(s.pending) >= maxPackedBytes || len(payload) < minFragmentBytes {
 		s.flushLocked()
 	} else if isFirst {
 		go s.flush() // With one processor, it runs when the event loop has no more work.
@@ -109,31 +114,22 @@ func (s *emulatedSocket) flush() {
 }
 
 func (s *emulatedSocket) flushLocked() {
-	if len(s.pending.data) > 0 {
-		_, _ = s.socket.WriteToUDPAddrPort(s.pending.data, s.pending.to) // An error is packet loss.
-		s.pending.data = s.pending.data[:0]
+	if len(s.pending) > 0 {
+		_, _ = s.socket.WriteToUDPAddrPort(s.pending, s.pendingTo) // An error is packet loss.
+		s.pending = s.pending[:0]
 	}
-}
-
-// setPreloading bypasses the faults of the link and packs datagrams, so that the fragments of a
-// large write cost one system call and one wake-up.
-func (s *emulatedSocket) setPreloading(isPreloading bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.link.SetBypass(isPreloading)
-	s.isPacking = isPreloading
 }
 
 // ReadFromUDPAddrPort implements eventloop.Socket.
 func (s *emulatedSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error) {
 	for {
-		next, isOpen := s.delayed.pop()
+		next, isOpen := s.delayed.pop(buffer)
 		if !isOpen {
 			return 0, netip.AddrPort{}, net.ErrClosed
 		}
 		if s.acceptPacket(next.Packet) {
 			s.readableAt = next.readableAt
-			return copy(buffer, next.payload), next.From, nil
+			return len(next.payload), next.From, nil
 		}
 	}
 }
@@ -156,13 +152,10 @@ func (s *emulatedSocket) queueDatagrams() {
 		if err != nil {
 			return
 		}
-		var datagrams envelopeList
-		if wire.Decode(buffer[:size], &datagrams) == nil {
-			receivedAt := s.clock.now() - eventloop.GetReceiveDelay(s.socket)
-			for _, datagram := range datagrams {
-				datagram.readableAt = max(datagram.ArrivesAt, receivedAt)
-				s.delayed.push(datagram)
-			}
+		receivedAt := s.clock.now() - eventloop.GetReceiveDelay(s.socket)
+		for datagram, rest, isValid := parseEnvelope(buffer[:size]); isValid; datagram, rest, isValid = parseEnvelope(rest) {
+			datagram.readableAt = max(datagram.ArrivesAt, receivedAt)
+			s.delayed.push(datagram)
 		}
 	}
 }

@@ -3,9 +3,9 @@
 package process
 
 import (
+	"fmt"
 	"math"
 	"net"
-	"strconv"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/wire"
 )
 
 const oneWayDelay = 50 * time.Millisecond
@@ -45,7 +44,7 @@ func sendText(t *testing.T, sender, receiver *emulatedSocket, text string) {
 
 func readText(t *testing.T, socket *emulatedSocket) string {
 	t.Helper()
-	buffer := make([]byte, 64)
+	buffer := make([]byte, maxDatagramBytes)
 	size, _, err := socket.ReadFromUDPAddrPort(buffer)
 	require.NoError(t, err)
 	return string(buffer[:size])
@@ -71,16 +70,16 @@ func TestDatagramsAreDeliveredInArrivalOrder(t *testing.T) {
 
 func TestPackedDatagramsKeepTheirOrderAndDestination(t *testing.T) {
 	sockets := openSockets(t, link.Profile{}, link.Profile{}, link.Profile{})
-	sockets[0].setPreloading(true)
-	const count = maxPackedCount + 10
+	const count = maxPackedBytes/minFragmentBytes + 10
+	buildFragment := func(index int) string { return fmt.Sprintf("%*d", minFragmentBytes, index) }
 	for index := range count {
-		sendText(t, sockets[0], sockets[1], strconv.Itoa(index))
+		sendText(t, sockets[0], sockets[1], buildFragment(index))
 	}
-	sendText(t, sockets[0], sockets[2], "last")
+	sendText(t, sockets[0], sockets[2], buildFragment(count))
 	for index := range count {
-		require.Equal(t, strconv.Itoa(index), readText(t, sockets[1]))
+		require.Equal(t, buildFragment(index), readText(t, sockets[1]))
 	}
-	assert.Equal(t, "last", readText(t, sockets[2]))
+	assert.Equal(t, buildFragment(count), readText(t, sockets[2]))
 }
 
 func TestNATPassesOnlyRepliesToTheMappedAddress(t *testing.T) {
@@ -129,12 +128,10 @@ func TestClocksAgreeAfterARateErrorAndAPauseOfBoth(t *testing.T) {
 
 func FuzzEnvelope(f *testing.F) {
 	address := link.Site{}.Address(0)
-	f.Add(wire.Encode(&envelope{Packet: link.Packet{From: address, To: address, ArrivesAt: time.Second, CopyCount: 2}, payload: []byte("payload")}))
+	f.Add((&envelope{Packet: link.Packet{From: address, To: address, ArrivesAt: time.Second, CopyCount: 2}, payload: []byte("payload")}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var first, second envelope
-		if wire.Decode(data, &first) == nil {
-			require.NoError(t, wire.Decode(wire.Encode(&first), &second))
-			assert.Equal(t, first, second)
+		if parsed, rest, isValid := parseEnvelope(data); isValid {
+			assert.Equal(t, data, append(parsed.appendTo(nil), rest...))
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
 )
 
@@ -33,10 +34,14 @@ type emulatedStream struct {
 	decoder  *gob.Decoder
 	unread   []byte
 	isClosed atomic.Bool
+	// arrivalTimer is exact, unlike a sleep under childTimerSlack.
+	arrivalTimer eventloop.WakeTimer
 }
 
 func (s *emulatedSocket) newStream(connection net.Conn) *emulatedStream {
-	return &emulatedStream{Conn: connection, socket: s, encoder: gob.NewEncoder(connection), decoder: gob.NewDecoder(connection)}
+	return &emulatedStream{
+		Conn: connection, socket: s, encoder: gob.NewEncoder(connection), decoder: gob.NewDecoder(connection), arrivalTimer: eventloop.NewWakeTimer(),
+	}
 }
 
 // dialStream implements eventloop.DialFunc. It fails only when ctx ends, as behind a NAT that
@@ -44,8 +49,8 @@ func (s *emulatedSocket) newStream(connection net.Conn) *emulatedStream {
 func (s *emulatedSocket) dialStream(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 	if site, isRoutable := link.FindSite(address); isRoutable {
 		if connection, err := new(net.Dialer).DialContext(ctx, "tcp4", s.plan.findSocket(site).String()); err == nil {
-			context.AfterFunc(ctx, func() { _ = connection.Close() })
 			stream := s.newStream(connection)
+			context.AfterFunc(ctx, func() { _ = stream.Close() })
 			s.accessLink(func(l *link.Link) { stream.flow = l.NewFlow(address) })
 			_, _ = stream.Write(nil) // The read below fails too.
 			if _, err := stream.readSegment(); err == nil {
@@ -99,7 +104,11 @@ func (s *emulatedStream) readSegment() (next segment, err error) {
 		return segment{}, err
 	}
 	packet := next.Packet
-	time.Sleep(packet.ArrivesAt - s.socket.clock.now())
+	if delay := packet.ArrivesAt - s.socket.clock.now(); delay > 0 {
+		if s.arrivalTimer.Set(delay); !s.arrivalTimer.Wait() {
+			return segment{}, net.ErrClosed
+		}
+	}
 	return next, s.retrySegment(func(l *link.Link, now time.Duration) time.Duration {
 		if packet.ArrivesAt = now; l.ReceiveSegment(packet) {
 			return 0
@@ -129,6 +138,7 @@ func (s *emulatedStream) retrySegment(attempt func(l *link.Link, now time.Durati
 
 func (s *emulatedStream) Close() error {
 	s.isClosed.Store(true)
+	s.arrivalTimer.Close()
 	return s.Conn.Close()
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,9 +14,33 @@ import (
 )
 
 // childTimerSlack lets the kernel extend the sleeps of a child, but not its eventloop.WakeTimer.
-const childTimerSlack = time.Millisecond
+const childTimerSlack = 20 * time.Millisecond
+
+// hugePageSize is the size of a transparent huge page on amd64 and arm64.
+const hugePageSize = 2 << 20
 
 func checkPlatform() error { return nil }
+
+// mapExecutableInHugePages moves the code and the constants of this executable into huge pages of
+// the page cache, if the kernel can. All children then map them with a few page table entries.
+func mapExecutableInHugePages() {
+	path, _ := os.Executable()
+	if executable, err := os.Open(path); err == nil {
+		_ = executable.Sync() // The kernel moves only clean pages.
+		_ = executable.Close()
+	}
+	mappings, _ := os.ReadFile("/proc/self/maps")
+	for line := range strings.Lines(string(mappings)) {
+		var start, end uintptr
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions); err != nil || strings.Contains(permissions, "w") || !strings.HasSuffix(line, " "+path+"\n") {
+			continue
+		}
+		for page := (start + hugePageSize - 1) &^ (hugePageSize - 1); page+hugePageSize <= end; page += hugePageSize {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePageSize, unix.MADV_COLLAPSE) // Small pages only cost CPU time.
+		}
+	}
+}
 
 // startProcess starts cmd so that the kernel kills it, even if it is suspended, when the runner
 // dies. It gets its own process group, so that Ctrl-C reaches only the runner, which then cleans up.

@@ -22,3 +22,5 @@ func failFileWrites() error { return errPlatform }
 func measureResources() (memoryBytes uint64, cpuTime time.Duration) { return 0, 0 }
 
 func readHostClock() time.Duration { return 0 }
+
+func mapExecutableInHugePages() {}
