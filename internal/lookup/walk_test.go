@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -103,4 +104,24 @@ func TestBurstReplacesSavedRouteWhoseMembersAreGone(t *testing.T) {
 	burst := c.startBurst(c.addReader(c.certify("*", 0, former)), members)
 	c.RunFor(DefaultTimeout + time.Second)
 	burst.requireRecords(c)
+}
+
+func TestSearchAsksTwoSourcesAfterASilentOne(t *testing.T) {
+	c, members, proof, saved := startHomeGroup(t)
+	c.network.Bootstrap = nil
+	for _, p := range members[:routing.MaxWidth] {
+		c.network.Bootstrap = append(c.network.Bootstrap, ring.Contact{ID: p.endpoint.Self(), Address: p.Address()})
+	}
+	var askedAt []time.Duration
+	for slot := range proof.Config().Monitors().All() {
+		members[slot].intercept = func(request *rpc.Request) bool {
+			if _, isFetch := request.Message.(*message.RouteRequest); !isFetch {
+				return false
+			}
+			askedAt = append(askedAt, c.Now())
+			return len(askedAt) <= 2
+		}
+	}
+	c.requireRecord(c.addReader(), saved)
+	require.Less(t, askedAt[2]-askedAt[1], rpc.TimeoutMargin, "the hedge went to one source")
 }

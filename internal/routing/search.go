@@ -28,6 +28,8 @@ const (
 	// maxPaths and maxHops bound the requests of one search.
 	maxPaths = 12
 	maxHops  = 6
+	// maxQueriedSources limits the calls of SearchOptions.OnSource.
+	maxQueriedSources = 3
 	// The numbers of members that must know nothing newer to end a refresh, and that of a finger.
 	refreshConfirmations    = 6
 	backgroundConfirmations = 2
@@ -45,7 +47,7 @@ type SearchOptions struct {
 	IsSuspect bool
 	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer.
 	IsRetry bool
-	// OnSource, if set, receives the first peer that claims to be a member of the key's group.
+	// OnSource, if set, receives the first peers that claim to be members of the key's group.
 	OnSource SourceFunc
 	Trace    tracing.Tracer
 
@@ -92,8 +94,8 @@ type search struct {
 	// sources have offered the route, and referrers have named members of the key's group. Neither
 	// has been asked for the route yet.
 	sources, referrers []ring.Contact
-	// hotSourceCount counts the sources that shed the reads of a hot key.
-	pathCount, outstandingCount, hotSourceCount int
+	// sourceCount counts the sources that were asked, and hotSourceCount those that shed the reads of a hot key.
+	pathCount, outstandingCount, sourceCount, hotSourceCount int
 }
 
 // Resolve passes the route to key to onDone, from the cache if possible. With refresh it first
@@ -216,8 +218,11 @@ func (s *search) advance() {
 		s.startPath()
 		s.fetchRoute(takeFirst(&s.referrers))
 	}
-	if len(s.sources) > 0 && !s.fetch.IsPending() {
-		s.askSource(takeFirst(&s.sources))
+	if !s.fetch.IsPending() {
+		// A sixth of all monitors may collude, so one source at a time would often fail repeatedly.
+		for range min(len(s.sources), s.sourceCount+1, s.options.Width) {
+			s.askSource(takeFirst(&s.sources))
+		}
 	}
 	for !s.fetch.IsPending() && countPending() < s.options.Width {
 		if !s.startPath() {
@@ -243,7 +248,9 @@ func takeFirst[T any](queue *[]T) T {
 // route to all readers of a hot key, so those query first, and may take the route from an aggregator.
 func (s *search) askSource(source ring.Contact) {
 	onSource := s.options.OnSource
-	s.options.OnSource = nil
+	if s.sourceCount++; s.sourceCount == maxQueriedSources || s.hotSourceCount > 0 {
+		s.options.OnSource = nil
+	}
 	if onSource == nil || s.hotSourceCount == 0 {
 		if s.fetchRoute(source); onSource != nil {
 			onSource(source, func(bool) {})
