@@ -107,3 +107,26 @@ func ExampleClient_Publish() {
 	fmt.Println(client.Publish(ctx, signed))
 	// Output: <nil>
 }
+
+// Each device writes only its own name, so concurrent updates of the list cannot overwrite each other.
+func Example_sharedList() {
+	ctx, key := context.Background(), pollen.GenerateKey()
+	var addresses []pollen.Address
+	for _, device := range []string{"laptop", "phone"} {
+		saved, err := sharedNetwork().NewClient().Put(ctx, key, "files/"+device, []byte(device+".jpg"))
+		if err != nil {
+			log.Panic(err)
+		}
+		addresses = append(addresses, saved.Address())
+	}
+	var entries []string
+	for _, result := range sharedNetwork().NewClient().GetBatch(ctx, addresses) {
+		if result.Err == nil {
+			entries = append(entries, string(result.Record.Value))
+		} else if !errors.Is(result.Err, pollen.ErrNotFound) {
+			log.Panic(result.Err)
+		}
+	}
+	fmt.Println(entries)
+	// Output: [laptop.jpg phone.jpg]
+}
