@@ -221,7 +221,7 @@ func newSupersededError(sent, newer *record.Record) error {
 
 func (b *batch) finish() {
 	for _, e := range b.entries {
-		b.client.markStored(e)
+		b.client.markStored(e, max(b.job.savedAt-b.client.env.Now(), 0))
 	}
 	b.job.replaceBatch(b, nil)
 }

@@ -41,6 +41,7 @@ type CertifiedCounts struct{ Answered, FellBack uint64 }
 // certifiedState is the part of a Client that makes certified reads.
 type certifiedState struct {
 	reader         *reader.Reader
+	startedAt      time.Duration
 	fallbackBucket ratelimit.Bucket
 	raceBucket     ratelimit.Bucket
 	counts         CertifiedCounts
@@ -48,7 +49,9 @@ type certifiedState struct {
 }
 
 // UseCertifiedReads makes Get try r before a quorum read.
-func (c *Client) UseCertifiedReads(r *reader.Reader) { c.certified.reader = r }
+func (c *Client) UseCertifiedReads(r *reader.Reader) {
+	c.certified.reader, c.certified.startedAt = r, c.env.Now()
+}
 
 // GetCertifiedCounts returns the outcomes of the certified reads so far.
 func (c *Client) GetCertifiedCounts() CertifiedCounts { return c.certified.counts }
@@ -58,6 +61,7 @@ type certifiedGet struct {
 	client                                 *Client
 	key                                    keyspace.Key
 	deadline                               time.Duration
+	isForWrite                             bool
 	trace                                  tracing.Tracer
 	onDone                                 func(observation)
 	permits                                permits
@@ -68,7 +72,7 @@ type certifiedGet struct {
 
 // readCertified is like readQuorum, but asks for a certified answer first.
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
-	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
+	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), isForWrite: options.isForWrite, trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
 	return g.stop
 }
@@ -92,7 +96,7 @@ func (g *certifiedGet) startQuorumRead() {
 	// Refusals may have shrunk the windows to this one read.
 	g.permits.release(false)
 	c.certified.counts.FellBack++
-	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1)}
+	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1), isForWrite: g.isForWrite}
 	if g.trace != nil {
 		options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
 	}
@@ -145,13 +149,15 @@ func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	g.trace.Emit(tracing.Quorum, identity.ID{}, "%s has certified sequence %d or older", answer.Statement.Ref, getVersion(answer.Record).Sequence)
 	c.certified.counts.Answered++
 	c.certified.answeredAt = c.env.Now()
-	g.finish(observation{GetResult: result})
+	g.finish(observation{GetResult: result, era: answer.Statement.Era})
 }
 
 // convertAnswer returns the result for answer, or the reason why it needs a quorum read.
 func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
 	cache, r, version := g.client.cache, answer.Record, getVersion(answer.Record)
 	switch {
+	case g.isForWrite:
+		// Only the sequence matters, and ReserveSequence also outranks what the client has seen.
 	case version.Compare(cache.getMinVersion(g.key)) < 0:
 		return GetResult{}, errors.New("this client has seen a newer version")
 	case !r.IsValidInEra(answer.Statement.Era):

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
@@ -120,4 +122,29 @@ func TestOnlyAQuorumDecidesNearTheExpiryTime(t *testing.T) {
 		_, path := n.readWithCounts(draft.Name, lookup.GetOptions{})
 		require.Equal(t, step.path, path)
 	}
+}
+
+func TestPutTakesItsSequenceFromACertificateOnceEarlierRunsAreSaved(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	host := n.AddHost("writer", n.makeAddress(10001))
+	writer, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: n.client.Router.Routes()})
+	require.NoError(t, err)
+	host.SetReceiver(writer.Receive)
+	n.client = writer
+	require.NoError(t, n.put(buildName(0)))
+	require.Zero(t, writer.Client.GetCertifiedCounts())
+
+	// The later puts start before a certificate holds the earlier ones.
+	n.RunFor(ring.MaxCertificateLifetime)
+	const putCount = 5
+	var sequences []uint64
+	for range putCount {
+		writer.Client.Put(ownerKey, record.Record{Name: buildName(0)}, lookup.WriteOptions{}, func(saved *record.Record, err error) {
+			require.NoError(t, err)
+			sequences = append(sequences, saved.Sequence)
+		})
+	}
+	require.True(t, n.RunUntil(time.Minute, func() bool { return len(sequences) == putCount }))
+	require.True(t, slices.IsSorted(sequences))
+	require.EqualValues(t, putCount, writer.Client.GetCertifiedCounts().Answered)
 }
