@@ -27,6 +27,8 @@ type rangeCopy struct {
 	subscribers []*copySubscriber
 	// parts holds the comparison, fetch or timer of each part.
 	parts [1 << copyPartBits]env.Cancel
+	// isRetrying is set from the first retry of a part until it is copied.
+	isRetrying [1 << copyPartBits]bool
 	// remainingCount is the number of parts that the current pass has not copied.
 	passCount, remainingCount int
 }
@@ -44,6 +46,7 @@ func (s *Service) Copy(prefix keyspace.Prefix, buildSource func() (*ring.Config,
 	subscriber, c := &copySubscriber{buildSource: buildSource, onDone: onDone}, s.copies[prefix]
 	if c != nil {
 		c.subscribers = append(c.subscribers, subscriber)
+		c.restartRetryingParts()
 	} else {
 		c = &rangeCopy{service: s, prefix: prefix, subscribers: []*copySubscriber{subscriber}}
 		s.copies[prefix] = c
@@ -71,7 +74,18 @@ func (c *rangeCopy) startPass() {
 	}
 }
 
+// restartRetryingParts ends the backoff and the long timeouts that the sources of earlier subscribers have caused.
+func (c *rangeCopy) restartRetryingParts() {
+	for index, isRetrying := range c.isRetrying {
+		if isRetrying {
+			c.parts[index].Stop()
+			c.startPart(index, 0)
+		}
+	}
+}
+
 func (c *rangeCopy) startPart(index, failureCount int) {
+	c.isRetrying[index] = failureCount > 0
 	// After a failure the next subscriber's sources are tried: those of a learner retire.
 	s, subscriber := c.service, c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)]
 	config, scope := subscriber.buildSource()
@@ -106,6 +120,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 				picker.MarkFailed(lister)
 			}
 			if listErr == nil && (err == nil || isUnconfirmed && failureCount >= maxCopyFailures) {
+				c.isRetrying[index] = false
 				c.finishPart()
 			} else {
 				retry()
