@@ -41,6 +41,18 @@ type assignment struct {
 // assignSlots applies proposal to current, replacing at most replacementLimit members. list is
 // the list that the proposal names, or nil.
 func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
+	a := fillVacancies(current, list, proposal, replacementLimit)
+	if list != nil {
+		if a.next.ListNumber != current.ListNumber {
+			a.rotate(proposal.Vacant, replacementLimit)
+		}
+		a.resize(current, replacementLimit)
+	}
+	return a
+}
+
+// fillVacancies is assignSlots without ending a term or changing the size.
+func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: map[identity.ID]bool{}}
 	for _, move := range proposal.Moves {
 		member := &a.next.Members[move.Slot]
@@ -59,16 +71,11 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 		}
 	}
 	// The list of a predecessor ends no term: both halves of a split would take the same candidates.
-	isNewList := list.Number > current.ListNumber && list.Prefix == current.Prefix
-	if isNewList {
+	if list.Number > current.ListNumber && list.Prefix == current.Prefix {
 		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
 		a.next.SetCertificateLifetime(list.CertificateLifetime)
 	}
 	a.replaceVacant(proposal.Vacant, replacementLimit)
-	if isNewList {
-		a.rotate(proposal.Vacant, replacementLimit)
-	}
-	a.resize(current, replacementLimit)
 	return a
 }
 

@@ -24,8 +24,9 @@ func (m *membership) listRecoveryPredecessors() []*view {
 			}
 		}
 	}
-	if m.yielded != nil && m.isMergeReleaseCurrent(m.yielded) {
-		// The upper half is this group's arbiter and can no longer decide, so it is taken over too.
+	// The upper half is this group's arbiter and can no longer decide, so it is taken over too. That binds it
+	// to the order, so not if that needs promises from another configuration here, which may lack a majority.
+	if m.yielded != nil && m.isMergeReleaseCurrent(m.yielded) && (len(chain) == 1 || slices.Contains(chain, m.yielded.predecessors[0])) {
 		chain = append(chain, m.yielded.predecessors...)
 		if m.outdatedOrder != nil {
 			chain = append(chain, m.outdatedOrder)
@@ -86,11 +87,14 @@ func (m *membership) findRepeatablePlan() *ring.Succession {
 
 // buildRecoveryPlan derives the successor from the reports, so that the survivors converge on
 // one. It returns nil if the successor would have no quorum either.
+//
+// Every later recovery needs a majority of an ordered successor too (spec/ordered_successor.pml). So the
+// plan keeps every member that is not vacant, and has a majority for as long as those are one.
 func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if plan := m.findRepeatablePlan(); plan != nil {
 		return plan
 	}
-	filled := assignSlots(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
+	filled := fillVacancies(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
 	next, chain, voidOrders := filled.next, m.listRecoveryPredecessors(), m.listVoidOrders()
 	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
 		voidOrders = append(voidOrders, m.ordered.hash)

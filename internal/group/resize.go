@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -22,6 +24,8 @@ type resizing struct {
 	// yielded is the last decision of the upper half, held by the lower half.
 	yielded          *view
 	siblingCheckedAt time.Duration
+	// An upper half asked at siblingProbedAt whether the lower half serves, and it last did at siblingServedAt.
+	siblingProbedAt, siblingServedAt time.Duration
 }
 
 // isOrdered reports whether the current list orders resize for exactly this group.
@@ -59,12 +63,18 @@ func (m *membership) prepareMerge() {
 	if m.yielded != nil && !m.isMergeReleaseCurrent(m.yielded) {
 		m.yielded = nil
 	}
-	if m.awaitsMerge() {
+	switch {
+	case m.awaitsMerge():
 		m.notifyOne(m.sibling, m.sibling.AllSlots(), m.successors[0])
-	} else if !prefix.IsUpperHalf() {
+	case !prefix.IsUpperHalf():
 		if l := m.manager.findLearner(m.manager.internView(m.sibling)); l != nil {
 			l.renew()
 		}
+	case m.sibling.MergePrepared && m.tryStartInterval(&m.siblingProbedAt, m.timing.tick):
+		retention.CheckServing(m.transport, m.sibling, func() {
+			m.siblingServedAt = m.env.Now()
+			m.scheduleTick(0)
+		})
 	}
 }
 
@@ -79,7 +89,7 @@ func buildMergeReleaseClaim(yield *view) ring.Claim {
 }
 
 // confirmMergeRelease tells the lower half that the member does not support a recovery of the upper half
-// alone. It has signed none, and a member that awaits the merge signs none.
+// alone. It has signed none, and signs one only if the merge is overdue.
 func (m *membership) confirmMergeRelease() {
 	if m.awaitsMerge() && m.caughtUp && m.ordered == nil && len(m.recoveryPlans) == 0 {
 		m.publish(buildMergeReleaseClaim(m.successors[0]))
@@ -87,7 +97,7 @@ func (m *membership) confirmMergeRelease() {
 }
 
 // isMergeReleaseConfirmed reports whether too few members are left to request a recovery of the upper half
-// alone, after which the merged configuration would never find its sources.
+// alone before the merge is overdue. After one, the merged configuration would never find its sources.
 func (m *membership) isMergeReleaseConfirmed() bool {
 	upper := m.yielded.predecessors[0]
 	return upper.pool.ListSigners(buildMergeReleaseClaim(m.yielded)).Count() >= upper.config.Quorum()
@@ -139,7 +149,8 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 			m.sibling.Compare(m.config.Order.Newest) <= 0
 		// After an order for its own range, even one that came too late, a group could not confirm a
 		// yield, and the arbiter would refuse to recover both halves. It yields in a later epoch.
-		return isMergeable && m.sibling.MergePrepared && !lacksReservation && !isOrderOpen && m.ordered == nil
+		isSiblingServing := env.IsRecent(m.siblingServedAt, m.env.Now(), m.timing.repair)
+		return isMergeable && m.sibling.MergePrepared && isSiblingServing && !lacksReservation && !isOrderOpen && m.ordered == nil
 	case message.TransitionMerge:
 		return m.yielded != nil && !lacksReservation
 	default:

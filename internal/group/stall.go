@@ -56,8 +56,8 @@ func (m *membership) detectStall() bool {
 		// Each further plan adds a predecessor, and their number is limited.
 		return hasLasted(max(m.orderedAt, m.createdAt, m.progressedAt), time.Duration(len(m.promised.predecessors))*m.timing.stall)
 	case m.awaitsMerge():
-		// A group that has yielded is recovered together with its sibling.
-		return false
+		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
+		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
 	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():

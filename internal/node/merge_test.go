@@ -8,15 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
-// sendList gives the members of config a new list, with themselves as the only candidates.
-func (n *testNetwork) sendList(config *ring.Config, resize ring.Resize) {
+// sendList gives the members of config a new list, which repeats candidates.
+func (n *testNetwork) sendList(config *ring.Config, resize ring.Resize, candidates []*testPeer) {
 	list := &ring.CandidateList{Prefix: config.Prefix, Number: uint64(n.WallTime().UnixMilli()), Size: uint8(config.Size()), Resize: resize}
-	for index := range list.ReserveStart() {
-		list.Candidates = append(list.Candidates, config.Contact(index/ring.CandidatesPerSlot))
+	for index := range list.ReserveStart() + len(candidates) {
+		peer := candidates[index%len(candidates)]
+		list.Candidates = append(list.Candidates, ring.Contact{ID: peer.key.ID(), Address: peer.host.Address()})
 	}
 	list.Sign(n.parameters.ID, supervisorKey)
 	n.sendToRange(config.Prefix.FirstKey(), &message.Assignment{Proof: ring.Countersign(supervisorKey, config), List: list})
@@ -42,7 +44,7 @@ func (n *testNetwork) hasMembership(matches func(group.Status) bool) bool {
 
 func (n *testNetwork) orderMerges(configs []*ring.Config) {
 	for _, config := range configs {
-		n.sendList(config, ring.ResizeMerge)
+		n.sendList(config, ring.ResizeMerge, n.listMembers(config))
 	}
 }
 
@@ -100,4 +102,38 @@ func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
 	n.isWithheld = nil
 	n.waitUntilHealthy(time.Minute, hasGroupCount(1))
 	n.serveFor(time.Second)
+}
+
+func TestUpperHalfServesAgainAlthoughTheLowerHalfIsLostAfterTheRelease(t *testing.T) {
+	for name, isSuccessorLost := range map[string]bool{"lower half": false, "its decided successor": true} {
+		t.Run(name, func(t *testing.T) {
+			n, configs := startDisjointGroups(t, 7, 2)
+			n.orderMerges(configs[:1])
+			lower := n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].MergePrepared })[0]
+			if members := n.listMembers(lower); isSuccessorLost {
+				n.sendDecision(lower, func(next *ring.Config) {
+					next.Members = toMembers(members)
+					for slot := range 4 {
+						next.Members[slot].ID = identity.NewKey(identity.Seed{100, byte(slot)}).ID()
+					}
+				})
+			} else {
+				crashPeers(members[:4])
+			}
+			n.sendDecision(configs[1], func(next *ring.Config) { next.Origin = ring.OriginMergeRelease })
+			n.RunFor(time.Minute)
+			recovered := n.findHealthyGroup(configs[1].Prefix)
+
+			// The lower half is still committed to the merge.
+			n.orderMerges([]*ring.Config{recovered})
+			n.RunFor(30 * time.Second)
+			n.findHealthyGroup(recovered.Prefix)
+			for index := range recordCount {
+				if name := buildName(index); recovered.Prefix.Contains(deriveKey(name)) {
+					require.Equal(t, n.saved[name], string(n.get(name).Record.Value))
+					require.NoError(t, n.put(name))
+				}
+			}
+		})
+	}
 }

@@ -201,3 +201,31 @@ func TestSupervisorNeedsNoPromisesFromRestoredMembers(t *testing.T) {
 		return cooperating[0].Router.Find(stalled.Prefix.FirstKey()).Config().Ref == plan.Config.Ref
 	}))
 }
+
+func TestBareMajorityHealsAlthoughAllNewMembersOfTheOrderedSuccessorCrash(t *testing.T) {
+	n := startNetwork(t, 80, 16, 1, disableResizes)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members := n.listMembers(config)
+	// The next list would end the term of a survivor.
+	slices.SortStableFunc(members, func(a, b *testPeer) int { return config.FindSlot(b.key.ID()) - config.FindSlot(a.key.ID()) })
+	crashPeers(members[:7])
+	var request *message.OrderRequest
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		orderRequest, isRequest := m.(*message.OrderRequest)
+		if isRequest {
+			request = orderRequest
+		}
+		return isRequest
+	}
+	n.sendList(config, ring.ResizeNone, n.listSparePeers(n.listHealthyGroups()...))
+	require.True(t, n.RunUntil(time.Minute, func() bool { return request != nil }))
+	require.Greater(t, request.Config.ListNumber, config.ListNumber)
+
+	crashPeers(slices.DeleteFunc(n.listMembers(request.Config), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
+	n.sendOrder(request.Succession)
+	n.isWithheld = nil
+	// The next candidates are learners of a group that has promised, and must not keep that backoff.
+	n.waitUntilHealthy(90 * time.Second)
+	n.serveFor(time.Second)
+}
