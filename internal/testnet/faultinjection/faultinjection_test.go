@@ -3,6 +3,7 @@ package faultinjection_test
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,12 +15,22 @@ import (
 )
 
 func TestRandomFaultsBreakNoInvariant(t *testing.T) {
-	const seedCount = 200
-	summary := faultinjection.Run(t.Context(), faultinjection.Options{
-		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0),
-		OnResult: func(result faultinjection.Result) { assert.False(t, result.IsFailure(), result.Describe()) },
-	})
-	require.Equal(t, seedCount, summary.SeedCount)
+	const seedCount, extraSeedCount, maxSeed = 200, 25, 1000
+	unusedTactics := adversary.ListTactics()
+	runSeeds := func(firstSeed, count uint64) *faultinjection.Summary {
+		summary := faultinjection.Run(t.Context(), faultinjection.Options{
+			FirstSeed: firstSeed, SeedCount: count, WorkerCount: runtime.GOMAXPROCS(0),
+			OnResult: func(result faultinjection.Result) { assert.False(t, result.IsFailure(), result.Describe()) },
+		})
+		require.EqualValues(t, count, summary.SeedCount)
+		unusedTactics = slices.DeleteFunc(unusedTactics, func(name string) bool { return summary.TacticCounts[name] > 0 })
+		return summary
+	}
+	summary := runSeeds(1, seedCount)
+	// Some tactics have an occasion in one seed of a hundred, and every change of the product selects other seeds.
+	for firstSeed := uint64(seedCount + 1); len(unusedTactics) > 0 && firstSeed <= maxSeed; firstSeed += extraSeedCount {
+		runSeeds(firstSeed, extraSeedCount)
+	}
 
 	// A campaign that exercises nothing, or excuses everything, would pass too.
 	assert.Less(t, summary.OutsideCount, seedCount/3)
@@ -27,9 +38,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	for _, origin := range []ring.Origin{ring.OriginChange, ring.OriginSplit, ring.OriginMerge, ring.OriginRecovery} {
 		assert.Positive(t, summary.ConfigCounts[origin], "active configurations of origin %d", origin)
 	}
-	for _, name := range adversary.ListTactics() {
-		assert.Positive(t, summary.TacticCounts[name], "actions of tactic %s", name)
-	}
+	assert.Empty(t, unusedTactics)
 	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "watched"} {
 		assert.Greater(t, summary.OutcomeCounts[name], uint64(seedCount), "results that were %s", name)
 	}
