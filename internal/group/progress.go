@@ -6,10 +6,10 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
 )
 
 // maxProgressHeartbeats limits the time for which progress postpones a stall, to 30 minutes. A faulty
@@ -22,10 +22,9 @@ const progressFanout = 16
 // handoffProgress tells a slow handoff from one that cannot complete. A recovery would need the same
 // transfers, and stops reads until they end.
 type handoffProgress struct {
-	// A member that is not ready samples the digest of its range. advancedAt is its latest progress.
-	sampledDigest               store.Digest
-	digestSampledAt, advancedAt time.Duration
-	recipientCursor             int
+	// A member that is not ready last advanced at advancedAt, and last checked that at advanceCheckedAt.
+	advancedAt, advanceCheckedAt time.Duration
+	recipientCursor              int
 
 	// A member of a predecessor holds the time of the latest TakeoverProgress from each sender.
 	// progressedAt is when the handoff was last seen to advance.
@@ -35,16 +34,22 @@ type handoffProgress struct {
 
 func (m *membership) recordTakeoverProgress() { m.advancedAt = m.env.Now() }
 
+// recordTransfer counts a fetched record as progress. Other changes of the store do not count, because
+// frozen members go on storing writes.
+func (g *Manager) recordTransfer(key keyspace.Key) {
+	for _, m := range g.memberships {
+		if m.config.Prefix.Contains(key) {
+			m.recordTakeoverProgress()
+		}
+	}
+}
+
 // announceProgress tells the predecessors of a member that is not ready that its takeover advances.
 // One that takes the usual few round trips sends nothing.
 func (m *membership) announceProgress() {
-	previousAt := m.digestSampledAt
-	if m.ready || m.isActive() || !m.tryStartInterval(&m.digestSampledAt, m.timing.tick/2) {
+	previousAt := m.advanceCheckedAt
+	if m.ready || m.isActive() || !m.tryStartInterval(&m.advanceCheckedAt, m.timing.tick/2) {
 		return
-	}
-	if digest := m.store.Digest(m.config.Prefix); digest != m.sampledDigest {
-		m.sampledDigest = digest
-		m.recordTakeoverProgress()
 	}
 	if previousAt == 0 || m.advancedAt <= previousAt {
 		return

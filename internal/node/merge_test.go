@@ -90,10 +90,8 @@ func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
 		case *message.Describe:
 			// The lower half does not learn the predecessors of the upper half.
 			return m.Tag == message.NewTag(halves[1].Hash())
-		case *message.CheckpointSignature, *message.CheckpointProposal:
-			return true
 		}
-		return false
+		return carriesCheckpointVote(m)
 	}
 	n.sendDecision(halves[1], func(next *ring.Config) { next.Origin = ring.OriginMergeRelease })
 	require.True(t, n.RunUntil(3*time.Minute, func() bool { return request != nil }))

@@ -91,3 +91,26 @@ func TestFalseProgressDoesNotDelayARecovery(t *testing.T) {
 	require.EqualValues(t, 1, n.findMaxGeneration())
 	n.serveFor(time.Second)
 }
+
+func TestWritesDuringAStalledHandoffDoNotDelayARecovery(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0, disableResizes)
+	n.RunFor(time.Minute)
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		return carriesCheckpointVote(m) && n.findMaxGeneration() == 0
+	}
+	n.sendDecision(n.waitUntilHealthy(time.Second)[0])
+	for deadline := n.Now() + time.Minute; n.Now() < deadline; n.RunFor(time.Second) {
+		require.NoError(t, n.put(buildName(0)))
+	}
+	require.EqualValues(t, 1, n.findMaxGeneration())
+	n.requireAllSaved()
+}
+
+// carriesCheckpointVote reports whether m is one of the messages without which no checkpoint forms.
+func carriesCheckpointVote(m message.Message) bool {
+	switch m.(type) {
+	case *message.CheckpointSignature, *message.CheckpointProposal:
+		return true
+	}
+	return false
+}

@@ -36,8 +36,9 @@ type fetch struct {
 	handleMiss func(missingCount int, err error) (shouldRetry bool, result error)
 	// minTimeout is that of a request on a link that is not slow.
 	minTimeout time.Duration
-	isBulk     bool
-	onDone     func(error)
+	// isRepair keeps the fetch from Options.OnTransfer.
+	isBulk, isRepair bool
+	onDone           func(error)
 
 	queue []Entry
 	// workers holds the call or timer of each worker, or nil for an idle one.
@@ -70,11 +71,11 @@ func (s *Service) fetchFrom(entries []Entry, config *ring.Config, slot, failureC
 }
 
 // fetchConfirmed stores those entries that a random member outside listers holds too, so that one
-// colluder cannot inject records.
-func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, listers ring.Slots, isBulk bool, onDone func(error)) env.Cancel {
+// colluder cannot inject records. It serves a copy, or else a repair.
+func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, listers ring.Slots, isCopy bool, onDone func(error)) env.Cancel {
 	unconfirmedCount, resetCount := 0, picker.resetCount
 	return s.startFetch(entries, &fetch{
-		picker: picker, isBulk: isBulk, onDone: onDone,
+		picker: picker, isBulk: isCopy, isRepair: !isCopy, onDone: onDone,
 		chooseSlot: func(int) int { return picker.PickSlot(listers) },
 		handleMiss: func(missingCount int, err error) (bool, error) {
 			if err != nil && picker.resetCount == resetCount {
@@ -167,6 +168,9 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 		if len(missing) < answeredCount {
 			// The records are spreading, so the next request needs no backoff.
 			missCount %= attemptsPerBackoff
+			if !f.isRepair && f.service.OnTransfer != nil {
+				f.service.OnTransfer(batch[0].Key)
+			}
 		}
 		f.handleResult(worker, missCount, missing, err)
 	})

@@ -80,6 +80,9 @@ type Options struct {
 	Store     *store.Store
 	NetworkID [32]byte
 	Host      Host
+	// OnTransfer, if set, receives one key of each batch that a transfer has stored. It omits the sessions
+	// of a Repairer, which find new records for as long as clients write.
+	OnTransfer func(keyspace.Key)
 }
 
 // Service runs the local transfers and answers those of other peers.
