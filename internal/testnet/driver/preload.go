@@ -14,9 +14,9 @@ import (
 const (
 	// unlimitedUpload is the upload limit of loaders and colluders, in bytes per second.
 	unlimitedUpload = 1 << 30
-	// There is one loader for each group, up to one for each peersPerLoader peers.
+	// Loaders are counted by the groups, of which there is at most one for each peersPerLoader peers.
 	peersPerLoader = 64
-	// Round trips limit a loader, so a small network gets more, until they would saturate a large machine.
+	// Round trips limit a loader, so a group gets several, unless they would saturate a single machine.
 	maxLoadersPerGroup, saturatingLoaderCount = 3, 16
 
 	preloadBatchSize    = 256
@@ -104,7 +104,7 @@ func (d *driver) loadKeys(keys []*key, firstVersion int, onDone func()) {
 func (d *driver) countLoaders() int {
 	groupCount := min(1<<d.setup.Network.GenesisDepth, 1+d.scenario.PeerCount()/peersPerLoader)
 	if d.shard.IsPartial() {
-		return max(1, groupCount/d.shard.WorkerCount())
+		return max(1, (maxLoadersPerGroup*groupCount+d.shard.WorkerCount()/2)/d.shard.WorkerCount())
 	}
 	return max(groupCount, min(maxLoadersPerGroup*groupCount, saturatingLoaderCount))
 }
