@@ -64,10 +64,11 @@ type network struct {
 	peers               []*process
 }
 
-func runProgram(t *testing.T, path string, arguments ...string) {
+func runProgram(t *testing.T, path string, arguments ...string) string {
 	t.Helper()
 	output, err := exec.Command(path, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s %v: %s", path, arguments, output)
+	return string(output)
 }
 
 // readHexField returns the bytes that the first group of pattern matches in the file at path.

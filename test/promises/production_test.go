@@ -193,18 +193,28 @@ func (r *productionRun) listFaults() []fault {
 	}
 }
 
-func TestPromisesHoldInProduction(t *testing.T) {
+// getProductionLifetime returns the certificate lifetime that the environment selects, or skips the test.
+func getProductionLifetime(t *testing.T) time.Duration {
 	mode := os.Getenv("POLLEN_PROMISE_PRODUCTION")
 	if mode == "" {
 		t.Skip("set POLLEN_PROMISE_PRODUCTION to quorum or certified")
 	}
 	lifetime, isKnown := map[string]time.Duration{"quorum": 0, "certified": 3800 * time.Millisecond}[mode]
 	require.True(t, isKnown, "POLLEN_PROMISE_PRODUCTION is %q, expected quorum or certified", mode)
-	goClientPath, packagePath := buildLibraries(t)
+	return lifetime
+}
+
+func prepareProductionRun(t *testing.T, lifetime time.Duration) *productionRun {
 	n := prepareNetwork(t, productionGroupSize)
 	n.certificateLifetime, n.maxVacancyCount = lifetime, 3
 	// A random loopback address keeps the fixed ports of concurrent runs apart.
-	r := &productionRun{run: newRun(n), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))}
+	return &productionRun{run: newRun(n), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))}
+}
+
+func TestPromisesHoldInProduction(t *testing.T) {
+	lifetime := getProductionLifetime(t)
+	goClientPath, packagePath := buildLibraries(t)
+	r := prepareProductionRun(t, lifetime)
 	r.startDaemons()
 	r.waitUntilHealed()
 	r.startLibraries(goClientPath, packagePath)

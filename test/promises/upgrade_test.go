@@ -66,7 +66,7 @@ func (r *upgradeRun) startProcesses() {
 }
 
 // waitForResponse waits until a GET of path from p succeeds with a body that matches pattern.
-func (r *upgradeRun) waitForResponse(p *process, path, pattern string) {
+func (r *run) waitForResponse(p *process, path, pattern string) {
 	r.t.Helper()
 	r.waitUntil(func() error {
 		received, err := p.sendRequest(r.t.Context(), http.MethodGet, path, nil)
