@@ -64,6 +64,18 @@ func TestSignerLimitsTheLifetime(t *testing.T) {
 	f.requireRefused(f.buildClaim(lifetime + 100*time.Millisecond))
 }
 
+func TestCollectorRefusesItsOwnProposalOfAStateThatNobodyHolds(t *testing.T) {
+	f := newSignerFixture(t)
+	claim := f.buildClaim(lifetime)
+	claim.Root[0]++
+	f.config.Members[1].Address = f.signer.Address()
+	// A member without other holders compares only in some periods.
+	for range 20 {
+		require.Nil(t, callProcess[*message.StateVote](f.fixture, f.signer, f.signer, &message.StateProposal{Claim: claim}).Share)
+		f.RunFor(lifetime)
+	}
+}
+
 func TestSignerOmitsAVersionOnlyUntilItsDeadline(t *testing.T) {
 	f := newSignerFixture(t)
 	claim := f.buildClaim(lifetime)

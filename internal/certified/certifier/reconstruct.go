@@ -102,6 +102,10 @@ func (c *Certifier) startComparison(g *group, collector identity.ID, proposal *m
 		return false
 	}
 	holders := slices.Collect((proposal.Holders & config.AllSlots()).With(config.FindSlot(collector)).Without(config.FindSlot(c.Key.ID())).All())
+	if len(holders) == 0 {
+		// The member is the collector, and no longer holds the state that it has proposed.
+		return false
+	}
 	if lackingCount, capacity := config.Size()-len(holders), comparisonsPerHolder*(1+len(holders)); lackingCount > capacity {
 		if env.IsRecent(s.drawnAt, now, c.getPeriod(config)/2) {
 			return false
