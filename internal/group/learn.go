@@ -42,8 +42,28 @@ func (g *Manager) learnCurrentConfig(prefix keyspace.Prefix) {
 
 // completeView asks a member of v for the proof or the predecessors that v lacks.
 func (g *Manager) completeView(v *view) {
+	if g.completeMerge(v); g.isFullyKnown(v.tag) {
+		return
+	}
 	if member, found := g.pickMember(v.config); found && !g.isDropped(v.config.Ref) {
 		g.requestDescription(v.tag, member)
+	}
+}
+
+// completeMerge takes the predecessors of a merge from the routes of its halves. Members that restart
+// during the agreement decide it without knowing the upper half, so no honest member may have both.
+func (g *Manager) completeMerge(v *view) {
+	if v.config.Origin != ring.OriginMerge || v.isComplete() || v.proof == nil {
+		return
+	}
+	description := v.describe()
+	for half := range uint64(2) {
+		if route := g.router.Find(v.config.Prefix.Extend(half, 1).FirstKey()); route != nil {
+			description.Predecessors = append(description.Predecessors, route.Config())
+		}
+	}
+	if description.IsComplete() {
+		g.applyDescription(description)
 	}
 }
 

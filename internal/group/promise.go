@@ -20,17 +20,25 @@ func (g *Manager) applyOrder(successor *view) {
 		if m == nil || successor == m.promised || successor == m.ordered || m.isVoid(successor) {
 			continue
 		}
-		// An equally new order is the supervisor's rival to the arbiter's. The next plan must cover both.
-		if m.ordered != nil && !m.isVoid(m.ordered) && m.ordered.config.Compare(successor.config.Ref) > 0 {
+		if m.isOrderObsolete(successor) {
 			continue
 		}
 		m.ordered, m.orderedAt = successor, g.env.Now()
 		if m.mayPromise(successor) {
 			m.promise(successor)
-		} else {
-			m.save()
 		}
+		m.save()
 	}
+}
+
+// isOrderObsolete reports whether m.ordered outranks successor and must stay. The supervisor and the arbiter
+// can order rivals, of any rank. The next plan must cover both, or those who have promised to one cannot
+// promise to it. So a rival takes the place of an order that m.promised still holds.
+func (m *membership) isOrderObsolete(successor *view) bool {
+	if m.promised != nil && m.promised.config.Excludes(successor.hash) {
+		return true
+	}
+	return m.ordered != nil && m.ordered != m.promised && !m.isVoid(m.ordered) && m.ordered.config.Compare(successor.config.Ref) > 0
 }
 
 // applyUpperOrder handles, in a lower half, an order for the upper half that has yielded.

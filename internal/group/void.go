@@ -13,11 +13,13 @@ import (
 // leaves out. That took a quorum of members that never promise to it. See spec/void_order.pml.
 
 // listVoidOrders returns, in ascending order, the orders that the member has found void, and those
-// that the signers of its latest order have.
+// that the signers of its latest orders have.
 func (m *membership) listVoidOrders() []ring.Hash {
 	hashes := slices.Clone(m.voidOrders)
-	if m.ordered != nil {
-		hashes = append(hashes, m.ordered.config.VoidOrders()...)
+	for _, v := range []*view{m.ordered, m.promised} {
+		if v != nil {
+			hashes = append(hashes, v.config.VoidOrders()...)
+		}
 	}
 	slices.SortFunc(hashes, func(a, b ring.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)

@@ -135,3 +135,16 @@ func TestUpperHalfServesAgainAlthoughTheLowerHalfIsLostAfterTheRelease(t *testin
 		})
 	}
 }
+
+func TestMergeThatNoMemberCanDescribeCompletes(t *testing.T) {
+	n, configs := startDisjointGroups(t, 7, 1)
+	n.orderMerges(configs[:1])
+	halves := n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].MergePrepared })
+	// The lower half knows as little as after a restart between its precommits and the decision.
+	n.sendDecision(halves[0], func(next *ring.Config) {
+		next.Origin, next.Prefix, next.MergePrepared = ring.OriginMerge, next.Prefix.Parent(), false
+		next.Epoch, next.Predecessors = next.Epoch+halves[1].Epoch, append(next.Predecessors, halves[1].Hash())
+	})
+	require.Zero(t, n.waitUntilHealthy(20*time.Second, hasGroupCount(1))[0].Generation)
+	n.serveFor(time.Second)
+}

@@ -229,3 +229,21 @@ func TestBareMajorityHealsAlthoughAllNewMembersOfTheOrderedSuccessorCrash(t *tes
 	n.waitUntilHealthy(90 * time.Second)
 	n.serveFor(time.Second)
 }
+
+func TestMembersThatPromisedToRivalOrdersOfDifferentRanksAgreeOnOnePlan(t *testing.T) {
+	n := startNetwork(t, 14, 7, 0, disableResizes)
+	n.RunFor(time.Minute)
+	stalled := n.waitUntilHealthy(time.Second)[0]
+	members := n.listMembers(stalled)
+	crashPeers(members[6:])
+	for index, promisers := range slices.Collect(slices.Chunk(members[:6], 3)) {
+		plan := buildRecovery(stalled)
+		plan.Config.Epoch += uint64(index)
+		for _, peer := range promisers {
+			n.client.Transport.Send(peer.Status().Contact, &message.Description{Succession: plan, Order: ring.SignOrder(supervisorKey, plan.Config, 0)})
+		}
+	}
+	n.RunFor(time.Second)
+	require.EqualValues(t, 2, n.waitUntilHealthy(time.Minute)[0].Generation)
+	n.serveFor(time.Second)
+}
