@@ -23,3 +23,59 @@ waited for a fourth source there. Nobody had promised to that order, so skipping
 the same as if the dead members and two others had activated it and saved writes, and one of those two now lied.
 The guarantee now names ordered successors, and the campaign applies its majority rule to them. That also excuses seed 1209, in which
 a member of the ordered successor ran from a backup.
+
+We came back to it, because a range must heal with any majority:
+
+| Option | Verdict |
+|---|---|
+| Skip an order on which no survivor has acted | Loses a saved write in `spec/ordered_successor.pml`. The survivors see the same as after an order that was never delivered, so no rule can heal that run |
+| The orderer confirms the successor once it is ready, and can abort it until then | Not built. It adds an agreement to every recovery, and the arbiter and the supervisor do not know each other's confirmations |
+| The plan ends no term and adds no slot | Chosen. The successor then holds every member that was not vacant, and has a majority for as long as those are one. With a rotation, a bare majority lost the range if the newcomers crashed |
+
+What remains is a majority that depends on members that were evicted as missing and then returned. Neither seed failed at 35b1725 or dd6590f, so we
+could not tell which of the two cases they were.
+
+## Three runs of 10,000 seeds
+
+Each failure left a range without service; none gave a wrong answer. Each fix has a scripted test in `internal/node` or `internal/certified` that fails without it.
+
+| Build | Seeds | Cause | Fix |
+|---|---|---|---|
+| 0ab223f | 164 | Only a peer with a slot in both halves told the upper half of a decided merge. In a large ring there is none. The lower half then made no plan either, because the upper half was itself a merge whose predecessors it had forgotten | The lower half notifies it. Only a decided successor must be complete |
+| | 970 | The supervisor asked for all but f of the members that answered a ping. A restored member answers and never promises | It asks who can promise |
+| | 5296 | A former member behind a one-way partition was the only one to see the activation, and dropped it 30 s later, with its ability to promise | It stays until the successor serves, and passes the activation on |
+| | 5929 | All spare peers were restored. Each joined, could not count itself as a source, resigned, and was replaced by the next, while f colluders ignored the watcher | The restore is dated at once, so that a later list frees the peer |
+| 74cc20d | 76, 4102, 5070 | An upper half yielded to a lower half that had just lost its majority, and waited for ever, or promised to an order for both that could not be proven | It yields only to a half that serves, and stalls after 50 s. An order binds it only if the signers are all that the lower half needs |
+| | 6325, 6947, 9722 | Joint acknowledgements let writes change the store of a frozen member, which counted as progress for 30 minutes | Only fetched records count |
+| 1222861 | 2848 | A collector's proposal to itself, for a state that it had evicted, chose among no holders and panicked | It refuses |
+| | 6729 | Members that had promised to the higher of two rival orders ignored the lower one, so their plan never suited the others | A rival of any rank is kept |
+| | 7745 | The lower half restarted between its precommits and the decision of a merge, and no honest member could name both predecessors | They come from the routes |
+
+Wrong guesses: seed 970 had a decision that only colluders held, which was harmless. Seed 5929 looked like a bug of watches, and then like one of pruned records.
+The threshold of the supervisor now trusts a member that cannot promise not to promise to a rival soon after, as it trusts one that does not answer.
+
+One of the scripted tests showed that a learner whose sources had promised passed its backoff on to the takeover. Restarting those parts of the
+copy cut the time from the proof to the activation from 40 s to 5 s there.
+
+## A lost machine under congestion
+
+In one real run of `congested_uplinks` that lost one of ten machines, the audit could not read 1,142 saved writes, and the logs were not kept. We simulated that
+scenario at cd34f40 with 500 peers, seed 2, certified reads, `--peers-per-core 50 --cpu-slowdown 4` and 20 records for each peer instead of 167. Peers crashed for good at 400 s, during the flood:
+
+| Crashed | Recoveries | Lowest success in 30 s | Over 98% again, s after the crash | Writes that the audit could not read |
+|---|---|---|---|---|
+| 10% | 0 | 74% | 140 | 0 |
+| 25% | 5 | 19% | 170 | 0 |
+
+So the ranges heal with that much data, and the real run is not explained.
+
+## Where healing spends its time
+
+`group_recovery` with 300 peers at 1222861, seeds 1 to 4; seconds after 31 members crash:
+
+| Candidates invited | Stall reported | Promises | Survivors ready | First and median copy done | Active |
+|---|---|---|---|---|---|
+| 7 to 12 | 17 to 21 | 22 to 30 | 24 to 33 | 22 to 25, and 30 to 38 | 30 to 39 |
+
+The next quorum needs ten of the 31 learners, and they all copy the range from 33 survivors at once. A faster order would only wait for them, so the 15 s target needs
+both earlier detection and copies that favour ten learners. We built neither.

@@ -25,7 +25,8 @@ func (n *testNetwork) sendList(config *ring.Config, resize ring.Resize, candidat
 }
 
 // startDisjointGroups returns a network without a supervisor, in which no peer holds two slots.
-func startDisjointGroups(t *testing.T, groupSize int, depth uint8) (*testNetwork, []*ring.Config) {
+func startDisjointGroups(t *testing.T, depth uint8) (*testNetwork, []*ring.Config) {
+	const groupSize = 7
 	n := startNetwork(t, groupSize<<depth, groupSize, depth, disableResizes)
 	n.RunFor(time.Minute)
 	n.supervisorHost.Kill()
@@ -51,7 +52,7 @@ func (n *testNetwork) orderMerges(configs []*ring.Config) {
 func TestHalvesWithoutACommonMemberMergeWithoutARecovery(t *testing.T) {
 	for name, lossDuration := range map[string]time.Duration{"no loss": 0, "first notifications lost": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			n, configs := startDisjointGroups(t, 7, 1)
+			n, configs := startDisjointGroups(t, 1)
 			isMerged := func(status group.Status) bool { return status.Config.Origin == ring.OriginMerge }
 			isLossy := lossDuration > 0
 			n.isWithheld = func(_ *testPeer, m message.Message) bool {
@@ -73,7 +74,7 @@ func (n *testNetwork) hasFrozenLowerHalf() bool {
 }
 
 func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
-	n, configs := startDisjointGroups(t, 7, 2)
+	n, configs := startDisjointGroups(t, 2)
 	n.orderMerges(configs)
 	halves := n.waitUntilHealthy(5*time.Minute, hasGroupCount(2))
 	n.orderMerges(halves[:1])
@@ -105,7 +106,7 @@ func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
 func TestUpperHalfServesAgainAlthoughTheLowerHalfIsLostAfterTheRelease(t *testing.T) {
 	for name, isSuccessorLost := range map[string]bool{"lower half": false, "its decided successor": true} {
 		t.Run(name, func(t *testing.T) {
-			n, configs := startDisjointGroups(t, 7, 2)
+			n, configs := startDisjointGroups(t, 2)
 			n.orderMerges(configs[:1])
 			lower := n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].MergePrepared })[0]
 			if members := n.listMembers(lower); isSuccessorLost {
@@ -137,7 +138,7 @@ func TestUpperHalfServesAgainAlthoughTheLowerHalfIsLostAfterTheRelease(t *testin
 }
 
 func TestMergeThatNoMemberCanDescribeCompletes(t *testing.T) {
-	n, configs := startDisjointGroups(t, 7, 1)
+	n, configs := startDisjointGroups(t, 1)
 	n.orderMerges(configs[:1])
 	halves := n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].MergePrepared })
 	// The lower half knows as little as after a restart between its precommits and the decision.
