@@ -62,7 +62,7 @@ func GetType(m Message) *Type { return typesByGoType[reflect.TypeOf(m)] }
 
 // Encode returns the encoding of m.
 func Encode(m Message) []byte {
-	return wire.Append(append(make([]byte, 0, 128), byte(GetType(m).Kind)), m)
+	return wire.Append([]byte{byte(GetType(m).Kind)}, m)
 }
 
 // Decode parses one message. It ignores the fields that a newer build has appended.

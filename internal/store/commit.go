@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/wire"
@@ -21,6 +22,9 @@ const (
 	maxWaiterCount = 4096
 	retryDelay     = time.Second
 )
+
+// commitBuffers holds the buffers of finished commits, until the garbage collector finds them idle.
+var commitBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // writer batches changes into atomic commits, of which one runs at a time.
 type writer struct {
@@ -82,6 +86,9 @@ func (s *Store) checkWritable() error {
 func (s *Store) hasChanges() bool { return len(s.pending) > 0 || len(s.changedStates) > 0 }
 
 func (s *Store) appendPending(kind frameKind, payload wire.Value) (at location) {
+	if s.pending == nil {
+		s.pending = (*commitBuffers.Get().(*[]byte))[:0]
+	}
 	s.pending, at = appendFrame(s.pending, s.pendingOffset, kind, payload)
 	return at
 }
@@ -155,6 +162,7 @@ func (s *Store) finishCommit(err error) {
 		return
 	}
 	waiters := s.running.waiters
+	commitBuffers.Put(new(s.running.Data))
 	s.running, s.commitErr, s.needsHeader = nil, nil, false
 	s.startCompactionIfNeeded()
 	s.scheduleCommit()

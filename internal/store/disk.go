@@ -31,7 +31,7 @@ type Contents struct {
 	IsBackdated bool
 }
 
-// Commit is one durable write. The Disk must not modify its slices.
+// Commit is one durable write. The Disk must not modify its slices, or retain Data after success.
 type Commit struct {
 	// Data replaces the log from Offset on. It is durable when the commit succeeds.
 	Offset int64

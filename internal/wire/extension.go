@@ -65,5 +65,5 @@ func (c *Codec) HasMore() bool { return !c.decoding || len(c.buffer) > 0 }
 // DecodePrefix is like Decode, but ignores the bytes after the encoding: the fields that a newer
 // build has appended.
 func DecodePrefix(data []byte, value Value) error {
-	return runCodec(Codec{buffer: data, decoding: true}, value).err
+	return runDecoder(data, value).err
 }

@@ -37,30 +37,38 @@ type Codec struct {
 const maxDepth = 32
 
 // Encode returns the encoding of value.
-func Encode(value Value) []byte { return Append(make([]byte, 0, 128), value) }
+func Encode(value Value) []byte { return Append([]byte{}, value) }
 
-// Append appends the encoding of value to buffer.
+// Append appends the encoding of value to buffer, which grows at most once.
 func Append(buffer []byte, value Value) []byte {
-	return runCodec(Codec{buffer: buffer}, value).buffer
+	c := encoders.Get().(*Codec)
+	value.Code(c)
+	buffer, *c = append(buffer, c.buffer...), Codec{buffer: c.buffer[:0]}
+	encoders.Put(c)
+	return buffer
 }
 
-// codecs saves an allocation for each value: a Codec escapes through the interface call.
-var codecs = sync.Pool{New: func() any { return new(Codec) }}
+// The pools save an allocation for each value: a Codec escapes through the interface call. An encoder
+// keeps its buffer, whose growth would allocate several times the size of a large value.
+var (
+	encoders = sync.Pool{New: func() any { return new(Codec) }}
+	decoders = sync.Pool{New: func() any { return new(Codec) }}
+)
 
-// runCodec passes value through a Codec with the given state, and returns its final state.
-func runCodec(state Codec, value Value) Codec {
-	c := codecs.Get().(*Codec)
-	*c = state
+// runDecoder fills value from data, and returns the final state of the Codec.
+func runDecoder(data []byte, value Value) (state Codec) {
+	c := decoders.Get().(*Codec)
+	*c = Codec{buffer: data, decoding: true}
 	value.Code(c)
 	state, *c = *c, Codec{}
-	codecs.Put(c)
+	decoders.Put(c)
 	return state
 }
 
 // Decode fills the zero value from data, which must hold exactly one encoding. The value does
 // not alias data.
 func Decode(data []byte, value Value) error {
-	c := runCodec(Codec{buffer: data, decoding: true}, value)
+	c := runDecoder(data, value)
 	c.Require(len(c.buffer) == 0, "trailing bytes")
 	return c.err
 }
