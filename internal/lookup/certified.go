@@ -25,6 +25,8 @@ const (
 	// A client that had a certified answer in the last warmDuration has its bounds and witnesses. Its slow
 	// reads wait for busy monitors, which a race would load further.
 	warmDuration = time.Minute
+	// overloadMemory is how long a client avoids quorum reads after it has met overloaded servers.
+	overloadMemory = 2 * time.Second
 )
 
 // fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
@@ -45,7 +47,8 @@ type certifiedState struct {
 	fallbackBucket ratelimit.Bucket
 	raceBucket     ratelimit.Bucket
 	counts         CertifiedCounts
-	answeredAt     time.Duration
+	// answeredAt and overloadedAt are when a read last had an answer, and when one met overloaded servers.
+	answeredAt, overloadedAt time.Duration
 }
 
 // UseCertifiedReads makes Get try r before a quorum read.
@@ -60,7 +63,7 @@ func (c *Client) GetCertifiedCounts() CertifiedCounts { return c.certified.count
 type certifiedGet struct {
 	client                                 *Client
 	key                                    keyspace.Key
-	deadline                               time.Duration
+	startedAt, deadline                    time.Duration
 	isForWrite                             bool
 	trace                                  tracing.Tracer
 	onDone                                 func(observation)
@@ -72,7 +75,7 @@ type certifiedGet struct {
 
 // readCertified is like readQuorum, but asks for a certified answer first.
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
-	g := &certifiedGet{client: c, key: key, deadline: c.computeDeadline(options.Timeout), isForWrite: options.isForWrite, trace: tracing.New(c.env, options.Trace), onDone: onDone}
+	g := &certifiedGet{client: c, key: key, startedAt: c.env.Now(), deadline: c.computeDeadline(options.Timeout), isForWrite: options.isForWrite, trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
 	return g.stop
 }
@@ -125,12 +128,13 @@ func (g *certifiedGet) askServers() {
 	remaining := c.getRemainingTime(g.deadline)
 	g.cancelFallback = c.env.After(min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), remaining/2), func() {
 		g.permits.reportCongestion()
-		if g.cancelQuorumRead == nil && c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate) {
+		if g.admitFallback(reader.ErrTimeout) {
 			g.startQuorumRead()
 		}
 	})
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.reportRefusals,
+		OnOverload: func() { c.certified.overloadedAt = c.env.Now() },
 	}, g.handleAnswer)
 }
 
@@ -171,19 +175,43 @@ func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
 	return GetResult{Record: r}, nil
 }
 
+// fallBack starts a quorum read if it may, and another certified read if that may succeed.
 func (g *certifiedGet) fallBack(reason error) {
 	c := g.client
-	remaining := g.deadline - c.env.Now()
 	g.trace.Emit(tracing.Rejected, identity.ID{}, "%v", reason)
-	switch {
-	case g.cancelQuorumRead != nil:
-	case errors.Is(reason, reader.ErrDisabled) || !errors.Is(reason, reader.ErrBusy) && c.certified.fallbackBucket.Take(c.env.Now(), fallbackRate):
+	if g.admitFallback(reason) {
 		c.env.Logger().Debug("certified read fell back", "reason", reason)
 		g.startQuorumRead()
-	case remaining < 2*certifiedRetryDelay:
+	}
+	switch hasTime := g.deadline-c.env.Now() >= 2*certifiedRetryDelay; {
+	case hasTime && (g.cancelQuorumRead == nil || isTransient(reason)):
+		g.cancelStep = c.env.After(env.AddJitter(c.env, certifiedRetryDelay), g.startAttempt)
+	case g.cancelQuorumRead == nil:
 		err := fmt.Errorf("%w: key %.8s: %w, and no capacity remains for a quorum read", ErrUnavailable, g.key, reason)
 		g.finish(observation{GetResult: GetResult{Err: err}})
-	default:
-		g.cancelStep = c.env.After(env.AddJitter(c.env, certifiedRetryDelay), g.startAttempt)
 	}
+}
+
+// isTransient reports whether a later certified read may avoid reason.
+func isTransient(reason error) bool {
+	return errors.Is(reason, reader.ErrBusy) || errors.Is(reason, reader.ErrNoAnswer) || errors.Is(reason, reader.ErrTimeout)
+}
+
+func (c *Client) isOverloaded() bool {
+	return env.IsRecent(c.certified.overloadedAt, c.env.Now(), overloadMemory)
+}
+
+// admitFallback reports whether a quorum read may start. It needs the same monitors and several times their
+// upload, so under overload it is only the last resort against servers that refuse falsely.
+func (g *certifiedGet) admitFallback(reason error) bool {
+	s, now := &g.client.certified, g.client.env.Now()
+	switch {
+	case g.cancelQuorumRead != nil:
+		return false
+	case errors.Is(reason, reader.ErrDisabled):
+		return true
+	case isTransient(reason) && g.client.isOverloaded():
+		return now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate)
+	}
+	return s.fallbackBucket.Take(now, fallbackRate)
 }

@@ -25,7 +25,7 @@ func TestOverloadedServersCauseNoQuorumRead(t *testing.T) {
 	})
 	require.NoError(t, err)
 	host.SetReceiver(client.Receive)
-	for index, step := range []struct{ delay, busyDuration time.Duration }{{}, {delay: time.Second}, {busyDuration: 4 * time.Second}} {
+	for index, step := range []struct{ delay, busyDuration time.Duration }{{}, {delay: time.Second}, {delay: time.Second / 2, busyDuration: 4 * time.Second}} {
 		servers.delay, servers.busyUntil = step.delay, host.Now()+step.busyDuration
 		client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{}, func(result lookup.GetResult) { require.NoError(t, result.Err) })
 		n.RunFor(lookup.DefaultTimeout)
@@ -45,7 +45,7 @@ func (s *overloadedServers) Call(to ring.Contact, m message.Message, options rpc
 	case !isCertified:
 		return s.Transport.Call(to, m, options, onReply)
 	case s.env.Now() < s.busyUntil:
-		return s.env.After(time.Millisecond, func() { onReply(&message.Busy{}, nil) })
+		return s.env.After(s.delay, func() { onReply(&message.Busy{}, nil) })
 	}
 	return s.env.After(s.delay, func() { s.Transport.Call(to, m, options, onReply) })
 }

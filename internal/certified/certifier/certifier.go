@@ -79,7 +79,9 @@ type group struct {
 	// baseState is the last state that the peer has proposed or served. Its next proposal continues it.
 	baseState store.Index
 	// holders are the members that have reconstructed its last proposal.
-	holders       ring.Slots
+	holders ring.Slots
+	// signers are the members that have sent a share since its last round began.
+	signers       ring.Slots
 	repairBuckets [ring.MaxGroupSize]ratelimit.Bucket
 	// current is the servable certificate that expires last, or nil.
 	current *heldCertificate

@@ -102,6 +102,8 @@ func (p *pass) addVote(slot int, vote *message.StateVote) {
 	if vote.Share == nil {
 		p.refused = p.refused.With(slot)
 		r.certifier.adoptRecords(r.group, r.config, slot, vote.Missing)
+	} else {
+		r.group.signers = r.group.signers.With(slot)
 	}
 	if vote.Share == nil && len(vote.Missing) == 0 {
 		p.unready = p.unready.With(slot)

@@ -33,6 +33,8 @@ type round struct {
 	// latest is the newest pass. complete is the one that has reached its threshold, or nil.
 	latest, complete *pass
 	passCount        int
+	// expected are the members that sent a share in the local peer's previous round, if that was the last one.
+	expected ring.Slots
 
 	// cancelCalls run when the next round starts.
 	cancelCalls []env.Cancel
@@ -56,10 +58,11 @@ func (c *Certifier) startRound(g *group) {
 	}
 	revertCount := 0
 	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
-		g.holders = 0
+		g.holders, g.signers = 0, 0
 	} else if !r.isTakeover && g.current.isServable(r.startedAt) {
 		revertCount = maxRevertCount
 	}
+	r.expected, g.signers = g.signers, 0
 	r.startPass(c.buildState(g, revertCount), certificate.Claim{
 		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(c.Time.GetWallTime().Unix(), 0)),
 		ExpiresAt: (bounds.Earliest + g.config.CertificateLifetime() - expiryMargin).Truncate(time.Millisecond),
@@ -123,6 +126,7 @@ func (r *round) startNextPass() {
 	// Refusals of colluders alone must not cost a second pass.
 	isRepairing := (p.pending & p.repaired).Count() > r.config.FaultLimit()/3
 	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && !isRepairing && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
+	isBlocked = isBlocked || p.refused&r.expected != 0 && (r.expected&^p.refused).Count() < r.config.Quorum()+r.config.FaultLimit()/4
 	// While most proposals are unanswered, another pass would only queue behind them.
 	isBlocked = isBlocked && (2*p.pending.Count() <= r.config.Size() || p.refused.Count() > r.config.FaultLimit()*3/4)
 	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != p.proposal.Claim.Root {

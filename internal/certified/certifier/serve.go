@@ -103,11 +103,7 @@ func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 
 func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 	g := c.findServingGroup(m.Key)
-	if g == nil {
-		request.Reply(&message.Ack{})
-		return
-	}
-	if !m.IsFromCache && c.Referrer.ReferReader(request, m.Key, message.TierRoot) {
+	if g != nil && !m.IsFromCache && c.Referrer.ReferReader(request, m.Key, message.TierRoot) {
 		return
 	}
 	stored, _ := c.Store.Lookup(m.Key)
@@ -118,6 +114,10 @@ func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 	}
 	if !request.Admit(work) {
 		request.Reply(&message.Busy{})
+		return
+	}
+	if g == nil {
+		request.Reply(&message.Ack{})
 		return
 	}
 	held := g.current

@@ -24,7 +24,13 @@ const (
 	maxLapseCount = 5
 	maxBusyCount  = 8
 	serverTimeout = 1500 * time.Millisecond
-	// hedgeWidth is the number of further servers that a read asks when a reply is overdue.
+	// minBusyCount busy servers are a sign of overload. A read then also asks the monitors behind a router,
+	// which holds a mapping for each reader.
+	minBusyCount = 2
+	// serverQueueDelay is about the upload of one reply behind a few others. An earlier hedge would triple
+	// the load of a group just when it is high.
+	serverQueueDelay = 100 * time.Millisecond
+	// hedgeWidth is the number of further servers that a read asks when several are silent, and nothing suggests load.
 	hedgeWidth = 2
 	// maxHedgeDelay is the longest that a server can keep a read from asking another, without a local overload.
 	maxHedgeDelay = 300 * time.Millisecond
@@ -125,10 +131,7 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 		d.finish(Answer{}, ErrNoAnswer)
 	default:
 		d.startTimeCheck()
-		d.servers = d.listCaches()
-		for _, slot := range r.ranker.RankForwarders(config, config.Monitors()&config.Frontends(), func(int) time.Duration { return 0 }) {
-			d.servers = append(d.servers, server{Contact: config.Contact(slot)})
-		}
+		d.servers = append(d.listCaches(), d.rankMonitors(config.Frontends())...)
 		if d.pendingCount == 0 {
 			d.askServers(1)
 		} else {
@@ -136,6 +139,19 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 		}
 	}
 }
+
+// rankMonitors returns the monitors among slots that d has not asked, the best first.
+func (d *read) rankMonitors(slots ring.Slots) (servers []server) {
+	config := d.route.Config
+	for _, slot := range d.reader.ranker.RankForwarders(config, config.Monitors()&slots, func(int) time.Duration { return 0 }) {
+		if contact := config.Contact(slot); !slices.Contains(d.asked, contact.ID) {
+			servers = append(servers, server{Contact: contact})
+		}
+	}
+	return servers
+}
+
+func (d *read) isOverloaded() bool { return d.busyCount > minBusyCount+len(d.lapsed) }
 
 // askServers asks the next count servers, or ends the read if none is likely to have an answer.
 func (d *read) askServers(count int) {
@@ -146,10 +162,10 @@ func (d *read) askServers(count int) {
 	switch isExhausted := len(d.servers)+d.pendingCount == 0; {
 	case d.route == nil:
 		return
-	case isExhausted && d.busyCount > len(d.lapsed):
+	case isExhausted && d.isOverloaded():
 		d.finish(Answer{}, ErrBusy)
 		return
-	case isExhausted || len(d.lapsed) >= maxLapseCount:
+	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount:
 		d.group.failedAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrNoAnswer)
 		return
@@ -174,7 +190,11 @@ func (d *read) getKnownHeader() *certificate.Header {
 func (d *read) scheduleHedge(timeout time.Duration) {
 	extended := overload.ExtendTimeout(d.reader.transport, timeout, overload.Reply)
 	d.cancelStep = d.reader.env.After(min(extended, timeout+maxLoadExtension), func() {
-		if !d.hasLastingAnswer {
+		switch {
+		case d.hasLastingAnswer:
+		case len(d.asked) == 1 || d.busyCount > 0 || d.reader.runningCount > minBurstSize:
+			d.askServers(1)
+		default:
 			d.askServers(hedgeWidth)
 		}
 	})
@@ -186,7 +206,7 @@ func (d *read) sendRequest(server server) time.Duration {
 	r, knownHeader := d.reader, d.getKnownHeader()
 	d.asked, d.pendingCount = append(d.asked, server.ID), d.pendingCount+1
 	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
-	timeout := min(r.ranker.EstimateTimeout(server.ID), maxHedgeDelay) + r.transport.GetQueueDelay()
+	timeout := min(r.ranker.EstimateTimeout(server.ID)+serverQueueDelay, maxHedgeDelay) + r.transport.GetQueueDelay()
 	token := r.tokens.GetToken()
 	if token != nil {
 		options.ReplySize = 0
@@ -241,6 +261,12 @@ func (d *read) handleReply(server server, knownHeader *certificate.Header, recei
 	case *message.Busy:
 		if d.busyCount++; d.request.OnRefusal != nil {
 			d.request.OnRefusal(d.busyCount)
+		}
+		if d.busyCount == minBusyCount && d.route != nil {
+			d.servers = d.rankMonitors(d.route.Config.AllSlots())
+		}
+		if d.isOverloaded() && d.request.OnOverload != nil {
+			d.request.OnOverload()
 		}
 		d.rejectServer(server.ID, errBusy)
 	case *message.Ack:

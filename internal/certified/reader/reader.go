@@ -41,6 +41,8 @@ type Request struct {
 	Trace   tracing.Tracer
 	// OnRefusal, if set, receives the number of servers that were busy so far.
 	OnRefusal func(refusalCount int)
+	// OnOverload, if set, runs while busy servers are most of those that have replied.
+	OnOverload func()
 	// isForCache asks for a complete reply, without a referral or a time check.
 	isForCache bool
 }

@@ -30,8 +30,7 @@ func (d *read) listCaches() []server {
 	return nil
 }
 
-// followReferral asks the caches that source has named. The next hedge reaches a monitor again, so a false
-// referral costs one timeout.
+// followReferral asks the caches that source has named.
 func (d *read) followReferral(source server, hint *message.KeyHot) {
 	var caches []server
 	tier := message.TierRoot
