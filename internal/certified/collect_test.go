@@ -236,3 +236,24 @@ func TestHeadersFollowTheMembersWithAndWithoutTheSupervisor(t *testing.T) {
 	require.Empty(t, reply.Chain.Steps)
 	require.Zero(t, reply.Certificate.Signature.Absent.Slots)
 }
+
+func TestGroupWithoutSpareSignersRepeatsARefusedPassAtOnce(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	members := slices.Concat(f.members[slot:], f.members[:slot])
+	members[5].Kill()
+	members[6].Kill()
+	f.RunFor(lifetime)
+	var proposedAt []time.Duration
+	members[1].filterRequest = func(request *rpc.Request) bool {
+		if _, isProposal := request.Message.(*message.StateProposal); isProposal && request.From == members[0].key.ID() {
+			proposedAt = append(proposedAt, f.Now())
+		}
+		return true
+	}
+	require.True(t, f.RunUntil(lifetime, func() bool { return len(proposedAt) == 1 }))
+	f.RunFor(100 * time.Millisecond)
+	f.storeRecord("a", 1, members[4])
+	require.True(t, f.RunUntil(lifetime, func() bool { return len(proposedAt) == 3 }))
+	require.Less(t, proposedAt[2]-proposedAt[1], 500*time.Millisecond)
+}

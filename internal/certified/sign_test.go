@@ -106,7 +106,8 @@ func TestDeadlineBelongsToTheOriginsKnownAtTheWrite(t *testing.T) {
 	claim := f.buildClaim(0)
 	f.storeRecord("a", 1, f.signer)
 	claim.Origin, claim.ExpiresAt = timebound.OriginID{7}, time.Second
-	f.signer.time.Clock.Narrow(timebound.Bounds{Origin: claim.Origin, Latest: time.Second}, f.signer.Now())
+	// A younger origin would be refused as premature.
+	f.signer.time.Clock.Narrow(timebound.Bounds{Origin: claim.Origin, Earliest: time.Hour, Latest: time.Hour}, f.signer.Now())
 	f.requireRefused(claim)
 }
 
