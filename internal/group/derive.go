@@ -53,7 +53,7 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 
 // fillVacancies is assignSlots without ending a term or changing the size.
 func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
-	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: map[identity.ID]bool{}}
+	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
 	for _, move := range proposal.Moves {
 		member := &a.next.Members[move.Slot]
 		member.Address, member.IsTranslated = move.Address, move.IsTranslated

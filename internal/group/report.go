@@ -1,9 +1,7 @@
 package group
 
 import (
-	"maps"
 	"math/bits"
-	"slices"
 
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -32,17 +30,23 @@ func (m *membership) listVacantSlots() ring.Slots {
 
 // listFailedCandidates returns the candidates of list that enough reports name as failed.
 func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
-	reporters := map[uint16]ring.Slots{}
+	if list == nil {
+		return nil
+	}
+	reporters := make([]ring.Slots, len(list.Candidates))
 	for statement := range m.pool.All(ring.ClaimReport) {
 		if statement.Report.ListNumber == getListNumber(list) {
 			for _, index := range statement.Report.FailedCandidates {
-				reporters[index] = reporters[index].With(int(statement.Slot))
+				if int(index) < len(reporters) {
+					reporters[index] = reporters[index].With(int(statement.Slot))
+				}
 			}
 		}
 	}
-	for _, index := range slices.Sorted(maps.Keys(reporters)) {
-		if reporters[index].Count() >= m.getReportThreshold() {
-			failed = append(failed, index)
+	threshold := m.getReportThreshold()
+	for index, slots := range reporters {
+		if slots.Count() >= threshold {
+			failed = append(failed, uint16(index))
 		}
 	}
 	return failed

@@ -220,7 +220,7 @@ func (c *comparison) addEntries(prefix keyspace.Prefix, entries []Entry) error {
 			return fmt.Errorf("%w: key %s is out of order or outside prefix %s", ErrInvalidReply, entry.Key, prefix)
 		}
 	}
-	changes := ListChanges(c.current, ApplyChanges(store.Index{}, entries), prefix)
+	changes := ListChanges(c.current, store.NewIndex(convertEntries(entries)), prefix)
 	c.newerCount += len(ListNewer(changes, c.current))
 	c.difference.Changes = append(c.difference.Changes, changes...)
 	return nil

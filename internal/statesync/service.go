@@ -139,9 +139,13 @@ func ListChanges(base, index store.Index, prefix keyspace.Prefix) (changes []Ent
 
 // ApplyChanges is the inverse of ListChanges.
 func ApplyChanges(base store.Index, changes []Entry) store.Index {
+	return base.With(convertEntries(changes)...)
+}
+
+func convertEntries(changes []Entry) []store.Entry {
 	entries := make([]store.Entry, len(changes))
 	for index, change := range changes {
 		entries[index] = store.Entry{Key: change.Key, Version: change.Version}
 	}
-	return base.With(entries...)
+	return entries
 }

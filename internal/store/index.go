@@ -98,18 +98,24 @@ func (n *node) insert(entry *Entry, depth int) {
 			n.entries = append(make([]Entry, 0, len(n.entries)+bucketGrowth), n.entries...)
 		}
 		if n.entries = slices.Insert(n.entries, index, *entry); len(n.entries) > bucketSize {
-			n.split(depth)
+			*n = buildNode(n.entries, depth)
 		}
 	}
 	n.refreshTotals()
 }
 
-func (n *node) split(depth int) {
-	entries := n.entries
-	n.entries, n.children = nil, new([2]node)
-	for index := range entries {
-		n.insert(&entries[index], depth)
+// buildNode returns the node at depth that holds copies of entries, whose keys ascend.
+func buildNode(entries []Entry, depth int) (n node) {
+	if len(entries) <= bucketSize {
+		n.entries = slices.Clone(entries)
+	} else {
+		n.children = new([2]node)
+		for bit, half := range partitionEntries(entries, depth) {
+			n.children[bit] = buildNode(half, depth+1)
+		}
 	}
+	n.refreshTotals()
+	return n
 }
 
 // remove deletes the existing entry of key below n, which is at depth.

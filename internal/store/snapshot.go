@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
 )
@@ -10,6 +11,13 @@ import (
 // Index is an immutable set of index entries. It shares memory with the Store and with other
 // Indexes, and belongs to the Store's thread. It holds no record values. The zero Index is empty.
 type Index struct{ root node }
+
+// NewIndex is a faster Index{}.With for entries whose keys ascend. It may modify entries.
+func NewIndex(entries []Entry) Index {
+	root := buildNode(slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Version.Sequence == 0 }), 0)
+	root.isShared = true
+	return Index{root}
+}
 
 // Snapshot returns the current index, in constant time.
 func (s *Store) Snapshot() Index {

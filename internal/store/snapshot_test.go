@@ -94,3 +94,14 @@ func checkProof(t *testing.T, snapshot Index, prefix keyspace.Prefix, key keyspa
 		require.False(t, isValid, "a key outside the prefix")
 	}
 }
+
+func TestNewIndexEqualsAnIndexOfInsertions(t *testing.T) {
+	for _, recordCount := range []int{0, bucketSize, bucketSize + 1, 500} {
+		f := newFixture(t, 1)
+		putRecords(t, f.Store, recordCount, 1, 10)
+		entries := slices.Collect(f.Entries(keyspace.Prefix{}))
+		actual := NewIndex(append(entries, Entry{Key: keyspace.Key{0xff, 0xff, 0xff}}))
+		require.Equal(t, f.Snapshot().Digest(keyspace.Prefix{}), actual.Digest(keyspace.Prefix{}))
+		require.Empty(t, slices.Collect(actual.Diff(f.Snapshot(), keyspace.Prefix{})))
+	}
+}
