@@ -30,8 +30,8 @@ func (c *registrationCommand) Run(ctx context.Context) error {
 	report, err := registrationload.Run(ctx, registrationload.Options{
 		Executable: executable, Directory: directory, PeerCount: c.Peers, ShardCount: c.Shards, Speedup: c.Speedup, Seed: c.Seed,
 		OnProgress: func(phase registrationload.Phase) {
-			fmt.Fprintf(os.Stderr, "%s at %.0f s: %d peers, %d groups with a list, %d headers, %d failed challenges, %.2f cores\n",
-				phase.Name, phase.Seconds, phase.Admission.PeerCount, phase.ListedCount, phase.EndorsementCount, phase.Admission.FailedChallengeCount, phase.MeanCores)
+			fmt.Fprintf(os.Stderr, "%s at %.0f s: %d peers, %d groups with a list, %d headers, %d failed challenges, %.2f cores, generator lag up to %d ms\n",
+				phase.Name, phase.Seconds, phase.Admission.PeerCount, phase.ListedCount, phase.EndorsementCount, phase.Admission.FailedChallengeCount, phase.MeanCores, phase.MaxGeneratorLagMS)
 		},
 	})
 	if len(report.Phases) > 0 {

@@ -31,7 +31,7 @@ type System struct {
 
 // All lists the systems in the order of the report.
 var All = []System{
-	{"pollen-certified", pollenTuning{certificateLifetime: 3800 * time.Millisecond}.start},
+	{"pollen-certified", pollenTuning{certificateLifetime: 3500 * time.Millisecond}.start},
 	{"pollen-quorum", pollenTuning{}.start},
 	{"bep44-tuned", startBEP44},
 	{"libp2p-quorum16", libp2pTuning{quorum: 16, requestTimeout: time.Second, dialTimeout: 1500 * time.Millisecond}.start},

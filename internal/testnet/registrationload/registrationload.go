@@ -26,7 +26,7 @@ const (
 	outagesPerLease = 10
 	// overdueListIntervals is the time between two lists after which a group asks for one.
 	overdueListIntervals = 1.5
-	certificateLifetime  = 3800 * time.Millisecond
+	certificateLifetime  = 3500 * time.Millisecond
 	maxSpeedup           = 200
 	// setupInterval is the virtual time between two peers before the run, in which idle endpoints are released.
 	setupInterval = 10 * time.Millisecond

@@ -49,7 +49,8 @@ func createNetwork(directory string, network *ring.Network, key *identity.Key) e
 
 func startSupervisor(ctx context.Context, executable, directory string) (*supervisorProcess, error) {
 	command := exec.CommandContext(ctx, executable, "supervisor", "--network", filepath.Join(directory, networkFileName), "--data-dir", directory)
-	command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", supervisorCoreCount))
+	// The garbage collector settings of the generator do not apply to the supervisor.
+	command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", supervisorCoreCount), "GOGC=", "GOMEMLIMIT=")
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
