@@ -66,7 +66,9 @@ func (s *Supervisor) staggerLists() {
 
 // reviewLists starts the builds that are due, the most overdue first.
 func (s *Supervisor) reviewLists() {
-	s.adjustTaskRate()
+	if s.adjustTaskRate(); env.IsRecent(s.refill.sampleFailedAt, s.env.Now(), failedSampleBackoff) {
+		return
+	}
 	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.isBuilding || !s.isListDue(g) })
 	slices.SortStableFunc(due, func(a, b *group) int { return cmp.Compare(a.nextListAt, b.nextListAt) })
 	for _, g := range due {
@@ -117,7 +119,8 @@ func (s *Supervisor) buildList(g *group) {
 		s.buildCount--
 		g.isBuilding, g.builtAt = false, s.env.Now()
 		if s.isCollapse(drawn.drawnCount, drawn.answerCount) {
-			s.startRefill("most challenges failed")
+			s.noteFailedSample(drawn.drawnCount - drawn.answerCount)
+			return
 		}
 		if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
 			return

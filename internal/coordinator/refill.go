@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	// depletedSlotsPerPeer is the load beyond which the registry cannot be the ring's population.
 	// Colluders alone, at 5%, would hold about 20 slots each.
 	depletedSlotsPerPeer = 10
+	// Failed samples may exclude one in excludedShareDivisor peers before the registry counts as partial.
+	excludedShareDivisor = 16
+	// failedSampleBackoff lets the pending challenges end, in case their own load has made them fail.
+	failedSampleBackoff = 2 * challengeTimeout
 )
 
 // refill is the state in which no list is signed, because the registry lacks many online peers.
@@ -25,6 +30,9 @@ type refill struct {
 	// depletedAt is the latest census that found too few peers for the ring.
 	depletedAt time.Duration
 	responses  []probeResponse
+	// exclusions is charged with the peers that failed samples have excluded until their next renewal.
+	exclusions     ratelimit.Bucket
+	sampleFailedAt time.Duration
 }
 
 func (r *refill) noteRegistration(now time.Duration) {
@@ -44,6 +52,17 @@ func (s *Supervisor) startRefill(reason string) {
 // It is more likely that the supervisor was cut off or suspended than that they all left.
 func (s *Supervisor) isCollapse(previousCount, count int) bool {
 	return previousCount > 2*s.network.GroupSize && 2*count < previousCount
+}
+
+// noteFailedSample handles a sample in which most challenges failed. In a large registry, the victims of
+// a short loss of connectivity are too few to bias the next samples, so the lists soon continue.
+func (s *Supervisor) noteFailedSample(failureCount int) {
+	now, window := s.env.Now(), s.network.Timing.Lease/2
+	s.refill.sampleFailedAt = now
+	s.refill.exclusions.Charge(now, window*time.Duration(excludedShareDivisor*failureCount)/time.Duration(max(1, s.registryCounts.Population)))
+	if s.refill.exclusions.GetBacklog(now) >= window {
+		s.startRefill("most challenges failed")
+	}
 }
 
 func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -45,7 +46,7 @@ func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampl
 }
 
 // drawSample calls onDone, never before it returns, with count distinct entries, or with fewer
-// if the registry has no more that answer.
+// if the registry has no more that answer, or if most of a large round do not.
 func (s *sampler) drawSample(count int, onDone func(sample)) {
 	draw := s.registry.NewDraw(s.env.Random())
 	var result sample
@@ -55,7 +56,8 @@ func (s *sampler) drawSample(count int, onDone func(sample)) {
 		s.challengeAll(batch, func(answered []*admission.Entry) {
 			result.entries = append(result.entries, answered...)
 			result.drawnCount, result.answerCount = result.drawnCount+len(batch), len(result.entries)
-			if len(result.entries) < count && len(batch) > 0 && round < maxSampleRounds {
+			hasFailed := len(batch) > 2*ring.MaxGroupSize && 2*result.answerCount < result.drawnCount
+			if len(result.entries) < count && len(batch) > 0 && round < maxSampleRounds && !hasFailed {
 				runRound(round + 1)
 				return
 			}

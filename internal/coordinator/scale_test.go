@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -99,4 +101,36 @@ func TestMostOverdueListsAreBuiltFirstAndFewAtATime(t *testing.T) {
 	s.reviewLists()
 	require.True(t, s.groups[len(s.groups)-1].isBuilding)
 	require.False(t, s.groups[len(s.groups)/2].isBuilding)
+}
+
+// challengeResponder answers each challenge at once, or lets it time out while isCutOff.
+type challengeResponder struct {
+	rpc.Transport
+	sampler  *sampler
+	isCutOff bool
+}
+
+func (r *challengeResponder) Call(to ring.Contact, _ message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if r.isCutOff {
+		return r.sampler.env.After(options.Timeout, func() { onReply(nil, rpc.ErrTimeout) })
+	}
+	return r.sampler.env.After(0, func() { onReply(&message.ChallengeReply{Token: r.sampler.tokens[to.ID].value}, nil) })
+}
+
+func TestOnlyALongLossOfConnectivityPausesTheListsOfALargeRing(t *testing.T) {
+	clock, s := startLargeRing(t, 10)
+	responder := &challengeResponder{sampler: s.sampler, isCutOff: true}
+	s.sampler.transport, s.refill.isActive = responder, false
+	s.registry.EndProbation()
+	s.staggerLists()
+	clock.RunFor(challengeTimeout)
+	responder.isCutOff = false
+	clock.RunFor(challengeTimeout)
+	require.Greater(t, s.sampler.failureCount, uint64(1000))
+	clock.RunFor(15 * time.Second)
+	require.False(t, s.refill.isActive)
+	require.Greater(t, s.counters.Lists, uint64(30))
+
+	responder.isCutOff = true
+	require.True(t, clock.RunUntil(20*time.Second, func() bool { return s.refill.isActive }))
 }
