@@ -21,6 +21,8 @@ const (
 	peerThreadCount = 1
 	// peerGCPercent trades some CPU for a smaller heap.
 	peerGCPercent = 50
+	// supervisorGCPercent trades memory for fewer collections, each of which slows the event loop.
+	supervisorGCPercent = 200
 
 	peerRole       = "peer"
 	supervisorRole = "supervisor"
@@ -110,8 +112,12 @@ func limitRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(peerThreadCount)
 	}
+	setDefaultGCPercent(peerGCPercent)
+}
+
+func setDefaultGCPercent(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(peerGCPercent)
+		debug.SetGCPercent(percent)
 	}
 }
 
@@ -120,6 +126,7 @@ type supervisorCommand struct {
 }
 
 func (c *supervisorCommand) Run(ctx context.Context) error {
+	setDefaultGCPercent(supervisorGCPercent)
 	logger, flushLog := c.openLog()
 	defer flushLog()
 	network, directory, err := c.locate(supervisorRole)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -37,7 +38,7 @@ var (
 // Gate guards a Registry with proof of work and a rate limit.
 type Gate struct {
 	registry *Registry
-	secret   []byte
+	mac      hash.Hash
 	limiter  ratelimit.Bucket
 	random   *rand.Rand
 	// evicted holds the puzzleIssuedAt of evicted entries for at least PuzzleLifetime.
@@ -51,9 +52,11 @@ type Gate struct {
 func NewGate(registry *Registry, random *rand.Rand) *Gate {
 	g := &Gate{registry: registry, random: random}
 	g.evicted = lru.New[identity.ID, uint64](MaxRegistrationRate * int(1+PuzzleLifetime/time.Second))
-	for len(g.secret) < sha256.Size {
-		g.secret = binary.BigEndian.AppendUint64(g.secret, random.Uint64())
+	var secret []byte
+	for len(secret) < sha256.Size {
+		secret = binary.BigEndian.AppendUint64(secret, random.Uint64())
 	}
+	g.mac = hmac.New(sha256.New, secret)
 	return g
 }
 
@@ -80,7 +83,8 @@ func (g *Gate) IssuePuzzle(id identity.ID, source netip.AddrPort, now time.Durat
 
 // computeTag leaves out the port, because a NAT may change it between two requests.
 func (g *Gate) computeTag(puzzle *Puzzle, id identity.ID, source netip.AddrPort) [16]byte {
-	mac := hmac.New(sha256.New, g.secret)
+	mac := g.mac
+	mac.Reset()
 	mac.Write(wire.Encode(&Puzzle{IssuedAt: puzzle.IssuedAt, Work: puzzle.Work}))
 	mac.Write(id[:])
 	mac.Write(source.Addr().Unmap().AsSlice())

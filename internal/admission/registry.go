@@ -11,7 +11,6 @@ package admission
 import (
 	"errors"
 	"net/netip"
-	"reflect"
 	"slices"
 	"time"
 
@@ -108,7 +107,7 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 	if !entry.IsLive(now) {
 		entry.eligibleAt = now + r.timing.Probation
 	}
-	if !reflect.DeepEqual(entry.Contact, &contact) {
+	if entry.Contact == nil || !entry.Contact.Equal(contact) {
 		entry.Contact = &contact
 	}
 	entry.Source, entry.expiresAt = source, now+r.timing.Lease

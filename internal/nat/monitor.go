@@ -13,7 +13,6 @@ package nat
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -170,7 +169,7 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	} else {
 		m.retryCheck(maxCheckInterval)
 	}
-	hasChanged := !m.determined || !isSameContact(contact, m.contact)
+	hasChanged := !m.determined || !contact.Equal(m.contact)
 	m.contact, m.determined, m.partners, m.settled = contact, true, partners, settled
 	if !hasChanged {
 		return
@@ -179,10 +178,6 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	if m.options.OnChange != nil {
 		m.options.OnChange(contact)
 	}
-}
-
-func isSameContact(a, b ring.Contact) bool {
-	return a.ToMember() == b.ToMember() && slices.EqualFunc(a.Relays, b.Relays, isSameContact)
 }
 
 func listSeedPeers(observations []observation) (seedPeers []ring.Contact) {

@@ -107,6 +107,11 @@ type Contact struct {
 	Relays []Contact
 }
 
+// Equal reports whether p and other have the same addresses and relays.
+func (p Contact) Equal(other Contact) bool {
+	return p.ToMember() == other.ToMember() && slices.EqualFunc(p.Relays, other.Relays, Contact.Equal)
+}
+
 // IsReachable reports whether the peer accepts unsolicited datagrams.
 func (p Contact) IsReachable() bool { return p.Address.IsValid() }
 
