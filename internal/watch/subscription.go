@@ -132,7 +132,7 @@ func (w *watch) isNewer(r *record.Record) bool {
 // announce reads the key until a quorum confirms version, which is authentic.
 func (w *watch) announce(version record.Version) {
 	if version != w.announced {
-		w.announced, w.retryCount = version, 0
+		w.announced, w.retryCount, w.unconfirmedCount = version, 0, 0
 		w.schedulePoll(0)
 	}
 }

@@ -33,8 +33,9 @@ type watch struct {
 	// announced is the latest authentic version that a member has shown. unconfirmed is the result
 	// of the latest read if too few members held it, and else zero.
 	announced, unconfirmed record.Version
-	// retryCount counts the consecutive reads that failed, or did not confirm announced.
-	retryCount int
+	// retryCount counts the consecutive reads that failed, or did not confirm announced. unconfirmedCount
+	// counts only those since announced that ended with an unconfirmed result.
+	retryCount, unconfirmedCount int
 	// pollAt is the time of the next quorum read, if cancelPoll is set. cancelRead is set while one runs.
 	pollAt                               time.Duration
 	cancelPoll, cancelRead, cancelExpiry env.Cancel
@@ -95,7 +96,7 @@ func (w *watch) endRead() {
 func (w *watch) startRead() {
 	w.set.readCount++
 	var ignored record.Version
-	if w.retryCount > 1 {
+	if w.unconfirmedCount > 1 {
 		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
 		ignored = w.unconfirmed
 	}
@@ -119,12 +120,14 @@ func (w *watch) startRead() {
 func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) {
 	version := quorum.NewCandidate(result.Record).Version
 	if version.Compare(w.announced) > 0 {
-		w.announced = version
+		w.announced, w.unconfirmedCount = version, 0
 	}
 	// A version that the client has returned is its minimum, confirmed or not.
 	isAccepted = result.Err == nil && version.Compare(w.version) >= 0 && (isConfirmed || version == w.set.reader.GetMinVersion(w.key))
 	if w.unconfirmed = version; isAccepted {
 		w.unconfirmed = record.Version{}
+	} else if result.Err == nil {
+		w.unconfirmedCount++
 	}
 	delay := w.set.scaleInterval(minPollInterval, pollIntervalPerKey)
 	if isAccepted && version == w.announced {
