@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
@@ -20,8 +21,6 @@ import (
 const (
 	// recordOverhead bounds the encoded size of a record without its name and value.
 	recordOverhead = 128
-	// writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
-	writeBackoffStep = 2
 	// minWriteLatency covers a member's fsync.
 	minWriteLatency = 30 * time.Millisecond
 	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
@@ -33,7 +32,7 @@ const (
 // batch is the operation that writes records of one range.
 type batch struct {
 	client  *Client
-	call    *call
+	call    *collection.Call
 	job     *writeJob
 	entries []entry
 	// write holds the records once a route has shown that they fit into one query.
@@ -49,31 +48,31 @@ type batch struct {
 func (j *writeJob) startBatch(entries []entry) {
 	c := j.client
 	b := &batch{client: c, job: j, entries: entries, releaseWindow: func(bool) {}}
-	b.call = c.newCall(b, entries[0].key, j.deadline)
+	b.call = c.collector.NewCall(b, entries[0].key, j.deadline, nil)
 	j.batches = append(j.batches, b)
-	b.call.failAtDeadline(b.fail)
+	b.call.FailAtDeadline(b.fail)
 	if j.isPut {
 		// A Put has held its part of the window since before its read.
-		b.call.start(nil)
+		b.call.StartNamed()
 		return
 	}
 	var prefix keyspace.Prefix
-	if cached := c.router.FindRoute(b.call.key); cached != nil {
+	if cached := c.router.FindRoute(b.call.Key); cached != nil {
 		prefix = cached.Config.Prefix
 	}
 	_, size := countFitting(entries, prefix)
-	b.releaseWindow = c.writes.enqueue(entries[0], size, j.deadline, func(err error) {
+	b.releaseWindow = c.writes.Enqueue(entries[0].record, entries[0].key, size, j.deadline, func(err error) {
 		if err != nil {
 			b.fail(err)
 		} else {
-			b.call.start(nil)
+			b.call.StartNamed()
 		}
 	})
 }
 
 // cancel ends the call and the read of b, and frees its part of the window.
 func (b *batch) cancel() {
-	b.call.stop()
+	b.call.Stop()
 	b.cancelRead.Stop()
 	b.releaseWindow(false)
 }
@@ -92,7 +91,7 @@ func countFitting(entries []entry, prefix keyspace.Prefix) (count, size int) {
 	return count, size
 }
 
-func (b *batch) acceptRoute(target *routing.Route) {
+func (b *batch) AcceptRoute(target *routing.Route) {
 	count, size := countFitting(b.entries, target.Config.Prefix)
 	if count < len(b.entries) {
 		b.job.replaceBatch(b, nil, b.entries[:count], b.entries[count:])
@@ -105,7 +104,7 @@ func (b *batch) acceptRoute(target *routing.Route) {
 			return
 		}
 	}
-	b.call.policy = policy{isBroadcast: true, maxBackoffStep: writeBackoffStep, latency: b.estimateLatency(size)}
+	b.call.UseBroadcast(b.estimateLatency(size))
 	b.write.Records = nil
 	for index := range b.entries {
 		e := &b.entries[index]
@@ -124,7 +123,7 @@ func (b *batch) acceptRoute(target *routing.Route) {
 // estimateLatency returns the time that a member needs for a query of size bytes, besides the round trip.
 func (b *batch) estimateLatency(size int) time.Duration {
 	factor := minLatencyFactor + (maxLatencyFactor-minLatencyFactor)*float64(size)/message.MaxBatchSize
-	return minWriteLatency + time.Duration(size*forwarderFanout)*time.Second/transport.DefaultUploadLimit + time.Duration(factor*float64(b.client.writeLatency))
+	return minWriteLatency + time.Duration(size*collection.ForwarderFanout)*time.Second/transport.DefaultUploadLimit + time.Duration(factor*float64(b.client.writeLatency))
 }
 
 // dropEntry fails one record with err and writes the others in a new batch.
@@ -132,13 +131,13 @@ func (b *batch) dropEntry(index int, err error) {
 	b.job.replaceBatch(b, err, slices.Concat(b.entries[:index], b.entries[index+1:]))
 }
 
-func (b *batch) buildQuery(header message.QueryHeader, _ bool) message.Query {
+func (b *batch) BuildQuery(header message.QueryHeader, _ bool) message.Query {
 	return b.write.CopyWithHeader(header)
 }
 
-// addRecord believes a conflict only with the owner's record as proof. A member refuses a whole
+// AddRecord believes a conflict only with the owner's record as proof. A member refuses a whole
 // query for one such record, so that record continues in a batch of its own.
-func (b *batch) addRecord(_ identity.ID, stored *record.Record) {
+func (b *batch) AddRecord(_ identity.ID, stored *record.Record) {
 	if stored == nil || b.hasNewerVersion {
 		return
 	}
@@ -154,15 +153,15 @@ func (b *batch) addRecord(_ identity.ID, stored *record.Record) {
 	}
 }
 
-func (b *batch) evaluate() bool {
-	for _, t := range b.call.tallies {
+func (b *batch) Evaluate() bool {
+	for _, t := range b.call.ListTallies() {
 		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
-			b.call.succeed(t)
-			b.handleQuorum(t.route, outcome)
+			b.call.Succeed(t)
+			b.handleQuorum(t.Route, outcome)
 			return false
 		}
 	}
-	switch t := b.call.target; t.DecideWrite() {
+	switch t := b.call.GetTarget(); t.DecideWrite() {
 	case quorum.WriteFull:
 		b.fail(fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.Config().Prefix))
 	case quorum.WriteInvalid:
@@ -173,7 +172,7 @@ func (b *batch) evaluate() bool {
 	return false
 }
 
-func (b *batch) listUseful(t *tally) ring.Slots {
+func (b *batch) ListUseful(t *collection.Tally) ring.Slots {
 	if b.hasNewerVersion {
 		return t.ListCovering()
 	}
@@ -185,7 +184,7 @@ func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
 // handleQuorum runs when a quorum of route holds the records of b, or newer versions.
 func (b *batch) handleQuorum(route *routing.Route, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
-	b.client.writeLatency += (b.client.env.Now() - b.call.startedAt - b.client.writeLatency) / 4
+	b.client.writeLatency += (b.call.GetDuration() - b.client.writeLatency) / 4
 	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+route.Config.CommitWait())
 	// The watchers of a bulk write make a quorum read instead.
 	if first := b.entries[0].record; outcome == quorum.WriteSaved && len(b.entries) == 1 && first.Kind != record.KindBlob {
@@ -197,7 +196,7 @@ func (b *batch) handleQuorum(route *routing.Route, outcome quorum.WriteOutcome) 
 	}
 	// The newer version may have been saved before this write began, or be a failed write at one member.
 	sent := b.entries[0].record
-	b.cancelRead = b.client.readQuorum(b.call.key, GetOptions{Timeout: b.client.getRemainingTime(b.job.deadline)}, func(seen observation) {
+	b.cancelRead = b.client.readQuorum(b.call.Key, GetOptions{Timeout: b.client.getRemainingTime(b.job.deadline)}, func(seen observation) {
 		switch {
 		case seen.Err != nil:
 			b.fail(seen.Err)

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/tracing"
@@ -67,7 +68,7 @@ type certifiedGet struct {
 	isForWrite                             bool
 	trace                                  tracing.Tracer
 	onDone                                 func(observation)
-	permits                                permits
+	permits                                readwindow.Permits
 	cancelStep, cancelRace, cancelFallback env.Cancel
 	// cancelQuorumRead is nil until the quorum read has started.
 	cancelQuorumRead env.Cancel
@@ -81,7 +82,7 @@ func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func
 }
 
 func (g *certifiedGet) stop() {
-	g.permits.release(false)
+	g.permits.Release(false)
 	g.cancelStep.Stop()
 	g.cancelRace.Stop()
 	g.cancelFallback.Stop()
@@ -97,7 +98,7 @@ func (g *certifiedGet) startQuorumRead() {
 	c := g.client
 	g.cancelRace.Stop()
 	// Refusals may have shrunk the windows to this one read.
-	g.permits.release(false)
+	g.permits.Release(false)
 	c.certified.counts.FellBack++
 	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1), isForWrite: g.isForWrite}
 	if g.trace != nil {
@@ -112,7 +113,7 @@ func (g *certifiedGet) startAttempt() {
 	g.cancelStep = c.env.After(c.getRemainingTime(g.deadline), func() {
 		g.finish(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
 	})
-	c.acquirePermits(&g.permits, g.key, g.deadline, g.askServers)
+	c.windows.Acquire(&g.permits, g.key, g.deadline, g.askServers)
 }
 
 func (g *certifiedGet) askServers() {
@@ -127,13 +128,13 @@ func (g *certifiedGet) askServers() {
 	}
 	remaining := c.getRemainingTime(g.deadline)
 	g.cancelFallback = c.env.After(min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), remaining/2), func() {
-		g.permits.reportCongestion()
+		g.permits.ReportCongestion()
 		if g.admitFallback(reader.ErrTimeout) {
 			g.startQuorumRead()
 		}
 	})
 	g.cancelStep = c.certified.reader.Read(reader.Request{
-		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.reportRefusals,
+		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.ReportRefusals,
 		OnOverload: func() { c.certified.overloadedAt = c.env.Now() },
 	}, g.handleAnswer)
 }
@@ -141,7 +142,7 @@ func (g *certifiedGet) askServers() {
 func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	c := g.client
 	g.cancelFallback()
-	g.permits.release(err == nil)
+	g.permits.Release(err == nil)
 	var result GetResult
 	if err == nil {
 		result, err = g.convertAnswer(answer)

@@ -1,16 +1,11 @@
 // Package lookup is the client's side of Pollen: quorum reads and writes.
 //
-// A routing.Router finds the proven configuration of a key. A call collects votes from its members, and
+// A routing.Router finds the proven configuration of a key. A collection.Call collects votes from its members, and
 // an operation (a read or a write batch) decides from those votes. All methods and callbacks run
 // on the thread of the env.Env, and no callback runs from inside the method that received it.
 //
-// Votes count separately for each configuration. A member votes in the one that the query names if it
-// can, or else in the oldest one in which it can, and the client fetches an unknown one from a voter.
-//
 // A call that arrives during a read of its key shares the next read, not the running one, so that
-// every vote is cast after the call began. A retry probes a few missing members and asks more only as
-// useful votes arrive, so a failing read costs at most twice as much as one that succeeds.
-// docs/lookups.md explains the design.
+// every vote is cast after the call began. docs/lookups.md explains the design.
 package lookup
 
 import (
@@ -21,6 +16,9 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
+	"pollen.example/pollen/internal/lookup/readwindow"
+	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
@@ -57,13 +55,9 @@ type Client struct {
 
 	cache     *versionCache
 	certified certifiedState
-	reads     semaphore
-	writes    writeQueue
-	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
-	// readCount is the number of reads that run or wait.
-	readCount int
-	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.
-	collectionTime time.Duration
+	windows   *readwindow.Set
+	collector *collection.Collector
+	writes    *writequeue.Queue
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
@@ -80,13 +74,12 @@ type Client struct {
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routing.Router) *Client {
 	c := &Client{
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
-		aggregation:     aggregation.NewClient(e, t, network, router),
-		ranges:          lru.New[keyspace.Prefix, *rangeLimits](maxRanges),
-		reads:           newSemaphore(e, maxRunningReads),
-		writes:          writeQueue{env: e, transport: t, findRoute: router.Find, flowEnds: map[flow]int64{}},
+		aggregation: aggregation.NewClient(e, t, network, router),
+		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
 		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences),
 		puts:            map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
+	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})
 	return c
 }

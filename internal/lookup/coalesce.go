@@ -37,12 +37,12 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 			wait = aggregation.ReadInterval
 		}
 		r.startAfter(max(min(latest.startedAt+wait-c.env.Now(), timeout/2), 0))
-		latest.call.addCleanup(func() { r.startAfter(0) })
+		latest.call.AddCleanup(func() { r.startAfter(0) })
 	} else {
 		r.startAfter(0)
 	}
 	c.latestReads[key] = r
-	r.call.addCleanup(func() {
+	r.call.AddCleanup(func() {
 		if c.latestReads[key] == r {
 			delete(c.latestReads, key)
 		}
@@ -52,16 +52,16 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 
 // hasAsked reports whether r may have sent a query to a member or an aggregator.
 func (r *read) hasAsked() bool {
-	return r.call.target != nil || len(r.call.exchanges) > 0 || r.hot != nil && r.hot.HasAsked()
+	return r.call.HasAsked() || r.hot != nil && r.hot.HasAsked()
 }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.
 func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Cancel {
 	w := &waiter{onDone: onDone}
-	r.call.deadline = max(r.call.deadline, r.client.env.Now()+timeout)
+	r.call.Deadline = max(r.call.Deadline, r.client.env.Now()+timeout)
 	w.cancelTimeout = r.client.env.After(timeout, func() {
 		r.removeWaiter(w)
-		onDone(observation{GetResult: GetResult{Err: r.call.buildTimeoutError()}})
+		onDone(observation{GetResult: GetResult{Err: r.call.BuildTimeoutError()}})
 	})
 	r.waiters = append(r.waiters, w)
 	return func() { r.removeWaiter(w) }
@@ -71,7 +71,7 @@ func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Ca
 func (r *read) removeWaiter(w *waiter) {
 	w.cancelTimeout.Stop()
 	if r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w }); len(r.waiters) == 0 {
-		r.call.stop()
+		r.call.Stop()
 	}
 }
 

@@ -54,7 +54,7 @@ func TestSharedReadKeepsTimeoutAndCancellationOfEachGet(t *testing.T) {
 		reader.client.Get(saved.Key(), GetOptions{}, func(GetResult) { require.Fail(c.t, "callback after cancellation") })()
 		c.requireRecord(reader, saved)
 		require.ErrorIs(c.t, short.Err, ErrUnavailable)
-		require.Zero(c.t, reader.client.readCount)
+		require.Zero(c.t, reader.client.collector.CountReads())
 	})
 }
 

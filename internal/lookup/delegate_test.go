@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -43,7 +44,7 @@ func TestDelegatedReadAsksLittleMoreThanQuorum(t *testing.T) {
 	reader := c.addReader(proof)
 	c.requireRecord(reader, saved)
 	c.RunFor(time.Second)
-	require.LessOrEqual(t, reader.endpoint.Stats().Sent["read"].Datagrams, uint64(maxProbeCount+1))
+	require.LessOrEqual(t, reader.endpoint.Stats().Sent["read"].Datagrams, uint64(collection.MaxProbeCount+1))
 	require.LessOrEqual(t, c.measureRead(reader, saved), 2*(proof.Config().Quorum()+7))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
@@ -17,18 +18,18 @@ import (
 // clockQuery is the operation that asks members whether their clocks have reached deadline, or with
 // message.DeadlineNow for their time.
 type clockQuery struct {
-	call       *call
+	call       *collection.Call
 	deadline   uint64
-	isDecisive func(*tally) bool
+	isDecisive func(*collection.Tally) bool
 	// decisive is the tally that ended the query, or nil.
-	decisive *tally
+	decisive *collection.Tally
 	onDone   func()
 }
 
 // findKnownExpiry returns the state of held by the cache or the latest clockQuery.
 func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 	switch {
-	case r.client.cache.hasExpired(r.call.key, held.Version):
+	case r.client.cache.hasExpired(r.call.Key, held.Version):
 		return quorum.ExpiryPassed
 	case r.check != nil && r.check.decisive != nil:
 		return r.check.decisive.DecideExpiry(held)
@@ -36,15 +37,15 @@ func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 	return quorum.ExpiryUnknown
 }
 
-func (r *read) isCheckingExpiry() bool { return r.check != nil && !r.check.call.isDone() }
+func (r *read) isCheckingExpiry() bool { return r.check != nil && !r.check.call.IsDone() }
 
 // startExpiryCheck asks about the expiry of held, which too few voters hold.
 func (r *read) startExpiryCheck(held quorum.Candidate) {
-	r.call.trace.Emit(tracing.Query, identity.ID{}, "ask whether the expiry time of sequence %d has passed", held.Version.Sequence)
-	isDecisive := func(votes *tally) bool { return votes.DecideExpiry(held) != quorum.ExpiryUnknown }
-	r.check = &clockQuery{deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.advance}
-	r.check.ask(r.client, r.call.key, r.call.deadline, r.call.trace)
-	r.call.addCleanup(r.check.call.stop)
+	r.call.Trace.Emit(tracing.Query, identity.ID{}, "ask whether the expiry time of sequence %d has passed", held.Version.Sequence)
+	isDecisive := func(votes *collection.Tally) bool { return votes.DecideExpiry(held) != quorum.ExpiryUnknown }
+	r.check = &clockQuery{deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.Advance}
+	r.check.ask(r.client, r.call.Key, r.call.Deadline, r.call.Trace)
+	r.call.AddCleanup(r.check.call.Stop)
 }
 
 // ask starts the query in the group of key. It runs under the permit of its read or write, because
@@ -52,29 +53,28 @@ func (r *read) startExpiryCheck(held quorum.Candidate) {
 func (x *clockQuery) ask(c *Client, key keyspace.Key, callDeadline time.Duration, trace tracing.Tracer) {
 	// An adjacent key has the same members and no record, so it is not hot.
 	key[len(key)-1] ^= byte(1 + c.env.Random().IntN(255))
-	x.call = c.newCall(x, key, callDeadline)
+	x.call = c.collector.NewCall(x, key, callDeadline, trace)
 	// The votes differ, so the query names the members: a forwarder would look for equal ones.
-	x.call.trace, x.call.policy.probeCount = trace, 0
-	x.call.start(nil)
+	x.call.StartNamed()
 }
 
-func (*clockQuery) acceptRoute(*routing.Route) {}
+func (*clockQuery) AcceptRoute(*routing.Route) {}
 
-func (x *clockQuery) buildQuery(header message.QueryHeader, _ bool) message.Query {
-	return &message.Read{QueryHeader: header, Key: x.call.key, Deadline: x.deadline}
+func (x *clockQuery) BuildQuery(header message.QueryHeader, _ bool) message.Query {
+	return &message.Read{QueryHeader: header, Key: x.call.Key, Deadline: x.deadline}
 }
 
-func (*clockQuery) addRecord(identity.ID, *record.Record) {}
+func (*clockQuery) AddRecord(identity.ID, *record.Record) {}
 
-func (x *clockQuery) evaluate() bool {
-	if index := slices.IndexFunc(x.call.tallies, x.isDecisive); index >= 0 {
-		x.decisive = x.call.tallies[index]
-		x.call.succeed(x.decisive)
+func (x *clockQuery) Evaluate() bool {
+	if index := slices.IndexFunc(x.call.ListTallies(), x.isDecisive); index >= 0 {
+		x.decisive = x.call.ListTallies()[index]
+		x.call.Succeed(x.decisive)
 		x.onDone()
 	}
 	return false
 }
 
-func (x *clockQuery) listUseful(t *tally) ring.Slots {
+func (x *clockQuery) ListUseful(t *collection.Tally) ring.Slots {
 	return t.Filter(func(vote *message.Vote) bool { return vote.Deadline == x.deadline || x.deadline == message.DeadlineNow })
 }

@@ -6,13 +6,7 @@ import (
 )
 
 // CountVotes implements aggregation.Reader.
-func (r *read) CountVotes() int {
-	voteCount := len(r.call.locator.unresolved)
-	if r.call.target != nil {
-		voteCount += r.call.target.Voted().Count()
-	}
-	return voteCount
-}
+func (r *read) CountVotes() int { return r.call.CountVotes() }
 
 // GetHeldRecord implements aggregation.Reader.
 func (r *read) GetHeldRecord() *record.Record { return r.held.Complete.Record }
@@ -21,13 +15,13 @@ func (r *read) GetHeldRecord() *record.Record { return r.held.Complete.Record }
 // the members decide the read.
 func (r *read) AddAttestation(verified *record.Record, votes *quorum.Tally) {
 	if r.held.Add(verified); !r.finishIfBlob() {
-		r.decide(votes, r.call.stop)
+		r.decide(votes, r.call.Stop)
 	}
 }
 
 // HandleHotKey implements aggregation.Reader.
 func (r *read) HandleHotKey() {
-	if next := r.client.latestReads[r.call.key]; next != nil {
+	if next := r.client.latestReads[r.call.Key]; next != nil {
 		next.startAfter(0)
 	}
 }
@@ -37,6 +31,6 @@ func (r *read) HandleFallback() {
 	if r.state == readAggregating {
 		r.askMembers()
 	} else {
-		r.call.advance()
+		r.call.Advance()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -286,7 +287,7 @@ func TestReaderAsksSuggestedRootsAtOnceUntilOneHasDelivered(t *testing.T) {
 	h.requireRecord(readers[0], saved)
 	require.Equal(t, map[message.Tier]int{message.TierRoot: 3}, counts, "no request replaces one that is withheld")
 	require.Len(t, readers[0].router.Routes(), 1, "the reader needs no route to the roots")
-	require.EqualValues(t, maxProbeCount, countSent(readers, "read"), "the hints end the queries to the members")
+	require.EqualValues(t, collection.MaxProbeCount, countSent(readers, "read"), "the hints end the queries to the members")
 	h.requireRecord(readers[0], saved)
 	require.Equal(t, map[message.Tier]int{message.TierRoot: 4}, counts)
 }

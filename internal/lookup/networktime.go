@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 )
@@ -36,7 +37,7 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 		return c.env.After(0, func() { onDone(now, nil) })
 	}
 	startedAt := c.env.Now()
-	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *tally) bool { return t.IsQuorum(t.Voted()) }}
+	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) }}
 	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
 		local := c.env.WallTime()
@@ -46,8 +47,8 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 		onDone(local.Add(offset), nil)
 	}
 	query.ask(c, key, c.computeDeadline(timeout), nil)
-	query.call.failAtDeadline(func(err error) { onDone(time.Time{}, err) })
-	return query.call.stop
+	query.call.FailAtDeadline(func(err error) { onDone(time.Time{}, err) })
+	return query.call.Stop
 }
 
 // isLiveAt reports whether r has an expiry time, and that is after now.

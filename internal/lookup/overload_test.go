@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -137,7 +138,7 @@ func TestRangeWithoutQuorumDoesNotDelayOtherRanges(t *testing.T) {
 	c.storeRecord(saved, members[:16])
 	// Reads of the healthy range need hedges too.
 	killPeers(slices.Concat(members[:5], members[23:]))
-	for index := range 4 * maxRunningReads {
+	for index := range 4 * readwindow.MaxReads {
 		key := prefix.Sibling().FirstKey()
 		key[1], key[2] = byte(index), byte(index>>8)
 		reader.client.Get(key, GetOptions{Timeout: time.Minute}, func(GetResult) {})
@@ -159,7 +160,7 @@ func TestLoadDoesNotPostponeRouteSearchBeyondDeadline(t *testing.T) {
 	former := c.addMembers(16)
 	killPeers(former)
 	reader := c.addIdleReader(c.certify("*", 0, former), 0)
-	reader.client.transport = loadedTransport{reader.endpoint}
+	reader.client = NewClient(reader, loadedTransport{reader.endpoint}, c.network, reader.router)
 	c.requireRecord(reader, saved)
 }
 

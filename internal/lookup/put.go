@@ -52,7 +52,7 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 }
 
 func (p *put) enqueue() {
-	p.releaseWindow = p.client.writes.enqueue(entry{record: &p.draft, key: p.key}, estimateSize(&p.draft), p.deadline, p.completeDraft)
+	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, p.completeDraft)
 }
 
 // completeDraft obtains the sequence number and the expiry time concurrently.

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
@@ -16,8 +17,8 @@ import (
 	"pollen.example/pollen/internal/tracing"
 )
 
-// readPolicy lets the delay between rounds reach its maximum.
-var readPolicy = policy{probeCount: maxProbeCount, maxBackoffStep: 5}
+// maxReads limits the quorum reads of one client that run or wait.
+const maxReads = 1 << 16
 
 // GetOptions control one read.
 type GetOptions struct {
@@ -68,7 +69,7 @@ const (
 // read is the operation of Get.
 type read struct {
 	client     *Client
-	call       *call
+	call       *collection.Call
 	hot        *aggregation.Read
 	state      readState
 	waiters    []*waiter
@@ -81,8 +82,6 @@ type read struct {
 	premature *record.Record
 	// check is the latest query about an expiry time, or nil.
 	check *clockQuery
-	// valueSources holds the members that were asked for the value alone, with that round plus 1.
-	valueSources map[identity.ID]int
 }
 
 // Get passes a version of key to onDone that is no older than the last saved write, nor than
@@ -104,7 +103,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 // readQuorum reads key from a quorum. It obeys the minimum version, but does not raise it.
 func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
 	timeout := resolveTimeout(options.Timeout)
-	if c.readCount >= maxReads {
+	if c.collector.CountReads() >= maxReads {
 		err := fmt.Errorf("%w: key %.8s: %d reads are already in progress", ErrUnavailable, key, maxReads)
 		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
 	}
@@ -119,29 +118,26 @@ func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(ob
 
 // newRead returns a read of key that lasts until it ends or its last waiter is removed.
 func (c *Client) newRead(key keyspace.Key, timeout time.Duration, trace tracing.Tracer) *read {
-	r := &read{client: c, valueSources: map[identity.ID]int{}}
-	r.call = c.newCall(r, key, c.env.Now()+timeout)
-	r.call.trace = trace
-	c.readCount++
-	r.call.addCleanup(func() { c.readCount-- })
+	r := &read{client: c}
+	r.call = c.collector.NewRead(r, key, c.env.Now()+timeout, trace)
 	return r
 }
 
 // startAfter makes r leave readWaiting no later than after delay.
 func (r *read) startAfter(delay time.Duration) {
 	c, call := r.client, r.call
-	if r.state != readWaiting || call.isDone() {
+	if r.state != readWaiting || call.IsDone() {
 		return
 	}
-	call.addCleanup(c.env.After(delay, func() {
+	call.AddCleanup(c.env.After(delay, func() {
 		if r.state != readWaiting {
 			return
 		}
-		r.held.Add(c.cache.getRecord(call.key))
-		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.key, call.deadline, call.trace)
-		call.onHint = r.hot.AddHint
-		call.addCleanup(r.hot.Stop)
-		if r.isForWrite || !c.aggregation.IsHot(call.key) {
+		r.held.Add(c.cache.getRecord(call.Key))
+		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.Key, call.Deadline, call.Trace)
+		call.OnHint = r.hot.AddHint
+		call.AddCleanup(r.hot.Stop)
+		if r.isForWrite || !c.aggregation.IsHot(call.Key) {
 			r.askMembers()
 			return
 		}
@@ -150,47 +146,52 @@ func (r *read) startAfter(delay time.Duration) {
 	}))
 }
 
-func (r *read) acceptRoute(target *routing.Route) {
+func (r *read) askMembers() {
+	r.state = readQueued
+	r.call.StartRead()
+}
+
+func (r *read) AcceptRoute(target *routing.Route) {
 	if r.premature != nil && r.premature.Era() <= target.Config.Era {
 		r.held.Add(r.premature)
 	}
 }
 
-func (r *read) buildQuery(header message.QueryHeader, needsValue bool) message.Query {
-	return &message.Read{QueryHeader: header, Key: r.call.key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.isForWrite || r.hot.IsFallback()}
+func (r *read) BuildQuery(header message.QueryHeader, needsValue bool) message.Query {
+	return &message.Read{QueryHeader: header, Key: r.call.Key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.isForWrite || r.hot.IsFallback()}
 }
 
-func (r *read) addRecord(from identity.ID, attachment *record.Record) {
+func (r *read) AddRecord(from identity.ID, attachment *record.Record) {
 	if attachment == nil || attachment.Version().Compare(r.held.Complete.Version) <= 0 {
 		return
 	}
-	if err := attachment.VerifyForKey(r.client.network.ID, r.call.key); err != nil {
-		r.call.trace.Emit(tracing.Rejected, from, "%v", err)
+	if err := attachment.VerifyForKey(r.client.network.ID, r.call.Key); err != nil {
+		r.call.Trace.Emit(tracing.Rejected, from, "%v", err)
 		return
 	}
-	r.call.trace.Emit(tracing.Record, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
-	if r.premature = attachment; r.call.target != nil {
-		r.acceptRoute(r.call.target.route)
+	r.call.Trace.Emit(tracing.Record, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
+	if r.premature = attachment; r.call.GetTarget() != nil {
+		r.AcceptRoute(r.call.GetTarget().Route)
 	}
 }
 
-func (r *read) evaluate() bool {
+func (r *read) Evaluate() bool {
 	if r.finishIfBlob() {
 		return false
 	}
-	for _, t := range r.call.tallies {
-		if t.IsQuorum(t.Voted()) && r.decide(t.Tally, func() { r.call.succeed(t) }) {
+	for _, t := range r.call.ListTallies() {
+		if t.IsQuorum(t.Voted()) && r.decide(t.Tally, func() { r.call.Succeed(t) }) {
 			return false
 		}
 	}
-	r.fetchValue()
+	r.call.FetchValue(&r.held)
 	// The check, or the fallback from the aggregators, advances the call later.
 	return r.isCheckingExpiry() || r.hot.SparesMembers()
 }
 
 // decide applies the read rule to votes. If that ends the read, it runs stop and returns true.
 func (r *read) decide(votes *quorum.Tally, stop func()) bool {
-	key, cache, config := r.call.key, r.client.cache, votes.Config()
+	key, cache, config := r.call.Key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
 	r.held.Add(cache.getRecord(key))
 	for _, held := range r.held.List() {
@@ -201,12 +202,12 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 		if !outcome.IsFinal() {
 			continue
 		}
-		r.call.trace.Emit(tracing.Quorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
+		r.call.Trace.Emit(tracing.Quorum, identity.ID{}, "%d of %d members of %s hold sequence %d or older",
 			votes.ListAtMost(held.Version).Count(), config.Size(), config.Ref, held.Version.Sequence)
 		stop()
 		for slot := range votes.Filter(func(vote *message.Vote) bool { return vote.Version != held.Version }).All() {
 			r.client.ranker.AddForwardingOutcome(config.Members[slot].ID, false)
-			r.call.trace.Emit(tracing.Rejected, config.Members[slot].ID, "voted for sequence %d", votes.GetVote(slot).Version.Sequence)
+			r.call.Trace.Emit(tracing.Rejected, config.Members[slot].ID, "voted for sequence %d", votes.GetVote(slot).Version.Sequence)
 		}
 		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired}
 		if outcome == quorum.ReadReopened {
@@ -218,9 +219,9 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 	return false
 }
 
-// listUseful assumes that the record of the most common version will arrive. If it does not,
+// ListUseful assumes that the record of the most common version will arrive. If it does not,
 // the next round asks all other members.
-func (r *read) listUseful(t *tally) ring.Slots {
+func (r *read) ListUseful(t *collection.Tally) ring.Slots {
 	return t.ListAtMost(r.held.Complete.Version) | t.ListAtMost(t.FindCommonVersion())
 }
 
@@ -229,7 +230,7 @@ func (r *read) finishIfBlob() bool {
 	if !r.held.Complete.IsBlob() {
 		return false
 	}
-	r.call.stop()
+	r.call.Stop()
 	r.notifyWaiters(observation{GetResult: GetResult{Record: r.held.Complete.Record}})
 	return true
 }

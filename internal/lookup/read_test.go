@@ -265,7 +265,7 @@ func TestBurstOfReadsUsesFewQueries(t *testing.T) {
 		}
 		require.True(c.t, c.RunUntil(testTimeout, func() bool { return doneCount == readCount }))
 		require.Less(c.t, int(reader.endpoint.Stats().Sent["read"].Datagrams), 10*readCount)
-		require.Zero(c.t, reader.client.readCount)
+		require.Zero(c.t, reader.client.collector.CountReads())
 	})
 }
 
@@ -287,7 +287,7 @@ func TestCancelledOperationsNeverCallBack(t *testing.T) {
 				cancel()
 			}
 			c.RunFor(time.Minute)
-			require.Zero(t, p.client.readCount+len(p.client.writes.running)+len(p.client.writes.waiting)+len(p.client.puts)+p.client.watches.Count())
+			require.Zero(t, p.client.collector.CountReads()+p.client.writes.Count()+len(p.client.puts)+p.client.watches.Count())
 			sent := p.endpoint.Stats().TotalSent()
 			c.RunFor(time.Minute)
 			require.Equal(t, sent, p.endpoint.Stats().TotalSent())

@@ -38,13 +38,7 @@ func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone
 
 // GetReadWindow does not limit the reads of a range that has stopped answering, so that they fail together.
 func (r watchReader) GetReadWindow(key keyspace.Key) int {
-	c := r.client
-	if route := c.router.FindRoute(key); route != nil {
-		if reads := &c.openRange(route).reads; env.IsRecent(reads.succeededAt, c.env.Now(), DefaultTimeout) {
-			return min(reads.capacity, c.reads.capacity)
-		}
-	}
-	return maxRangeReads
+	return r.client.windows.GetCapacity(key, DefaultTimeout)
 }
 
 func (r watchReader) GetMinVersion(key keyspace.Key) record.Version {

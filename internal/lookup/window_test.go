@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup/collection"
+	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
@@ -38,28 +40,6 @@ func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 	}
 	c.RunFor(DefaultTimeout)
 	t.Log("refusals in the second half of the overload:", refusalCount)
-	require.Less(t, refusalCount, maxRangeReads*maxRefusals/2)
+	require.Less(t, refusalCount, readwindow.MaxRangeReads*collection.MaxRefusals/2)
 	require.Equal(t, readCount, successCount)
-}
-
-func TestWindowHalvesOncePerRoundAndRecovers(t *testing.T) {
-	const maxCapacity = 8
-	c := newCluster(t)
-	window := newSemaphore(c.addReader(), maxCapacity)
-	c.RunFor(time.Second)
-	var claims []*permit
-	for range maxCapacity {
-		claims = append(claims, window.acquire(c.Now()+DefaultTimeout, func() {}))
-	}
-	c.RunFor(time.Second)
-	claims[0].reportCongestion()
-	claims[1].reportCongestion()
-	require.Equal(t, maxCapacity/2, window.capacity)
-	for index, claim := range claims {
-		claim.release(index <= 2)
-	}
-	require.Equal(t, maxCapacity/2+1, window.capacity, "only a success without congestion raises the capacity")
-	c.RunFor(2 * failureMemory)
-	window.acquire(c.Now()+DefaultTimeout, func() {})
-	require.Equal(t, maxCapacity, window.capacity, "an idle window is reset")
 }

@@ -36,7 +36,7 @@ func (b *batch) reviewWork() {
 		if s.bits = b.findDemandedBits(); s.bits == 0 {
 			return
 		}
-		s.challenge = message.DeriveWorkChallenge(b.call.target.Config().Ref, b.call.digest)
+		s.challenge = message.DeriveWorkChallenge(b.call.GetTarget().Config().Ref, b.call.GetDigest())
 	}
 	if b.client.env.Now() < s.resumeAt {
 		return
@@ -44,21 +44,21 @@ func (b *batch) reviewWork() {
 	for range workSliceSize {
 		if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
 			b.write.Work, s.bits = s.candidate, 0
-			b.call.startRound(b.call.target.Config().Size())
+			b.call.StartRound(b.call.GetTarget().Config().Size())
 			return
 		}
 	}
 	s.resumeAt = b.client.env.Now() + workSliceDelay
-	b.client.env.After(workSliceDelay, b.call.advance)
+	b.client.env.After(workSliceDelay, b.call.Advance)
 }
 
 // findDemandedBits returns the work that completes a quorum, as far as honest members can have
 // demanded it, or zero if more work is of no use.
 func (b *batch) findDemandedBits() uint8 {
-	t := b.call.target
+	t := b.call.GetTarget()
 	demanding := t.FilterStatus(message.VoteNeedsWork)
 	isBacked := t.IncludesHonestMember(demanding)
-	if demanding == 0 || !isBacked && b.call.round == 0 {
+	if demanding == 0 || !isBacked && b.call.GetRound() == 0 {
 		return 0
 	}
 	var demands []uint8
@@ -66,12 +66,12 @@ func (b *batch) findDemandedBits() uint8 {
 		demands = append(demands, min(t.GetVote(slot).WorkBits, message.MaxWorkBits))
 	}
 	slices.Sort(demands)
-	limit := uint8(min(minUnbackedBits+b.call.round, maxUnbackedBits))
+	limit := uint8(min(minUnbackedBits+b.call.GetRound(), maxUnbackedBits))
 	if isBacked {
 		limit = max(limit, demands[len(demands)-1-t.Config().FaultLimit()])
 	}
-	bits := min(limit, demands[min(t.Config().Quorum()-b.listUseful(t).Count(), len(demands))-1])
-	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.Config().Ref, b.call.digest), b.write.Work) {
+	bits := min(limit, demands[min(t.Config().Quorum()-b.ListUseful(t).Count(), len(demands))-1])
+	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.Config().Ref, b.call.GetDigest()), b.write.Work) {
 		return 0
 	}
 	// One more bit allows for a demand that is still rising.

@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"cmp"
@@ -48,10 +48,10 @@ type forwardedVote struct {
 // exchange is one query and its replies.
 type exchange struct {
 	assignment
-	call     *call
+	call     *Call
 	receiver ring.Contact
 	// requested is nil if the query was sent before the route was known.
-	requested    *tally
+	requested    *Tally
 	request      *fanout.Request
 	cancel       env.Cancel
 	onFirstReply func(isRedirected bool)
@@ -70,8 +70,8 @@ type exchange struct {
 }
 
 // send starts an exchange.
-func (c *call) send(receiver ring.Contact, a assignment) *exchange {
-	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, sentAt: c.client.env.Now()}
+func (c *Call) send(receiver ring.Contact, a assignment) *exchange {
+	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, sentAt: c.collector.env.Now()}
 	timeout := x.estimateTimeout()
 	x.request, c.exchanges = c.hedger.Add(timeout), append(c.exchanges, x)
 	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: a.level}
@@ -81,22 +81,22 @@ func (c *call) send(receiver ring.Contact, a assignment) *exchange {
 	options := rpc.CallOptions{Timeout: max(exchangeTimeout, 4*timeout), Once: true}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
-		c.client.ranker.AddBacklog(receiver.ID, a.forward.Count())
+		c.collector.ranker.AddBacklog(receiver.ID, a.forward.Count())
 	}
 	if a.needsValue && !c.policy.isBroadcast {
 		options.ReplySize += recordReplySize
 	}
-	query := c.operation.buildQuery(header, a.needsValue)
+	query := c.operation.BuildQuery(header, a.needsValue)
 	if c.digest == (ring.Hash{}) {
 		c.digest = query.Digest()
 	}
-	x.cancel = c.client.transport.Call(receiver, query, fanout.LimitPadding(c.client.transport, options), x.handleReply)
+	x.cancel = c.collector.transport.Call(receiver, query, fanout.LimitPadding(c.collector.transport, options), x.handleReply)
 	return x
 }
 
 // listPending returns the members of t whose votes the exchange is expected to supply. A member
 // almost always keeps its slot, and answers a query about an earlier configuration in t.
-func (x *exchange) listPending(t *tally) ring.Slots {
+func (x *exchange) listPending(t *Tally) ring.Slots {
 	if !x.request.IsPending() {
 		return 0
 	}
@@ -121,19 +121,19 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.addBatch(reply)
 	case *message.KeyHot:
 		// The request stays pending, which gives the aggregators a head start over the next forwarder.
-		if x.isRefused = !x.hasVoted; c.onHint != nil && !c.isDone() {
-			c.onHint(x.receiver, reply, x.voteCount > 0)
+		if x.isRefused = !x.hasVoted; c.OnHint != nil && !c.IsDone() {
+			c.OnHint(x.receiver, reply, x.voteCount > 0)
 		}
 	case *message.Busy:
 		// An honest forwarder refuses a read before it votes.
 		x.isRefused, x.isClosed = !x.hasVoted || c.policy.isBroadcast, true
 	default:
 		if errors.Is(err, rpc.ErrTimeout) && !x.hasVoted && !x.isRefused {
-			c.client.ranker.AddOutcome(x.receiver.ID, false)
+			c.collector.ranker.AddOutcome(x.receiver.ID, false)
 		}
 		x.isClosed = true
 	}
-	if x.isClosed = x.isClosed || x.hasVoted && (x.forward == x.reported || c.isDone()); x.isClosed {
+	if x.isClosed = x.isClosed || x.hasVoted && (x.forward == x.reported || c.IsDone()); x.isClosed {
 		x.cancel()
 		x.request.End()
 		x.rateForwarder()
@@ -143,7 +143,7 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.onFirstReply = nil
 		onFirstReply(isHint && len(hint.Aggregators) > 0)
 	}
-	c.advance()
+	c.Advance()
 }
 
 func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
@@ -151,23 +151,23 @@ func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
 		return
 	}
 	x.vote, x.hasVoted = vote, true
-	if replyTime := x.call.client.env.Now() - x.sentAt; x.forward == 0 {
+	if replyTime := x.call.collector.env.Now() - x.sentAt; x.forward == 0 {
 		x.call.fastestReply = min(cmp.Or(x.call.fastestReply, replyTime), replyTime)
 	}
-	x.call.client.ranker.AddOutcome(x.receiver.ID, vote.Status != message.VoteAbstain)
-	if x.call.isDone() {
+	x.call.collector.ranker.AddOutcome(x.receiver.ID, vote.Status != message.VoteAbstain)
+	if x.call.IsDone() {
 		return
 	}
 	x.awaitForwardedVotes()
 	if !x.countVote(x.receiver.ID, vote) {
 		x.call.locator.addUnresolved(x.receiver, vote)
 	}
-	x.call.operation.addRecord(x.receiver.ID, attachment)
+	x.call.operation.AddRecord(x.receiver.ID, attachment)
 }
 
 // countVote adds an authenticated vote to its tally, and reports whether there is one.
 func (x *exchange) countVote(voter identity.ID, vote message.Vote) bool {
-	var t *tally
+	var t *Tally
 	if vote.Status != message.VoteAbstain {
 		t = x.call.findTally(vote.Ref)
 	}
@@ -185,7 +185,7 @@ func (x *exchange) countVote(voter identity.ID, vote message.Vote) bool {
 // addBatch handles forwarded votes. Each member is heard once, so a forwarder cannot cause
 // unbounded work.
 func (x *exchange) addBatch(batch *message.VoteBatch) {
-	if x.call.isDone() {
+	if x.call.IsDone() {
 		return
 	}
 	reportedBefore := x.reported
@@ -206,7 +206,7 @@ func (x *exchange) addBatch(batch *message.VoteBatch) {
 		x.call.hedger.Shorten(x.request, progressTimeout)
 	}
 	if batch.Record != nil && x.reported != reportedBefore {
-		x.call.operation.addRecord(x.receiver.ID, batch.Record)
+		x.call.operation.AddRecord(x.receiver.ID, batch.Record)
 	}
 }
 
@@ -216,7 +216,7 @@ func (x *exchange) verifyVotes() {
 		// The voter holds the slot in the requested configuration, in the forwarder's or in its own.
 		c, vote := x.call, forwarded.vote
 		own := c.findTally(vote.Ref)
-		for _, holder := range slices.Compact([]*tally{x.requested, own, c.findTally(x.vote.Ref)}) {
+		for _, holder := range slices.Compact([]*Tally{x.requested, own, c.findTally(x.vote.Ref)}) {
 			if holder == nil || forwarded.slot >= holder.Config().Size() {
 				continue
 			}
@@ -229,14 +229,14 @@ func (x *exchange) verifyVotes() {
 		}
 		if own != nil {
 			// Either the member or the forwarder is faulty.
-			c.trace.Emit(tracing.Rejected, x.receiver.ID, "forwarded vote of slot %d in %s has an invalid MAC", forwarded.slot, vote.Ref)
+			c.Trace.Emit(tracing.Rejected, x.receiver.ID, "forwarded vote of slot %d in %s has an invalid MAC", forwarded.slot, vote.Ref)
 		}
 		return own != nil || vote.Status == message.VoteAbstain
 	})
 }
 
-func (c *call) isAuthentic(voter identity.ID, forwarded forwardedVote) bool {
-	voteKey, hasKey := c.client.transport.DeriveVoteKey(voter)
+func (c *Call) isAuthentic(voter identity.ID, forwarded forwardedVote) bool {
+	voteKey, hasKey := c.collector.transport.DeriveVoteKey(voter)
 	expected := forwarded.vote.ComputeMAC(voteKey, voter, c.nonce, c.digest)
 	return hasKey && subtle.ConstantTimeCompare(expected[:], forwarded.mac[:]) == 1
 }
@@ -247,13 +247,13 @@ func (x *exchange) rateForwarder() {
 		return
 	}
 	x.isRated = true
-	ranker, requiredCount := x.call.client.ranker, (x.forward.Count()+1)/2
+	ranker, requiredCount := x.call.collector.ranker, (x.forward.Count()+1)/2
 	if x.voteCount > 0 && x.call.target != nil {
 		requiredCount = (3*min(x.voteCount, x.call.target.Config().Quorum()-1) + 3) / 4
 	}
 	ranker.AddBacklog(x.receiver.ID, -x.forward.Count())
 	// The few members of a hedge or a probe are more likely to be at fault than the forwarder.
-	isAtFault := !x.request.IsPending() && !x.isRefused && 2*cmp.Or(x.voteCount, x.forward.Count()) > forwarderFanout
+	isAtFault := !x.request.IsPending() && !x.isRefused && 2*cmp.Or(x.voteCount, x.forward.Count()) > ForwarderFanout
 	if hasDelivered := x.provenCount >= requiredCount; hasDelivered || isAtFault {
 		ranker.AddForwardingOutcome(x.receiver.ID, hasDelivered)
 	}

@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"time"
@@ -21,7 +21,7 @@ const (
 // estimateTimeout returns the time after which the exchange is overdue without any vote.
 func (x *exchange) estimateTimeout() time.Duration {
 	c := x.call
-	timeout := max(c.client.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
+	timeout := max(c.collector.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
 	if x.voteCount == 0 {
 		return timeout << max(x.probeAttempt-1, 0)
 	}
@@ -32,13 +32,13 @@ func (x *exchange) estimateTimeout() time.Duration {
 // awaitForwardedVotes gives a forwarder that has voted the time to send its first batch.
 func (x *exchange) awaitForwardedVotes() {
 	c := x.call
-	timeout := max(progressTimeout, c.client.collectionTime-progressTimeout, x.estimateMemberRTT())
+	timeout := max(progressTimeout, c.collector.collectionTime-progressTimeout, x.estimateMemberRTT())
 	if x.voteCount == 0 {
 		timeout = x.estimateCollectionTimeout() + c.policy.latency
 	}
 	if !c.policy.isBroadcast {
 		// A read waits for the forwarder's next round.
-		timeout += fanout.ComputeLoadExtension(c.client.transport)
+		timeout += fanout.ComputeLoadExtension(c.collector.transport)
 	}
 	if x.forward != 0 && x.reported == 0 {
 		x.restartTimeout(timeout)
@@ -56,7 +56,7 @@ func (x *exchange) restartTimeout(timeout time.Duration) {
 // estimateCollectionTimeout returns how long a forwarder may wait for the members. If a quorum needs
 // slow members, every other forwarder would wait for the same ones.
 func (x *exchange) estimateCollectionTimeout() time.Duration {
-	return max(rpc.AddTimeoutMargin(max(x.call.client.collectionTime, minCollectionTime)), x.estimateMemberRTT())
+	return max(rpc.AddTimeoutMargin(max(x.call.collector.collectionTime, minCollectionTime)), x.estimateMemberRTT())
 }
 
 // estimateMemberRTT returns the round-trip time within the group, if queues at all members explain
@@ -68,7 +68,7 @@ func (x *exchange) estimateMemberRTT() time.Duration {
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
 // members the time to collect the others.
 func (x *exchange) noteProvenVote() {
-	x.provenCount, x.provenAt = x.provenCount+1, x.call.client.env.Now()
+	x.provenCount, x.provenAt = x.provenCount+1, x.call.collector.env.Now()
 	if x.provenCount == 1 && x.voteCount > 0 {
 		x.restartTimeout(x.estimateCollectionTimeout())
 	}
@@ -76,11 +76,11 @@ func (x *exchange) noteProvenVote() {
 
 // measureCollection updates Client.collectionTime from the forwarder that has supplied most of the
 // quorum in t. The estimate rises faster than it falls.
-func (c *call) measureCollection(t *tally) {
+func (c *Call) measureCollection(t *Tally) {
 	for _, x := range c.exchanges {
 		if x.voteCount > 0 && 2*x.provenCount > t.Config().Quorum() {
-			sample := min(x.provenAt-x.sentAt-c.client.ranker.GetRTT(x.receiver.ID), maxCollectionTime)
-			c.client.collectionTime += max((sample-c.client.collectionTime)/2, (sample-c.client.collectionTime)/8)
+			sample := min(x.provenAt-x.sentAt-c.collector.ranker.GetRTT(x.receiver.ID), maxCollectionTime)
+			c.collector.collectionTime += max((sample-c.collector.collectionTime)/2, (sample-c.collector.collectionTime)/8)
 			return
 		}
 	}

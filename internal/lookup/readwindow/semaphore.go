@@ -1,4 +1,4 @@
-package lookup
+package readwindow
 
 import (
 	"time"
@@ -36,7 +36,7 @@ type permit struct {
 // acquire runs onGranted later, once the semaphore has capacity.
 func (s *semaphore) acquire(deadline time.Duration, onGranted func()) *permit {
 	now := s.env.Now()
-	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, failureMemory) {
+	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, congestionMemory) {
 		s.capacity = s.maxCapacity
 	}
 	p := &permit{semaphore: s, lateAt: now + (deadline-now)/4, onGranted: onGranted}

@@ -1,10 +1,11 @@
-package lookup
+package collection
 
 import (
 	"time"
 
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/tracing"
@@ -14,11 +15,11 @@ import (
 // fails to produce it.
 const valueSourceCount = 2
 
-// fetchValue asks members that voted for a newer version to produce it, unless they are so few
+// FetchValue asks members that voted for a newer version than held to produce it, unless they are so few
 // that a quorum is likely without them, or a request for it is pending.
-func (r *read) fetchValue() {
-	c, t := r.call, r.call.target
-	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(r.held.Complete.Version)
+func (c *Call) FetchValue(held *quorum.Candidates) {
+	t := c.target
+	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(held.Complete.Version)
 	isEarly := 4*newer.Count() <= t.Voted().Count() || c.state == callDelegating && !t.IncludesHonestMember(t.Voted())
 	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
 		return
@@ -27,34 +28,34 @@ func (r *read) fetchValue() {
 	for _, x := range c.exchanges {
 		// A request for a rare version may have gone to a faulty member, and must not delay the others.
 		slot := t.Config().FindSlot(x.receiver.ID)
-		isRare := slot >= 0 && t.Voted().Has(slot) && t.GetVote(slot).Version != common && common.Compare(r.held.Complete.Version) > 0
+		isRare := slot >= 0 && t.Voted().Has(slot) && t.GetVote(slot).Version != common && common.Compare(held.Complete.Version) > 0
 		if x.needsValue && !x.hasVoted && x.request.IsPending() && !isRare {
 			return
 		}
 	}
-	sources := r.rankValueSources(newer, common)
+	sources := c.rankValueSources(newer, common, held.Pruned.Version)
 	for _, slot := range sources[:min(len(sources), valueSourceCount)] {
 		id := t.Config().Members[slot].ID
-		r.valueSources[id] = c.round + 1
-		c.trace.Emit(tracing.Query, id, "request sequence %d", t.GetVote(slot).Version.Sequence)
+		c.valueSources[id] = c.round + 1
+		c.Trace.Emit(tracing.Query, id, "request sequence %d", t.GetVote(slot).Version.Sequence)
 		c.send(t.Config().Contact(slot), assignment{needsValue: true})
 	}
 }
 
 // rankValueSources returns the voters that were not asked in this round. Those of the most
 // common version come first, unless they can only repeat a pruned record.
-func (r *read) rankValueSources(voters ring.Slots, common record.Version) []int {
-	t := r.call.target
+func (c *Call) rankValueSources(voters ring.Slots, common, pruned record.Version) []int {
+	t := c.target
 	for slot := range voters.All() {
-		if r.valueSources[t.Config().Members[slot].ID] > r.call.round {
+		if c.valueSources[t.Config().Members[slot].ID] > c.round {
 			voters = voters.Without(slot)
 		}
 	}
-	return r.client.ranker.Rank(t.Config(), voters, func(slot int) (penalty time.Duration) {
-		if vote := t.GetVote(slot); vote.Version != common || vote.Expired && vote.Version == r.held.Pruned.Version {
+	return c.collector.ranker.Rank(t.Config(), voters, func(slot int) (penalty time.Duration) {
+		if vote := t.GetVote(slot); vote.Version != common || vote.Expired && vote.Version == pruned {
 			penalty = 2 * fanout.Penalty
 		}
-		if !t.route.Frontends.Has(slot) {
+		if !t.Route.Frontends.Has(slot) {
 			penalty += fanout.Penalty
 		}
 		return penalty

@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"slices"
@@ -17,13 +17,14 @@ import (
 )
 
 const (
-	// maxProbeCount is the policy.probeCount of a single read. A delegation sends probes at most
+	// MaxProbeCount is the policy.probeCount of a single read. A delegation sends probes at most
 	// maxProbeAttempts times.
-	maxProbeCount    = 6
+	MaxProbeCount    = 6
 	maxProbeAttempts = 3
-	// A delegation ends when maxDelegates forwarders have failed, or maxRefusals have been busy.
+	// A delegation ends when maxDelegates forwarders have failed.
 	maxDelegates = 4
-	maxRefusals  = 8
+	// MaxRefusals is the number of busy forwarders that ends a delegation.
+	MaxRefusals = 8
 	// levelStep is what each further forwarder subtracts from the level of a delegation. That needs only
 	// one member to admit it, and so looks for a short queue first.
 	levelStep = 32
@@ -47,12 +48,12 @@ type delegation struct {
 
 // prefersDelegation is false for a group that is hardly larger than its probes. It is also false if the
 // client can reach a quorum itself, unless a burst has to spare its uplink and its NAT table.
-func (c *call) prefersDelegation(target *routing.Route) bool {
-	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (!c.isPartOfBurst() || c.client.hasFailedRecently(target))
-	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > maxProbeCount && !isOpen
+func (c *Call) prefersDelegation(target *routing.Route) bool {
+	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (!c.isPartOfBurst() || c.collector.hasFailedRecently(target))
+	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > MaxProbeCount && !isOpen
 }
 
-func (c *call) summarizeDelegation() (d delegation) {
+func (c *Call) summarizeDelegation() (d delegation) {
 	for _, x := range c.exchanges {
 		slot := c.target.Config().FindSlot(x.receiver.ID)
 		switch {
@@ -78,9 +79,9 @@ func (c *call) summarizeDelegation() (d delegation) {
 }
 
 // delegate sends the query to another forwarder, or probes for one, unless one is collecting votes.
-func (c *call) delegate(useful ring.Slots) {
+func (c *Call) delegate(useful ring.Slots) {
 	t, d := c.target, c.summarizeDelegation()
-	if d.isCollecting || t.IsQuorum(useful) || d.refusalCount >= maxRefusals {
+	if d.isCollecting || t.IsQuorum(useful) || d.refusalCount >= MaxRefusals {
 		return
 	}
 	if d.used != 0 {
@@ -93,11 +94,11 @@ func (c *call) delegate(useful ring.Slots) {
 	if !d.isProbing {
 		ready |= c.listKnownForwarders() &^ d.probed
 	}
-	if c.client.transport.GetLoadDelay() > rpc.TimeoutMargin || d.refusalCount+c.round > 0 {
+	if c.collector.transport.GetLoadDelay() > rpc.TimeoutMargin || d.refusalCount+c.round > 0 {
 		// Busy members drop probes, and their distance hardly matters.
-		ready = t.route.Monitors
+		ready = t.Route.Monitors
 	}
-	monitors := c.rankForwarders(t.route.Monitors&^d.used&^(d.probed&^ready), func(slot int) time.Duration {
+	monitors := c.rankForwarders(t.Route.Monitors&^d.used&^(d.probed&^ready), func(slot int) time.Duration {
 		return c.computeDelegatePenalty(slot, ready.Has(slot))
 	})
 	switch {
@@ -106,20 +107,20 @@ func (c *call) delegate(useful ring.Slots) {
 		c.askForwarders(monitors, useful, d)
 	case !d.isProbing && d.probeAttempt < maxProbeAttempts:
 		monitors = monitors[:min(len(monitors), max(c.policy.probeCount/(d.probeAttempt+1), d.probeAttempt+1))]
-		c.trace.Emit(tracing.Query, identity.ID{}, "probe %d monitors", len(monitors))
+		c.Trace.Emit(tracing.Query, identity.ID{}, "probe %d monitors", len(monitors))
 		for _, slot := range monitors {
 			c.askSlot(slot, assignment{probeAttempt: d.probeAttempt + 1})
 		}
 	}
 }
 
-func (c *call) computeDelegatePenalty(slot int, isReady bool) time.Duration {
+func (c *Call) computeDelegatePenalty(slot int, isReady bool) time.Duration {
 	switch {
 	case c.round > 0:
 		return c.target.computeReusePenalty(slot)
 	case !isReady && (len(c.exchanges) > 0 || c.isPartOfBurst()):
 		return fanout.Penalty
-	case c.client.ranker.HasForwarded(c.target.Config().Members[slot].ID):
+	case c.collector.ranker.HasForwarded(c.target.Config().Members[slot].ID):
 		return 0
 	}
 	// The first query goes to an untested monitor, after probes, only if that is much nearer.
@@ -128,39 +129,39 @@ func (c *call) computeDelegatePenalty(slot int, isReady bool) time.Duration {
 
 // listKnownForwarders returns the monitors that need no probe: those that have delivered votes before
 // or have just sent a message.
-func (c *call) listKnownForwarders() (known ring.Slots) {
-	client := c.client
-	for slot := range c.target.route.Monitors.All() {
+func (c *Call) listKnownForwarders() (known ring.Slots) {
+	collector := c.collector
+	for slot := range c.target.Route.Monitors.All() {
 		id := c.target.Config().Members[slot].ID
-		if client.ranker.HasForwarded(id) || env.IsRecent(client.transport.GetLink(id).LastReceived, client.env.Now(), time.Second) {
+		if collector.ranker.HasForwarded(id) || env.IsRecent(collector.transport.GetLink(id).LastReceived, collector.env.Now(), time.Second) {
 			known = known.With(slot)
 		}
 	}
 	return known
 }
 
-func (c *call) isPartOfBurst() bool { return 2*c.policy.probeCount <= maxProbeCount }
+func (c *Call) isPartOfBurst() bool { return 2*c.policy.probeCount <= MaxProbeCount }
 
 // askForwarders asks the first of monitors for the votes that a quorum lacks. A sixth of all monitors
 // may collude, so two failures in a row would decide the p99: the first hedge goes to two of them.
-func (c *call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
+func (c *Call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
 	t, width, limit := c.target, 1, maxDelegates
 	if t.IncludesHonestMember(useful) {
 		// The forwarders work, so the members are missing.
 		limit /= 2
 	}
-	if d.delegateCount == 1 && c.client.transport.GetLoadDelay() < rpc.TimeoutMargin {
+	if d.delegateCount == 1 && c.collector.transport.GetLoadDelay() < rpc.TimeoutMargin {
 		width = 2
 	}
 	if d.delegateCount > 0 && d.delegateCount < limit {
-		c.trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far", t.Voted().Count())
+		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far", t.Voted().Count())
 	}
 	for index, slot := range monitors[:min(width, len(monitors))] {
 		count := d.delegateCount + index
-		if count >= limit || count >= 2 && !c.client.openRange(t.route).hedges.Take(c.client.env.Now(), hedgeRate) {
+		if count >= limit || count >= 2 && !c.collector.openRange(t.Route).hedges.Take(c.collector.env.Now(), hedgeRate) {
 			return
 		}
-		a := assignment{forward: t.listUnanswered().Without(slot), needsValue: true, level: uint8(max(overload.MaxLevel-(d.used.Count()+c.round*maxRefusals)*levelStep, 0))}
+		a := assignment{forward: t.listUnanswered().Without(slot), needsValue: true, level: uint8(max(overload.MaxLevel-(d.used.Count()+c.round*MaxRefusals)*levelStep, 0))}
 		expected := useful.With(slot)
 		if d.used == 0 {
 			// The votes of the probes may be waiting for their configuration.
@@ -169,7 +170,7 @@ func (c *call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
 		if a.voteCount = min(max(t.Config().Quorum()-expected.Count(), 1), a.forward.Count()); a.voteCount == 0 {
 			return
 		}
-		c.trace.Emit(tracing.Query, t.Config().Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
+		c.Trace.Emit(tracing.Query, t.Config().Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
 		t.askCounts[slot]++
 		c.send(t.Config().Contact(slot), a)
 	}
@@ -177,7 +178,7 @@ func (c *call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
 
 // delegateToSource implements routing.SourceFunc. The query travels together with the request for the
 // route, and its votes wait until that is proven.
-func (c *call) delegateToSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
-	c.trace.Emit(tracing.Query, source.ID, "collect a quorum of votes")
+func (c *Call) delegateToSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
+	c.Trace.Emit(tracing.Query, source.ID, "collect a quorum of votes")
 	c.send(source, assignment{forward: message.AllOtherSlots, voteCount: ring.MaxGroupSize, needsValue: true, level: overload.MaxLevel}).onFirstReply = onFirstReply
 }

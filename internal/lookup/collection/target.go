@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"math"
@@ -12,10 +12,10 @@ import (
 	"pollen.example/pollen/internal/tracing"
 )
 
-// tally holds the votes of one call in one configuration, and what the call has asked of its members.
-type tally struct {
+// Tally holds the votes of one call in one configuration, and what the call has asked of its members.
+type Tally struct {
 	*quorum.Tally
-	route *routing.Route
+	Route *routing.Route
 	// declined holds the members that have answered in this round with a vote elsewhere, or with none.
 	declined ring.Slots
 	// paused holds the members that have refused a write for the time being in an earlier round.
@@ -32,43 +32,43 @@ type tally struct {
 }
 
 // isAbandoned reports whether so many members have declined that this round cannot succeed in t.
-func (t *tally) isAbandoned() bool { return t.IncludesHonestMember(t.declined &^ t.Voted()) }
+func (t *Tally) isAbandoned() bool { return t.IncludesHonestMember(t.declined &^ t.Voted()) }
 
 // listUnanswered returns the members from which a vote may still be asked in this round.
-func (t *tally) listUnanswered() ring.Slots { return t.Config().AllSlots() &^ t.Voted() &^ t.declined }
+func (t *Tally) listUnanswered() ring.Slots { return t.Config().AllSlots() &^ t.Voted() &^ t.declined }
 
 // openTally returns the tally of proven, and creates it if necessary.
-func (c *call) openTally(proven *routing.Route) *tally {
-	if index := slices.IndexFunc(c.tallies, func(t *tally) bool { return t.Config().Ref == proven.Config.Ref }); index >= 0 {
+func (c *Call) openTally(proven *routing.Route) *Tally {
+	if index := slices.IndexFunc(c.tallies, func(t *Tally) bool { return t.Config().Ref == proven.Config.Ref }); index >= 0 {
 		return c.tallies[index]
 	}
-	t := &tally{Tally: quorum.NewTally(proven.Config), route: proven}
+	t := &Tally{Tally: quorum.NewTally(proven.Config), Route: proven}
 	c.tallies = append(c.tallies, t)
 	return t
 }
 
 // findTally returns the tally of ref, or nil unless ref is proven and contains the key.
-func (c *call) findTally(ref ring.Ref) *tally {
+func (c *Call) findTally(ref ring.Ref) *Tally {
 	if c.target != nil && c.target.Config().Ref == ref {
 		return c.target
 	}
-	if proven := c.client.router.FindRef(ref); proven != nil && ref.Prefix.Contains(c.key) {
+	if proven := c.collector.router.FindRef(ref); proven != nil && ref.Prefix.Contains(c.Key) {
 		return c.openTally(proven)
 	}
 	return nil
 }
 
 // adoptNewestRoute makes the newest cached route of the key a possible target.
-func (c *call) adoptNewestRoute() {
-	if newest := c.client.router.FindRoute(c.key); newest != nil {
+func (c *Call) adoptNewestRoute() {
+	if newest := c.collector.router.FindRoute(c.Key); newest != nil {
 		c.openTally(newest)
 	}
 }
 
-// startRound forgets the answers that are of no use, and lets the call ask a few members, or
+// StartRound forgets the answers that are of no use, and lets the call ask a few members, or
 // minWindow. Rounds alternate between the newest configuration and the one with the most votes,
 // either of which can be unable to answer.
-func (c *call) startRound(minWindow int) {
+func (c *Call) StartRound(minWindow int) {
 	c.round++
 	c.setState(callDispatching)
 	c.locator.unresolved = nil
@@ -77,14 +77,14 @@ func (c *call) startRound(minWindow int) {
 	c.adoptNewestRoute()
 	for _, t := range c.tallies {
 		t.paused |= t.FilterStatus(message.VotePaused)
-		t.Retain(c.operation.listUseful(t))
+		t.Retain(c.operation.ListUseful(t))
 		t.declined, t.named, t.hedged = 0, 0, 0
 		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true
 		if t.Config().Quorum()-t.usefulCount <= roundProbeCount {
 			t.window = max(t.window, windowStep)
 		}
 	}
-	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *tally) int {
+	c.setTarget(slices.MaxFunc(c.tallies, func(a, b *Tally) int {
 		if difference := a.usefulCount - b.usefulCount; c.round%2 == 0 && difference != 0 {
 			return difference
 		}
@@ -94,36 +94,36 @@ func (c *call) startRound(minWindow int) {
 
 // reviewTarget moves to a newer configuration that has as many votes, and to an older one only
 // if the target cannot answer. So faulty members cannot steer the call backwards.
-func (c *call) reviewTarget() {
+func (c *Call) reviewTarget() {
 	for _, t := range c.tallies {
 		current := c.target
 		isNewer := t.Config().Compare(current.Config().Ref) > 0
 		// Faulty former members go on voting in an obsolete route, so their votes must not hold the call there.
 		isObsolete := !current.IncludesHonestMember(current.Voted()) &&
-			(current.route.IsRetiredBy(t.route) || !t.wasTarget && current.route.IsExpired(c.client.env.Now()))
+			(current.Route.IsRetiredBy(t.Route) || !t.wasTarget && current.Route.IsExpired(c.collector.env.Now()))
 		isBetter := isNewer && (isObsolete || t.Voted().Count() >= current.Voted().Count()) || current.isAbandoned() && (isNewer || t.Voted() != 0)
-		if isBetter && !t.isAbandoned() && !c.isDone() {
+		if isBetter && !t.isAbandoned() && !c.IsDone() {
 			c.setTarget(t)
 		}
 	}
 }
 
 // setTarget makes the call ask the members of next. A new target gets a full first round.
-func (c *call) setTarget(next *tally) {
+func (c *Call) setTarget(next *Tally) {
 	if next == c.target {
 		return
 	}
 	c.target = next
-	c.trace.Emit(tracing.Route, identity.ID{}, "use configuration %s of %d members", next.Config().Ref, next.Config().Size())
-	if c.operation.acceptRoute(next.route); c.isDone() || next.wasTarget {
+	c.Trace.Emit(tracing.Route, identity.ID{}, "use configuration %s of %d members", next.Config().Ref, next.Config().Size())
+	if c.operation.AcceptRoute(next.Route); c.IsDone() || next.wasTarget {
 		return
 	}
 	next.wasTarget, c.locator.targetFetchCount = true, 0
 	switch {
-	case c.prefersDelegation(next.route):
+	case c.prefersDelegation(next.Route):
 		c.setState(callDelegating)
 		next.window = 0
-	case !c.policy.isBroadcast && c.client.hasFailedRecently(next.route):
+	case !c.policy.isBroadcast && c.collector.hasFailedRecently(next.Route):
 		// Even a refused query takes processor time.
 		c.setState(callDispatching)
 		next.window, next.isProbing = roundProbeCount, true

@@ -1,4 +1,5 @@
-package lookup
+// Package writequeue decides when each write of one client starts.
+package writequeue
 
 import (
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -46,9 +48,9 @@ type queuedWrite struct {
 	onStart func(error)
 }
 
-// writeQueue starts the writes of a client by self-clocked fair queueing. It fails a write, unsent,
+// Queue starts the writes of a client by self-clocked fair queueing. It fails a write, unsent,
 // that has waited too long to finish by its deadline.
-type writeQueue struct {
+type Queue struct {
 	env       env.Env
 	transport rpc.Transport
 	findRoute func(keyspace.Key) *ring.Proof
@@ -63,16 +65,26 @@ type writeQueue struct {
 	cancelReview env.Cancel
 }
 
-// enqueue passes nil to onStart when a write of size bytes, which begins with first, may run. The
+// New returns an empty Queue. findRoute returns the cached route of a key, or nil.
+func New(e env.Env, t rpc.Transport, findRoute func(keyspace.Key) *ring.Proof) *Queue {
+	return &Queue{env: e, transport: t, findRoute: findRoute, flowEnds: map[flow]int64{}}
+}
+
+// Count returns the number of writes that run or wait.
+func (q *Queue) Count() int { return len(q.running) + len(q.waiting) }
+
+// Enqueue passes nil to onStart when a write of size bytes, which begins with first at key, may run. The
 // returned function withdraws or ends the write.
-func (q *writeQueue) enqueue(first entry, size int, deadline time.Duration, onStart func(error)) (release func(succeeded bool)) {
+func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadline time.Duration, onStart func(error)) (release func(succeeded bool)) {
 	if len(q.waiting) >= maxWaitingWrites {
-		cancel := q.env.After(0, func() { onStart(fmt.Errorf("%w: %d writes are already waiting", ErrUnavailable, maxWaitingWrites)) })
+		cancel := q.env.After(0, func() {
+			onStart(fmt.Errorf("%w: %d writes are already waiting", routing.ErrUnavailable, maxWaitingWrites))
+		})
 		return func(bool) { cancel() }
 	}
-	source := flow{first.record.Owner, first.record.Kind == record.KindBlob}
+	source := flow{first.Owner, first.Kind == record.KindBlob}
 	w := &queuedWrite{
-		key: first.key, size: size, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(size),
+		key: key, size: size, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(size),
 		queuedAt: q.env.Now(), deadline: deadline, onStart: onStart,
 	}
 	q.flowEnds[source] = w.virtualEnd
@@ -82,7 +94,7 @@ func (q *writeQueue) enqueue(first entry, size int, deadline time.Duration, onSt
 	return func(succeeded bool) { q.release(w, succeeded) }
 }
 
-func (q *writeQueue) release(w *queuedWrite, succeeded bool) {
+func (q *Queue) release(w *queuedWrite, succeeded bool) {
 	w.onStart = nil
 	if index := slices.Index(q.running, w); index >= 0 {
 		q.running = slices.Delete(q.running, index, index+1)
@@ -93,19 +105,19 @@ func (q *writeQueue) release(w *queuedWrite, succeeded bool) {
 	}
 }
 
-func (q *writeQueue) scheduleReview(delay time.Duration) {
+func (q *Queue) scheduleReview(delay time.Duration) {
 	q.cancelReview.Stop()
 	if len(q.waiting) > 0 {
 		q.cancelReview = q.env.After(delay, q.startWrites)
 	}
 }
 
-func (q *writeQueue) startWrites() {
+func (q *Queue) startWrites() {
 	for w := q.findNext(); w != nil; w = q.findNext() {
 		now, onStart := q.env.Now(), w.onStart
 		w.onStart, q.virtualTime = nil, max(q.virtualTime, w.virtualEnd)
 		if q.isTooLate(w) {
-			onStart(fmt.Errorf("%w: key %.8s: too little time is left after %s behind other writes", ErrUnavailable, w.key, (now - w.queuedAt).Round(time.Millisecond)))
+			onStart(fmt.Errorf("%w: key %.8s: too little time is left after %s behind other writes", routing.ErrUnavailable, w.key, (now - w.queuedAt).Round(time.Millisecond)))
 			continue
 		}
 		w.startedAt, q.running = now, append(q.running, w)
@@ -118,7 +130,7 @@ func (q *writeQueue) startWrites() {
 }
 
 // isTooLate reports whether w would probably miss its deadline. A write that has hardly waited runs anyway.
-func (q *writeQueue) isTooLate(w *queuedWrite) bool {
+func (q *Queue) isTooLate(w *queuedWrite) bool {
 	timeout, needed := w.deadline-w.queuedAt, q.duration*3/2
 	// With a shorter timeout, the caller waits only until the write is stored.
 	if timeout > w.commitWait {
@@ -128,7 +140,7 @@ func (q *writeQueue) isTooLate(w *queuedWrite) bool {
 }
 
 // findNext returns the first waiting write whose range has space, or nil if the window is full.
-func (q *writeQueue) findNext() *queuedWrite {
+func (q *Queue) findNext() *queuedWrite {
 	for len(q.waiting) > 0 && q.waiting[0].onStart == nil {
 		q.waiting = q.waiting[1:]
 	}
@@ -151,7 +163,7 @@ func (q *writeQueue) findNext() *queuedWrite {
 }
 
 // countRunningBytes returns the size of the running writes that are not stalled, and of all by range.
-func (q *writeQueue) countRunningBytes() (activeBytes int, rangeBytes map[keyspace.Prefix]int) {
+func (q *Queue) countRunningBytes() (activeBytes int, rangeBytes map[keyspace.Prefix]int) {
 	stallAge := overload.ExtendTimeout(q.transport, stallTimeout+time.Duration(overload.Reply)*q.transport.GetQueueDelay(), overload.Reply)
 	rangeBytes = map[keyspace.Prefix]int{}
 	for _, w := range q.running {

@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"slices"
@@ -19,15 +19,15 @@ const (
 	windowStep      = 8
 	// For failureMemory after a failed round, a new read of that range starts with such probes too.
 	failureMemory = 5 * time.Second
-	// forwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
+	// ForwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
 	// full group, and two forwarders can fail without a hedge.
-	forwarderFanout = 8
+	ForwarderFanout = 8
 	// During a pause, a write probes the members that answer silentPenaltyFactor times as often as the others.
 	silentPenaltyFactor = 4
 )
 
 // dispatch names the missing members, as far as the window allows, if too few votes are pending for a quorum.
-func (c *call) dispatch(useful ring.Slots) {
+func (c *Call) dispatch(useful ring.Slots) {
 	t, quorumSize := c.target, c.target.Config().Quorum()
 	if gainedCount := useful.Count() - t.usefulCount; gainedCount > 0 && t.isProbing {
 		t.window = min(t.window+gainedCount*windowStep, t.Config().Size())
@@ -57,8 +57,8 @@ func (c *call) dispatch(useful ring.Slots) {
 	if len(c.exchanges) == 0 && !c.policy.isBroadcast {
 		count = min(count, countFirstMembers(t.Config()))
 	}
-	for _, slot := range c.client.ranker.Rank(t.Config(), askable, func(slot int) time.Duration {
-		if !t.route.Frontends.Has(slot) {
+	for _, slot := range c.collector.ranker.Rank(t.Config(), askable, func(slot int) time.Duration {
+		if !t.Route.Frontends.Has(slot) {
 			return t.computeReusePenalty(slot) + rpc.AssumedRTT
 		}
 		return t.computeReusePenalty(slot)
@@ -67,9 +67,9 @@ func (c *call) dispatch(useful ring.Slots) {
 	}
 	t.window, t.hedged, t.named = t.window-count, t.hedged|t.named&chosen, t.named|chosen
 	if len(c.exchanges) > 0 {
-		c.trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", t.Voted().Count(), c.round)
+		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", t.Voted().Count(), c.round)
 	}
-	c.trace.Emit(tracing.Query, identity.ID{}, "ask %d members", chosen.Count())
+	c.Trace.Emit(tracing.Query, identity.ID{}, "ask %d members", chosen.Count())
 	c.askMembers(chosen, useful)
 }
 
@@ -78,7 +78,7 @@ func countFirstMembers(config *ring.Config) int { return min(config.Quorum()*6/5
 
 // computeReusePenalty makes hedges and retries prefer the members that the call has asked least,
 // and those that have answered: a pause for a handoff usually means that the others are dead.
-func (t *tally) computeReusePenalty(slot int) time.Duration {
+func (t *Tally) computeReusePenalty(slot int) time.Duration {
 	if t.IncludesHonestMember(t.paused) && !t.paused.Has(slot) {
 		return time.Duration(t.askCounts[slot]) * fanout.Penalty * silentPenaltyFactor
 	}
@@ -86,17 +86,17 @@ func (t *tally) computeReusePenalty(slot int) time.Duration {
 }
 
 // askMembers sends the query to each of chosen, directly or through one forwarder.
-func (c *call) askMembers(chosen, useful ring.Slots) {
-	t, fanoutSize := c.target, forwarderFanout
-	indirect := chosen &^ t.route.Frontends
+func (c *Call) askMembers(chosen, useful ring.Slots) {
+	t, fanoutSize := c.target, ForwarderFanout
+	indirect := chosen &^ t.Route.Frontends
 	if chosen.Count() <= roundProbeCount && c.round > 0 {
 		// Probes test forwarders as well as members.
 		fanoutSize = 1
-	} else if c.policy.isBroadcast && 2*chosen.Count() > forwarderFanout {
+	} else if c.policy.isBroadcast && 2*chosen.Count() > ForwarderFanout {
 		indirect = chosen
 	}
 	forwarders := c.rankForwarders(t.Config().Monitors(), func(slot int) (penalty time.Duration) {
-		if !c.client.ranker.HasForwarded(t.Config().Members[slot].ID) {
+		if !c.collector.ranker.HasForwarded(t.Config().Members[slot].ID) {
 			penalty = fanout.Penalty + t.computeReusePenalty(slot)
 		}
 		if !useful.Has(slot) {
@@ -127,9 +127,9 @@ func (c *call) askMembers(chosen, useful ring.Slots) {
 }
 
 // rankForwarders returns monitors of the target, the best first. Those that are no frontends come last.
-func (c *call) rankForwarders(monitors ring.Slots, computePenalty func(slot int) time.Duration) []int {
-	return c.client.ranker.RankForwarders(c.target.Config(), monitors, func(slot int) time.Duration {
-		if !c.target.route.Frontends.Has(slot) {
+func (c *Call) rankForwarders(monitors ring.Slots, computePenalty func(slot int) time.Duration) []int {
+	return c.collector.ranker.RankForwarders(c.target.Config(), monitors, func(slot int) time.Duration {
+		if !c.target.Route.Frontends.Has(slot) {
 			return computePenalty(slot) + 2*fanout.Penalty
 		}
 		return computePenalty(slot)
@@ -137,7 +137,7 @@ func (c *call) rankForwarders(monitors ring.Slots, computePenalty func(slot int)
 }
 
 // askSlot sends a query with the level of the call to a member of the target.
-func (c *call) askSlot(slot int, a assignment) {
+func (c *Call) askSlot(slot int, a assignment) {
 	a.level = c.getLevel()
 	c.target.askCounts[slot]++
 	c.send(c.target.Config().Contact(slot), a)
@@ -145,7 +145,7 @@ func (c *call) askSlot(slot int, a assignment) {
 
 // getLevel returns the overload.Work.Level of the call. That of a read is random, and all overloaded members
 // refuse the same reads. A write that a member has stored precedes new ones, or else the stores would diverge.
-func (c *call) getLevel() uint8 {
+func (c *Call) getLevel() uint8 {
 	switch {
 	case c.isNewWrite():
 		return overload.MaxLevel
@@ -156,6 +156,6 @@ func (c *call) getLevel() uint8 {
 }
 
 // isNewWrite reports whether the call is a write that no member has acknowledged.
-func (c *call) isNewWrite() bool {
-	return c.policy.isBroadcast && !slices.ContainsFunc(c.tallies, func(t *tally) bool { return c.operation.listUseful(t) != 0 })
+func (c *Call) isNewWrite() bool {
+	return c.policy.isBroadcast && !slices.ContainsFunc(c.tallies, func(t *Tally) bool { return c.operation.ListUseful(t) != 0 })
 }

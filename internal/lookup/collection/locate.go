@@ -1,4 +1,4 @@
-package lookup
+package collection
 
 import (
 	"slices"
@@ -73,7 +73,7 @@ func (l *locator) chooseSource(minVotes, minAbstentions int) (source *unresolved
 }
 
 // resolveVotes counts the votes whose configuration has become known.
-func (c *call) resolveVotes() {
+func (c *Call) resolveVotes() {
 	l := &c.locator
 	l.unresolved = slices.DeleteFunc(l.unresolved, func(vote unresolvedVote) bool {
 		if vote.Status == message.VoteAbstain {
@@ -94,7 +94,7 @@ func (c *call) resolveVotes() {
 }
 
 // fetchConfiguration requests the proofs that unresolved votes need, one at a time.
-func (c *call) fetchConfiguration() {
+func (c *Call) fetchConfiguration() {
 	l := &c.locator
 	if len(l.unresolved) == 0 || l.fetch.IsPending() || l.fetchCount >= maxFetches {
 		return
@@ -112,25 +112,25 @@ func (c *call) fetchConfiguration() {
 	if source.Status != message.VoteAbstain {
 		exact = new(source.Ref)
 	}
-	voter, fetch := source.voter, c.hedger.Add(c.client.ranker.EstimateTimeout(source.voter.ID))
+	voter, fetch := source.voter, c.hedger.Add(c.collector.ranker.EstimateTimeout(source.voter.ID))
 	source.isAsked, l.fetch, l.fetchCount, l.targetFetchCount = true, fetch, l.fetchCount+1, l.targetFetchCount+1
-	c.trace.Emit(tracing.Route, voter.ID, "request the configuration in which it votes")
-	c.client.router.Fetch(voter, c.key, exact, func(_ *routing.Route, err error) {
-		if fetch.End(); c.isDone() {
+	c.Trace.Emit(tracing.Route, voter.ID, "request the configuration in which it votes")
+	c.collector.router.Fetch(voter, c.Key, exact, func(_ *routing.Route, err error) {
+		if fetch.End(); c.IsDone() {
 			return
 		}
 		if err != nil {
-			c.trace.Emit(tracing.Rejected, voter.ID, "%v", err)
+			c.Trace.Emit(tracing.Rejected, voter.ID, "%v", err)
 		}
 		c.adoptNewestRoute()
-		c.advance()
+		c.Advance()
 	})
 }
 
 // watchRoute makes a call search for a successor of its first target if that yields few votes. An
 // expired route is only a hint, so its search races with the first queries.
-func (c *call) watchRoute() {
-	switch route, now := c.target.route, c.client.env.Now(); {
+func (c *Call) watchRoute() {
+	switch route, now := c.target.Route, c.collector.env.Now(); {
 	case c.locator.cancelStep != nil:
 	case route.IsExpired(now):
 		c.searchRoute()
@@ -144,11 +144,11 @@ func (c *call) watchRoute() {
 
 // scheduleRouteReview searches after delay if the route is suspect then. Load postpones that, but
 // leaves most of the remaining time for the search and the queries after it.
-func (c *call) scheduleRouteReview(delay time.Duration) {
-	client := c.client
+func (c *Call) scheduleRouteReview(delay time.Duration) {
+	collector := c.collector
 	delay += c.policy.latency
-	extended := overload.ExtendTimeout(client.transport, delay+2*client.transport.GetQueueDelay(), overload.Fallback)
-	c.locator.cancelStep = client.env.After(max(delay, min(extended, (c.deadline-client.env.Now())/4)), func() {
+	extended := overload.ExtendTimeout(collector.transport, delay+2*collector.transport.GetQueueDelay(), overload.Fallback)
+	c.locator.cancelStep = collector.env.After(max(delay, min(extended, (c.Deadline-collector.env.Now())/4)), func() {
 		if c.isRouteSuspect() {
 			c.searchRoute()
 		} else {
@@ -159,13 +159,13 @@ func (c *call) scheduleRouteReview(delay time.Duration) {
 
 // isRouteSuspect reports whether the votes so far fail to show that the route is current. Faulty
 // former members can supply up to f of them, and those that a recovery has left behind even more.
-func (c *call) isRouteSuspect() bool {
-	voteCount, age := 0, c.client.env.Now()-c.startedAt
+func (c *Call) isRouteSuspect() bool {
+	voteCount, age := 0, c.collector.env.Now()-c.startedAt
 	for _, t := range c.tallies {
 		voteCount = max(voteCount, t.Voted().Count())
 	}
 	switch {
-	case c.target.route.HasQuorumSince(c.client.env.Now() - 4*overload.ExtendTimeout(c.client.transport, staleRouteDelay, overload.Fallback)):
+	case c.target.Route.HasQuorumSince(c.collector.env.Now() - 4*overload.ExtendTimeout(c.collector.transport, staleRouteDelay, overload.Fallback)):
 		// An overload explains the lack of votes, and searches would add to it.
 		return false
 	case age < routing.SearchInterval:
@@ -174,17 +174,17 @@ func (c *call) isRouteSuspect() bool {
 	return voteCount <= c.target.Config().FaultLimit() || c.locator.searchCount == 0 && c.round > 2
 }
 
-func (c *call) searchRoute() {
+func (c *Call) searchRoute() {
 	l := &c.locator
-	options := routing.SearchOptions{Width: c.client.chooseSearchWidth(), IsSuspect: true, IsRetry: l.searchCount > 0, Trace: c.trace}
+	options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), IsSuspect: true, IsRetry: l.searchCount > 0, Trace: c.Trace}
 	l.searchCount++
-	l.cancelStep = c.client.router.Search(c.key, options, func(found *routing.Route, _ error) {
+	l.cancelStep = c.collector.router.Search(c.Key, options, func(found *routing.Route, _ error) {
 		delay := routing.SearchInterval
-		if found != c.target.route {
+		if found != c.target.Route {
 			delay = staleRouteDelay
 		}
 		c.scheduleRouteReview(delay)
 		c.adoptNewestRoute()
-		c.advance()
+		c.Advance()
 	})
 }

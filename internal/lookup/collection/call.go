@@ -1,0 +1,276 @@
+package collection
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/readwindow"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/tracing"
+)
+
+// Operation gives the votes of a call a meaning.
+type Operation interface {
+	// AcceptRoute runs before the call sends queries to a configuration. It may end the call.
+	AcceptRoute(target *routing.Route)
+	// BuildQuery returns the query for one member, which needsValue may ask for its record.
+	BuildQuery(header message.QueryHeader, needsValue bool) message.Query
+	// AddRecord receives the unverified record, or nil, that came with a reply.
+	AddRecord(from identity.ID, attachment *record.Record)
+	// Evaluate ends the call if the votes allow that. While it returns true, the call sends nothing.
+	Evaluate() (isSuspended bool)
+	// ListUseful returns the members of t that need not be asked again.
+	ListUseful(t *Tally) ring.Slots
+}
+
+// policy holds what differs between the calls of reads and of writes.
+type policy struct {
+	// isBroadcast asks all members, through forwarders even if they have an address.
+	isBroadcast bool
+	// probeCount is the number of monitors among which a delegation looks for a near forwarder.
+	probeCount int
+	// After maxBackoffStep doublings, the delay between rounds doubles only in every third round.
+	maxBackoffStep int
+	// latency is the time that a member needs besides the round trip.
+	latency time.Duration
+}
+
+// writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
+const writeBackoffStep = 2
+
+// readPolicy lets the delay between rounds reach its maximum.
+var readPolicy = policy{probeCount: MaxProbeCount, maxBackoffStep: 5}
+
+type callState uint8
+
+const (
+	// callRouting lasts until the call has a target.
+	callRouting callState = iota
+	// callDelegating leaves the choice of members to a forwarder; see delegate.go.
+	callDelegating
+	// callDispatching names the members; see dispatch.go.
+	callDispatching
+	// callBackingOff waits for the next round.
+	callBackingOff
+	callDone
+)
+
+// Call collects votes for one operation until that has a quorum or stops it. It is level-triggered:
+// replies and timers add facts, and advance takes the next steps.
+//
+// A call works in rounds. When a round has nobody left to ask, the call backs off, and the next round
+// probes a few missing members. It asks more only as those answer, so a call that cannot succeed stays cheap.
+type Call struct {
+	collector *Collector
+	operation Operation
+	Key       keyspace.Key
+	policy    policy
+	Trace     tracing.Tracer
+	// OnHint, if set, receives the KeyHot replies.
+	OnHint func(from ring.Contact, hint *message.KeyHot, isDelegated bool)
+	nonce  [8]byte
+	// digest is that of the queries. It is set when the first one is built.
+	digest ring.Hash
+
+	state callState
+	// backoffCount counts the rounds since one has gained a vote.
+	round, backoffCount int
+	tallies             []*Tally
+	// target is the tally whose members the call asks.
+	target    *Tally
+	exchanges []*exchange
+	// valueSources holds the members that were asked for the value alone, with that round plus 1.
+	valueSources map[identity.ID]int
+	hedger       *fanout.Hedger
+	locator      locator
+	// permits are those of the current round of a read.
+	permits readwindow.Permits
+	// fastestReply is the shortest time from a direct query to its vote, or zero. Faulty members cannot
+	// delay it if an honest one was asked.
+	fastestReply time.Duration
+	// startedAt is when the call got its first target.
+	startedAt time.Duration
+	// Deadline is when the owner stops the call.
+	Deadline      time.Duration
+	cancelBackoff env.Cancel
+	cleanups      []env.Cancel
+}
+
+// NewCall returns a call that has not started. Its owner must stop it at deadline.
+func (c *Collector) NewCall(operation Operation, key keyspace.Key, deadline time.Duration, trace tracing.Tracer) *Call {
+	created := &Call{collector: c, operation: operation, Key: key, Deadline: deadline, Trace: trace, policy: readPolicy, valueSources: map[identity.ID]int{}}
+	created.hedger = fanout.NewHedger(c.env, c.transport, created.Advance)
+	binary.LittleEndian.PutUint64(created.nonce[:], c.env.Random().Uint64())
+	return created
+}
+
+// StartRead starts c once the windows of its range and of the client have capacity.
+func (c *Call) StartRead() {
+	collector := c.collector
+	collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
+		c.policy.probeCount = countProbes(collector.readCount)
+		if route := collector.router.FindRoute(c.Key); route != nil {
+			c.policy.probeCount = min(c.policy.probeCount, max(route.Monitors.Count()/max(collector.windows.CountRunning(route), 1), 1))
+		}
+		c.start(c.delegateToSource)
+	})
+}
+
+// StartNamed starts c without a permit, and never leaves the choice of members to a forwarder.
+func (c *Call) StartNamed() {
+	c.policy.probeCount = 0
+	c.start(nil)
+}
+
+// UseBroadcast makes c ask all members, each of which needs latency besides the round trip.
+func (c *Call) UseBroadcast(latency time.Duration) {
+	c.policy = policy{isBroadcast: true, maxBackoffStep: writeBackoffStep, latency: latency}
+}
+
+// start finds the route and sends the first queries, after the current callback. onSource may be nil.
+func (c *Call) start(onSource routing.SourceFunc) {
+	options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), OnSource: onSource, Trace: c.Trace}
+	c.AddCleanup(c.collector.router.Await(c.Key, options, func(found *routing.Route) {
+		c.startedAt = c.collector.env.Now()
+		c.setTarget(c.openTally(found))
+		c.Advance()
+	}))
+}
+
+// AddCleanup runs cancel when c ends.
+func (c *Call) AddCleanup(cancel env.Cancel) { c.cleanups = append(c.cleanups, cancel) }
+
+// IsDone reports whether c has ended.
+func (c *Call) IsDone() bool { return c.state == callDone }
+
+// Stop ends the call. Queries in flight go on, because their replies update the ranking.
+func (c *Call) Stop() {
+	c.state = callDone
+	c.permits.Release(false)
+	c.hedger.Stop()
+	c.cancelBackoff.Stop()
+	c.locator.cancelStep.Stop()
+	for _, x := range c.exchanges {
+		x.rateForwarder()
+	}
+	for _, cancel := range c.cleanups {
+		cancel()
+	}
+	c.cleanups = nil
+}
+
+// FailAtDeadline stops the call at its deadline, and then passes routing.ErrUnavailable to onFailure.
+func (c *Call) FailAtDeadline(onFailure func(error)) {
+	c.AddCleanup(c.collector.env.After(c.Deadline-c.collector.env.Now(), func() {
+		c.Stop()
+		onFailure(c.BuildTimeoutError())
+	}))
+}
+
+// Succeed ends the call after a quorum in t.
+func (c *Call) Succeed(t *Tally) {
+	t.Route.NoteQuorum(c.collector.env.Now())
+	c.measureCollection(t)
+	c.permits.Release(true)
+	c.Stop()
+}
+
+// Advance takes the next steps after a change of any fact that c or its Operation depends on.
+func (c *Call) Advance() {
+	if c.state == callRouting || c.IsDone() {
+		return
+	}
+	c.resolveVotes()
+	if c.operation.Evaluate() || c.IsDone() {
+		return
+	}
+	if c.reviewTarget(); c.IsDone() {
+		return
+	}
+	refusalCount := 0
+	for _, x := range c.exchanges {
+		if !x.request.IsPending() {
+			x.rateForwarder()
+		}
+		if x.isRefused && x.isClosed {
+			refusalCount++
+		}
+	}
+	c.permits.ReportRefusals(refusalCount)
+	c.fetchConfiguration()
+	useful := c.operation.ListUseful(c.target)
+	canSucceed := c.target.IsQuorum(useful | c.target.listUnanswered())
+	if canSucceed && c.state == callDelegating {
+		c.delegate(useful)
+	} else if canSucceed {
+		c.dispatch(useful)
+	}
+	// A request for a proof delays the next round only if an honest member has voted elsewhere.
+	isLocating := c.locator.fetch.IsPending() && len(c.locator.unresolved) > c.target.Config().FaultLimit()
+	isWaiting := canSucceed && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.request.IsPending() })
+	if c.state != callBackingOff && !isLocating && !isWaiting {
+		c.startBackoff()
+	}
+}
+
+// noteFailure makes the next reads of the range start with probes.
+func (c *Call) noteFailure() {
+	if !c.policy.isBroadcast {
+		c.collector.openRange(c.target.Route).failedAt = c.collector.env.Now()
+	}
+}
+
+func (c *Call) startBackoff() {
+	c.noteFailure()
+	delay := fanout.ComputeBackoff(c.collector.env, min(c.backoffCount, max(c.policy.maxBackoffStep, c.backoffCount/3)))
+	c.backoffCount++
+	// Under load, the calls that members refuse first wait longest.
+	delay += overload.ExtendTimeout(c.collector.transport, 0, overload.Reply) * time.Duration(c.getLevel()/levelStep)
+	// Naming the members would cost busy forwarders more. Some rounds do, in case that all refusals are false.
+	d := c.summarizeDelegation()
+	delegatesAgain := c.state == callDelegating && d.refusalCount > d.delegateCount && c.round%4 != 3
+	minWindow := 0
+	if c.isNewWrite() && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.isRefused }) {
+		// Small probes would pass admission, and leave the record on a few members.
+		minWindow = ForwarderFanout
+	}
+	c.scheduleRound(delay, func() {
+		if c.StartRound(minWindow); delegatesAgain && !c.IsDone() {
+			c.state = callDelegating
+		}
+		c.Advance()
+	})
+}
+
+// scheduleRound backs off, and runs startRound after delay. A read frees its permits meanwhile, so a
+// retry competes with new reads instead of adding to them.
+func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
+	c.permits.ReportCongestion()
+	c.permits.Release(false)
+	c.state, c.cancelBackoff = callBackingOff, c.collector.env.After(delay, func() {
+		if c.permits == (readwindow.Permits{}) {
+			startRound()
+			return
+		}
+		c.cancelBackoff = func() { c.permits.Release(false) }
+		c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
+			c.cancelBackoff = nil
+			startRound()
+		})
+	})
+}
+
+// setState leaves the current state, and with it a backoff.
+func (c *Call) setState(state callState) {
+	c.cancelBackoff.Stop()
+	c.state = state
+}

@@ -1,0 +1,89 @@
+// Package collection collects the votes of a group for one read or write of a client.
+//
+// A Call finds the configuration of its key and asks the members, and its Operation decides from their
+// votes. Votes count separately for each configuration. A member votes in the one that the query names if it
+// can, or else in the oldest one in which it can, and the call fetches an unknown one from a voter.
+//
+// A retry probes a few missing members and asks more only as useful votes arrive, so a failing read
+// costs at most twice as much as one that succeeds.
+package collection
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/readwindow"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/tracing"
+)
+
+const (
+	// maxRanges limits the ranges whose limits a client remembers.
+	maxRanges = 1024
+	// The reads of a burst share burstProbeCount probes beyond one each, to spare the uplink and the NAT table.
+	burstProbeCount = 120
+)
+
+// Collector holds what the calls of one client share.
+type Collector struct {
+	env       env.Env
+	transport rpc.Transport
+	router    *routing.Router
+	ranker    *fanout.Ranker
+	windows   *readwindow.Set
+	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
+	// readCount is the number of reads that run or wait.
+	readCount int
+	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.
+	collectionTime time.Duration
+}
+
+// New returns a Collector whose reads wait for windows.
+func New(e env.Env, t rpc.Transport, router *routing.Router, windows *readwindow.Set) *Collector {
+	return &Collector{env: e, transport: t, router: router, ranker: router.Ranker(), windows: windows, ranges: lru.New[keyspace.Prefix, *rangeLimits](maxRanges)}
+}
+
+// CountReads returns the number of calls from NewRead that have not ended.
+func (c *Collector) CountReads() int { return c.readCount }
+
+// NewRead is NewCall for a read of a record. Each of many such reads probes fewer peers.
+func (c *Collector) NewRead(operation Operation, key keyspace.Key, deadline time.Duration, trace tracing.Tracer) *Call {
+	created := c.NewCall(operation, key, deadline, trace)
+	c.readCount++
+	created.AddCleanup(func() { c.readCount-- })
+	return created
+}
+
+// rangeLimits holds what the calls of one client may spend on one range.
+type rangeLimits struct {
+	hedges ratelimit.Bucket
+	// failedAt is when a read last ended a round without a quorum, or zero.
+	failedAt time.Duration
+}
+
+func (c *Collector) openRange(route *routing.Route) *rangeLimits {
+	limits, found := c.ranges.Get(route.Config.Prefix)
+	if !found {
+		limits = new(rangeLimits)
+		c.ranges.Add(route.Config.Prefix, limits)
+	}
+	return limits
+}
+
+func (c *Collector) hasFailedRecently(route *routing.Route) bool {
+	return env.IsRecent(c.openRange(route).failedAt, c.env.Now(), failureMemory)
+}
+
+// countProbes returns how many peers each of callCount simultaneous calls may ask to find a near one.
+func countProbes(callCount int) int { return min(1+burstProbeCount/max(callCount, 1), MaxProbeCount) }
+
+// chooseSearchWidth returns the width of a new search. The reads of one group share theirs.
+func (c *Collector) chooseSearchWidth() int {
+	searchCount := min(c.readCount, 1<<c.router.EstimateDepth())
+	return (countProbes(searchCount)*routing.MaxWidth + MaxProbeCount - 1) / MaxProbeCount
+}

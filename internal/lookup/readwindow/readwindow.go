@@ -1,0 +1,100 @@
+// Package readwindow limits the reads that one client runs at once, in each range and in all.
+package readwindow
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// MaxReads is the number of reads that a client runs at once.
+	MaxReads = 256
+	// MaxRangeReads of them may be in one range, so that a range without a quorum cannot delay the others.
+	MaxRangeReads = 40
+	// maxRanges limits the ranges whose windows a client remembers.
+	maxRanges = 1024
+	// congestionMemory is how long an idle window keeps a reduced capacity.
+	congestionMemory = 5 * time.Second
+)
+
+// Set holds the windows of one client.
+type Set struct {
+	env    env.Env
+	signal overload.Signal
+	router *routing.Router
+	client semaphore
+	ranges *lru.Cache[keyspace.Prefix, *semaphore]
+}
+
+// NewSet returns windows at their full capacity.
+func NewSet(e env.Env, signal overload.Signal, router *routing.Router) *Set {
+	return &Set{env: e, signal: signal, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *semaphore](maxRanges)}
+}
+
+func (s *Set) openRange(route *routing.Route) *semaphore {
+	window, found := s.ranges.Get(route.Config.Prefix)
+	if !found {
+		window = new(newSemaphore(s.env, MaxRangeReads))
+		s.ranges.Add(route.Config.Prefix, window)
+	}
+	return window
+}
+
+// CountRunning returns the number of reads that hold a permit for the range of route.
+func (s *Set) CountRunning(route *routing.Route) int { return s.openRange(route).used }
+
+// GetCapacity returns how many reads of the range of key may run at once. That is MaxRangeReads if
+// none has succeeded within maxSilence.
+func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {
+	if route := s.router.FindRoute(key); route != nil {
+		if window := s.openRange(route); env.IsRecent(window.succeededAt, s.env.Now(), maxSilence) {
+			return min(window.capacity, s.client.capacity)
+		}
+	}
+	return MaxRangeReads
+}
+
+// Permits are the claims of one round of a read on the windows of its range and of the client. The
+// methods of the zero value do nothing.
+type Permits struct {
+	signal            overload.Signal
+	ofRange, ofClient *permit
+}
+
+// Acquire fills p, and runs onGranted later, once the range of key and the client have capacity.
+func (s *Set) Acquire(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
+	*p = Permits{signal: s.signal}
+	acquireOfClient := func() { p.ofClient = s.client.acquire(deadline, onGranted) }
+	if route := s.router.FindRoute(key); route != nil {
+		p.ofRange = s.openRange(route).acquire(deadline, acquireOfClient)
+	} else {
+		acquireOfClient()
+	}
+}
+
+// ReportCongestion handles refusals or a failed round. They slow the reads of other ranges only while the
+// load signal, which is a median over many peers, is raised.
+func (p *Permits) ReportCongestion() {
+	if p.ofRange.reportCongestion(); p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
+		p.ofClient.reportCongestion()
+	}
+}
+
+// ReportRefusals takes the number of members that have refused the round. One may be faulty or slow.
+func (p *Permits) ReportRefusals(refusalCount int) {
+	if refusalCount > 1 {
+		p.ReportCongestion()
+	}
+}
+
+// Release ends or withdraws the claims. It is idempotent.
+func (p *Permits) Release(succeeded bool) {
+	p.ofRange.release(succeeded)
+	p.ofClient.release(succeeded)
+}

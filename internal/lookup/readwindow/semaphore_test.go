@@ -1,0 +1,32 @@
+package readwindow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func TestWindowHalvesOncePerRoundAndRecovers(t *testing.T) {
+	const maxCapacity = 8
+	c := virtual.New(1)
+	window := newSemaphore(c.AddHost("client", virtual.MakeAddress(1)), maxCapacity)
+	c.RunFor(time.Second)
+	var claims []*permit
+	for range maxCapacity {
+		claims = append(claims, window.acquire(c.Now()+time.Minute, func() {}))
+	}
+	c.RunFor(time.Second)
+	claims[0].reportCongestion()
+	claims[1].reportCongestion()
+	require.Equal(t, maxCapacity/2, window.capacity)
+	for index, claim := range claims {
+		claim.release(index <= 2)
+	}
+	require.Equal(t, maxCapacity/2+1, window.capacity, "only a success without congestion raises the capacity")
+	c.RunFor(2 * congestionMemory)
+	window.acquire(c.Now()+time.Minute, func() {})
+	require.Equal(t, maxCapacity, window.capacity, "an idle window is reset")
+}
