@@ -21,7 +21,7 @@
 //     that for a new nonce. Witnesses hold secret slots, and are never redrawn after a failure, which
 //     would let an attacker force new draws.
 //  6. A client falls back to a quorum read if servers fail, or if the answer is below a version that
-//     it has seen or from another era. Sequence numbers and write preconditions always use one.
+//     it has seen or from another era. Write preconditions always use one.
 //  7. A member signs only a wall time close to its own. A record that expires too close to the
 //     certified time needs a quorum read.
 //

@@ -33,8 +33,9 @@
 //
 // The lower half copies the upper half and commits to absorb it. The upper half yields, which freezes
 // it. Each of its members confirms the yield unless it has signed a recovery plan in that epoch, and
-// signs none afterwards, so a quorum of confirmations excludes a recovery of the upper half alone.
-// The lower half then decides the merged configuration, which is active when both have retired.
+// signs none until the merge is overdue. Until then, a quorum of confirmations excludes a recovery of the
+// upper half alone. The lower half then decides the merged configuration, which is active when both
+// have retired.
 //
 // # Recovery
 //
