@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -165,4 +166,23 @@ func TestFullCacheRefersToTheLeavesWhichReferNoFurther(t *testing.T) {
 	require.Equal(t, f.caches[message.TierLeaf], callProcess[*message.KeyHot](f, f.client, cache, &request).Aggregators)
 	request.Tier = message.TierLeaf
 	callProcess[*message.CertifiedReply](f, f.client, cache, &request)
+}
+
+func TestRepeatedReadsOmitTheKeysOfAbsentSigners(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	members := slices.Concat(f.members[slot:], f.members[:slot])
+	keyCount := 0
+	rewriteReplies(members, func(reply *message.CertifiedReply) *message.CertifiedReply {
+		keyCount += len(reply.Certificate.Signature.Absent.Keys)
+		return reply
+	})
+	f.requireSequence("a", 0, 0)
+	for _, absent := range members[5:] {
+		dropRequests[*message.StateProposal](absent)
+		rpc.Handle(&absent.mux, func(request *rpc.Request, _ *message.CertifiedRead) { request.Reply(&message.Ack{}) })
+		keyCount = 0
+		f.requireSequence("a", 0, 2*lifetime)
+		require.Equal(t, 1, keyCount)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/wire"
 )
@@ -29,6 +30,8 @@ type CertifiedRead struct {
 	// Known and KnownHeader are what the reader holds already.
 	Known       record.Version
 	KnownHeader *certificate.HeaderTag
+	// KnownKeys are the slots of KnownHeader whose keys the reader holds.
+	KnownKeys ring.Slots
 	// Token, if set, replaces the padding of a first request.
 	Token *AddressToken
 	// IsFromCache asks the server not to refer the sender to other caches.
@@ -40,6 +43,7 @@ func (m *CertifiedRead) Code(c *wire.Codec) {
 	m.Key.Code(c)
 	m.Known.Code(c)
 	wire.Optional(c, &m.KnownHeader)
+	wire.Uint(c, &m.KnownKeys)
 	wire.Optional(c, &m.Token)
 	c.Flags(&m.IsFromCache)
 }
@@ -83,8 +87,15 @@ type CertifiedReply struct {
 	Record      *record.Record
 	Path        store.Proof
 	Certificate certificate.Certificate
-	// Chain is nil if it ends in CertifiedRead.KnownHeader.
+	// Chain is nil if it ends in CertifiedRead.KnownHeader. Certificate then lacks CertifiedRead.KnownKeys.
 	Chain *certificate.Chain
+}
+
+// OmitKnownSigners removes what read says of the signers, if it names header, the last one of m.Chain.
+func (m *CertifiedReply) OmitKnownSigners(read *CertifiedRead, header certificate.HeaderTag) {
+	if read.KnownHeader != nil && *read.KnownHeader == header {
+		m.Chain, m.Certificate.Signature.Absent = nil, m.Certificate.Signature.Absent.OmitKeys(read.KnownKeys)
+	}
 }
 
 // Code implements wire.Value.

@@ -49,6 +49,33 @@ func (p *KeyProof) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Siblings, ring.MaxGroupSize/2)
 }
 
+// OmitKeys returns p without the keys of known. The receiver must call RestoreKeys.
+func (p KeyProof) OmitKeys(known ring.Slots) KeyProof {
+	if len(p.Keys) != p.Slots.Count() {
+		return p
+	}
+	keys := p.Keys
+	p.Keys = nil
+	for position, slot := range slices.Collect(p.Slots.All()) {
+		if !known.Has(slot) {
+			p.Keys = append(p.Keys, keys[position])
+		}
+	}
+	return p
+}
+
+// RestoreKeys undoes OmitKeys(known.Slots). The keys are verified with p, so known needs no trust.
+func (p *KeyProof) RestoreKeys(known KeyProof) {
+	if len(known.Keys) != known.Slots.Count() || len(p.Keys) != (p.Slots&^known.Slots).Count() {
+		return
+	}
+	for position, slot := range slices.Collect(p.Slots.All()) {
+		if known.Slots.Has(slot) {
+			p.Keys = slices.Insert(p.Keys, position, known.Keys[(known.Slots&(1<<slot-1)).Count()])
+		}
+	}
+}
+
 func (p *KeyProof) matchesHeader(header *Header) bool {
 	root, isValid := p.computeRoot(header.Slots&p.Slots, p.Keys)
 	return isValid && root == header.KeyRoot

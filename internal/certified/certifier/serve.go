@@ -121,10 +121,8 @@ func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 		return
 	}
 	held := g.current
-	reply := &message.CertifiedReply{Path: held.state.Prove(g.config.Prefix, m.Key), Certificate: *held.Certificate}
-	if m.KnownHeader == nil || *m.KnownHeader != held.headerTag {
-		reply.Chain = held.chain
-	}
+	reply := &message.CertifiedReply{Path: held.state.Prove(g.config.Prefix, m.Key), Certificate: *held.Certificate, Chain: held.chain}
+	reply.OmitKnownSigners(m, held.headerTag)
 	if certified, _ := held.state.Lookup(m.Key); certified.Version.Compare(m.Known) > 0 || stored.Version.Compare(m.Known) > 0 {
 		entry := message.EntrySummary{Key: m.Key, Version: certified.Version}
 		if reply.Record = c.loadRecord(g, entry); reply.Record == nil {

@@ -83,9 +83,7 @@ func (c *replyCache) sendReply(request *rpc.Request, m *message.CertifiedRead, e
 	if reply.Record != nil && reply.Record.Version().Compare(m.Known) <= 0 {
 		reply.Record = nil
 	}
-	if m.KnownHeader != nil && *m.KnownHeader == reply.Chain.GetHeader().ComputeTag() {
-		reply.Chain = nil
-	}
+	reply.OmitKnownSigners(m, reply.Chain.GetHeader().ComputeTag())
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(wire.Encode(&reply)), Level: overload.MaxLevel}) {
 		request.Reply(&message.Busy{})
 		return

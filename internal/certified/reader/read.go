@@ -179,11 +179,11 @@ func (d *read) askServers(count int) {
 	}
 }
 
-func (d *read) getKnownHeader() *certificate.Header {
+func (d *read) getKnownSigners() *knownSigners {
 	if d.group == nil || d.request.isForCache {
 		return nil
 	}
-	return d.group.header
+	return d.group.signers
 }
 
 // scheduleHedge asks further servers after timeout, unless an answer only waits for its time check by then.
@@ -203,7 +203,7 @@ func (d *read) scheduleHedge(timeout time.Duration) {
 // sendRequest asks server, and returns the time after which its reply is overdue. The call outlives the
 // read, so that a missing reply lowers the server's rank.
 func (d *read) sendRequest(server server) time.Duration {
-	r, knownHeader := d.reader, d.getKnownHeader()
+	r, known := d.reader, d.getKnownSigners()
 	d.asked, d.pendingCount = append(d.asked, server.ID), d.pendingCount+1
 	options := fanout.LimitPadding(r.transport, rpc.CallOptions{Timeout: serverTimeout, Once: true, ReplySize: expectedReplySize})
 	timeout := min(r.ranker.EstimateTimeout(server.ID)+serverQueueDelay, maxHedgeDelay) + r.transport.GetQueueDelay()
@@ -218,8 +218,8 @@ func (d *read) sendRequest(server server) time.Duration {
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
 	}
-	if knownHeader != nil {
-		query.KnownHeader = new(knownHeader.ComputeTag())
+	if known != nil {
+		query.KnownHeader, query.KnownKeys = new(known.header.ComputeTag()), known.absent.Slots
 	}
 	r.ranker.AddBacklog(server.ID, replyBacklog)
 	var request message.Message = query
@@ -229,7 +229,7 @@ func (d *read) sendRequest(server server) time.Duration {
 	r.transport.Call(server.Contact, request, options, func(received message.Message, err error) {
 		r.ranker.AddBacklog(server.ID, -replyBacklog)
 		if err == nil {
-			err = d.handleReply(server, knownHeader, received)
+			err = d.handleReply(server, known, received)
 		}
 		if err != nil {
 			// Honest servers seldom do this, so it counts for much longer than a refusal.
@@ -241,17 +241,17 @@ func (d *read) sendRequest(server server) time.Duration {
 }
 
 // handleReply returns an error if received is invalid.
-func (d *read) handleReply(server server, knownHeader *certificate.Header, received message.Message) error {
+func (d *read) handleReply(server server, known *knownSigners, received message.Message) error {
 	switch reply := received.(type) {
 	case *message.CertifiedReply:
 		if d.isDone {
 			return nil
 		}
-		answer, err := verifyReply(d.reader.network, &d.request, knownHeader, reply)
+		answer, err := verifyReply(d.reader.network, &d.request, known, reply)
 		if err != nil {
 			return err
 		}
-		d.learnFromReply(reply)
+		d.learnFromReply(reply, known)
 		d.checkTime(server.ID, answer)
 	case *message.KeyHot:
 		if server.tier == message.TierLeaf || d.request.isForCache {
@@ -277,11 +277,14 @@ func (d *read) handleReply(server server, knownHeader *certificate.Header, recei
 	return nil
 }
 
-func (d *read) learnFromReply(verified *message.CertifiedReply) {
+func (d *read) learnFromReply(verified *message.CertifiedReply, known *knownSigners) {
 	r, ref := d.reader, verified.Certificate.Ref
 	group := r.getRangeState(ref.Prefix)
 	if verified.Chain != nil {
-		group.header = new(*verified.Chain.GetHeader())
+		group.signers = &knownSigners{header: *verified.Chain.GetHeader()}
+	} else if absent := verified.Certificate.Signature.Absent; len(absent.Keys) == absent.Slots.Count() && group == d.group {
+		// Only a group that is read again is worth the memory.
+		group.signers = &knownSigners{known.header, certificate.KeyProof{Slots: absent.Slots, Keys: absent.Keys}}
 	}
 	if d.route == nil {
 		return

@@ -74,12 +74,19 @@ type Reader struct {
 
 // rangeState is what a Reader remembers of one group.
 type rangeState struct {
-	// header is the last verified one, or nil.
-	header *certificate.Header
-	// revision is that of the network, which may revoke the endorsement of header.
+	// signers are those of the last verified reply, or nil.
+	signers *knownSigners
+	// revision is that of the network, which may revoke the endorsement of signers.
 	revision uint64
 	// failedAt is when no server last had a certificate.
 	failedAt, refreshedAt time.Duration
+}
+
+// knownSigners is what a reply need not repeat. It is immutable.
+type knownSigners struct {
+	header certificate.Header
+	// absent holds keys of header. In a stressed group, they are half of a reply, and seldom change.
+	absent certificate.KeyProof
 }
 
 // New returns a Reader.

@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"fmt"
 
-	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
 
-// verifyReply checks everything in reply except the expiry time, the cheapest part first. knownHeader
-// is the verified header that the request named, or nil.
-func verifyReply(network *ring.Network, request *Request, knownHeader *certificate.Header, reply *message.CertifiedReply) (Answer, error) {
-	statement, header := &reply.Certificate.Statement, knownHeader
+// verifyReply checks everything in reply except the expiry time, the cheapest part first. known
+// is what the request named, or nil.
+func verifyReply(network *ring.Network, request *Request, known *knownSigners, reply *message.CertifiedReply) (Answer, error) {
+	statement := &reply.Certificate.Statement
 	certified, isValid := reply.Path.Verify(statement.Root, statement.Ref.Prefix, request.Key)
 	if !isValid {
 		return Answer{}, fmt.Errorf("%w: invalid Merkle path for key %.8s in %s", ring.ErrUnproven, request.Key, statement.Ref)
@@ -29,12 +28,13 @@ func verifyReply(network *ring.Network, request *Request, knownHeader *certifica
 		if err := reply.Chain.Verify(network); err != nil {
 			return Answer{}, err
 		}
-		header = reply.Chain.GetHeader()
+		return answer, reply.Certificate.Verify(network.ID, reply.Chain.GetHeader())
 	}
-	if header == nil {
+	if known == nil {
 		return Answer{}, fmt.Errorf("%w: the certificate of %s has no header", ring.ErrUnproven, statement.Ref)
 	}
-	return answer, reply.Certificate.Verify(network.ID, header)
+	reply.Certificate.Signature.Absent.RestoreKeys(known.absent)
+	return answer, reply.Certificate.Verify(network.ID, &known.header)
 }
 
 // verifyRecord checks that r, which is nil for an absent key, is authentic and no older than certified.

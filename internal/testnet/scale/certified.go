@@ -92,6 +92,7 @@ func (s *study) buildCertifiedReply(config *ring.Config, m *message.CertifiedRea
 	if header.Ref = config.Ref; m.KnownHeader == nil || *m.KnownHeader != header.ComputeTag() {
 		reply.Chain = &certificate.Chain{Base: header, Endorsement: s.supervisorKey.Sign(certificate.BuildEndorsementMessage(s.network.ID, &header))}
 	}
+	reply.OmitKnownSigners(m, header.ComputeTag())
 	if m.Known != version {
 		reply.Record = s.records[m.Key]
 	}
