@@ -3,6 +3,7 @@ package eventloop
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,4 +44,17 @@ func TestTimersWaitForABacklogButDoNotStarve(t *testing.T) {
 	l.After(0, func() { countAtTimer = receivedCount })
 	assert.ErrorIs(t, l.readDatagrams(func(netip.AddrPort, []byte) { receivedCount++ }), net.ErrClosed)
 	assert.InDelta(t, maxBatchDuration.Milliseconds(), countAtTimer, 2)
+}
+
+func TestOtherGoroutinesRunDuringABacklogOnOneProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	clock := new(steppedClock)
+	l, _ := newLoop(t, Options{Clock: clock})
+	assert.NoError(t, l.socket.Close())
+	l.socket, l.wakeTimer = &backlogSocket{l.socket, clock, 100}, newRuntimeWakeTimer()
+	var receivedCount atomic.Int64
+	counts := make(chan int64, 1)
+	go func() { counts <- receivedCount.Load() }()
+	assert.ErrorIs(t, l.readDatagrams(func(netip.AddrPort, []byte) { receivedCount.Add(1) }), net.ErrClosed)
+	assert.Less(t, <-counts, 3*maxBatchDuration.Milliseconds())
 }

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -183,24 +184,35 @@ func (l *Loop) Do(callback func()) error {
 }
 
 // runTurn runs handleEvent, which returns how long its event has waited for the processor.
+// After a late turn it yields, because the deadlines of callers may share the only processor.
 func (l *Loop) runTurn(handleEvent func() time.Duration) error {
+	isLate, err := l.runLockedTurn(handleEvent)
+	if isLate {
+		runtime.Gosched()
+	}
+	return err
+}
+
+func (l *Loop) runLockedTurn(handleEvent func() time.Duration) (isLate bool, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
-		return ErrStopped
+		return false, ErrStopped
 	}
 	l.posted.beginTurn()
-	l.turnTime = l.options.Clock.Now()
+	startedAt := l.options.Clock.Now()
+	l.turnTime = startedAt
 	switch delay := handleEvent(); {
 	case l.wakeTimer == nil:
 	case delay < minBacklogDelay || l.batchStart != 0 && l.turnTime-l.batchStart > maxBatchDuration:
 		l.finishTurn()
+		isLate = delay+l.turnTime-startedAt >= minBacklogDelay
 	case l.batchStart == 0:
 		l.batchStart = l.turnTime
 		l.requestTurn()
 	}
 	l.turnTime = 0
-	return nil
+	return isLate, nil
 }
 
 // finishTurn runs the posted callbacks and due timers, and schedules the next wake-up.
