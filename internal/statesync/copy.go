@@ -90,7 +90,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 	s, subscriber := c.service, c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)]
 	config, scope := subscriber.buildSource()
 	if subscriber.picker == nil || subscriber.picker.Config != config {
-		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots()}
+		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots(), sparesMonitors: 2*config.Reachable().Count() <= config.Size()}
 	}
 	picker := subscriber.picker
 	lister := picker.PickSlot(picker.untried &^ config.Reachable())

@@ -1,6 +1,7 @@
 package statesync_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -75,4 +76,25 @@ func TestCopyUsesManySlowMembersAtOnce(t *testing.T) {
 	serialDuration := batchDuration * time.Duration(len(records)/message.MaxKeyCount)
 	require.Less(t, runCopy(g, learner, sources), serialDuration/6)
 	learner.RequireHolds(records...)
+}
+
+func TestCopySparesTheMonitorsOfMembersBehindNAT(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 4000, 1, 100)
+	sources, learner := g.AddPeers(groupSize, records...), g.AddPeer()
+	config, isDone := syncgroup.BuildConfig(sources...), false
+	for slot := ring.MaxMonitors; slot < groupSize; slot++ {
+		config.Members[slot].Address = netip.AddrPort{}
+		for _, relay := range config.Contact(slot).Relays {
+			sources[slot].Transport.Call(relay, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+		}
+	}
+	for _, source := range sources[ring.MaxMonitors:][:ring.MaxMonitors/2] {
+		// A punched path.
+		learner.Transport.Call(source.Contact, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+	}
+	g.RunFor(time.Second)
+	learner.Copy(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
+	g.WaitUntil(func() bool { return isDone })
+	learner.RequireHolds(records...)
+	require.Less(t, countSuppliedRecords(sources[:ring.MaxMonitors]), len(records)/10)
 }

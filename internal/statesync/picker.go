@@ -28,6 +28,8 @@ type Picker struct {
 	window     window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
+	// sparesMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
+	sparesMonitors bool
 }
 
 // NewPicker returns a Picker for config.
@@ -58,7 +60,9 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 			usable &= preferred
 		}
 	}
-	if (usable & direct).Count() >= minDirectCount {
+	if spare := usable &^ p.Config.Monitors(); p.sparesMonitors && (spare&direct).Count() >= minDirectCount/2 {
+		usable = spare & (direct | p.untried)
+	} else if (usable & direct).Count() >= minDirectCount {
 		usable &= direct | p.untried
 	}
 	slot := slices.Collect(usable.All())[p.service.Env.Random().IntN(usable.Count())]
