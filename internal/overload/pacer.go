@@ -26,6 +26,8 @@ type Pacer struct {
 	rate                     ratelimit.ByteRate
 	bucket                   ratelimit.Bucket
 	bulkResumesAt, doublesAt time.Duration
+	// isSearching lasts from StartSearch to the next decrease.
+	isSearching bool
 }
 
 // NewPacer returns a Pacer that starts at its limit.
@@ -68,7 +70,7 @@ func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
 	if sentRate <= minRate {
 		return
 	}
-	p.doublesAt = now + rateLifetime
+	p.doublesAt, p.isSearching = now+rateLifetime, false
 	decrease := p.rate.PerSecond / 4
 	if queueDelay > burstDuration*3/4 {
 		decrease *= 2
@@ -82,10 +84,16 @@ func (p *Pacer) IncreaseRate(now time.Duration) {
 	increase := p.rate.PerSecond / 100
 	if now > p.doublesAt {
 		increase, p.doublesAt = p.rate.PerSecond, now+rateLifetime/4
+	} else if p.isSearching {
+		increase = p.rate.PerSecond / 4
 	}
 	p.rate.PerSecond = min(p.rate.PerSecond+increase, p.limit)
 	p.ConfirmRate()
 }
+
+// StartSearch makes the rate rise quickly until the next decrease, as in TCP's slow start. It follows a
+// delay that no decrease has removed, and that has therefore driven the rate far below the available one.
+func (p *Pacer) StartSearch() { p.isSearching = true }
 
 // ConfirmRate makes the decreases so far final.
 func (p *Pacer) ConfirmRate() { p.confirmedRate = p.rate.PerSecond }

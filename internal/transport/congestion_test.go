@@ -104,6 +104,7 @@ func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 		{name: "loss without a queue", rate: 48_000, queueLength: 30 * millisecond, maxAddedDelay: 100 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.4},
 		{name: "household leaves 100 kbit", rate: 13_000, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 250 * millisecond, minAnsweredShare: 0.95, minBulkShare: 0.4},
 		{name: "constant delay", rate: 2e6, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.8},
+		{name: "constant delay and random loss", rate: 2e6, lossShare: 0.1, queueLength: 200 * millisecond, householdDelay: 650 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.75, minBulkShare: 0.15},
 		{name: "jitter of 60 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 60 * millisecond, maxAddedDelay: 140 * millisecond, minAnsweredShare: 1, minBulkShare: 0.7},
 		{name: "jitter of 250 ms", rate: 2e6, queueLength: 200 * millisecond, jitter: 250 * millisecond, maxAddedDelay: 520 * millisecond, minAnsweredShare: 1, minBulkShare: 0.5},
 		{name: "random loss", rate: 2e6, lossShare: 0.03, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 0.9, minBulkShare: 0.75},

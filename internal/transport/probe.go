@@ -113,7 +113,14 @@ func (t *Endpoint) handlePingResult(round *probeRound, r *reference, rtt time.Du
 	}
 	growth := rtt - r.baseRTT
 	p.recordResult(round, r, rtt, isAnswered)
-	switch isTimely := isAnswered && r.addSample(rtt, t.estimateJitter()); {
+	previousBase, isTimely := r.baseRTT, false
+	if isAnswered {
+		isTimely = r.addSample(rtt, t.estimateJitter())
+	}
+	if r.baseRTT > previousBase+overload.MaxQueueDelay/4 {
+		t.uplink.pacer.StartSearch()
+	}
+	switch {
 	case round != p.round:
 	case isTimely:
 		t.handleTimelyAnswer(growth)
