@@ -35,13 +35,21 @@ func (c *Call) dispatch(useful ring.Slots) {
 		c.setState(callDispatching)
 	}
 	t.usefulCount = max(t.usefulCount, useful.Count())
-	var pending ring.Slots
+	var pending, admitted ring.Slots
 	for _, x := range c.exchanges {
-		pending |= x.listPending(t)
+		if pending |= x.listPending(t); c.policy.isBroadcast && x.hasVoted {
+			// Refusals arrive long before the votes of the shares that forwarders have taken.
+			admitted |= x.listPending(t)
+		}
 	}
 	isShort := useful.Count() < quorumSize && (useful|pending).Count() <= quorumSize
 	unanswered := t.listUnanswered()
-	if silentCount := (t.named & unanswered &^ pending).Count(); silentCount >= windowStep && silentCount > 2*(t.named&^unanswered).Count() {
+	responsive := t.named&^unanswered | admitted
+	if silentCount := (t.named & unanswered &^ pending).Count(); silentCount >= windowStep && silentCount > 2*responsive.Count() {
+		if c.policy.isBroadcast && silentCount <= 2*(responsive|pending).Count() {
+			// The other forwarders may yet take their shares.
+			return
+		}
 		// The cause is not the choice of members, and more queries would prolong an overload.
 		t.window, t.isProbing = min(t.window, roundProbeCount), true
 		c.noteFailure()
@@ -102,6 +110,9 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 		if !useful.Has(slot) {
 			penalty += fanout.Penalty / 2
 		}
+		if c.policy.isBroadcast {
+			penalty += time.Duration(c.countUndeliveredShares(t.Config().Members[slot].ID)) * 2 * fanout.Penalty
+		}
 		return penalty
 	})
 	forwarders = forwarders[:min(len(forwarders), (indirect.Count()+fanoutSize-1)/fanoutSize)]
@@ -124,6 +135,17 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	for index, slot := range forwarders {
 		c.askSlot(slot, assignments[index])
 	}
+}
+
+// countUndeliveredShares returns the number of queries that forwarder has refused or has yet to pass on.
+// A further share of a write would wait behind those.
+func (c *Call) countUndeliveredShares(forwarder identity.ID) (shareCount int) {
+	for _, x := range c.exchanges {
+		if x.receiver.ID == forwarder && x.forward.Count() > 2*x.provenCount+1 {
+			shareCount++
+		}
+	}
+	return shareCount
 }
 
 // rankForwarders returns monitors of the target, the best first. Those that are no frontends come last.
