@@ -205,8 +205,8 @@ func (m *membership) repair() {
 	}
 }
 
-// startRepairSession repeats itself quickly while a handoff is near and stores differ, because writes
-// would wait for the transfer of whatever still differs at the freeze.
+// startRepairSession repeats itself quickly while a handoff is near and stores differ, because the
+// handoff must transfer whatever still differs at the freeze.
 func (m *membership) startRepairSession() {
 	if m.dropped || !m.caughtUp || m.promised != nil || m.retired {
 		return

@@ -20,7 +20,7 @@ const (
 	ClassOwn
 	// ClassMembership is failure detection, agreement and registration.
 	ClassMembership
-	// ClassHandoff is the state transfer for which writes wait.
+	// ClassHandoff is the state transfer of a handoff, and anti-entropy.
 	ClassHandoff
 	// ClassBulk is the copy of a range.
 	ClassBulk

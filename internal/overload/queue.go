@@ -8,7 +8,7 @@ var classWeights = [ClassCount]int{
 	ClassHandoff:       4,
 	ClassOwn:           3,
 	ClassRead:          3,
-	ClassWrite:         1,
+	ClassWrite:         3,
 	ClassBulk:          4,
 }
 

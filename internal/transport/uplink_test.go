@@ -36,8 +36,8 @@ func TestOverloadedUplinkKeepsItsLimitAndShares(t *testing.T) {
 	total := float64(stats.TotalSent().Bytes)
 
 	assert.InDelta(t, 10.2*DefaultUploadLimit, total, 3000)
-	for index, weight := range []float64{4, 2, 2, 4, 3, 4, 1, 3} {
-		assert.InDelta(t, weight/23, float64(stats.Sent[fmt.Sprint(flows[index])].Bytes)/total, 0.01, flows[index])
+	for index, weight := range []float64{4, 2, 2, 4, 3, 4, 3, 3} {
+		assert.InDelta(t, weight/25, float64(stats.Sent[fmt.Sprint(flows[index])].Bytes)/total, 0.01, flows[index])
 		assert.InDelta(t, overload.MaxQueueDelay, p.estimateDelay(flows[index], 0), float64(200*time.Millisecond), flows[index])
 	}
 }
