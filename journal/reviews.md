@@ -193,3 +193,37 @@ arbiter's old sample also passed, although `TestArbiterDoesNotTakePastDepartures
 | A broadcast counts less towards the actions from which each proposal tactic is required | Weaker, but the old rule was wrong: five proposals made all three tactics mandatory. Each strategy must still act |
 | The roster test allows three fetches; `adversary/certified_reads.toml` has no latency limit | Both are new since d1df40b. The first follows a new retry. The second has 19% colluders, beyond P5, so it shows nothing about latency |
 | `test/promises` | Stricter: an answer must have exactly the version of its write, and the write rules are new. An "unavailable" event is now valid, but only near an outage |
+
+## Review of the changes after 91d9543
+
+A model that wrote none of them read every changed or deleted line of the tests, the checker and the campaign.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| bc03d01: the campaign excuses an ordered successor without an honest majority | **Weaker, and P2 is narrower than "any majority".** It was too wide at first: a recovery plan also rotated members, so the product chose the successor whose loss was then excused. Since fe0bdcd a plan keeps every member that is not vacant. What remains needs members that were evicted as missing and then return, and `ordered_successor.pml` shows that no rule heals that safely. Accepted in that form |
+| bfb9c55: a restored member is no survivor until it has caught up | Accepted: the fault is new, and spares members that a majority needs. The campaign asks the product whether the member has caught up, so only `TestRestoredMembersThatCannotCatchUpAreReplaced` would notice one that never does |
+| The checker's rules for revocations | Stricter, but for one necessary exception: a client cannot outrank its own failed revocation. No scenario or campaign seed writes a revocation, so only unit tests reach these rules. `test/promises` now has its own |
+| f323323: flood writes name their key | Accepted. The monitor had recorded them under the zero key; it now checks them under their own |
+| The shares in `TestOverloadedUplinkKeepsItsLimitAndShares` | As strict: the bulk class went from 1 of 20 to 4 of 23 on purpose, and the tolerance, the total and the delays are unchanged |
+| 7367f0a: colluders keep the certified answer from before each write | Stricter: `old_certificate` acts more often, with the answer that has the longest remaining lifetime |
+| `groups_full_by_s` accepts 3 vacancies of 64 | **Weaker** than its name, as the last review says. It accepts exactly what the product leaves for the next batch, and no vacancy in groups below 32 |
+| `max_upload_ratio` in both `storm_gradual` scenarios | Replaced as agreed: `max_upload_mean_bytes_s` of 6,676 and 5,482 in the same window, as a `product` target. The key no longer exists |
+| `TestBurstOfWritesIsCertified` writes 100 records instead of 3 × `MaxStateChanges` | As strict: that was 96. It also passes with the 384 that the expression gives now |
+| `peak_and_storm` allows 20 missing and 20 paused machines | Weaker only on several machines. A report must state `unverified` and `unmatched_answers` |
+| The benchmark's timeout grows by the commit wait, for certified reads only | Accepted |
+| cc389d2: the campaign's test runs further seeds until every tactic has acted | As strict: the further seeds are checked too. `pruned_answer` acted 0 times in 200 seeds, and 55 times once it was always selected where it can act |
+| 4c6d390: a freeze starts when a member stops acknowledging | Follows the design, but it is **another quantity** than in earlier reports. It omits the time in which members are joint but fewer than a quorum of them answer, so quote the latency of stored writes beside it |
+| `TestDeadlineBelongsToTheOriginsKnownAtTheWrite` uses an older origin | Stricter: the old claim was refused for another reason |
+| `nat`, `coordinator`, `tunnel`, `process`, `supervisor` | The same assertions, with more cases |
+
+### Gaps in the tests
+
+- **The test of delayed duplicates missed the request types of certified reads**, and handlers that are function literals: it
+  searched one directory level, in a network without certificates. A second test now replays them. No duplicate changed anything.
+- **No colluder cast a joint acknowledgement.** `discarded_joint_write` now does, with true or false continuing slots. It acted
+  4,163 times in 200 seeds and broke no invariant. By reading, the rule holds through recoveries (a promised member serves its store,
+  not its snapshot), restarts, restores, pruning and commit waits.
+- **The campaign does not guard that rule.** With joint and ordinary votes added up, 254 seeds passed; with jointly acknowledged keys
+  discarded, 203 did. Only the scripted tests and `joint.pml` find those bugs.
