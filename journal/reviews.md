@@ -226,4 +226,4 @@ A model that wrote none of them read every changed or deleted line of the tests,
   4,163 times in 200 seeds and broke no invariant. By reading, the rule holds through recoveries (a promised member serves its store,
   not its snapshot), restarts, restores, pruning and commit waits.
 - **The campaign does not guard that rule.** With joint and ordinary votes added up, 254 seeds passed; with jointly acknowledged keys
-  discarded, 203 did. Only the scripted tests and `joint.pml` find those bugs.
+  discarded, 203 did; with joint votes after the successor's freeze, 299 did. The scripted tests find them, which `make test-mutation` now requires.

@@ -97,6 +97,20 @@ var scriptedMutations = []struct {
 		"vote_before_fsync", "internal/group/gossip.go",
 		[]string{"m.store.Sync(func() {", "m.store.Sync(func() {}); m.env.After(0, func() {"}, "the precommit left before it was durable",
 	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
+	{mutation{
+		"joint_and_ordinary_votes_add_up", "internal/quorum/write.go",
+		[]string{"	return ordinary\n", "	return ordinary | largest\n", "		return largest\n", "		return ordinary | largest\n"}, "joint_and_ordinary_ones_do_not_add_up",
+	}, "TestWriteRule"},
+	{mutation{
+		"joint_vote_of_a_departing_member", "internal/quorum/write.go",
+		[]string{"largest = equal & continuing", "largest = equal"}, "joint_ones_of_departing_members_do_not_count",
+	}, "TestWriteRule"},
+	{mutation{
+		"joint_key_discarded", "internal/group/handoff.go", []string{" && !m.joint.Keys[key]", ""}, "Should be false",
+	}, "TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore"},
+	{mutation{
+		"joint_vote_after_the_next_freeze", "internal/group/joint.go", []string{" || v.member.state >= stateFrozen", ""}, "in the successor",
+	}, "TestJointAcknowledgementsEndWhenEitherMembershipMovesOn"},
 }
 
 // writeOverlay returns the path of a `go build -overlay` file that applies bug.
