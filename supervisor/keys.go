@@ -133,6 +133,26 @@ func (e NetworkEditor) RetireKeys() error {
 	return e.save(file)
 }
 
+// PrepareKey is [NetworkEditor.PrepareKey] with the default RootKeyFile.
+func PrepareKey(dataDirectory, networkFile string) error {
+	return NetworkEditor{NetworkFile: networkFile, DataDirectory: dataDirectory}.PrepareKey()
+}
+
+// ActivateKey is [NetworkEditor.ActivateKey] with the default RootKeyFile.
+func ActivateKey(dataDirectory, networkFile string) error {
+	return NetworkEditor{NetworkFile: networkFile, DataDirectory: dataDirectory}.ActivateKey()
+}
+
+// RetireKeys is [NetworkEditor.RetireKeys] without a signature, so the file must be distributed.
+func RetireKeys(networkFile string) error {
+	file, err := netfile.Read(networkFile)
+	if err != nil {
+		return err
+	}
+	file.Supervisor.PreviousKeys = nil
+	return file.Write(networkFile)
+}
+
 func removeKey(keys []string, removed string) []string {
 	return slices.DeleteFunc(keys, func(key string) bool { return strings.EqualFold(key, removed) })
 }

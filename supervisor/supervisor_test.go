@@ -208,18 +208,17 @@ func TestKeyReplacementKeepsTheRecords(t *testing.T) {
 		d.peers = d.peers[len(directories):]
 		d.waitForStatus(func(status supervisor.Status) bool { return isRingComplete(status) && status.ListCount >= 2 })
 	}
-	editor := supervisor.NetworkEditor{NetworkFile: d.networkFile, DataDirectory: d.directory}
-	require.ErrorIs(t, editor.ActivateKey(), fs.ErrNotExist)
-	require.NoError(t, editor.PrepareKey())
+	require.ErrorIs(t, supervisor.ActivateKey(d.directory, d.networkFile), fs.ErrNotExist)
+	require.NoError(t, supervisor.PrepareKey(d.directory, d.networkFile))
 	restartAll()
-	require.NoError(t, editor.ActivateKey())
+	require.NoError(t, supervisor.ActivateKey(d.directory, d.networkFile))
 	_, err := supervisor.Start(d.network, supervisor.Options{DataDirectory: d.directory})
 	require.ErrorContains(t, err, "supervisor.key in the network file")
 	require.NoError(t, d.Close())
 	d.startSupervisor()
 	d.putValue(pollen.GenerateKey()) // Through peers that have only the prepared file.
 	restartAll()
-	require.NoError(t, editor.RetireKeys())
+	require.NoError(t, supervisor.RetireKeys(d.networkFile))
 	restartAll()
 
 	client, err := pollen.Open(d.network, pollen.Options{})
