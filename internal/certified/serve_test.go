@@ -160,7 +160,7 @@ func TestFullCacheRefersToTheLeavesWhichReferNoFurther(t *testing.T) {
 	f.RunFor(time.Second)
 	request := message.CachedRead{Read: message.CertifiedRead{Key: f.storeRecord("a", 1).Key()}}
 	callProcess[*message.CertifiedReply](f, f.client, cache, &request)
-	for range 20 {
+	for range 30 {
 		f.client.transport.Send(cache.getContact(), &request)
 	}
 	require.Equal(t, f.caches[message.TierLeaf], callProcess[*message.KeyHot](f, f.client, cache, &request).Aggregators)
@@ -185,4 +185,20 @@ func TestRepeatedReadsOmitTheKeysOfAbsentSigners(t *testing.T) {
 		f.requireSequence("a", 0, 2*lifetime)
 		require.Equal(t, 1, keyCount)
 	}
+}
+
+func TestLeafCachesFetchFromTheRoots(t *testing.T) {
+	f := newFixture(t)
+	root, leaf := f.startMember(), f.startMember()
+	f.caches[message.TierRoot] = []ring.Member{root.getContact().ToMember()}
+	f.RunFor(time.Second)
+	read := message.CertifiedRead{Key: f.storeRecord("a", 1).Key()}
+	callProcess[*message.CertifiedReply](f, f.client, root, &message.CachedRead{Read: read})
+	for _, member := range f.members {
+		rpc.Handle(&member.mux, func(request *rpc.Request, m *message.CertifiedRead) {
+			require.False(t, m.IsFromCache, "a leaf has refused the referral")
+			request.Reply(&message.KeyHot{Aggregators: f.caches[message.TierRoot]})
+		})
+	}
+	callProcess[*message.CertifiedReply](f, f.client, leaf, &message.CachedRead{Read: read, Tier: message.TierLeaf})
 }

@@ -65,7 +65,7 @@ type certifiedGet struct {
 	client                                 *Client
 	key                                    keyspace.Key
 	startedAt, deadline                    time.Duration
-	isForWrite                             bool
+	isKeyHot, isForWrite                   bool
 	trace                                  tracing.Tracer
 	onDone                                 func(observation)
 	permits                                readwindow.Permits
@@ -135,7 +135,7 @@ func (g *certifiedGet) askServers() {
 	})
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.ReportRefusals,
-		OnOverload: func() { c.certified.overloadedAt = c.env.Now() },
+		OnOverload: func(isKeyHot bool) { c.certified.overloadedAt, g.isKeyHot = c.env.Now(), g.isKeyHot || isKeyHot },
 	}, g.handleAnswer)
 }
 
@@ -203,7 +203,8 @@ func (c *Client) isOverloaded() bool {
 }
 
 // admitFallback reports whether a quorum read may start. It needs the same monitors and several times their
-// upload, so under overload it is only the last resort against servers that refuse falsely.
+// upload, so under overload it is only the last resort against servers that refuse falsely. The readers of
+// a hot key are too many even for that.
 func (g *certifiedGet) admitFallback(reason error) bool {
 	s, now := &g.client.certified, g.client.env.Now()
 	switch {
@@ -212,7 +213,7 @@ func (g *certifiedGet) admitFallback(reason error) bool {
 	case errors.Is(reason, reader.ErrDisabled):
 		return true
 	case isTransient(reason) && g.client.isOverloaded():
-		return now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate)
+		return !g.isKeyHot && now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate)
 	}
 	return s.fallbackBucket.Take(now, fallbackRate)
 }

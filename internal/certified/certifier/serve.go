@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -107,12 +107,7 @@ func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 		return
 	}
 	stored, _ := c.Store.Lookup(m.Key)
-	work := overload.Work{Class: overload.ClassRead, Bytes: proofSize + int(stored.Size)}
-	if !m.IsFromCache {
-		// A reader has other servers, and asks them once a reply is overdue. So it is refused before that.
-		work.Level = overload.MaxLevel
-	}
-	if !request.Admit(work) {
+	if !referral.AdmitReply(request, m, proofSize+int(stored.Size)) {
 		request.Reply(&message.Busy{})
 		return
 	}

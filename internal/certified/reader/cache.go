@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/wire"
@@ -53,7 +52,7 @@ func (r *Reader) ServeCache(mux *rpc.Mux, referrer *referral.Referrer) {
 }
 
 func (c *replyCache) handleRead(request *rpc.Request, m *message.CachedRead) {
-	if m.Tier == message.TierRoot && c.referrer.ReferReader(request, m.Read.Key, message.TierLeaf) {
+	if m.Tier == message.TierRoot && !m.Read.IsFromCache && c.referrer.ReferReader(request, m.Read.Key, message.TierLeaf) {
 		return
 	}
 	now := c.reader.env.Now()
@@ -63,7 +62,7 @@ func (c *replyCache) handleRead(request *rpc.Request, m *message.CachedRead) {
 		c.entries.Add(entry.key, entry)
 	}
 	if now >= entry.refreshAt && !entry.isFetching && !env.IsRecent(entry.fetchedAt, now, fetchInterval) && c.fetchBucket.Take(now, fetchRate) {
-		c.fetchReply(entry)
+		c.fetchReply(entry, m.Tier)
 	}
 	if now >= entry.expiresAt && entry.isFetching && len(entry.waiters) < maxCacheWaiters {
 		entry.waiters = append(entry.waiters, func() { c.sendReply(request, &m.Read, entry) })
@@ -84,7 +83,7 @@ func (c *replyCache) sendReply(request *rpc.Request, m *message.CertifiedRead, e
 		reply.Record = nil
 	}
 	reply.OmitKnownSigners(m, reply.Chain.GetHeader().ComputeTag())
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(wire.Encode(&reply)), Level: overload.MaxLevel}) {
+	if !referral.AdmitReply(request, m, len(wire.Encode(&reply))) {
 		request.Reply(&message.Busy{})
 		return
 	}
@@ -92,10 +91,10 @@ func (c *replyCache) sendReply(request *rpc.Request, m *message.CertifiedRead, e
 	request.Reply(&reply)
 }
 
-func (c *replyCache) fetchReply(entry *cacheEntry) {
+func (c *replyCache) fetchReply(entry *cacheEntry, tier message.Tier) {
 	r := c.reader
 	entry.isFetching, entry.fetchedAt = true, r.env.Now()
-	r.Read(Request{Key: entry.key, Timeout: serverTimeout, isForCache: true}, func(answer Answer, err error) {
+	r.Read(Request{Key: entry.key, Timeout: serverTimeout, isForCache: true, cacheTier: tier}, func(answer Answer, err error) {
 		if err == nil {
 			entry.reply, entry.expiresAt = answer.reply, r.env.Now()+r.computeCachedLifetime(answer.Statement)
 			entry.refreshAt = entry.expiresAt - fetchInterval

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A read ends when maxLapseCount servers had no valid certificate, or when maxBusyCount were busy.
+	// A read ends when maxLapseCount servers had no valid certificate, or when maxBusyCount were busy or named others.
 	maxLapseCount = 5
 	maxBusyCount  = 8
 	serverTimeout = 1500 * time.Millisecond
@@ -71,8 +71,8 @@ type read struct {
 	// servers are those to ask next. pendingCount is the number of requests that may yet give an answer.
 	servers []server
 	// lapsed are the servers that had no valid certificate.
-	asked, lapsed           []identity.ID
-	pendingCount, busyCount int
+	asked, lapsed                          []identity.ID
+	pendingCount, busyCount, referralCount int
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
@@ -86,6 +86,8 @@ type server struct {
 	// tier is that of a cache.
 	tier message.Tier
 }
+
+func isMonitor(s server) bool { return !s.isCache }
 
 func (d *read) findRoute() {
 	r := d.reader
@@ -151,12 +153,18 @@ func (d *read) rankMonitors(slots ring.Slots) (servers []server) {
 	return servers
 }
 
-func (d *read) isOverloaded() bool { return d.busyCount > minBusyCount+len(d.lapsed) }
+func (d *read) isOverloaded() bool { return d.busyCount+d.referralCount > minBusyCount+len(d.lapsed) }
+
+func (d *read) reportOverload() {
+	if d.isOverloaded() && d.request.OnOverload != nil {
+		d.request.OnOverload(d.referralCount > 0)
+	}
+}
 
 // askServers asks the next count servers, or ends the read if none is likely to have an answer.
 func (d *read) askServers(count int) {
 	d.cancelStep.Stop()
-	if d.busyCount >= maxBusyCount {
+	if d.busyCount+d.referralCount >= maxBusyCount {
 		d.servers = nil
 	}
 	switch isExhausted := len(d.servers)+d.pendingCount == 0; {
@@ -165,7 +173,7 @@ func (d *read) askServers(count int) {
 	case isExhausted && d.isOverloaded():
 		d.finish(Answer{}, ErrBusy)
 		return
-	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount:
+	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount+d.referralCount:
 		d.group.failedAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrNoAnswer)
 		return
@@ -192,7 +200,7 @@ func (d *read) scheduleHedge(timeout time.Duration) {
 	d.cancelStep = d.reader.env.After(min(extended, timeout+maxLoadExtension), func() {
 		switch {
 		case d.hasLastingAnswer:
-		case len(d.asked) == 1 || d.busyCount > 0 || d.reader.runningCount > minBurstSize:
+		case len(d.asked) == 1 || d.busyCount+d.referralCount > 0 || len(d.servers) > 0 && d.servers[0].isCache || d.reader.runningCount > minBurstSize:
 			d.askServers(1)
 		default:
 			d.askServers(hedgeWidth)
@@ -214,7 +222,9 @@ func (d *read) sendRequest(server server) time.Duration {
 		options.ReplySize, timeout = 0, 2*timeout
 	}
 	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
-	query := &message.CertifiedRead{Key: d.request.Key, Token: token, IsFromCache: d.request.isForCache}
+	query := &message.CertifiedRead{Key: d.request.Key, Token: token}
+	_, mayRefer := d.getReferredTier(server)
+	query.IsFromCache = d.request.isForCache && !mayRefer
 	if d.request.Known != nil {
 		query.Known = d.request.Known.Version()
 	}
@@ -252,22 +262,22 @@ func (d *read) handleReply(server server, known *knownSigners, received message.
 			return err
 		}
 		d.learnFromReply(reply, known)
+		d.preferServer(server)
 		d.checkTime(server.ID, answer)
 	case *message.KeyHot:
-		if server.tier == message.TierLeaf || d.request.isForCache {
+		tier, isAllowed := d.getReferredTier(server)
+		if !isAllowed {
 			return rpc.ErrUnexpectedReply
 		}
-		d.followReferral(server, reply)
+		d.followReferral(server, tier, reply)
 	case *message.Busy:
 		if d.busyCount++; d.request.OnRefusal != nil {
 			d.request.OnRefusal(d.busyCount)
 		}
 		if d.busyCount == minBusyCount && d.route != nil {
-			d.servers = d.rankMonitors(d.route.Config.AllSlots())
+			d.servers = append(slices.DeleteFunc(d.servers, isMonitor), d.rankMonitors(d.route.Config.AllSlots())...)
 		}
-		if d.isOverloaded() && d.request.OnOverload != nil {
-			d.request.OnOverload()
-		}
+		d.reportOverload()
 		d.rejectServer(server.ID, errBusy)
 	case *message.Ack:
 		d.rejectServer(server.ID, errLapsed)

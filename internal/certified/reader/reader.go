@@ -41,10 +41,12 @@ type Request struct {
 	Trace   tracing.Tracer
 	// OnRefusal, if set, receives the number of servers that were busy so far.
 	OnRefusal func(refusalCount int)
-	// OnOverload, if set, runs while busy servers are most of those that have replied.
-	OnOverload func()
-	// isForCache asks for a complete reply, without a referral or a time check.
+	// OnOverload, if set, runs while most of the servers that have replied are busy or have named caches.
+	OnOverload func(isKeyHot bool)
+	// isForCache asks for a complete reply without a time check, for a cache of cacheTier. The roots ask the
+	// monitors, and the leaves follow referrals to the roots, so the monitors' load has a fixed bound.
 	isForCache bool
+	cacheTier  message.Tier
 }
 
 // Answer is a version that is no older than any write that was saved before the read began.

@@ -19,8 +19,8 @@ const CacheCount = 2
 // answerRates limit the reads of one key that a peer answers itself, by the tier that it names beyond
 // that. A monitor also has to supply the caches.
 var answerRates = map[message.Tier]ratelimit.Rate{
-	message.TierRoot: {Interval: time.Second / 6, Burst: 12},
-	message.TierLeaf: {Interval: time.Second / 12, Burst: 16},
+	message.TierRoot: {Interval: time.Second / 8, Burst: 12},
+	message.TierLeaf: {Interval: time.Second / 16, Burst: 24},
 }
 
 // Referrer counts the reads that one peer answers.
@@ -42,4 +42,14 @@ func (r *Referrer) ReferReader(request *rpc.Request, key keyspace.Key, tier mess
 		request.Reply(hint)
 	}
 	return len(hint.Aggregators) > 0
+}
+
+// AdmitReply reports whether the local peer has the upload for a reply of byteCount bytes to read. A reader has
+// other servers, and asks them once a reply is overdue, so it is refused before that. A cache is refused last.
+func AdmitReply(request *rpc.Request, read *message.CertifiedRead, byteCount int) bool {
+	work := overload.Work{Class: overload.ClassRead, Bytes: byteCount}
+	if !read.IsFromCache {
+		work.Level = overload.MaxLevel
+	}
+	return request.Admit(work)
 }
