@@ -145,6 +145,10 @@ func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	g.permits.Release(err == nil)
 	var result GetResult
 	if err == nil {
+		// A concurrent read may have returned a newer record, which is as fresh as the certified one.
+		if cached := c.cache.getRecord(g.key); getVersion(cached).Compare(getVersion(answer.Record)) > 0 {
+			answer.Record = cached
+		}
 		result, err = g.convertAnswer(answer)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestCertifiedAnswersThatNeedAQuorum(t *testing.T) {
@@ -29,4 +30,14 @@ func TestCertifiedAnswersThatNeedAQuorum(t *testing.T) {
 		_, err = g.convertAnswer(reader.Answer{Record: seen, Statement: new(certificate.Statement)})
 		require.NoError(t, err, name)
 	}
+}
+
+func TestCertifiedReadReturnsTheNewerRecordOfAConcurrentRead(t *testing.T) {
+	newer := &record.Record{Sequence: 5}
+	client := &Client{env: virtual.New(1).AddHost("client", virtual.MakeAddress(1)), cache: newVersionCache()}
+	client.cache.remember(observation{GetResult: GetResult{Record: newer}})
+	var result GetResult
+	g := &certifiedGet{client: client, key: newer.Key(), cancelFallback: func() {}, onDone: func(seen observation) { result = seen.GetResult }}
+	g.handleAnswer(reader.Answer{Record: &record.Record{Sequence: 4}, Statement: new(certificate.Statement)}, nil)
+	require.Equal(t, GetResult{Record: newer}, result)
 }
