@@ -3,16 +3,20 @@
 // their destinations over UDP. To the layers above, that is one more NAT.
 //
 // A process that sends without receiving dials the destinations of its unanswered datagrams, and the
-// first few to connect become its gateways. Any UDP datagram ends the fallback. A gateway can drop or
+// first few to connect become its gateways. A UDP datagram ends the fallback. A gateway can drop or
 // delay the datagrams of its share of the destinations, but cannot read or alter them. The supervisor
 // is always dialled directly, because a gateway would hide the address on which admission depends.
 // Other destinations know a client by a local alias in 100::/8, which never reaches a socket.
+//
+// The gateways also serve a process that has only IPv6 in a network with IPv4, and carry the datagrams
+// to new destinations while a process behind NAT is near its limit of 500 mappings.
 //
 // A frame on a stream is a 2-byte length, followed by a datagram or by one of these envelopes:
 //
 //	0x28, 0x29  probe, echo        no fields; over UDP or on a stream
 //	0x2a        addressed          destination or source address, datagram; on a stream
 //	0x2b, 0x2c  outbound, inbound  circuit ID, datagram; over UDP between gateway and destination
+//	0x2d, 0x2e  IPv6 query, answer address; in place of a datagram, between a client and a destination
 package tunnel
 
 import (
