@@ -14,8 +14,8 @@ const (
 	// From gatewayThreshold mappings on, new destinations are reached through gateways. Callers, and
 	// all datagrams while the gateways connect, may use up to maxUDPMappings. The remainder is for
 	// streams, and then for the supervisor.
-	gatewayThreshold  = 420
-	maxUDPMappings    = 460
+	gatewayThreshold  = 450
+	maxUDPMappings    = 480
 	maxStreamMappings = 496
 	// mappingLifetime is the longest common NAT timeout. A process cannot observe the real one.
 	mappingLifetime = 5 * time.Minute
