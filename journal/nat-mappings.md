@@ -60,10 +60,10 @@ The flag changes the random draws of a run, so we cannot tell how much of the tw
   That leaves out the mappings of their own groups, so some peers of a large network will pass 500. Fewer probes would
   avoid it, but they find the near forwarder, and a peer does not know its NAT's timeout. Not built.
 
-## A cap through the TCP gateways: tried, not merged
+## A cap through the TCP gateways
 
-Dropping datagrams at a cap would fail lookups for up to 5 minutes. So the trial counts the destinations of the last 5 minutes,
-and sends to further ones through the gateways of the TCP fallback. To make it bind in `login` cut to 400 peers and 100 s,
+Dropping datagrams at a cap would fail lookups for up to 5 minutes. So a first trial counted the destinations of the last 5 minutes,
+and sent to further ones through the gateways of the TCP fallback. To make it bind in `login` cut to 400 peers and 100 s,
 gateways took over at 80 mappings, with a cap of 160. Seed 1, at 40% and 99% hourly churn:
 
 | | No cap | Cap |
@@ -72,5 +72,25 @@ gateways took over at 80 mappings, with a cap of 160. Seed 1, at 40% and 99% hou
 | Lookup p99, ms | 803, 990 | 900, 1,120 |
 | Peak mappings, at 40% | 168 | 166 |
 
-The peak stayed above the cap. The trial exempts peers with a translated address, whose mappings their callers open; we did
-not check that the peak is theirs. A real cap must also cover those peers.
+The peak stayed above the cap. The trial exempted peers with a translated address, whose mappings their callers open.
+
+The final cap counts callers too. A peer that has no mapping left for one withdraws its address. Datagrams that find neither a mapping
+nor a gateway wait for the first stream, which saves a retransmission. A host is behind NAT if no interface has a public IPv4 address,
+because a client runs no NAT detection.
+
+`login` with 64 groups and 50% hourly churn, seeds 1 and 2. The two rows with 1,300 peers have five times the load, and 30% of them behind NAT:
+
+| | Peak mappings, no cap | With it | Lookup p99 in ms, no cap | With it |
+|---|---|---|---|---|
+| 1,500 peers, gateways from 420 | 440, 438 | 433, 431 | 1,170, 1,240 | 1,190, 1,230 |
+| 1,300 peers, gateways from 420 | 551, 556 | 453, 455 | 959, 1,100 | 988, 1,120 |
+| 1,300 peers, gateways from 450 (chosen) | 528, 551 | 475, 476 | 971, 1,090 | 995, 1,110 |
+
+No lookup failed. Where the cap binds, it costs 2% to 3% of p99, and up to 8% of the mean upload. The first trial, in which half of the destinations
+were beyond the cap, cost 12%. Production should lie between the two with quorum reads, because a peer cannot observe its NAT's
+timeout and assumes 5 minutes. `pollen-testnet scale` has no gateways, so that is not measured.
+
+A test of the detour showed that each first reply through a gateway waited for a challenge: the destination charged its alias as IPv6, and
+the caller had padded for IPv4. Charging it as IPv4 took such a ping from 320 to 160 ms, also where UDP is blocked.
+
+Not counted: a repeated dial of one address, which takes a new port, and the mappings of a previous run.

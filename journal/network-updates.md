@@ -25,7 +25,11 @@ The old rule resumed sampling at one peer for every 10 slots, where colluders co
 lists for 12 hours after a real loss. Health probes tell the two cases apart: a member that answers but is not registered has not found the supervisor.
 
 We expected probes to be a neutral sample. If only the address changes, they are not: the transport follows the supervisor, so a
-probed member registers. The rule then guarantees two thirds of the members, but not of the peers without a slot, which depend on the update or on DNS.
+probed member registered. A test with 8 of 40 peers that knew the address showed it. A peer now asks for its puzzle only at the configured
+address. The alternative, a flag in the reply to a probe, would be wrong for a supervisor with several addresses.
+
+The wait also ended after 12 hours, however few were registered. It now continues while two thirds of the running members are missing, so
+colluders are at most about 15% of the registry. One third would stop lists for good in a small ring whose members cannot register.
 
 ## Who activates a feature
 

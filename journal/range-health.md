@@ -27,3 +27,7 @@ stalls the group, the honest ones say so and the range is "degraded".
 | 22 of 64 | 10 to 22 on four seeds. On the others the group was recovered after 24 to 26 s, and no outage was recorded |
 
 The replies carry the members' clocks, which gives the supervisor's offset without a further message.
+
+**On real processes**, 130 peers with production timing lost 40 of 64 members of one group. `ring status`, the status document and the metrics
+all showed it after 48 s with quorum reads, and after 28 s in two runs with certified reads. A probe that escalates takes 8 s, and a sample
+that holds only survivors costs one more round of 20 s if their failure detectors have not fired yet.

@@ -33,3 +33,25 @@ and 1,540 ms at p99, from the start of the put.
 
 At first the writer confirmed only if a voter had subscribers. In a group without NAT, all three are among the 21 late voters
 for 3% of the writes. It now always tells ten members that depend on the key.
+
+## First reads that timed out in their own client
+
+`roster.toml` logged over 14,000 "unavailable". We had taken them for the overload of a simultaneous start. With 100 simulated peers, all
+1,898 errors were first reads, and 1,609 of them had sent no query: refusals had shrunk the range's read window to a few reads, and the
+rest of the 32 spent their timeouts in its queue. The application's own lookups waited behind them.
+
+| Option | Assessment |
+|---|---|
+| Hide the error while other reads succeed | A key could stay silent without limit. Not built |
+| Certified first reads | Cheaper, but a certificate can hold a failed write. Not built |
+| Start a read only if the window has room, from 4 at a time | Chosen. A range without a recent answer gets all 32, so that its keys fail together |
+
+| 100 peers, simulated, seed 1 | Before | After |
+|---|--:|--:|
+| Errors, of 28,800 watches | 1,898 | 0 |
+| First state, p50 and maximum | 12.7 s, 29.9 s | 14.1 s, 31.4 s |
+
+We did not measure the window and the slow start separately. The start itself is no faster: it is 300 quorum reads for each peer.
+
+The idle cost is now also measured with complete peers behind home NAT: the mean upload of `roster_idle.toml` is 1,711 B/s, and 738 B/s
+without its watches. That ring has two groups, so it leaves out the route searches of a roster that is spread over 300.
