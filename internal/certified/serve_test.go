@@ -56,7 +56,7 @@ func TestCachesServeAHotKeyAndFollowItsWrites(t *testing.T) {
 	f := newFixture(t)
 	cache, deadCache := f.startMember(), f.startProcess()
 	deadCache.Kill()
-	f.caches[message.TierRoot] = []ring.Member{deadCache.getContact().ToMember(), cache.getContact().ToMember()}
+	f.caches[message.TierRoot] = []ring.Member{cache.getContact().ToMember(), deadCache.getContact().ToMember()}
 	monitorReplyCount, answerCount := 0, 0
 	rewriteReplies(f.members, func(reply *message.CertifiedReply) *message.CertifiedReply { monitorReplyCount++; return reply })
 	key := f.storeRecord("a", 1, f.members...).Key()
@@ -201,4 +201,24 @@ func TestLeafCachesFetchFromTheRoots(t *testing.T) {
 		})
 	}
 	callProcess[*message.CertifiedReply](f, f.client, leaf, &message.CachedRead{Read: read, Tier: message.TierLeaf})
+}
+
+func TestMonitorAnswersTheReaderOfAFailedCache(t *testing.T) {
+	f := newFixture(t)
+	f.requireSequence("a", 0, 0)
+	deadCache := f.startProcess()
+	deadCache.Kill()
+	f.caches[message.TierRoot] = []ring.Member{deadCache.getContact().ToMember()}
+	crowd := f.startProcess()
+	env.Repeat(crowd, 20*time.Millisecond, func() {
+		for _, member := range f.members {
+			crowd.transport.Send(member.getContact(), &message.CertifiedRead{Key: record.DeriveKey(ownerKey.ID(), "a")})
+		}
+	})
+	f.RunFor(time.Second)
+	for range 5 {
+		startedAt := f.Now()
+		f.requireSequence("a", 0, 0)
+		require.Less(t, f.Now()-startedAt, time.Second)
+	}
 }

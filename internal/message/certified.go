@@ -36,6 +36,8 @@ type CertifiedRead struct {
 	Token *AddressToken
 	// IsFromCache asks the server not to refer the sender to other caches.
 	IsFromCache bool
+	// HasTriedCache says that a cache has failed the sender, or is late.
+	HasTriedCache bool
 }
 
 // Code implements wire.Value.
@@ -45,7 +47,7 @@ func (m *CertifiedRead) Code(c *wire.Codec) {
 	wire.Optional(c, &m.KnownHeader)
 	wire.Uint(c, &m.KnownKeys)
 	wire.Optional(c, &m.Token)
-	c.Flags(&m.IsFromCache)
+	c.Flags(&m.IsFromCache, &m.HasTriedCache)
 }
 
 // CachedRead is a CertifiedRead for a peer outside the key's group, which a KeyHot has named.

@@ -103,7 +103,7 @@ func (c *Certifier) findServingGroup(key keyspace.Key) (best *group) {
 
 func (c *Certifier) handleRead(request *rpc.Request, m *message.CertifiedRead) {
 	g := c.findServingGroup(m.Key)
-	if g != nil && !m.IsFromCache && c.Referrer.ReferReader(request, m.Key, message.TierRoot) {
+	if g != nil && c.Referrer.ReferReader(request, m, message.TierRoot) {
 		return
 	}
 	stored, _ := c.Store.Lookup(m.Key)

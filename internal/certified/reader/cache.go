@@ -52,7 +52,7 @@ func (r *Reader) ServeCache(mux *rpc.Mux, referrer *referral.Referrer) {
 }
 
 func (c *replyCache) handleRead(request *rpc.Request, m *message.CachedRead) {
-	if m.Tier == message.TierRoot && !m.Read.IsFromCache && c.referrer.ReferReader(request, m.Read.Key, message.TierLeaf) {
+	if m.Tier == message.TierRoot && c.referrer.ReferReader(request, &m.Read, message.TierLeaf) {
 		return
 	}
 	now := c.reader.env.Now()

@@ -73,6 +73,7 @@ type read struct {
 	// lapsed are the servers that had no valid certificate.
 	asked, lapsed                          []identity.ID
 	pendingCount, busyCount, referralCount int
+	hasTriedCache                          bool
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
@@ -222,7 +223,7 @@ func (d *read) sendRequest(server server) time.Duration {
 		options.ReplySize, timeout = 0, 2*timeout
 	}
 	d.request.Trace.Emit(tracing.Query, server.ID, "ask for a certified answer")
-	query := &message.CertifiedRead{Key: d.request.Key, Token: token}
+	query := &message.CertifiedRead{Key: d.request.Key, Token: token, HasTriedCache: d.hasTriedCache}
 	_, mayRefer := d.getReferredTier(server)
 	query.IsFromCache = d.request.isForCache && !mayRefer
 	if d.request.Known != nil {
@@ -234,6 +235,7 @@ func (d *read) sendRequest(server server) time.Duration {
 	r.ranker.AddBacklog(server.ID, replyBacklog)
 	var request message.Message = query
 	if server.isCache {
+		d.hasTriedCache = true
 		request = &message.CachedRead{Read: *query, Tier: server.tier}
 	}
 	r.transport.Call(server.Contact, request, options, func(received message.Message, err error) {

@@ -56,7 +56,10 @@ func (d *read) followReferral(source server, tier message.Tier, hint *message.Ke
 	if d.pendingCount--; !d.isDone && !d.hasLastingAnswer {
 		d.request.Trace.Emit(tracing.Rejected, source.ID, "the key is hot, and %d caches are named", len(caches))
 		d.reader.referrals.Add(d.request.Key, &namedCaches{caches, d.reader.env.Now()})
-		d.servers = slices.Concat(caches, d.servers)
+		if d.servers = slices.Concat(caches, d.servers); !d.hasTriedCache && len(caches) > 0 {
+			// source is known to be responsive, and will answer if the first cache does not.
+			d.servers = slices.Insert(d.servers, 1, source)
+		}
 		d.askServers(1)
 	}
 }

@@ -16,12 +16,13 @@ import (
 // CacheCount is the number of caches in a referral.
 const CacheCount = 2
 
-// answerRates limit the reads of one key that a peer answers itself, by the tier that it names beyond
-// that. A monitor also has to supply the caches.
-var answerRates = map[message.Tier]ratelimit.Rate{
-	message.TierRoot: {Interval: time.Second / 8, Burst: 12},
-	message.TierLeaf: {Interval: time.Second / 16, Burst: 24},
-}
+// These rates limit the reads of one key that a peer answers itself. A monitor also has to supply the caches.
+// It answers more of the readers that a cache has failed, because most caches of a key may be slow.
+var (
+	monitorRate = ratelimit.Rate{Interval: time.Second / 8, Burst: 12}
+	retryRate   = ratelimit.Rate{Interval: time.Second / 20, Burst: 60}
+	cacheRate   = ratelimit.Rate{Interval: time.Second / 16, Burst: 24}
+)
 
 // Referrer counts the reads that one peer answers.
 type Referrer struct {
@@ -32,9 +33,15 @@ type Referrer struct {
 	buckets [256]ratelimit.Bucket
 }
 
-// ReferReader answers request with caches of tier if key is hot, and reports whether it did.
-func (r *Referrer) ReferReader(request *rpc.Request, key keyspace.Key, tier message.Tier) bool {
-	if r.buckets[key[len(key)-1]].Take(r.Env.Now(), answerRates[tier]) {
+// ReferReader answers request with caches of tier if the key of read is hot, and reports whether it did.
+func (r *Referrer) ReferReader(request *rpc.Request, read *message.CertifiedRead, tier message.Tier) bool {
+	key, rate := read.Key, monitorRate
+	if tier == message.TierLeaf {
+		rate = cacheRate
+	} else if read.HasTriedCache {
+		rate = retryRate
+	}
+	if read.IsFromCache || r.buckets[key[len(key)-1]].Take(r.Env.Now(), rate) {
 		return false
 	}
 	hint := r.SuggestCaches(key, tier, CacheCount)
