@@ -9,7 +9,9 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/lookup/readwindow"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/tracing"
@@ -28,6 +30,9 @@ const (
 	warmDuration = time.Minute
 	// overloadMemory is how long a client avoids quorum reads after it has met overloaded servers.
 	overloadMemory = 2 * time.Second
+	// A client diverts the reads of up to maxDivertedRanges for diversionDuration each; see divertRange.
+	diversionDuration = 20 * time.Second
+	maxDivertedRanges = 64
 )
 
 // fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
@@ -50,11 +55,14 @@ type certifiedState struct {
 	counts         CertifiedCounts
 	// answeredAt and overloadedAt are when a read last had an answer, and when one met overloaded servers.
 	answeredAt, overloadedAt time.Duration
+	// diversionEnds holds the time until which each range gets only quorum reads.
+	diversionEnds *lru.Cache[keyspace.Prefix, time.Duration]
 }
 
 // UseCertifiedReads makes Get try r before a quorum read.
 func (c *Client) UseCertifiedReads(r *reader.Reader) {
 	c.certified.reader, c.certified.startedAt = r, c.env.Now()
+	c.certified.diversionEnds = lru.New[keyspace.Prefix, time.Duration](maxDivertedRanges)
 }
 
 // GetCertifiedCounts returns the outcomes of the certified reads so far.
@@ -110,6 +118,9 @@ func (g *certifiedGet) startQuorumRead() {
 // startAttempt asks the servers once the read windows have capacity.
 func (g *certifiedGet) startAttempt() {
 	c := g.client
+	if g.followDiversion() {
+		return
+	}
 	g.cancelStep = c.env.After(c.getRemainingTime(g.deadline), func() {
 		g.finish(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
 	})
@@ -118,7 +129,9 @@ func (g *certifiedGet) startAttempt() {
 
 func (g *certifiedGet) askServers() {
 	c := g.client
-	g.cancelStep()
+	if g.cancelStep(); g.followDiversion() {
+		return
+	}
 	if g.cancelRace == nil {
 		g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
 			if !env.IsRecent(c.certified.answeredAt, c.env.Now(), warmDuration) && c.certified.raceBucket.Take(c.env.Now(), raceRate) {
@@ -206,8 +219,8 @@ func (c *Client) isOverloaded() bool {
 	return env.IsRecent(c.certified.overloadedAt, c.env.Now(), overloadMemory)
 }
 
-// admitFallback reports whether a quorum read may start. It needs the same monitors and several times their
-// upload, so under overload it is only the last resort against servers that refuse falsely. The readers of
+// admitFallback reports whether a quorum read may start. Behind NAT it needs the same monitors and several times
+// their upload, so under overload it is only the last resort against servers that refuse falsely. The readers of
 // a hot key are too many even for that.
 func (g *certifiedGet) admitFallback(reason error) bool {
 	s, now := &g.client.certified, g.client.env.Now()
@@ -217,7 +230,34 @@ func (g *certifiedGet) admitFallback(reason error) bool {
 	case errors.Is(reason, reader.ErrDisabled):
 		return true
 	case isTransient(reason) && g.client.isOverloaded():
-		return !g.isKeyHot && now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate)
+		return !g.isKeyHot && (g.client.divertRange(g.key) || now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate))
 	}
 	return s.fallbackBucket.Take(now, fallbackRate)
+}
+
+// divertRange sends the next reads in the range of key to a quorum, if that needs no forwarder, and reports
+// whether it did. All members then share the load, instead of the monitors alone.
+func (c *Client) divertRange(key keyspace.Key) bool {
+	route := c.router.FindRoute(key)
+	if route == nil || !collection.IsOpen(route) || route.Monitors == route.Config.AllSlots() {
+		return false
+	}
+	c.certified.diversionEnds.Add(route.Config.Prefix, c.env.Now()+env.AddJitter(c.env, diversionDuration))
+	return true
+}
+
+// followDiversion reports whether the range is diverted, and then leaves the result to a quorum read.
+func (g *certifiedGet) followDiversion() bool {
+	c := g.client
+	route := c.router.FindRoute(g.key)
+	if route == nil || g.isKeyHot {
+		return false
+	}
+	if endsAt, _ := c.certified.diversionEnds.Get(route.Config.Prefix); endsAt <= c.env.Now() {
+		return false
+	}
+	if g.permits.Release(false); g.cancelQuorumRead == nil {
+		g.startQuorumRead()
+	}
+	return true
 }

@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 )
 
 const certificateLifetime = 3 * time.Second
@@ -147,4 +149,40 @@ func TestPutTakesItsSequenceFromACertificateOnceEarlierRunsAreSaved(t *testing.T
 	require.True(t, n.RunUntil(time.Minute, func() bool { return len(sequences) == putCount }))
 	require.True(t, slices.IsSorted(sequences))
 	require.EqualValues(t, putCount, writer.Client.GetCertifiedCounts().Answered)
+}
+
+// busyMonitors answers each certified read with Busy.
+type busyMonitors struct {
+	rpc.Transport
+	env          env.Env
+	refusalCount *int
+}
+
+func (b busyMonitors) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if _, isRead := m.(*message.CertifiedRead); isRead {
+		*b.refusalCount++
+		return b.env.After(time.Millisecond, func() { onReply(&message.Busy{}, nil) })
+	}
+	return b.Transport.Call(to, m, options, onReply)
+}
+
+func TestBusyMonitorsDivertReadsToAllReachableMembersForAWhile(t *testing.T) {
+	const groupSize = ring.MaxMonitors + 2
+	n := startNetwork(t, groupSize, groupSize, 0, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
+	host, refusalCount := n.AddHost("reader", n.makeAddress(10001)), 0
+	reader, err := node.New(node.Options{
+		Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: n.client.Router.Routes(),
+		WrapTransport: func(t rpc.Transport) rpc.Transport { return busyMonitors{t, host, &refusalCount} },
+	})
+	require.NoError(t, err)
+	host.SetReceiver(reader.Receive)
+	n.client = reader
+	for range 2 {
+		n.requireReadPath(lookup.CertifiedCounts{FellBack: 1}, lookup.GetOptions{})
+		require.Positive(t, refusalCount)
+		refusalCount = 0
+		n.requireReadPath(lookup.CertifiedCounts{FellBack: 1}, lookup.GetOptions{})
+		require.Zero(t, refusalCount)
+		n.RunFor(time.Minute)
+	}
 }

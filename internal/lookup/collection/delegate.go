@@ -46,10 +46,15 @@ type delegation struct {
 	isProbing, isCollecting                   bool
 }
 
+// IsOpen reports whether a client can read from a quorum of route without a forwarder.
+func IsOpen(route *routing.Route) bool {
+	return route.Frontends.Count() >= countFirstMembers(route.Config)
+}
+
 // prefersDelegation is false for a group that is hardly larger than its probes. It is also false if the
 // client can reach a quorum itself, unless a burst has to spare its uplink and its NAT table.
 func (c *Call) prefersDelegation(target *routing.Route) bool {
-	isOpen := target.Frontends.Count() >= countFirstMembers(target.Config) && (!c.isPartOfBurst() || c.collector.hasFailedRecently(target))
+	isOpen := IsOpen(target) && (!c.isPartOfBurst() || c.collector.hasFailedRecently(target))
 	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > MaxProbeCount && !isOpen
 }
 
