@@ -57,7 +57,7 @@ monitors at their upload limit, which forwarded every write and also supplied mo
 | Writes with weight 3 instead of 1 (not carried into the next table) | 98.6, 87.3, 99.4 |
 
 A harder variant has 128 peers, a hot key and about five copies of 12 MB in each group. Cells are the saved writes of unaffected clients, for four seeds.
-A change alters who is congested, so single cells are mostly noise.
+Any change makes two runs diverge, so single cells are mostly noise.
 
 | Change, cumulative | Saved | Mean |
 |---|---|--:|
