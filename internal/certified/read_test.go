@@ -214,3 +214,34 @@ func TestLapseEndsAReadWithoutWaitingForSilentServers(t *testing.T) {
 		require.Less(t, f.Now()-startedAt, time.Second)
 	}
 }
+
+func TestReadsSpareAGroupThatKeepsFailing(t *testing.T) {
+	f := newFixture(t)
+	f.requireSequence("a", 0, 0)
+	readCount, checkCount := 0, 0
+	for _, member := range f.members {
+		member.configs = nil
+	}
+	f.RunFor(lifetime)
+	f.requireNoAnswer("expired certificate")
+	for _, member := range f.members {
+		member.filterRequest = func(request *rpc.Request) bool {
+			switch request.Message.(type) {
+			case *message.CertifiedRead:
+				readCount++
+			case *message.ClockRequest:
+				checkCount++
+			}
+			return true
+		}
+	}
+	for range 60 {
+		f.RunFor(time.Second)
+		f.requireNoAnswer("expired certificate")
+	}
+	require.Less(t, readCount, 15*groupSize)
+	require.Zero(t, checkCount)
+	f.startEpoch()
+	f.RunFor(20 * time.Second)
+	f.requireSequence("a", 0, lifetime)
+}

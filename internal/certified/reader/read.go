@@ -43,8 +43,8 @@ const (
 	replyBacklog = 10
 	// With more than minBurstSize running reads, a search follows one path and requests have no padding.
 	minBurstSize = 16
-	// failureMemory is how long reads skip a group in which no server had a certificate.
-	failureMemory = time.Second
+	// maxPendingCount paces a read by its timeouts once that many servers are silent.
+	maxPendingCount = 7
 	// A route that is maxRouteLag epochs behind the certificates is refreshed, at most once in routeRefreshInterval.
 	maxRouteLag          = 4
 	routeRefreshInterval = time.Minute
@@ -71,9 +71,9 @@ type read struct {
 	// servers are those to ask next. pendingCount is the number of requests that may yet give an answer.
 	servers []server
 	// lapsed are the servers that had no valid certificate.
-	asked, lapsed                          []identity.ID
-	pendingCount, busyCount, referralCount int
-	hasTriedCache                          bool
+	asked, lapsed                                        []identity.ID
+	pendingCount, busyCount, referralCount, timeoutCount int
+	hasTriedCache                                        bool
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
@@ -130,10 +130,13 @@ func (d *read) acceptRoute(route *routing.Route, err error) {
 	switch {
 	case config.CertificateLifetime() == 0 || r.time.HasOnlyOldOrigins(config.CertificateLifetime()):
 		d.finish(Answer{}, ErrDisabled)
-	case env.IsRecent(d.group.failedAt, r.env.Now(), failureMemory):
+	case d.group.isAvoided(r.env.Now()):
 		d.finish(Answer{}, ErrNoAnswer)
 	default:
-		d.startTimeCheck()
+		if !d.group.hasFailedRecently(r.env.Now()) {
+			// Otherwise the check, which costs more than the requests, waits for an answer.
+			d.startTimeCheck()
+		}
 		d.servers = append(d.listCaches(), d.rankMonitors(config.Frontends())...)
 		if d.pendingCount == 0 {
 			d.askServers(1)
@@ -156,6 +159,11 @@ func (d *read) rankMonitors(slots ring.Slots) (servers []server) {
 
 func (d *read) isOverloaded() bool { return d.busyCount+d.referralCount > minBusyCount+len(d.lapsed) }
 
+// isGroupSilent reports whether many requests have timed out, and no server has shown that it has a certificate.
+func (d *read) isGroupSilent() bool {
+	return d.timeoutCount >= maxPendingCount && d.busyCount+d.referralCount == 0
+}
+
 func (d *read) reportOverload() {
 	if d.isOverloaded() && d.request.OnOverload != nil {
 		d.request.OnOverload(d.referralCount > 0)
@@ -172,15 +180,16 @@ func (d *read) askServers(count int) {
 	case d.route == nil:
 		return
 	case isExhausted && d.isOverloaded():
+		d.group.busyAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrBusy)
 		return
-	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount+d.referralCount:
-		d.group.failedAt = d.reader.env.Now()
+	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount+d.referralCount || d.isGroupSilent():
+		d.group.addFailure(d.reader.env.Now())
 		d.finish(Answer{}, ErrNoAnswer)
 		return
 	}
 	var timeouts []time.Duration
-	for ; count > 0 && len(d.servers) > 0; count, d.servers = count-1, d.servers[1:] {
+	for ; count > 0 && len(d.servers) > 0 && d.pendingCount < maxPendingCount; count, d.servers = count-1, d.servers[1:] {
 		timeouts = append(timeouts, d.sendRequest(d.servers[0]))
 	}
 	if len(timeouts) > 0 {
@@ -242,6 +251,8 @@ func (d *read) sendRequest(server server) time.Duration {
 		r.ranker.AddBacklog(server.ID, -replyBacklog)
 		if err == nil {
 			err = d.handleReply(server, known, received)
+		} else {
+			d.timeoutCount++
 		}
 		if err != nil {
 			// Honest servers seldom do this, so it counts for much longer than a refusal.
@@ -319,6 +330,7 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 		d.checkCachedLifetime(server, answer)
 		return
 	}
+	d.startTimeCheck()
 	r.time.Clock.CheckAge(statement.Origin, statement.ExpiresAt-statement.Lifetime)
 	elapsed := r.env.Now() - d.startedAt
 	bounds, _ := r.time.FindBounds(statement.Origin)
@@ -354,6 +366,9 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 func (d *read) acceptAnswer(server identity.ID, answer Answer) {
 	d.reader.ranker.AddOutcome(server, true)
 	d.reader.ranker.AddForwardingOutcome(server, true)
+	if d.group != nil {
+		d.group.failures = failures{}
+	}
 	for _, id := range d.lapsed {
 		d.reader.ranker.AddForwardingOutcome(id, id == server)
 	}

@@ -80,8 +80,8 @@ type rangeState struct {
 	signers *knownSigners
 	// revision is that of the network, which may revoke the endorsement of signers.
 	revision uint64
-	// failedAt is when no server last had a certificate.
-	failedAt, refreshedAt time.Duration
+	failures
+	refreshedAt time.Duration
 }
 
 // knownSigners is what a reply need not repeat. It is immutable.

@@ -106,7 +106,8 @@ func (c *Check) askWitness(w *witness) {
 	// The measured reply time includes any overload.
 	query := &witnessQuery{witness: w, dueAt: sentAt + rpc.AddTimeoutMargin(cmp.Or(w.replyTime, assumedReplyTime))}
 	c.queries = append(c.queries, query)
-	rpc.Call(s.transport, w.contact, c.request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ClockReply, err error) {
+	// If all witnesses fail, they are probably overloaded, and retransmissions would keep them so.
+	rpc.Call(s.transport, w.contact, c.request, rpc.CallOptions{Timeout: callTimeout, Once: w.penalty > 0}, func(reply *message.ClockReply, err error) {
 		if query.hasEnded = true; err == nil && reply.Nonce == c.request.Nonce {
 			query.reply = reply
 			w.addReplyTime(s.env.Now() - sentAt)
