@@ -35,7 +35,7 @@ We came back to it, because a range must heal with any majority:
 What remains is a majority that depends on members that were evicted as missing and then returned. Neither seed failed at 35b1725 or dd6590f, so we
 could not tell which of the two cases they were.
 
-## Three runs of 10,000 seeds
+## Four runs of 10,000 seeds
 
 Each failure left a range without service; none gave a wrong answer. Each fix has a scripted test in `internal/node` or `internal/certified` that fails without it.
 
@@ -50,6 +50,9 @@ Each failure left a range without service; none gave a wrong answer. Each fix ha
 | 1222861 | 2848 | A collector's proposal to itself, for a state that it had evicted, chose among no holders and panicked | It refuses |
 | | 6729 | Members that had promised to the higher of two rival orders ignored the lower one, so their plan never suited the others | A rival of any rank is kept |
 | | 7745 | The lower half restarted between its precommits and the decision of a merge, and no honest member could name both predecessors | They come from the routes |
+
+The next run, at 0040dc7, had no failure. Nor had 10,451 further seeds with at least five kinds of fault, on builds from 9f7e6ad on. Of the 50 seeds that broke an invariant outside the
+assumptions, 47 never converged or failed the audit, nearly all after a configuration had lost its honest majority.
 
 Wrong guesses: seed 970 had a decision that only colluders held, which was harmless. Seed 5929 looked like a bug of watches, and then like one of pruned records.
 The threshold of the supervisor now trusts a member that cannot promise not to promise to a rival soon after, as it trusts one that does not answer.
@@ -67,7 +70,9 @@ scenario at cd34f40 with 500 peers, seed 2, certified reads, `--peers-per-core 5
 | 10% | 0 | 74% | 140 | 0 |
 | 25% | 5 | 19% | 170 | 0 |
 
-So the ranges heal with that much data, and the real run is not explained.
+We then repeated the real run at 6b271f9, with all records, on ten one-core machines and one for the supervisor, and destroyed one machine at about 390 s. The audit read every
+saved write. But after the suspend of 15% at 600 s, every group had an outage of its writes or reads, the longest of 96 s, and only 26% of the lookups succeeded in the last 90 s.
+The last range served again 19 s into the audit, which has 120 s. A slower run may have missed that timeout; that is a guess, and the first run stays unexplained.
 
 ## Where healing spends its time
 
