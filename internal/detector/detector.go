@@ -207,6 +207,13 @@ func (d *Detector) ListSuspects(config *ring.Config) ring.Slots {
 	return d.filterSlots(config, (*health).isSuspect)
 }
 
+// ListRecentlySilent returns the suspects of less than maxAge that have not announced their departure.
+func (d *Detector) ListRecentlySilent(config *ring.Config, maxAge time.Duration) ring.Slots {
+	return d.filterSlots(config, func(peer *health) bool {
+		return peer.isSuspect() && !peer.hasDeparted && d.options.Env.Now()-peer.suspectSince < maxAge
+	})
+}
+
 // ListOldSuspects returns the members of config that have been suspects for minAge.
 func (d *Detector) ListOldSuspects(config *ring.Config, minAge time.Duration) ring.Slots {
 	return d.filterSlots(config, func(peer *health) bool { return peer.isSuspect() && d.options.Env.Now()-peer.suspectSince >= minAge })

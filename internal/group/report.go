@@ -111,7 +111,7 @@ func (m *membership) publishReport() {
 // listReportedSuspects returns the member's suspects if they are worth an epoch, or if one is coming
 // anyway. Until then, only the monitors know of a failure, and it costs no report.
 func (m *membership) listReportedSuspects() ring.Slots {
-	suspects, batchSize := m.detector.ListSuspects(m.config), max(1, m.config.Size()/ring.ListsPerTerm)
+	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects(), max(1, m.config.Size()/ring.ListsPerTerm)
 	own := m.pool.Get(ring.ClaimReport, m.slot)
 	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
 	// After a mass failure, some of its victims are found late, and some were candidates.
@@ -120,6 +120,24 @@ func (m *membership) listReportedSuspects() ring.Slots {
 		return suspects
 	}
 	return 0
+}
+
+// listDeferredSuspects returns the members that have recently fallen silent together, unless the quorum is
+// in danger or their eviction has begun. A shared outage often ends sooner than their successors could copy the range.
+func (m *membership) listDeferredSuspects() ring.Slots {
+	recent := m.detector.ListRecentlySilent(m.config, m.timing.outage) &^ m.listAccused()
+	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
+		recent &^= own.Report.Suspects
+	}
+	if recent.Count() < 2 || m.isBusy() || m.hasManySuspects() {
+		return 0
+	}
+	return recent
+}
+
+// hasManySuspects reports whether more than half of the slack is gone.
+func (m *membership) hasManySuspects() bool {
+	return 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
 }
 
 // isReportOpen reports whether the member's own report has yet to take effect. A resignation or a new
@@ -152,7 +170,7 @@ func (m *membership) SummarizeReports() (summary uint64) {
 		uint64(m.listAccused()), uint64(m.tallySuspects(all, 1+2*monitorCount/3)), uint64(proposal.Vacant),
 		uint64(len(proposal.Skipped)), uint64(len(proposal.Moves)), uint64(bits.Len(uint(min(m.listAdvertisers().Count(), 1+monitorCount/2)))),
 	}
-	if m.stalled || 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit() {
+	if m.stalled || m.hasManySuspects() {
 		for statement := range m.pool.All(ring.ClaimReport) {
 			conclusions = append(conclusions, statement.Round)
 		}

@@ -32,6 +32,8 @@ type timing struct {
 	grace time.Duration
 	// batch is the longest wait for learners, and the wait for a change of addresses only: 60 s.
 	batch time.Duration
+	// outage is how long members that fall silent together may return: 45 s.
+	outage time.Duration
 	// vacancy is the longest wait of a failure for others to share its epoch: 15 min.
 	vacancy time.Duration
 	// stall is the time after which an incomplete agreement or handoff is reported: 40 s.
@@ -53,6 +55,7 @@ func newTiming(heartbeat time.Duration) timing {
 		repair:    heartbeat / 2,
 		grace:     max(heartbeat/4, time.Second),
 		batch:     3 * heartbeat,
+		outage:    heartbeat * 9 / 4,
 		vacancy:   45 * heartbeat,
 		stall:     max(2*heartbeat, 8*roundTimeout),
 		linger:    heartbeat * 3 / 2,

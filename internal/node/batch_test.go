@@ -39,6 +39,26 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	n.requireAllSaved()
 }
 
+func TestMembersKeepTheirSlotsThroughAShortSharedOutage(t *testing.T) {
+	const groupSize = 2 * ring.ListsPerTerm
+	n := startNetwork(t, groupSize+8, groupSize, 0)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	victims := n.listMembers(config)[:4]
+	for _, peer := range victims {
+		peer.host.Pause()
+	}
+	n.RunFor(45 * time.Second)
+	for _, peer := range victims {
+		peer.host.Resume()
+	}
+	n.RunFor(time.Minute)
+	require.Equal(t, config.Epoch, n.waitUntilHealthy(time.Second)[0].Epoch)
+
+	crashPeers(victims)
+	require.Equal(t, config.Epoch+1, n.waitUntilHealthy(2 * time.Minute)[0].Epoch)
+}
+
 func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 	n := startNetwork(t, 32, 32, 0)
 	n.RunFor(time.Minute)
