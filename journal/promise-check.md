@@ -247,3 +247,45 @@ they do with an exhausted list. 5841da1 shortens that wait. Detection still take
 ## After f879092
 
 One round in production mode passed at 133e894 with quorum reads (372 s), and one with certified reads (451 s).
+
+## Revocations, stored writes and restores
+
+Another model that wrote none of the code compared the check with the manual again. The earlier operations and their seeds are unchanged.
+
+| Promise | Rule in the check |
+|---|---|
+| A revocation outranks every version for ever | Keys are written for 2 s and then revoked, by the daemon or with a record that the test signs, some of them forged. P1 to P4 apply, with the hash recomputed. No write is refused as revoked before a revocation was sent |
+| A watch reports a revocation | Two such keys are watched through HTTP, Go and JavaScript, and each stream must deliver their last saved version |
+| A blob expires at the time in its address | The rules for expiry, on blobs that live for 3 s |
+| A quorum read or a later write sees a stored write | Another daemon reads with `?quorum=true` as soon as `?wait=stored` returns |
+| A stored write is saved `Pollen-Saved-In-Ms` later | The write ends at that time for P4, and a default read starts then |
+| An operator can restore a whole network | All directories are replaced by copies and accepted, under load. P2 and P4 apply |
+
+Still not checked from outside: P5; colluders, NAT, loss, partitions, power loss and wrong clocks, which the scenarios and the campaign add;
+splits, merges, reopening and recovery from fewer than 33; quotas; large values; conditional requests; and revocations or staged writes that
+the Go and JavaScript clients make themselves.
+
+All runs in production mode, on a shared machine with 32 cores and a load average of 40 to 90:
+
+| Build | Reads | New rules | Operations | Outages that needed a recovery | Result |
+|---|---|---|---|---|---|
+| cd34f40 | Quorum | No | 35,650 | 31, 40, 38 and 35 s | Passed |
+| cd34f40 | Certified | No | 46,565 | Each under 60 s | Passed |
+| df27418 | Certified | Yes | 62,976 | Each under 60 s | Passed |
+
+## The reproductions of the first release's faults
+
+An independent run of the scripts that showed each fault at d1df40b, unchanged, against cd34f40.
+
+| Fault | Result |
+|---|---|
+| Repeated damage, a deleted directory, full disks, stalled HTTP clients, the write queue | Pass |
+| A fast supervisor clock, a slow writer's clock, a copied identity, 22 old disks | Pass |
+| The five faults of concurrent and failed writes | Pass |
+| Erased values on disk | The script waits 90 s, and the limit is 6 hours: `TestErasedValuesLeaveTheDiskInTime`. With a restart and 11 minutes, it finds no value |
+| A majority after turnover, at new addresses, in one group and in all; cold clients | Pass: served again after 26, 12, 27 and 28 s. The target of 15 s is missed wherever a recovery is needed |
+| Four colluders among 36 survivors | Pass, simulated: served again about 12 minutes after the loss |
+| Empty batches, false queue reports, unsigned writes | Pass, simulated with 500 peers: lookup p99 646, 666 and 529 ms against a baseline of 520, and every write saved |
+| False referrals | Pass, simulated in 1,024 groups at 8d78e19: cold p99 840 ms, against 968 in the baseline |
+| Filling a range | Ported as `TestGrowthOfExistingKeysNeedsWork` and `TestFullRangeAcceptsWritesThatAddNoBytes` |
+| Reads during a recovery; all peers replaced without the supervisor | **Fail**, as expected, with no wrong answer. Reads pause for 26 s. In the second case both ranges are lost once the registered peers have left |
