@@ -216,6 +216,9 @@ A model that wrote none of them read every changed or deleted line of the tests,
 | cc389d2: the campaign's test runs further seeds until every tactic has acted | As strict: the further seeds are checked too. `pruned_answer` acted 0 times in 200 seeds, and 55 times once it was always selected where it can act |
 | 4c6d390: a freeze starts when a member stops acknowledging | Follows the design, but it is **another quantity** than in earlier reports. It omits the time in which members are joint but fewer than a quorum of them answer, so quote the latency of stored writes beside it |
 | `TestDeadlineBelongsToTheOriginsKnownAtTheWrite` uses an older origin | Stricter: the old claim was refused for another reason |
+| `TestCachesServeAHotKeyAndFollowItsWrites` lists the dead cache second | Weaker by itself, but `TestMonitorAnswersTheReaderOfAFailedCache` is new and bounds that case |
+| The share of writes in `TestOverloadedUplinkKeepsItsLimitAndShares` is 3 of 25 | As strict; it follows the new weight |
+| `open_network_no_supervisor` lasts 20 minutes instead of 5, with the same limits in each 5 | Made by this reviewer. It requires one change of members, but a group now waits up to 15 minutes for a batch of failures: 2,000 simulated peers made none in 5 minutes |
 | `nat`, `coordinator`, `tunnel`, `process`, `supervisor` | The same assertions, with more cases |
 
 ### Gaps in the tests
