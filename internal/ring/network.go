@@ -59,15 +59,14 @@ type Timing struct {
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
 	// CertificateLifetime is the Config.CertificateLifetime that the supervisor gives to all groups.
-	// Above zero, one peer answers a lookup, and each write takes that much longer to be saved. It is
-	// zero until both kinds of read have been compared under attack on real processes; set it to about
-	// 3.8 s in a large network with far more lookups than writes. See journal/certified-reads.md.
+	// Above zero, one peer answers a lookup, and each write takes that much longer to be saved.
+	// New networks get DefaultCertificateLifetime.
 	CertificateLifetime time.Duration
 	// CertificatePeriod separates two state certificates of a group. Zero selects 40% of the lifetime.
 	CertificatePeriod time.Duration
 }
 
-// DefaultTiming returns the production intervals.
+// DefaultTiming returns the production intervals of a network file that sets none.
 func DefaultTiming() Timing {
 	return Timing{
 		ListInterval: 15 * time.Minute,

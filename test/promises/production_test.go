@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,13 +66,12 @@ func (r *productionRun) startDaemons() {
 	runProgram(r.t, r.pollenPath, "network", "init", "--network", r.filePath, "--data-dir", r.supervisor.DataDirectory,
 		"--address", *r.supervisor.getListenAddress(), "--bootstrap", strings.Join(addresses[:bootstrapCount], ","), "--timing", "production",
 		"--group-size", strconv.Itoa(productionGroupSize), "--genesis-peers", strconv.Itoa(productionPeerCount), "--genesis-depth", "1")
-	if r.certificateLifetime > 0 {
-		content, err := os.ReadFile(r.filePath)
-		require.NoError(r.t, err)
-		before, after, _ := strings.Cut(string(content), "[timing]\n")
-		content = fmt.Appendf(nil, "%s\n[timing]\ncertificate_lifetime = '%s'\n%s", before, r.certificateLifetime, after)
-		require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
-	}
+	content, err := os.ReadFile(r.filePath)
+	require.NoError(r.t, err)
+	setting := regexp.MustCompile(`certificate_lifetime = .*`)
+	require.Regexp(r.t, setting, string(content), "a new network has no certified reads")
+	content = setting.ReplaceAll(content, fmt.Appendf(nil, "certificate_lifetime = '%s'", r.certificateLifetime))
+	require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
 	r.loadSigner()
 	processes := append([]*process{r.supervisor}, r.peers...)
 	r.t.Cleanup(func() { r.killProcesses(slices.DeleteFunc(processes, func(p *process) bool { return p.isDown })...) })

@@ -13,7 +13,7 @@ import (
 func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	s.Pollen.GroupSize, s.Attack.Share = 16, 0.02
+	s.Pollen.GroupSize, s.Pollen.CertificateLifetime, s.Attack.Share = 16, 0, 0.02
 	options := Options{Groups: 256, ZipfExponent: 0.9, Clients: 2, Warmup: time.Minute, Duration: 3 * time.Minute, Logins: 1, ColdClients: 10}
 	result, err := Run(t.Context(), s, options)
 	require.NoError(t, err)
