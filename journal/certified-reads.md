@@ -125,13 +125,45 @@ it adds such a round trip. In the last row, lookup p99 is still 1.9 to 2.9 s, an
 
 ## The default
 
-Certified reads were to become the default if they won overall, with a steady write p99 of at most 5 s. In
-[twelve real runs](../reports/certified-reads.md) they did not. On `peak_and_storm` they lower the median from 250 to 180 ms and the datagrams
-by a quarter, but two of three runs miss the storm's p99 of 2 s, which all quorum runs meet. Steady write p99 is 4.9, 5.9 and 4.9 s.
-On `congested_uplinks` both kinds fail, and certified reads fail worse. So the default stays L = 0. Those runs predate the last two rows above,
-and should be repeated. The aggregators stay, because quorum reads need them for a hot key.
+Certified reads were to become the default if they won overall, with a steady write p99 of at most 5 s. They lost the first twelve real runs (7303588).
+On `peak_and_storm` they lowered the median from 250 to 180 ms, but the storm's p99 was 1.2 to 3.2 s against 0.9 to 1.4 s. On `congested_uplinks`,
+74 to 78% of their lookups succeeded against 85 to 90%.
+
+After the lapse fixes above and [the work on the reader](congested-uplinks.md#the-reader-multiplied-the-load), they won
+[the same runs](../reports/certified-reads.md), with a steady write p99 of 4.6 to 4.7 s. So new networks have L = 3.5 s. The storm's p99 and a cold client's are ties.
+Networks on one machine keep L = 0.
+
+The aggregators stay. A group stops certifying after 75 minutes without the supervisor, and its quorum reads serve only about 100 a second of one key.
+
+## Processor overload (still lost)
+
+`cmd/pollen-testnet/testdata/overload.toml` puts 40 peers on one simulated core, and raises the load 2.5 times while 10% crash. The table has the
+successful lookups in %, for seeds 1 to 3.
+
+| | `--cpu-slowdown 20` | 25.9 |
+|---|--:|--:|
+| L = 0 | 98, 100, 100 | 93, 89, 64 |
+| L = 3.5 s | 93, 44, 79 | 0, 0, 34 |
+| **With a backoff for each group** (seeds unordered) | 91, 94, 80 | 18, 28, 24 |
+| Also refusing as late as for quorum reads (not merged) | 77, 88, 66 | 30, 29, 16 |
+| Instead ten times the load's share of the hedge timeout (not merged) | 99, 94, 63 | 26, 45, 33 |
+| Both, the load signal for witnesses, and only three busy servers (not merged) | 85, 85, 76 | 34, 46, 39 |
+
+At 0%, the group never recovered, and the audit could not read its records. Every request waited too long and was dropped, so no reply raised the load signal, and each
+read went through all monitors and witnesses with retransmissions. Now a read has at most 7 requests pending, avoids a group for half the length of its lapse, and after a
+failure starts the time check only when it has an answer. That ends the permanent collapse, but not the loss: rounds take over 2 s on a full core, so certificates lapse
+just when the fallback is least affordable. The test of the load signal therefore runs with L = 0.
+
+## Lapses in a handoff (open)
+
+With 7 colluders and 9 suspended members, one group of `clock_faults` (200 peers, seed 1, bb051fd) had no certificate for 90 s, and the run failed. Seed 2 passed, as did
+`supervisor_outage_2h`. Such a group needs nearly every live member, while the handoff fills the monitors' uplinks. Honest collectors often ended a round with their last proposals unanswered,
+and after a takeover they sent up to 61 members a delta of their own. Smaller entries or a tree of collectors might help; we tried neither.
+
+A shorter period did not help. With 38% of the uplinks saturated, eight groups lacked a certificate for 8, 8 and 2 s in all at 1.4 s, and for 3, 15 and 8 s at 1.05 s.
 
 ## Caches and tokens
 
 `hot_key_nat`, simulated with 500 peers and 20 s of load, seed 1, L = 3.5 s: p50 / p99 falls from 907 / 3,600 ms to 161 / 497 ms, and fallbacks from 46% to 0.6%.
 The second build also has address tokens and the client's read window. The gain of tokens by themselves is not measured.
+With the two tiers of caches, the same load for 90 s has 153 / 490 ms and no fallback. Four times that load on the same 500 peers fails.

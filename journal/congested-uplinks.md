@@ -3,7 +3,7 @@
 ## Problem
 
 `congested_uplinks.toml` adds 650 ms to 30% of the uplinks and leaves them 7% of their rate. It
-[fails on real processes](../reports/congested-uplinks.md). We traced each slow operation with a temporary build.
+failed on real processes; [the report](../reports/congested-uplinks.md) has the current state. We traced each slow operation with a temporary build.
 
 | Symptom | What the traces show |
 |---|---|
@@ -45,6 +45,41 @@ rate for 2,000 peers; seed 1 only:
 | Also a delta for each signer, and a priority for certification | Under 2 | 1,762 |
 
 So it showed no gain by itself. We took the last row as a sign that 2,000 processes would nearly pass, which was wrong.
+
+## The reader multiplied the load
+
+We expected lapses, but with their fixes a real run of 2,000 peers (cd34f40, the events compressed into 250 s) had almost none during the congestion. Yet only 86.5% of the lookups succeeded,
+and 59% after the resume. The monitors' uplinks were full, and each reaction of a slow read added to that:
+
+| Reaction | Effect | Change |
+|---|---|---|
+| A quorum read raced after 600 ms | It needs the same monitors, and held the range's read window | Only a cold client races |
+| A busy server answered as if it had no certificate | Five refusals started a quorum read | `Busy`, and then another certified read |
+| A hot key had 300 caches | At 120 reads a second, each read was a miss. Two caches were asked at once, and fetched from random monitors | The caches of one group come first. They fetch as a reader does, and further caches fetch from them |
+| A hedge after 1.25 round trips and 25 ms | That is less than the upload of a few replies, so reads were served up to three times | 100 ms more, and one server at a time under load |
+| Each reply had the keys of up to 21 absent signers | Up to half of its bytes, and a square root for each key | A reader keeps them for a group that it reads again |
+
+The table is simulated: 500 peers, both hot keys at their rate for 2,000, and 70 s of the flood. Cells have seeds 1 and 3. Other commits arrived between the
+blocks, and each changes which peers are saturated, so a factor of two in p99 is noise.
+
+| Build | Unaffected p99, ms | Certified replies, MB |
+|---|--:|--:|
+| The first three changes, without the leaves' fetch from the roots; two servers for each hedge | 2,180 (seed 1) | 256 |
+| The same, 100 ms later | 2,540 (seed 1) | 221 |
+| **The same, and one server for each hedge** | 1,920, 881 | 187, 188 |
+| Later: no quorum read under overload | 1,260, 1,050 | |
+| **Also known keys omitted** | 778, 759 | |
+| Later: leaves fetch from the roots | 1,280 (seed 1) | |
+| **Also a monitor answers a reader whose cache has failed** | 1,070 (seed 1) | |
+
+We did not measure the first three changes separately. The login of 15% of the peers needed the rule against quorum reads: 78% of its window's lookups succeeded before (one seed), and 90, 99.9 and 95%
+after it in a shorter test, where the failures came with a group that could not finish its handoff.
+
+A second real run of 2,000 peers (bb051fd) still failed, with 85% for affected clients. One hot group had a handoff as the crowd began. The overflow of the first caches then reached the
+others, whose misses tripled the requests at the monitors. That led to the last two rows, whose gain no simulation shows: with 45% of the uplinks saturated, p99 was 1.8 and 1.6 s before them,
+and 3.6 and 4.4 s after them and after changes to the pacer and to the share of writes. A first version that referred readers above 4 reads a second left the monitors idle.
+
+Under overload, monitors behind a router now serve readers too. One group had only three other monitors that were honest and not saturated.
 
 ## Background traffic and processor time
 

@@ -20,8 +20,8 @@
 //  5. E must exceed the reader's latest at the start of the call, and enough witnesses must confirm
 //     that for a new nonce. Witnesses hold secret slots, and are never redrawn after a failure, which
 //     would let an attacker force new draws.
-//  6. A client falls back to a quorum read if servers fail, or if the answer is below a version that
-//     it has seen or from another era. Write preconditions always use one.
+//  6. A client falls back to a quorum read if servers fail, unless they are overloaded. It also does
+//     if the answer is from another era, or below a version that it has seen and no longer holds.
 //  7. A member signs only a wall time close to its own. A record that expires too close to the
 //     certified time needs a quorum read.
 //
