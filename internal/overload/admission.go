@@ -10,7 +10,7 @@ import (
 // Class is a kind of traffic with its own share of the upload.
 type Class uint8
 
-// The classes. A handler admits ClassRead or ClassWrite, and the transport assigns the others.
+// The classes. A handler admits reads and writes, and the transport assigns the others.
 const (
 	// ClassRead is the work for other peers' reads and route searches. It is refused first.
 	ClassRead Class = iota
@@ -26,6 +26,8 @@ const (
 	ClassBulk
 	// ClassCertification is the signing of states, whose lapse multiplies the cost of every read.
 	ClassCertification
+	// ClassDirectWrite replaces ClassWrite for the copies of a write in a group with a reachable quorum.
+	ClassDirectWrite
 	// ClassCount is the number of classes.
 	ClassCount
 )

@@ -9,6 +9,7 @@ var classWeights = [ClassCount]int{
 	ClassOwn:           3,
 	ClassRead:          3,
 	ClassWrite:         3,
+	ClassDirectWrite:   1,
 	ClassBulk:          4,
 }
 

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/wire"
@@ -26,7 +27,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	if forgedAt, found := v.forgedAt.Get(request.From); found && v.env.Now()-forgedAt < forgeryPenalty {
 		return
 	}
-	if !request.Admit(describeWrite(write)) {
+	if !request.Admit(describeWrite(write, v.authority.FindConfig(write.Ref))) {
 		request.Reply(&message.Busy{})
 		return
 	}
@@ -47,10 +48,15 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 }
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
-func describeWrite(write *message.Write) overload.Work {
+// config may be nil. Where a quorum is reachable, readers ask the members themselves and need the
+// monitors' votes too, so the copies get a smaller share.
+func describeWrite(write *message.Write, config *ring.Config) overload.Work {
 	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel, IgnoresUplink: write.Forward == 0}
 	if write.Forward != 0 {
 		work.Bytes = write.Forward.Count() * len(wire.Encode(write))
+		if config != nil && config.Reachable().Count() >= config.Quorum() {
+			work.Class = overload.ClassDirectWrite
+		}
 	}
 	return work
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/transport"
@@ -103,4 +105,16 @@ func TestVolumeOfOneOwnerDemandsNoWorkOfOthers(t *testing.T) {
 		sequence++
 	}
 	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1}))
+}
+
+func TestCopiesOfAWriteGetASmallerShareWhereAQuorumIsReachable(t *testing.T) {
+	f := newFixture(t)
+	config, write := f.membership.Config, f.buildWrite(1)
+	require.Equal(t, overload.ClassWrite, describeWrite(write, config).Class)
+	write.Forward = 0b110
+	require.Equal(t, overload.ClassDirectWrite, describeWrite(write, config).Class)
+	for slot := config.Quorum() - 1; slot < config.Size(); slot++ {
+		config.Members[slot].Address = netip.AddrPort{}
+	}
+	require.Equal(t, overload.ClassWrite, describeWrite(write, config).Class)
 }

@@ -119,7 +119,7 @@ func (s *servedRequest) sendReply(m message.Message) {
 	if !t.sendTransfer(peer, via, reply, allFragments) {
 		return
 	}
-	isLookup := reply.flow.Class <= overload.ClassWrite
+	isLookup := reply.flow.Class <= overload.ClassWrite || reply.flow.Class == overload.ClassDirectWrite
 	if countFragments(len(reply.payload), t.applyMTU(peer, via)) > 1 || !isLookup && t.estimateDelay(reply.flow, 0) > 0 {
 		key := exchangeKey{peer.id, exchange}
 		replies, _ := t.sentReplies.get(key)
