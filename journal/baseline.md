@@ -1,7 +1,7 @@
 # The baseline: v0.1.0
 
 `v0.1.0` is commit aabbfd7, the first that passed `scenarios/open_network.toml` with 2,000 real processes. Later work is measured
-against it. The report is `reports/scenarios/open_network-2000.json`. It is one run on 32 cores; a few cores of other work
+against it. The report is `reports/scenarios/open_network-2000.json` at d1df40b. It is one run on 32 cores; a few cores of other work
 shared the machine.
 
 | Measure | Value |

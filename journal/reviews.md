@@ -219,6 +219,8 @@ A model that wrote none of them read every changed or deleted line of the tests,
 | `TestCachesServeAHotKeyAndFollowItsWrites` lists the dead cache second | Weaker by itself, but `TestMonitorAnswersTheReaderOfAFailedCache` is new and bounds that case |
 | The share of writes in `TestOverloadedUplinkKeepsItsLimitAndShares` is 3 of 25 | As strict; it follows the new weight |
 | `open_network_no_supervisor` lasts 20 minutes instead of 5, with the same limits in each 5 | Made by this reviewer. It requires one change of members, but a group now waits up to 15 minutes for a batch of failures: 2,000 simulated peers made none in 5 minutes |
+| 7ef0814: `overload.toml`, `machines.toml` and the two-hop test of `scale` pin quorum reads | They run as before, but **no longer test the default, and `overload.toml` fails with it**. That is an open failure of the product, not a wrong test |
+| 7ef0814: `reference` limits stored writes to 1 s and saved ones to 5 s | Follows the commit wait; the old limit holds for the same step of a write |
 | `nat`, `coordinator`, `tunnel`, `process`, `supervisor` | The same assertions, with more cases |
 
 ### Gaps in the tests

@@ -22,3 +22,28 @@ All had 2,000 real processes and seed 1. "Shared" is one 32-core machine that ra
 Our wrong guess was that 40 cores are enough for every scenario. A crowd, a surge and a restart of all processes need about 80, and a run with fewer measures the machines.
 
 The simulated 8-hour outage, with 256 peers, had no failed lookup and 39% unsaved writes at e7d3b90, and 7 and 55% at ed469f7. We did not look for the cause of the difference.
+
+## After the rebuilt core
+
+[The report](../reports/scenarios/README.md) has one run of each scenario. These are the others, all with seed 1, quorum reads and no wrong answer.
+
+| Scenario | Commit | Setup | Result |
+|---|---|---|---|
+| `full_restart` | df27418 | 2,000 processes on 32 cores | **Failed**: 97 unanswered lookups. CPU 65%, and joins took 70 s instead of 19 |
+| `partition_50_50` | df27418 | The same | **Failed**: 99 unanswered lookups. CPU 78% |
+| `hot_key` | df27418 | The same | **Failed**: 2,793 unanswered lookups, and 29% failed. CPU 79% |
+| `group_recovery` | 6b271f9 | 2,000 processes on one shared machine, load average 670 | **Failed**: 91 unanswered lookups, p99 of the other groups infinite, and the recovery took about two minutes |
+| `all_strategies`, `request_flood`, `partition_30_70_one_way`, `hot_key` | 2f5e4dc | Simulated, 256 or 500 peers | Passed |
+| `supervisor_restore` | 2f5e4dc | Simulated, 256 peers | **Failed** `min_reconfigurations`, which counts on 32 groups |
+| `open_network_no_supervisor`, for 5 minutes | 2f5e4dc | Simulated, 256 peers; and 2,000 with 2 records each | **Failed** `min_reconfigurations`; see [Reviews](reviews.md) |
+
+We guessed that 62 peers on a core would do. The repeated runs had both 42 peers on a core and the cheaper emulation of
+ba598ae, so we cannot say what each contributed.
+
+**An even partition takes over twice the processor time of a full restart:** 57% against 25%. Every group stalls on both sides and invites candidates, which copy its range: 14% of the datagrams were
+bulk records. That probably causes the one unanswered lookup that remains in `partition_50_50`. Half of the groups are then recovered, and the colluders, who
+are alive on both sides, gain slots: up to 13 in a group, and 14 in a simulation of the one-way case. A recovery from a bare majority tolerates 11.
+
+**`calm` changes epoch in bursts** with 128 simulated peers: 22.5 times in a group-hour against a target of 7, and 15 at a5153c1 with fewer records and lookups. We did not find the cause.
+
+Simulating 2,000 peers with 20 records each takes 13 GB and 20 to 30 core-minutes. Five such runs exhausted a machine with 32 GB, and those were abandoned.
