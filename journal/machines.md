@@ -97,6 +97,26 @@ between the sites took success to 93%, the partition to 57%, and it then fell to
 datagrams, summaries 3.0, pings 1.7, routes and referrals 1.7, updates 1.4 and address discovery 1.2. Load shedding had already landed, so it does not end this collapse, and we found no single
 amplifier to remove. With two cores each, at 1b03613, the run passed. We changed the machines and the commit together, so we do not know whether the later commit would hold on one core.
 
+### Short outages on one core
+
+At cd34f40, with L = 3.5 s and an MTU of 60,000, the run on one-core machines [failed again](../reports/scenarios/machine_faults_one_core-1000.json). No answer was wrong and no write was lost. The median machine
+was 42% busy at first. A partition of 16% of the peers for 43 s saturated all of them, success fell to 12%, and it was 64% in the last half minute. The 2.4 GB of copies equal 215 ranges, and 70% of the lookups fell back to a quorum.
+
+We then simulated the same pause, partition and losses: 256 peers, 52 on each core, `--cpu-slowdown 8`. With 7 the unchanged build recovers in time, and with 10 it never does.
+Each cell is the verdict and the share of all writes that were saved. The builds of the rows differ by a few other commits.
+
+| Variant | L = 0, seed 1 | L = 3.5 s, seed 1 | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|---|
+| Unchanged | Fails, 52% | Fails, 62% | Fails, 81% | Fails, 69% | Holds, 96% |
+| Every suspicion waits 45 s unless 11 members are missing | Holds, 99% | Holds, 93% | Fails, 32% | | |
+| **Only members that fall silent together wait, with the same exception** | Holds, 99% | Holds, 97% | Holds, 87% | Holds, 92% | Holds, 98% |
+
+Up to half of the copies had replaced peers that were back by then. The second row also delayed graceful exits and single failures. The price of the third is that a group may miss up to ten members for 45 s longer. With 256 simulated peers and one seed, `storm_instant`
+had a p99 of 426 ms instead of 421, and `storm_gradual` 353 instead of 294, with 11 epochs instead of 14. A longer partition still starts all its copies at once. **The change has not run on real machines.**
+
+Wrong guess: copies should yield to the load signal. With a pause of twice the signal for each batch, up to 200 ms, the worst minute at slowdown 7 had a success of 40% instead of 74%, and four times the signal never recovered.
+The members that wait for their copies cannot vote, so slower copies only prolong the overload.
+
 ## Before a run on 1,000 machines
 
 These came from reading the runner, and have tests but no measurement at that size.
@@ -109,3 +129,9 @@ These came from reading the runner, and have tests but no measurement at that si
 
 The preload must use the write path, and is bound by the processor: 128 local processes needed 2.1 core-seconds for each slot, of which signature checks are 31%, system calls 13%, and nothing else over 10%.
 So expect at least 140 s on one core with 65 slots. We only shortened the start of 50,000 peers, from 150 to 90 s.
+
+On 20 one-core machines it took 442 s with L = 3.5 s. The first machine finished after 271 s, while others were a quarter to two thirds idle: one loader has two queries in flight, and waits for round trips. Each group now gets three.
+PRELOAD
+
+With nine runners on one machine and 150 peers, we killed one runner during genesis and another during the preload of a shortened `peak_and_storm`. The run went on, and met every expectation of the brief. Each loss costs a barrier its timeout.
+Colluders held 4.8% of the slots with 500 peers on 10 machines, 4.1% with 750, and 4.8 to 5.4% in other scenarios with 2,000 on 8.

@@ -50,4 +50,25 @@ The emulated members also began to answer health probes between the two runs, so
 keys in the generator and easier puzzles, because 8 cores cannot emulate that many peers otherwise. We did not establish whether the supervisor or the generator stalled. Next steps: judge a partition by
 several lists, put the time poll into the renewal, and replace the LRU list of the links, whose cache misses take 12% of the loop.
 
+## The pass did not repeat
+
+The same test on another virtual machine with 8 cores **failed** at cd34f40: 132 of 8,192 groups had a list 15 minutes after the restart. Twice, one sample with mostly failed
+challenges had paused all lists for five minutes. The generator shared the cores, and its lag fails challenges too.
+
+| Run | Changes | Outcome |
+|---|---|---|
+| 2 | A failed sample is discarded, and starts a refill only once such samples have excluded a sixteenth of the registry. No reflection in a renewal (5.6% of the loop), one MAC state (2%). The supervisor has priority over the generator | No pause. The generator lagged by up to 32 s, and the first phase took over 1,176 s. Stopped |
+| 3, at 0cc0e38 | The generator caches its pair keys, which took 45% of its shards' time. Transparent huge pages are on. `rmem_max` is 4 MiB again | **Passed**: all lists after 761 and 824 s, a longest gap of 882 s, 2.2 cores on average and 2.9 at most, 4.2 GB |
+
+[The report](../reports/registration.json) is that of run 3. Its generator was a scratch build, and still lagged by up to 8 s; the supervisor was the product. The gains of the
+changes are not isolated. The peak datagram rate of the second phase includes the datagrams of the outage, and is wrong.
+
+Run 2 gave the supervisor the default Linux receive buffer of 212,992 bytes. It lost under 0.2% of 25,000 to 67,000 datagrams a second while the generator kept up, and up to 13% of its bursts afterwards.
+
+What this does not show:
+
+- The test crashes the supervisor when no list is older than 8 minutes. A restart delays the lists by about 6 minutes, so a list that is due just then is overdue by design.
+- A million peers were not tried again. With 600,000, the event loop was at least 70% busy while lists caught up.
+- During a refill, the supervisor logged outages of healthy emulated ranges, apparently because their members behind NAT can be reached only through registered relays. We did not confirm that.
+
 [Tombstones](tombstones.md) have their own entry.

@@ -20,6 +20,21 @@ the reference workload needs a thirteenth of that rate.
 **The ring still grows.** By calculation, a year of that workload adds 246,000 headers to each range, against 3,000 live records: about 110 MB of disk and 70 MB of memory for a peer with 3.5 slots,
 and 32 MB for each copy to a new member. The target of twice the live data is missed by far. A member's burst starts full, so rotation lets a flood that pays the work add up to about 21,000 keys a day.
 
+## A range that is years old
+
+A review with real sizes found one more use of the old count: **a member stopped fetching in anti-entropy once tombstones had filled the cap.** A test now takes a range beyond the cap through a write, a repair and a handoff.
+
+The same test passes with a million tombstones (simulated, a group of 4). Each costs a member 100 bytes of memory and 123 of disk, and 240 bytes of traffic for each copy. If the reference workload deletes as many
+keys as it creates, a peer holds 860,000 more each year, however the ring splits. By calculation, with 0.4 copies for each slot and hour:
+
+| Age, years | Memory, MB | Disk, MB | Mean upload for copies, kB/s |
+|--:|--:|--:|--:|
+| 1 | 86 | 106 | 23 |
+| 3 | 260 | 320 | 69 |
+| 5 | 430 | 530 | 115, of a default limit of 125 |
+
+So no range refuses keys, but **that workload outgrows the upload target within months, and the upload limit in about five years.** Forgetting is needed before then.
+
 ## What forgetting needs
 
 The model has a counterexample without any one of these rules.
