@@ -131,7 +131,8 @@ The preload must use the write path, and is bound by the processor: 128 local pr
 So expect at least 140 s on one core with 65 slots. We only shortened the start of 50,000 peers, from 150 to 90 s.
 
 On 20 one-core machines it took 442 s with L = 3.5 s. The first machine finished after 271 s, while others were a quarter to two thirds idle: one loader has two queries in flight, and waits for round trips. Each group now gets three.
-PRELOAD
+**That gained nothing in the one comparison that we made:** 217 s against 219 s on the same four machines with 64 slots each. The machines finished within 22 s of each other instead of 59, so the slowest
+processor seems to set the pace.
 
 With nine runners on one machine and 150 peers, we killed one runner during genesis and another during the preload of a shortened `peak_and_storm`. The run went on, and met every expectation of the brief. Each loss costs a barrier its timeout.
 Colluders held 4.8% of the slots with 500 peers on 10 machines, 4.1% with 750, and 4.8 to 5.4% in other scenarios with 2,000 on 8.

@@ -26,7 +26,6 @@ const (
 	outagesPerLease = 10
 	// overdueListIntervals is the time between two lists after which a group asks for one.
 	overdueListIntervals = 1.5
-	certificateLifetime  = 3500 * time.Millisecond
 	maxSpeedup           = 200
 	// setupInterval is the virtual time between two peers before the run, in which idle endpoints are released.
 	setupInterval = 10 * time.Millisecond
@@ -97,7 +96,7 @@ func Run(ctx context.Context, options Options) (Report, error) {
 func buildNetwork(options Options) *ring.Network {
 	network := &ring.Network{ID: [32]byte{1}, GroupSize: ring.MaxGroupSize, GenesisPeers: ring.MaxGroupSize, Timing: ring.DefaultTiming()}
 	timing := &network.Timing
-	timing.CertificateLifetime = certificateLifetime
+	timing.CertificateLifetime = ring.DefaultCertificateLifetime
 	for _, interval := range []*time.Duration{&timing.ListInterval, &timing.Lease, &timing.Probation, &timing.ResizeDelay, &timing.Heartbeat} {
 		*interval /= time.Duration(options.Speedup)
 	}
