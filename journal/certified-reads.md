@@ -125,7 +125,7 @@ it adds such a round trip. In the last row, lookup p99 is still 1.9 to 2.9 s, an
 
 ## The default
 
-Certified reads were to become the default if they won overall, with a steady write p99 of at most 5 s. They lost the first twelve real runs (7303588).
+Certified reads were to become the default if they won overall, with a steady write p99 of at most 5 s. They lost the first twelve real runs (an unmerged build, reported in 9937691).
 On `peak_and_storm` they lowered the median from 250 to 180 ms, but the storm's p99 was 1.2 to 3.2 s against 0.9 to 1.4 s. On `congested_uplinks`,
 74 to 78% of their lookups succeeded against 85 to 90%.
 

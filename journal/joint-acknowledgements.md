@@ -1,6 +1,6 @@
 # Writes during a handoff and under congestion
 
-Figures are simulated unless they say otherwise. [The report](../reports/handoffs.md) has the current ones.
+Figures are simulated unless they say otherwise. [Performance](../docs/performance.md#other-figures) has the current ones.
 
 ## Problem
 

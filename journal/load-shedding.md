@@ -5,7 +5,7 @@ Each figure is one run. Other changes landed between the runs, so only neighbour
 
 ## Problem
 
-At the upload limit, success fell to almost 0 and stayed there ([growth](growth.md), [limits](../reports/limits.md)). Queues held 1 s of the
+At the upload limit, success fell to almost 0 and stayed there ([growth](growth.md), `reports/limits.md` at 3f08999). Queues held 1 s of the
 whole limit but drained at a fraction of it, so replies came after their hedges. Members dropped independently, and a read needs 43 of 64.
 A refused delegation fell back to naming the members, which cost the same anchors more and was never refused.
 

@@ -1,7 +1,7 @@
 # Repeated measurements
 
-Load shedding, upload shares, hot keys and expiry came after the first [alternating runs](../reports/alternating.md) and the first
-[load sweep](../reports/limits.md), so both were repeated. This page keeps the figures that they replaced.
+Load shedding, upload shares, hot keys and expiry came after the first alternating runs and the first
+load sweep, so both were repeated (`reports/alternating.md` and `reports/limits.md` at 3f08999). This page keeps the figures that they replaced.
 
 ## Did normal load get slower?
 

@@ -8,7 +8,7 @@ machine under heavy load. The comment of package `scale` describes the model, an
 
 ## First attempt at 50,000 peers
 
-The scenario is `reports/scale/reference_short.toml`.
+The scenario is `reports/scale/reference_short.toml` at 3f08999.
 
 | Peers | Memory | Wall time for a virtual second | Outcome |
 |---|---|---|---|
