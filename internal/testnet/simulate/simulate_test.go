@@ -15,13 +15,19 @@ import (
 	"pollen.example/pollen/internal/testnet/simulate"
 )
 
+func useQuorumReads(s *scenario.Scenario) { s.Pollen.CertificateLifetime = 0 }
+
+// useCertifiedReads makes most readers new clients. Others learn to avoid the colluders, whose lies then never act.
+func useCertifiedReads(s *scenario.Scenario) { s.Load.ColdClientShare = 0.6 }
+
 // runSmallScenario requires that the scenario passes with seed, and returns its history. The
 // report fails if a strategy never acted.
-func runSmallScenario(t *testing.T, seed uint64, options simulate.Options) string {
+func runSmallScenario(t *testing.T, seed uint64, configureReads func(*scenario.Scenario), options simulate.Options) string {
 	t.Helper()
 	loaded, err := scenario.Load("testdata/small.toml")
 	require.NoError(t, err)
 	require.NoError(t, loaded.Override(0, &seed))
+	configureReads(loaded)
 	backend, directory := simulate.New(options), t.TempDir()
 	report, err := driver.Run(t.Context(), loaded, backend, driver.Options{Directory: directory})
 	require.NoError(t, err)
@@ -43,16 +49,22 @@ func runSmallScenario(t *testing.T, seed uint64, options simulate.Options) strin
 
 func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
 	t.Parallel()
-	history := runSmallScenario(t, 1, simulate.Options{})
-	require.Equal(t, history, runSmallScenario(t, 1, simulate.Options{}))
-	require.NotEqual(t, history, runSmallScenario(t, 2, simulate.Options{}))
+	history := runSmallScenario(t, 1, useQuorumReads, simulate.Options{})
+	require.Equal(t, history, runSmallScenario(t, 1, useQuorumReads, simulate.Options{}))
+	require.NotEqual(t, history, runSmallScenario(t, 2, useQuorumReads, simulate.Options{}))
+}
+
+func TestSeedReproducesCertifiedReadsWithAllStrategies(t *testing.T) {
+	t.Parallel()
+	history := runSmallScenario(t, 1, useCertifiedReads, simulate.Options{})
+	require.Equal(t, history, runSmallScenario(t, 1, useCertifiedReads, simulate.Options{}))
 }
 
 func TestSeedReproducesAParallelRun(t *testing.T) {
 	t.Parallel()
 	options := simulate.Options{IsParallel: true, SeedFingers: true}
-	history := runSmallScenario(t, 1, options)
-	require.Equal(t, history, runSmallScenario(t, 1, options))
+	history := runSmallScenario(t, 1, useQuorumReads, options)
+	require.Equal(t, history, runSmallScenario(t, 1, useQuorumReads, options))
 }
 
 func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
