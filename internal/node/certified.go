@@ -7,16 +7,22 @@ import (
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
-// certificationCapability is what this file adds to a build. The commit wait does not depend on it.
-const certificationCapability = capabilities.Certify
+// getCapabilities returns what a peer can do with its own copy of network. The commit wait does not depend on it.
+func getCapabilities(network *ring.Network) capabilities.Set {
+	if network.Timing.CertificateLifetime == 0 {
+		return 0
+	}
+	return capabilities.Certify
+}
 
 // startCertifiedReads adds the state machines of certified reads, if the network uses them.
 func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux *rpc.Mux) {
 	e, network := options.Env, options.Network
-	if network.Timing.CertificateLifetime == 0 {
+	if getCapabilities(network)&capabilities.Certify == 0 {
 		return
 	}
 	timeService := timesync.New(e, messenger, network, n.Router)

@@ -111,6 +111,18 @@ func TestSupervisorTurnsCertifiedReadsOffAndOn(t *testing.T) {
 	n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 
+func TestPeersWithoutALifetimeInTheirNetworkFileKeepQuorumReads(t *testing.T) {
+	n := startNetwork(t, 14, 7, 0, func(timing *ring.Timing) { timing.ListInterval = 10 * time.Second })
+	supervisorParameters := n.parameters
+	n.parameters = new(*supervisorParameters)
+	crashPeers(n.peers)
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(5 * time.Minute)
+	supervisorParameters.Timing.CertificateLifetime = certificateLifetime
+	n.RunFor(2 * time.Minute)
+	require.Zero(t, n.waitUntilHealthy(time.Minute)[0].CommitWait())
+}
+
 func TestOnlyAQuorumDecidesNearTheExpiryTime(t *testing.T) {
 	n := startCertifiedNetwork(t)
 	draft := record.Record{Name: "presence", ExpiresAt: uint64(n.WallTime().Unix()) + 30}

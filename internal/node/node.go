@@ -159,7 +159,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.checkNetworkUpdates,
-		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: certificationCapability},
+		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network)},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:      options.PublicAddress,

@@ -112,11 +112,7 @@ func (r *upgradeRun) waitForFeatures(expected ...string) {
 
 // buildWithoutCertification returns a program that can neither sign, serve nor read certificates.
 func buildWithoutCertification(t *testing.T) string {
-	const sourcePath = "../../internal/node/certified.go"
-	source, err := os.ReadFile(sourcePath)
-	require.NoError(t, err)
-	signature := string(regexp.MustCompile(`func .* startCertifiedReads\(.*\n`).Find(source))
-	changes := overlay.Write(t, sourcePath, "= capabilities.Certify", "= capabilities.Set(0)", signature, signature+"return\n")
+	changes := overlay.Write(t, "../../internal/node/certified.go", "return capabilities.Certify", "return 0")
 	path := filepath.Join(t.TempDir(), "pollen")
 	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=old", "-o", path, "../../cmd/pollen")
 	return path
