@@ -28,6 +28,8 @@ const (
 	// A client that had a certified answer in the last warmDuration has its bounds and witnesses. Its slow
 	// reads wait for busy monitors, which a race would load further.
 	warmDuration = time.Minute
+	// quorumReadCost is the number of retry delays between two fallbacks of a client whose processor is busy.
+	quorumReadCost = 4
 	// overloadMemory is how long a client avoids quorum reads after it has met overloaded servers.
 	overloadMemory = 2 * time.Second
 	// A client diverts the reads of up to maxDivertedRanges for diversionDuration each; see divertRange.
@@ -51,6 +53,7 @@ type certifiedState struct {
 	reader         *reader.Reader
 	startedAt      time.Duration
 	fallbackBucket ratelimit.Bucket
+	lapseBucket    ratelimit.Bucket
 	raceBucket     ratelimit.Bucket
 	counts         CertifiedCounts
 	// answeredAt and overloadedAt are when a read last had an answer, and when one met overloaded servers.
@@ -224,13 +227,17 @@ func (c *Client) isOverloaded() bool {
 // a hot key are too many even for that.
 func (g *certifiedGet) admitFallback(reason error) bool {
 	s, now := &g.client.certified, g.client.env.Now()
+	isLate, retryDelay := now-g.startedAt >= g.deadline-now, g.client.transport.GetRetryDelay()
 	switch {
 	case g.cancelQuorumRead != nil:
 		return false
 	case errors.Is(reason, reader.ErrDisabled):
 		return true
+	case isTransient(reason) && retryDelay > 0:
+		// A quorum read would take the processor time that the next certificate needs.
+		return errors.Is(reason, reader.ErrNoAnswer) && isLate && s.lapseBucket.Take(now, ratelimit.Rate{Interval: quorumReadCost * retryDelay, Burst: 1})
 	case isTransient(reason) && g.client.isOverloaded():
-		return !g.isKeyHot && (g.client.divertRange(g.key) || now-g.startedAt >= g.deadline-now && s.raceBucket.Take(now, raceRate))
+		return !g.isKeyHot && (g.client.divertRange(g.key) || isLate && s.raceBucket.Take(now, raceRate))
 	}
 	return s.fallbackBucket.Take(now, fallbackRate)
 }

@@ -12,6 +12,10 @@ const (
 	usualDelay = 25 * time.Millisecond
 	// maxDelay limits the signal, and so the timeouts that include it.
 	maxDelay = 4 * time.Second
+	// retryDelayFactor is the ratio of the retry delay to the wait for the processor.
+	retryDelayFactor = 32
+	// maxRetryDelay leaves a lookup time for several attempts.
+	maxRetryDelay = 3 * time.Second
 	// sampleLifetime is the time after which the signal of an idle peer is zero again.
 	sampleLifetime = 15 * time.Second
 	// maxPeerCount is the size of a group. Slow replies arrive last, so a shorter history could
@@ -60,6 +64,12 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 		m.roundTripDelay, m.computedAt = m.computeRoundTripDelay(now), now
 	}
 	return min(max(m.local.getDelay(now)-usualDelay, m.roundTripDelay, 0), maxDelay)
+}
+
+// GetRetryDelay returns what a request waits in addition if it repeats or replaces an unanswered or refused
+// one. It is zero unless the processor is busy: another path may avoid a full uplink, but not a full processor.
+func (m *Meter) GetRetryDelay(now time.Duration) time.Duration {
+	return min(retryDelayFactor*max(m.local.getDelay(now)-usualDelay, 0), maxRetryDelay)
 }
 
 // IsProcessorBusy reports whether recent datagrams have waited for the processor.

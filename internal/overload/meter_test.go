@@ -65,3 +65,27 @@ func TestTimerWaitsOnIfTheLoadRises(t *testing.T) {
 	network.RunUntil(time.Minute, func() bool { return elapsed != 0 })
 	assert.Equal(t, 5*time.Second, elapsed)
 }
+
+func TestRetryDelayFollowsOnlyTheProcessor(t *testing.T) {
+	var m Meter
+	for peer := range uint64(maxPeerCount) {
+		m.AddRoundTrip(testTime, peer, time.Second)
+		m.AddLocalDelay(testTime, usualDelay)
+	}
+	assert.Zero(t, m.GetRetryDelay(testTime))
+	for range 100 {
+		m.AddLocalDelay(testTime, time.Second)
+	}
+	assert.Equal(t, maxRetryDelay, m.GetRetryDelay(testTime))
+	assert.Zero(t, m.GetRetryDelay(testTime+sampleLifetime))
+}
+
+func (s *fixedSignal) GetRetryDelay() time.Duration { return time.Duration(*s) }
+
+func TestRetryNoticesThatTheRetryDelayHasFallen(t *testing.T) {
+	busy, idle := new(fixedSignal(maxRetryDelay)), new(fixedSignal(0))
+	assert.Equal(t, time.Second, ComputeRetryWait(busy, time.Second))
+	assert.Equal(t, retryPollInterval, ComputeRetryWait(busy, -time.Second))
+	assert.Zero(t, ComputeRetryWait(idle, -time.Second))
+	assert.Zero(t, ComputeRetryWait(busy, -maxRetryDelay))
+}

@@ -10,15 +10,20 @@ import (
 // on if the load has risen since the start.
 func StartTimer(e env.Env, signal Signal, timeout time.Duration, wait Wait, callback func()) env.Cancel {
 	startedAt := e.Now()
+	return startExtensibleTimer(e, func() time.Duration { return startedAt + ExtendTimeout(signal, timeout, wait) - e.Now() }, callback)
+}
+
+// startExtensibleTimer runs callback, never from inside the call, once getRemaining is not positive.
+func startExtensibleTimer(e env.Env, getRemaining func() time.Duration, callback func()) env.Cancel {
 	var cancel env.Cancel
 	var handleExpiry func()
 	handleExpiry = func() {
-		if remaining := startedAt + ExtendTimeout(signal, timeout, wait) - e.Now(); remaining > 0 {
+		if remaining := getRemaining(); remaining > 0 {
 			cancel = e.After(remaining, handleExpiry)
 		} else {
 			callback()
 		}
 	}
-	cancel = e.After(ExtendTimeout(signal, timeout, wait), handleExpiry)
+	cancel = e.After(getRemaining(), handleExpiry)
 	return func() { cancel() }
 }

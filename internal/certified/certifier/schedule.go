@@ -60,9 +60,10 @@ func (s *schedule) getExtension(now time.Duration) time.Duration {
 }
 
 // computeTurnDelay returns the time until a turn of rank, when elapsed has passed since the first turn began.
-func computeTurnDelay(elapsed time.Duration, rank int, config *ring.Config) time.Duration {
+// retryDelay lengthens the first turns.
+func computeTurnDelay(elapsed, retryDelay time.Duration, rank int, config *ring.Config) time.Duration {
 	monitorCount := config.Monitors().Count()
-	for turn, length := 0, takeoverTimeout; ; turn++ {
+	for turn, length := 0, min(takeoverTimeout+retryDelay, laterTurnLength); ; turn++ {
 		if turn >= monitorCount {
 			length = laterTurnLength
 		}
@@ -108,11 +109,12 @@ func (c *Certifier) scheduleRound(g *group, minDelay time.Duration) {
 	if rank > 0 {
 		extension = s.getExtension(now)
 	}
-	s.cancelTimer = c.Env.After(minDelay+computeTurnDelay(now+minDelay-s.dueAt-extension, rank, g.config), func() {
+	retryDelay := c.Transport.GetRetryDelay()
+	s.cancelTimer = c.Env.After(minDelay+computeTurnDelay(now+minDelay-s.dueAt-extension, retryDelay, rank, g.config), func() {
 		switch {
 		case !slices.Contains(c.reviewGroups(), g.config):
 			s.isRunning = false
-		case rank > 0 && s.getExtension(c.Env.Now()) > extension:
+		case rank > 0 && (s.getExtension(c.Env.Now()) > extension || c.Transport.GetRetryDelay() > retryDelay):
 			c.scheduleRound(g, 0)
 		default:
 			c.scheduleRound(g, c.getPeriod(g.config))

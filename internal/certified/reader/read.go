@@ -207,7 +207,7 @@ func (d *read) getKnownSigners() *knownSigners {
 // scheduleHedge asks further servers after timeout, unless an answer only waits for its time check by then.
 func (d *read) scheduleHedge(timeout time.Duration) {
 	extended := overload.ExtendTimeout(d.reader.transport, timeout, overload.Reply)
-	d.cancelStep = d.reader.env.After(min(extended, timeout+maxLoadExtension), func() {
+	d.cancelStep = overload.StartRetryTimer(d.reader.env, d.reader.transport, min(extended, timeout+maxLoadExtension), func() {
 		switch {
 		case d.hasLastingAnswer:
 		case len(d.asked) == 1 || d.busyCount+d.referralCount > 0 || len(d.servers) > 0 && d.servers[0].isCache || d.reader.runningCount > minBurstSize:
@@ -388,9 +388,24 @@ func (d *read) rejectServer(server identity.ID, reason error) {
 		}
 		d.request.Trace.Emit(tracing.Rejected, server, "%v", reason)
 		if !d.hasLastingAnswer {
-			d.askServers(1)
+			d.replaceServer()
 		}
 	}
+}
+
+// replaceServer asks the next server after the retry delay.
+func (d *read) replaceServer() {
+	r := d.reader
+	if r.transport.GetRetryDelay() == 0 {
+		d.askServers(1)
+		return
+	}
+	d.cancelStep.Stop()
+	d.cancelStep = overload.StartRetryTimer(r.env, r.transport, 0, func() {
+		if !d.hasLastingAnswer {
+			d.askServers(1)
+		}
+	})
 }
 
 func (d *read) finish(answer Answer, err error) {

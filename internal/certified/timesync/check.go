@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -89,12 +90,16 @@ func (c *Check) sendFirstQueries(isResolved bool) {
 		if unmeasuredCount < 0 {
 			unmeasuredCount = len(c.unasked)
 		}
-		c.askWitnesses(unmeasuredCount + c.margin + spareWitnessCount)
+		c.askWitnesses(unmeasuredCount + c.margin)
 	}
 	c.reviewWaiters()
 }
 
+// askWitnesses asks count witnesses, and the spare ones unless the processor is busy.
 func (c *Check) askWitnesses(count int) {
+	if c.service.transport.GetRetryDelay() == 0 {
+		count += spareWitnessCount
+	}
 	for ; count > 0 && len(c.unasked) > 0; count-- {
 		c.askWitness(c.unasked[0])
 		c.unasked = c.unasked[1:]
@@ -132,18 +137,19 @@ func (c *Check) countVotes(w *checkWaiter) (balance int) {
 	return balance
 }
 
-// countPending returns the number of unanswered queries, that of those which are not overdue, and when
-// the next of the latter is due.
-func (c *Check) countPending() (pendingCount, timelyCount int, nextDueAt time.Duration) {
+// countPending returns the number of unanswered queries, that of those which are not overdue, and the
+// time until one of the latter may be.
+func (c *Check) countPending() (pendingCount, timelyCount int, minWait time.Duration) {
 	for _, query := range c.queries {
 		if query.hasEnded {
 			continue
 		}
-		if pendingCount++; query.dueAt > c.service.env.Now() {
-			timelyCount, nextDueAt = timelyCount+1, min(cmp.Or(nextDueAt, query.dueAt), query.dueAt)
+		pendingCount++
+		if wait := overload.ComputeRetryWait(c.service.transport, query.dueAt-c.service.env.Now()); wait > 0 {
+			timelyCount, minWait = timelyCount+1, min(cmp.Or(minWait, wait), wait)
 		}
 	}
-	return pendingCount, timelyCount, nextDueAt
+	return pendingCount, timelyCount, minWait
 }
 
 // reviewWaiters passes the verdicts that the replies allow, and asks as many witnesses as the others need.
@@ -168,11 +174,11 @@ func (c *Check) reviewWaiters() {
 		return true
 	})
 	if missingCount > 0 {
-		c.askWitnesses(missingCount + spareWitnessCount)
+		c.askWitnesses(missingCount)
 	}
 	c.cancelTimer.Stop()
-	if _, _, nextDueAt := c.countPending(); len(c.waiters) > 0 && nextDueAt != 0 {
-		c.cancelTimer = c.service.env.After(nextDueAt-c.service.env.Now(), c.reviewWaiters)
+	if _, _, minWait := c.countPending(); len(c.waiters) > 0 && minWait != 0 {
+		c.cancelTimer = c.service.env.After(minWait, c.reviewWaiters)
 	}
 	for _, passVerdict := range verdicts {
 		passVerdict()
