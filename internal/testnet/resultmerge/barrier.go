@@ -38,6 +38,9 @@ const (
 	arrivalShare = 0.75
 	// If more than a positive MaxMissing are absent, most are only slow, and the wait is longer by this factor.
 	slowMachineFactor = 3
+	// A barrier does not wait for a machine that has answered no probe for Options.Timeout / probeTimeoutDivisor.
+	probeTimeoutDivisor = 4
+	probeInterval       = 5 * time.Second
 	// barrierTimeout limits one machine's wait.
 	barrierTimeout = 20 * time.Minute
 	// openingDelay lets every machine learn the opening time before it has passed.
@@ -47,19 +50,30 @@ const (
 // barrier counts the arrivals after one phase, and announces the start time of the next. It answers
 // late and repeated arrivals with the same time.
 type barrier struct {
-	options *Options
+	machine *Machine
 	// previous is nil for the first barrier.
 	previous *barrier
 	opening  *announcement
 	open     func()
+	// startProbes starts probeMachine for each absent machine, once.
+	startProbes func()
 
 	mutex      sync.Mutex
 	hasArrived map[int]bool
+	// isUnreachable marks the machines whose latest probe failed.
+	isUnreachable map[int]bool
 }
 
-func newBarrier(options *Options, previous *barrier) *barrier {
-	b := &barrier{options: options, previous: previous, opening: newAnnouncement(), hasArrived: map[int]bool{}}
+func newBarrier(ctx context.Context, machine *Machine, previous *barrier) *barrier {
+	b := &barrier{machine: machine, previous: previous, opening: newAnnouncement(), hasArrived: map[int]bool{}, isUnreachable: map[int]bool{}}
+	ctx, stopProbes := context.WithCancel(ctx)
+	b.startProbes = sync.OnceFunc(func() {
+		for _, index := range b.listAbsent() {
+			go b.probeMachine(ctx, index)
+		}
+	})
 	b.open = sync.OnceFunc(func() {
+		stopProbes()
 		data, _ := encodeMessage(Opening{time.Now().Add(openingDelay), b.listAbsent()}) // It is always encodable.
 		b.opening.publish(data)
 	})
@@ -67,7 +81,7 @@ func newBarrier(options *Options, previous *barrier) *barrier {
 }
 
 func (b *barrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if index, isValid := parseIndex(w, r, "index", len(b.options.Hosts)); isValid {
+	if index, isValid := parseIndex(w, r, "index", len(b.machine.Hosts)); isValid {
 		b.recordArrival(index)
 		b.opening.ServeHTTP(w, r)
 	}
@@ -75,15 +89,49 @@ func (b *barrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (b *barrier) recordArrival(index int) {
 	b.mutex.Lock()
-	if timeout := b.options.computeBarrierTimeout(len(b.hasArrived) + 1); !b.hasArrived[index] && timeout > 0 {
+	if timeout := b.machine.computeBarrierTimeout(len(b.hasArrived) + 1); !b.hasArrived[index] && timeout > 0 {
 		time.AfterFunc(timeout, b.open)
 	}
 	b.hasArrived[index] = true
 	b.mutex.Unlock()
-	if absent := b.listAbsent(); len(absent) == 0 || len(absent) <= b.options.MaxMissing && b.previous.lacksAll(absent) {
+	if index > 0 && b.machine.MaxMissing > 0 { // Index 0 has no peers, and arrives long before the others.
+		b.startProbes()
+	}
+	b.openIfComplete()
+}
+
+// openIfComplete opens b if all absent machines may count as lost.
+func (b *barrier) openIfComplete() {
+	absent := b.listAbsent()
+	if len(absent) > b.machine.MaxMissing {
+		return
+	}
+	b.mutex.Lock()
+	if len(absent) <= b.machine.getMaxAbsent() {
+		absent = slices.DeleteFunc(absent, func(index int) bool { return b.isUnreachable[index] })
+	}
+	b.mutex.Unlock()
+	if len(absent) == 0 || b.previous.lacksAll(absent) {
 		b.open()
 	}
 }
+
+// probeMachine tells a lost machine from a slow one, until it arrives or ctx ends.
+func (b *barrier) probeMachine(ctx context.Context, index int) {
+	for hasArrived := false; !hasArrived; time.Sleep(probeInterval) {
+		err := b.machine.call(ctx, b.machine.Timeout/probeTimeoutDivisor, index, "/liveness", nil, nil)
+		if ctx.Err() != nil {
+			return
+		}
+		b.mutex.Lock()
+		b.isUnreachable[index], hasArrived = err != nil, b.hasArrived[index]
+		b.mutex.Unlock()
+		b.openIfComplete()
+	}
+}
+
+// getMaxAbsent returns the most machines that a barrier takes for lost, and not for slow.
+func (o *Options) getMaxAbsent() int { return min(o.MaxMissing, 1+len(o.Hosts)/10) }
 
 // computeBarrierTimeout returns the longest wait after arrivalCount arrivals, or zero for no limit.
 func (o *Options) computeBarrierTimeout(arrivalCount int) time.Duration {
@@ -91,7 +139,7 @@ func (o *Options) computeBarrierTimeout(arrivalCount int) time.Duration {
 	switch {
 	case 2*arrivalCount <= machineCount:
 		return 0
-	case machineCount-arrivalCount <= min(o.MaxMissing, 1+machineCount/10):
+	case machineCount-arrivalCount <= o.getMaxAbsent():
 		return o.Timeout
 	case float64(arrivalCount) < arrivalShare*float64(machineCount):
 		return 0
@@ -108,7 +156,7 @@ func (b *barrier) lacksAll(machines []int) bool {
 		return false
 	}
 	absent := b.listAbsent()
-	if len(absent) == len(b.options.Hosts) {
+	if len(absent) == len(b.machine.Hosts) {
 		return b.previous.lacksAll(machines)
 	}
 	return !slices.ContainsFunc(machines, func(index int) bool { return !slices.Contains(absent, index) })
@@ -118,7 +166,7 @@ func (b *barrier) lacksAll(machines []int) bool {
 func (b *barrier) listAbsent() (indexes []int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for index := range b.options.Hosts {
+	for index := range b.machine.Hosts {
 		if !b.hasArrived[index] {
 			indexes = append(indexes, index)
 		}

@@ -147,7 +147,7 @@ type collector struct {
 	roster, end                *announcement
 }
 
-func newCollector(m *Machine, routes *http.ServeMux) *collector {
+func newCollector(ctx context.Context, m *Machine, routes *http.ServeMux) *collector {
 	c := &collector{
 		Machine: m, backups: newInbox(len(m.Hosts)), digests: newInbox(len(m.Hosts)), verdicts: newInbox(m.countPartitions()),
 		barriers: map[Phase]*barrier{}, roster: newAnnouncement(), end: newAnnouncement(),
@@ -157,7 +157,7 @@ func newCollector(m *Machine, routes *http.ServeMux) *collector {
 	c.backups.keepsLatest = true
 	var previous *barrier
 	for _, phase := range allPhases {
-		previous = newBarrier(&m.Options, previous)
+		previous = newBarrier(ctx, m, previous)
 		c.barriers[phase] = previous
 		routes.Handle(fmt.Sprintf("GET /%s/{index}", phase), c.barriers[phase])
 	}

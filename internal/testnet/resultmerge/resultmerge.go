@@ -66,8 +66,9 @@ func Start(ctx context.Context, options Options) (*Machine, error) {
 	}
 	m, routes := &Machine{Options: options, client: newClient(options.Hosts[options.Index].Addr())}, http.NewServeMux()
 	routes.HandleFunc("GET /history/{partition}", m.servePartition)
+	routes.HandleFunc("GET /liveness", func(http.ResponseWriter, *http.Request) {})
 	if m.Index == 0 {
-		m.collector = newCollector(m, routes)
+		m.collector = newCollector(ctx, m, routes)
 	}
 	m.server = &http.Server{Handler: restrictToHosts(m.Hosts, routes), ReadHeaderTimeout: attemptTimeout}
 	go func() {

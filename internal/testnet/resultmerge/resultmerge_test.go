@@ -231,6 +231,29 @@ func TestBarrierGivesAllMachinesOneTime(t *testing.T) {
 	}
 }
 
+func TestBarrierWaitsForASlowMachineButNotForALostOne(t *testing.T) {
+	const timeout, lastIndex = 8 * time.Second, machineCount - 1
+	for name, expectedAbsent := range map[string][]int{"slow": nil, "lost": {lastIndex}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, start := newFixture(t), time.Now()
+			f.scenario.Expect.MaxMissingMachines = 1
+			var machines sync.WaitGroup
+			for index := range machineCount - len(expectedAbsent) {
+				m := f.startMachine(index, timeout)
+				machines.Go(func() {
+					time.Sleep(time.Duration(index/lastIndex) * timeout / 2)
+					opening, err := m.WaitForPhase(t.Context(), PhaseGenesis)
+					assert.NoError(t, err)
+					assert.Equal(t, expectedAbsent, opening.Absent)
+				})
+			}
+			machines.Wait()
+			assert.Less(t, time.Since(start), timeout)
+		})
+	}
+}
+
 func TestBarrierWaitsLongerForManyMachinesThanForFew(t *testing.T) {
 	for _, test := range []struct{ machineCount, maxMissing, arrivalCount, expectedMinutes int }{
 		{1000, 20, 749, 0}, {1000, 20, 750, 3}, {1000, 20, 980, 1}, {1000, 0, 750, 1}, {11, 20, 1, 0}, {11, 20, 8, 0}, {11, 20, 9, 1},
