@@ -91,6 +91,8 @@ type Supervisor struct {
 	ringProbe  *probe
 	prober     healthProber
 	peerClocks peerClocks
+	// ringLearnedAt is the time by which every peer has named its configurations to a restarted supervisor.
+	ringLearnedAt time.Duration
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int

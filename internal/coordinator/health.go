@@ -39,6 +39,8 @@ type healthState struct {
 	diagnosis Diagnosis
 	// needsFullProbe keeps a sample, which may consist of colluders, from ending an outage.
 	needsFullProbe bool
+	// isConfirmed is set once a probe has shown that the supervisor knew the current configuration.
+	isConfirmed bool
 	// outageStartedAt and outageEndedAt bound the latest outage. Zero means not yet.
 	outageStartedAt, outageEndedAt time.Duration
 }
@@ -99,6 +101,10 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		// Members that have just been replaced no longer vote.
 		h.nextProbeAt = now
 		return
+	}
+	h.isConfirmed = h.isConfirmed || diagnosis.Health == HealthOK && p.newerCount == 0 || p.readerCount-p.newerCount > p.config.FaultLimit()
+	if diagnosis.isOutage() && !h.isConfirmed && now < s.ringLearnedAt {
+		diagnosis = Diagnosis{HealthUnknown, diagnosis.Cause + " The group may have replaced them while the supervisor was down.", "Wait until the peers have registered again."}
 	}
 	switch {
 	case diagnosis.isOutage() && !h.isInOutage():

@@ -22,12 +22,15 @@ type probedRing struct {
 	clock        *virtual.Network
 	supervisor   *Supervisor
 	requestCount int
-	selectReply  func(prefix keyspace.Prefix, slot int) *message.VoteProbeReply
+	// ringLearnedAt is the value of a restarted supervisor. That of supervisor is zero.
+	ringLearnedAt time.Duration
+	selectReply   func(prefix keyspace.Prefix, slot int) *message.VoteProbeReply
 }
 
 func startProbedRing(t *testing.T, depth uint8) *probedRing {
 	r := &probedRing{selectReply: func(keyspace.Prefix, int) *message.VoteProbeReply { return healthyReply }}
 	r.clock, r.supervisor = startLargeRing(t, 0)
+	r.ringLearnedAt, r.supervisor.ringLearnedAt = r.supervisor.ringLearnedAt, 0
 	var members []ring.Member
 	for slot := range ring.MaxGroupSize {
 		host, key, mux := r.clock.AddHost("member", virtual.MakeAddress(1000+slot)), identity.NewKey(identity.Seed{2, byte(slot)}), new(rpc.Mux)
@@ -113,4 +116,23 @@ func TestSampleDoesNotEndAnOutage(t *testing.T) {
 	for range 30 {
 		require.Equal(t, map[string]int{HealthUnavailable: 1}, r.countHealthsAfter(10*time.Second))
 	}
+}
+
+func TestFormerMembersShowNoOutageUntilARestartedSupervisorHasLearnedTheRing(t *testing.T) {
+	r := startProbedRing(t, 0)
+	r.supervisor.ringLearnedAt = r.ringLearnedAt
+	r.failSlots(1, 64, &message.VoteProbeReply{})
+	r.failSlots(1, 30, nil)
+	require.Equal(t, map[string]int{HealthUnknown: 1}, r.countHealthsAfter(4*time.Minute))
+	require.Zero(t, r.supervisor.groups[0].health.outageStartedAt)
+	require.Equal(t, map[string]int{HealthUnavailable: 1}, r.countHealthsAfter(90*time.Second))
+}
+
+func TestRestartedSupervisorShowsTheOutageOfAConfirmedConfiguration(t *testing.T) {
+	r := startProbedRing(t, 1)
+	r.supervisor.ringLearnedAt = r.ringLearnedAt
+	r.failSlots(1, 42, nil)
+	require.Equal(t, map[string]int{HealthUnavailable: 1, HealthOK: 1}, r.countHealthsAfter(time.Minute))
+	r.failSlots(2, 64, nil)
+	require.Equal(t, map[string]int{HealthUnavailable: 2}, r.countHealthsAfter(time.Minute))
 }

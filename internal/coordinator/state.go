@@ -43,6 +43,7 @@ func (s *Supervisor) restore() error {
 		return nil
 	}
 	s.startRefill("restart")
+	s.ringLearnedAt = s.env.Now() + s.network.Timing.Lease/2
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}
