@@ -146,6 +146,8 @@ type ProcessSpec struct {
 	ClockRateError float64
 	// UploadLimit is the node's limit in bytes per second. Zero selects the product's default.
 	UploadLimit int
+	// HasCPUPriority asks for more than an equal share of a saturated machine. No measured process has it.
+	HasCPUPriority bool
 	// AllowGenesis is set for the first start of the supervisor.
 	AllowGenesis bool
 	// Routes is a Reply.Routes for a client to start with; agent.DecodeRoutes decodes it.

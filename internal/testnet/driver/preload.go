@@ -111,7 +111,7 @@ func (d *driver) countLoaders() int {
 
 // runLoader saves each version of all keys before the next version. The commit waits of its batches overlap.
 func (d *driver) runLoader(keys []*key, firstVersion int, onDone func()) {
-	loader := d.addProcess(ProcessSpec{Kind: KindClient, UploadLimit: unlimitedUpload, Profile: link.Profile{Site: d.allocateSite("")}})
+	loader := d.addProcess(ProcessSpec{Kind: KindClient, UploadLimit: unlimitedUpload, HasCPUPriority: true, Profile: link.Profile{Site: d.allocateSite("")}})
 	d.startProcess(loader)
 	batches := slices.Collect(slices.Chunk(keys, preloadBatchSize))
 	runWorkers(d.scenario.Records.InitialVersions-firstVersion+1, 1, func(offset int, nextVersion func()) {

@@ -23,9 +23,9 @@ type childHandle struct {
 	isExitExpected atomic.Bool
 }
 
-func startChild(arguments []string, kind driver.ProcessKind, logFile *os.File, onReply func(driver.Reply), onFailure func(error)) (*childHandle, error) {
+func startChild(arguments []string, spec *driver.ProcessSpec, logFile *os.File, onReply func(driver.Reply), onFailure func(error)) (*childHandle, error) {
 	cmd := exec.Command(arguments[0], arguments[1:]...) //nolint:gosec,noctx // The runner starts itself, and kills every child.
-	if kind != driver.KindSupervisor {
+	if spec.Kind != driver.KindSupervisor {
 		// With one processor the runtime starts fewer threads and does not spin to look for work.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
@@ -38,7 +38,7 @@ func startChild(arguments []string, kind driver.ProcessKind, logFile *os.File, o
 	if err != nil {
 		return nil, err
 	}
-	if err := startProcess(cmd); err != nil {
+	if err := startProcess(cmd, spec.HasCPUPriority); err != nil {
 		return nil, err
 	}
 	c := &childHandle{process: cmd.Process, encoder: gob.NewEncoder(input), paused: make(chan struct{}, 1), exited: make(chan struct{})}

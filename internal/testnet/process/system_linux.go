@@ -16,6 +16,9 @@ import (
 // childTimerSlack lets the kernel extend the sleeps of a child, but not its eventloop.WakeTimer.
 const childTimerSlack = 20 * time.Millisecond
 
+// priorityNiceDecrement gives a process about nine times the CPU share of another.
+const priorityNiceDecrement = 10
+
 // hugePageSize is the size of a transparent huge page on amd64 and arm64.
 const hugePageSize = 2 << 20
 
@@ -48,7 +51,9 @@ func mapExecutableInHugePages() {
 // It inherits the batch scheduling policy, under which a woken thread does not preempt the running
 // one. A peer that sends to 64 others on its core is then not interrupted 64 times. It also
 // inherits childTimerSlack, without which the runtime's monitor thread polls every 70 µs.
-func startProcess(cmd *exec.Cmd) error {
+//
+// hasPriority has an effect only with the privilege to lower a nice value.
+func startProcess(cmd *exec.Cmd, hasPriority bool) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -56,6 +61,10 @@ func startProcess(cmd *exec.Cmd) error {
 		batch := *original
 		batch.Policy = unix.SCHED_BATCH
 		_ = unix.SchedSetAttr(0, &batch, 0) // Another policy only costs CPU time.
+		if hasPriority {
+			batch.Nice -= priorityNiceDecrement
+			_ = unix.SchedSetAttr(0, &batch, 0) // An equal share only costs time.
+		}
 		defer func() { _ = unix.SchedSetAttr(0, original, 0) }()
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(childTimerSlack), 0, 0, 0)

@@ -13,7 +13,7 @@ var errPlatform = errors.New("scenarios with real processes need Linux: use simu
 
 func checkPlatform() error { return errPlatform }
 
-func startProcess(*exec.Cmd) error { return errPlatform }
+func startProcess(*exec.Cmd, bool) error { return errPlatform }
 
 func signalSuspension(*os.Process, bool) error { return errPlatform }
 
