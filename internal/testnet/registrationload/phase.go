@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/supervisor"
@@ -25,6 +26,10 @@ type Phase struct {
 	ListedCount int `json:"listed_count"`
 	// MaxListGapSeconds is the longest time between two lists of one group.
 	MaxListGapSeconds float64 `json:"max_list_gap_seconds"`
+	// OutageCount is the number of ranges for which the supervisor has recorded an outage. No emulated range has one.
+	OutageCount int `json:"outage_count"`
+	// PeakDropRate counts the datagrams that overflowed the supervisor's receive buffer.
+	PeakDropRate float64 `json:"peak_drop_rate"`
 	// PeakCores is the highest CPU usage in a sixtieth of a lease.
 	MeanCores        float64 `json:"mean_cores"`
 	PeakCores        float64 `json:"peak_cores"`
@@ -43,6 +48,7 @@ type Phase struct {
 
 	startedAt  time.Time
 	cpuSeconds float64
+	dropCount  int
 }
 
 // runPhase starts a supervisor, and kills it once every group has a new list and the peers hold leases.
@@ -53,6 +59,7 @@ func (g *generator) runPhase(ctx context.Context, name string) (Phase, error) {
 		return phase, err
 	}
 	defer child.kill()
+	g.visitShards(func(s *shard) { s.traffic.datagramCount = 0 }) // No supervisor has received them.
 	timeout := max(maxPhaseLists*timing.ListInterval, time.Minute)
 	for time.Since(phase.startedAt) < timeout && ctx.Err() == nil {
 		time.Sleep(timing.Lease / samplesPerLease)
@@ -78,6 +85,10 @@ func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *superv
 	if err != nil {
 		return err
 	}
+	dropCount, err := countSocketDrops(g.network.Supervisor.Address)
+	if err != nil {
+		return err
+	}
 	interval := time.Since(phase.startedAt).Seconds() - phase.Seconds
 	datagramCount, uploadBytes := g.sampleShards(phase)
 	phase.Seconds += interval
@@ -86,6 +97,8 @@ func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *superv
 	phase.MaxResidentBytes = max(phase.MaxResidentBytes, residentBytes)
 	phase.PeakDatagramRate = max(phase.PeakDatagramRate, float64(datagramCount)/interval)
 	phase.PeakUploadRate = max(phase.PeakUploadRate, float64(uploadBytes)/interval)
+	phase.PeakDropRate, phase.dropCount = max(phase.PeakDropRate, float64(dropCount-phase.dropCount)/interval), dropCount
+	phase.OutageCount = len(slices.DeleteFunc(status.Groups, func(group supervisor.Group) bool { return group.OutageSeconds == nil }))
 	phase.Admission, phase.CountersignatureCount = status.Admission, status.CountersignatureCount
 	return nil
 }

@@ -2,14 +2,18 @@ package registrationload
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
@@ -89,4 +93,20 @@ func (s *supervisorProcess) measureUsage() (cpuSeconds float64, residentBytes ui
 		return 0, 0, err
 	}
 	return times.User + times.System, memory.RSS, nil
+}
+
+// countSocketDrops returns the number of datagrams that the kernel has dropped at the UDP socket bound to address.
+func countSocketDrops(address netip.AddrPort) (int, error) {
+	const tablePath = "/proc/net/udp"
+	table, err := os.ReadFile(tablePath)
+	if err != nil {
+		return 0, err
+	}
+	localAddress := fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(address.Addr().AsSlice()), address.Port())
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > 1 && fields[1] == localAddress {
+			return strconv.Atoi(fields[len(fields)-1])
+		}
+	}
+	return 0, fmt.Errorf("%s has no socket with address %s", tablePath, address)
 }
