@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ const contextDelay = 50 * time.Millisecond
 // maxLoopStallSeconds is the time after which a late event loop counts as stuck.
 const maxLoopStallSeconds = 60
 
+// preloadGCPercent spares a small heap most collections while it receives a whole range. journal/machines.md has the gain.
+const preloadGCPercent = 400
+
 // child is the state of one child process.
 type child struct {
 	launch
@@ -44,6 +48,8 @@ type child struct {
 	socket  *emulatedSocket
 	streams daemon.StreamOptions
 	logger  *slog.Logger
+	// defaultGCPercent is the setting from before the preload.
+	defaultGCPercent int
 
 	reportMutex sync.Mutex
 	reports     *gob.Encoder
@@ -74,6 +80,8 @@ func (c *child) run(commands *gob.Decoder) error {
 	if err := commands.Decode(&c.launch); err != nil {
 		return fmt.Errorf("read launch parameters: %w", err)
 	}
+	c.defaultGCPercent = debug.SetGCPercent(preloadGCPercent)
+	debug.SetGCPercent(c.defaultGCPercent)
 	if err := c.start(); err != nil {
 		return err
 	}
@@ -276,12 +284,16 @@ func (c *child) requireLoopTurn() {
 
 func (c *child) setPreloading(isPreloading bool) {
 	c.socket.accessLink(func(l *link.Link) { l.SetBypass(isPreloading) })
-	limit := c.Spec.UploadLimit
+	limit, gcPercent := c.Spec.UploadLimit, c.defaultGCPercent
 	if isPreloading {
-		limit = max(limit, driver.PreloadUploadLimit)
+		limit, gcPercent = max(limit, driver.PreloadUploadLimit), preloadGCPercent
 	}
+	debug.SetGCPercent(gcPercent)
 	if c.daemon != nil {
 		c.daemon.Do(func(n *node.Node) { n.Transport.SetUploadLimit(limit) })
+	}
+	if !isPreloading {
+		debug.FreeOSMemory() // The report must not count the larger heap.
 	}
 }
 
