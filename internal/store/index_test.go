@@ -94,3 +94,18 @@ func BenchmarkDigestAfterWrite(b *testing.B) {
 		f.Digest(wholeRing)
 	}
 }
+
+// BenchmarkDiffAfterWrites is the signing rule of a member: a snapshot against one with 8 more writes.
+func BenchmarkDiffAfterWrites(b *testing.B) {
+	f := newFixture(b, 1)
+	putRecords(b, f.Store, 10_000, 1, 10)
+	base := f.Snapshot()
+	putRecords(b, f.Store, 8, 2, 10)
+	for b.Loop() {
+		changeCount := 0
+		for range f.Snapshot().Diff(base, wholeRing) {
+			changeCount++
+		}
+		require.Equal(b, 8, changeCount)
+	}
+}

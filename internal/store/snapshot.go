@@ -81,6 +81,8 @@ func (s Index) Diff(base Index, prefix keyspace.Prefix) iter.Seq[Entry] {
 
 func (n *node) walkDiff(base *node, depth int, yield func(Entry) bool) bool {
 	switch {
+	case n.isKnownEqual(base):
+		return true
 	case n.children == nil && base.children == nil:
 		return walkEntryDiff(n.entries, base.entries, yield)
 	case n.recordCount == base.recordCount && n.computeDigest(depth) == base.computeDigest(depth):
@@ -88,6 +90,17 @@ func (n *node) walkDiff(base *node, depth int, yield func(Entry) bool) bool {
 	}
 	halves, baseHalves := n.getHalves(depth), base.getHalves(depth)
 	return halves[0].walkDiff(&baseHalves[0], depth+1, yield) && halves[1].walkDiff(&baseHalves[1], depth+1, yield)
+}
+
+// isKnownEqual reports whether n and other share their memory or a computed Digest. It reads no entry.
+func (n *node) isKnownEqual(other *node) bool {
+	switch {
+	case n.recordCount != other.recordCount:
+		return false
+	case n.recordCount == 0 || n.digest == other.digest && n.digest != Digest{}:
+		return true
+	}
+	return n.children == other.children && (n.children != nil || &n.entries[0] == &other.entries[0])
 }
 
 // getHalves returns the children of n, which is at depth, or read-only halves of its bucket.
