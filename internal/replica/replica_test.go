@@ -91,6 +91,17 @@ func TestAcknowledgementFollowsSync(t *testing.T) {
 	require.Equal(t, *first, *repeated)
 }
 
+func TestOneWayWriteWaitsForALaterCommit(t *testing.T) {
+	f := newFixture(t)
+	f.getVote(f.buildWrite(1))
+	previousSize := f.disk.Size()
+	f.mux.Dispatch(&rpc.Request{From: clientID, Message: f.buildWrite(2), IsOneWay: true, Reply: func(message.Message) { t.Error("unexpected reply") }})
+	f.RunFor(100 * time.Millisecond)
+	require.Equal(t, previousSize, f.disk.Size())
+	require.Equal(t, message.VoteSaved, f.getVote(f.buildWrite(2)).Status)
+	require.Greater(t, f.disk.Size(), previousSize, "the acknowledgement of the same record needs the commit")
+}
+
 func TestJointAcknowledgementFollowsSyncAndKeepsItsKey(t *testing.T) {
 	f := newFixture(t)
 	f.disk.SyncDelay = time.Second

@@ -39,9 +39,12 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		return
 	}
 	vote, conflict := v.voteOnWrite(write)
-	if vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded || vote.Continuing != 0 {
+	switch {
+	case request.IsOneWay:
+		// Nothing is acknowledged, so the records can share a later commit.
+	case vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded || vote.Continuing != 0:
 		v.store.Sync(func() { v.sendVote(request, write, vote, conflict) })
-	} else {
+	default:
 		v.sendVote(request, write, vote, conflict)
 	}
 	v.forward(request, write, write.Records[0].Key())

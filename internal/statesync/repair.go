@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
 )
 
 const (
@@ -119,7 +118,7 @@ func (s *Service) pushRecords(partner ring.Contact, config *ring.Config, excess 
 			}
 		}
 		if len(write.Records) > 0 {
-			s.Transport.Call(partner, write, rpc.CallOptions{Timeout: minTimeout, Once: true}, func(message.Message, error) {})
+			s.Transport.Send(partner, write)
 		}
 	}
 }
