@@ -159,6 +159,21 @@ func TestBatchKeepsItsOrder(t *testing.T) {
 	}
 }
 
+func TestBatchSharesOneDefaultTimeout(t *testing.T) {
+	t.Parallel()
+	network := pollentest.New(t, pollentest.Options{PeerCount: 1})
+	require.NoError(t, network.Peers[0].Close())
+	client, owner, addresses := network.NewClient(), pollen.GenerateKey().Owner(), make([]pollen.Address, 1000)
+	for index := range addresses {
+		addresses[index] = pollen.Address{Owner: owner, Name: fmt.Sprint(index)}
+	}
+	startedAt := time.Now()
+	for _, result := range client.GetBatch(t.Context(), addresses) {
+		require.ErrorIs(t, result.Err, pollen.ErrUnavailable)
+	}
+	require.Less(t, time.Since(startedAt), 20*time.Second, "twice the default timeout")
+}
+
 func TestSlowWatcherGetsOrderedVersionsAndTheLatest(t *testing.T) {
 	writer, watcher, key := sharedNetwork().Peers[0].Client, sharedNetwork().NewClient(), pollen.GenerateKey()
 	results, err := watcher.Watch(t.Context(), pollen.Address{Owner: key.Owner(), Name: "a"})

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +42,10 @@ func ExampleStart() {
 
 func TestDataDirectory(t *testing.T) {
 	network := pollentest.New(t, pollentest.Options{PeerCount: 1}).Network
-	options := peer.Options{DataDirectory: t.TempDir(), APIAddress: "127.0.0.1:0"}
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	options := peer.Options{DataDirectory: t.TempDir(), APIAddress: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(logFile, nil))}
 	describeRun := func() []any {
 		p, err := peer.Start(network, options)
 		require.NoError(t, err)
@@ -55,8 +61,11 @@ func TestDataDirectory(t *testing.T) {
 	}
 	firstRun := describeRun()
 	require.Equal(t, firstRun, describeRun(), "identity, ports and token survive a restart")
+	logged, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(logged), "creating a new owner key"))
 
-	_, err := peer.Start(pollentest.New(t, pollentest.Options{PeerCount: 1}).Network, options)
+	_, err = peer.Start(pollentest.New(t, pollentest.Options{PeerCount: 1}).Network, options)
 	require.ErrorContains(t, err, "belongs to network "+network.ID())
 	_, err = peer.Start(network, peer.Options{DataDirectory: options.DataDirectory, APIAddress: "0.0.0.0:0"})
 	require.ErrorContains(t, err, "not on loopback")

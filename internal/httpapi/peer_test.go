@@ -148,6 +148,7 @@ func (a *apiTest) testInvalidInput(t *testing.T) {
 	}
 	require.Contains(t, a.expect(t, 400, newGet("nobody/a")).body, "nobody")
 	a.expect(t, 400, newGet("self/a?quorum=yes"))
+	a.expect(t, 400, call{operation: "watchByQuery", target: "/v1/watch?timeout=1s&address=self/a&address=self/a;b"})
 	a.expect(t, 400, newPut("a", "x", "Content-Range", "bytes 1-1/2"))
 	for _, body := range []string{"{\"addresses\": [\"self/\xe9\"]}", `{"addresses": ["self/\ud83c"]}`, `{"addresses": ["self/a"], "quorum": true}`, `{"addresses": ["self/a"]}]`} {
 		a.expect(t, 400, call{"lookUpBatch", "/v1/lookup", body, nil})

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +27,8 @@ const (
 	waveCount, waveSize = 3, 18
 	// maxOutageDuration is the time within which docs/membership.md promises to heal a range with a majority.
 	maxOutageDuration = time.Minute
+	// defaultCertificateLifetime is the one that docs/operations.md gives for a new network.
+	defaultCertificateLifetime = 3500 * time.Millisecond
 	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
 	firstPort = 21000
 )
@@ -68,9 +69,10 @@ func (r *productionRun) startDaemons() {
 		"--group-size", strconv.Itoa(productionGroupSize), "--genesis-peers", strconv.Itoa(productionPeerCount), "--genesis-depth", "1")
 	content, err := os.ReadFile(r.filePath)
 	require.NoError(r.t, err)
-	setting := regexp.MustCompile(`certificate_lifetime = .*`)
-	require.Regexp(r.t, setting, string(content), "a new network has no certified reads")
-	content = setting.ReplaceAll(content, fmt.Appendf(nil, "certificate_lifetime = '%s'", r.certificateLifetime))
+	const settingFormat = "certificate_lifetime = '%s'"
+	defaultSetting := fmt.Sprintf(settingFormat, defaultCertificateLifetime)
+	require.Contains(r.t, string(content), defaultSetting)
+	content = []byte(strings.Replace(string(content), defaultSetting, fmt.Sprintf(settingFormat, r.certificateLifetime), 1))
 	require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
 	r.loadSigner()
 	processes := append([]*process{r.supervisor}, r.peers...)
@@ -199,7 +201,7 @@ func getProductionLifetime(t *testing.T) time.Duration {
 	if mode == "" {
 		t.Skip("set POLLEN_PROMISE_PRODUCTION to quorum or certified")
 	}
-	lifetime, isKnown := map[string]time.Duration{"quorum": 0, "certified": 3800 * time.Millisecond}[mode]
+	lifetime, isKnown := map[string]time.Duration{"quorum": 0, "certified": defaultCertificateLifetime}[mode]
 	require.True(t, isKnown, "POLLEN_PROMISE_PRODUCTION is %q, expected quorum or certified", mode)
 	return lifetime
 }
