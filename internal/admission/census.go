@@ -66,13 +66,17 @@ func (a *address) computePopulationShare() float64 {
 	return min(1, maxBlockAddresses/float64(a.block.addressCount))
 }
 
-// HasEligiblePeerOutside reports whether a responsive peer past probation is missing from
-// entries. It takes time linear in the size of the registry.
-func (r *Registry) HasEligiblePeerOutside(entries []*Entry, now time.Duration) bool {
+// CompareSample returns the number of responsive peers in sample, and of those past probation that
+// are missing from it. It takes time linear in the size of the registry.
+func (r *Registry) CompareSample(sample []*Entry, now time.Duration) (sampledCount, missingCount int) {
 	for _, entry := range r.entries {
-		if entry.isEligible(now) && !entry.isSilent && !slices.Contains(entries, entry) {
-			return true
+		switch {
+		case !entry.IsLive(now) || entry.isSilent:
+		case slices.Contains(sample, entry):
+			sampledCount++
+		case entry.isEligible(now):
+			missingCount++
 		}
 	}
-	return false
+	return sampledCount, missingCount
 }

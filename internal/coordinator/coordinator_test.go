@@ -102,6 +102,18 @@ func TestAnnouncementsNeverDrawAnotherList(t *testing.T) {
 	assert.Nil(t, c.announce(unknownPeer, &message.Announcement{Proof: proof}).List)
 }
 
+func TestOneNewPeerDrawsNoListWhileThereAreSpareCandidates(t *testing.T) {
+	c := startRing(t, 13)
+	c.RunFor(3 * time.Second)
+	c.waitUntil(time.Minute, func() bool { return len(c.lists) == 2 })
+	c.addPeers(1)
+	c.RunFor(12 * time.Second)
+	require.Len(t, c.lists, 2)
+
+	c.addPeers(1)
+	c.waitUntil(8*time.Second, func() bool { return len(c.lists) == 3 })
+}
+
 func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {
 	for name, test := range map[string]struct {
 		origin      ring.Origin

@@ -22,6 +22,8 @@ const (
 	// earlyRenewalCount is the number of replacements from one list after which it is renewed
 	// early, before ring.Config.IsListExhausted stops writes. Colluders are too few to reach it.
 	earlyRenewalCount = ring.MaxGroupSize * 3 / 8
+	// sparesPerMissingPeer is the number of candidates beyond the group size for which a short list may lack one peer.
+	sparesPerMissingPeer = 4
 )
 
 // listing is the candidate list of a group and its schedule.
@@ -100,15 +102,19 @@ func (s *Supervisor) isListDue(g *group) bool {
 	}
 }
 
-// isShortListStale reports whether the list of a small network lacks a new peer, or is too
-// large for the peers that remain.
+// isShortListStale reports whether the list of a small network is too large for the peers that remain,
+// or lacks enough new peers to matter. Each list ends terms, so it costs an epoch and several copies.
 func (s *Supervisor) isShortListStale(g *group, age time.Duration) bool {
 	now := s.env.Now()
 	if g.prefix().Length == 0 && s.registry.CountEntries(now).PeerCount < int(g.list.Size) {
 		return true
 	}
 	isFull := int(g.list.Size) == s.network.GroupSize
-	return (!isFull || age > s.network.Timing.Heartbeat) && s.registry.HasEligiblePeerOutside(g.shortSample, now)
+	if isFull && age <= s.network.Timing.Heartbeat {
+		return false
+	}
+	sampledCount, missingCount := s.registry.CompareSample(g.shortSample, now)
+	return sparesPerMissingPeer*missingCount > max(0, sampledCount-s.network.GroupSize)
 }
 
 func (s *Supervisor) buildList(g *group) {
