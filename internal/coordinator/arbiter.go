@@ -20,6 +20,9 @@ type arbitration struct {
 	pendingRequest *ring.RecoveryRequest
 	// Requests have arrived without a long gap from firstRequestAt to lastRequestAt.
 	firstRequestAt, lastRequestAt time.Duration
+	// postponedAt is when the probes last suggested a partition, and confirmedAt when they last
+	// found most of the members missing that the request replaces.
+	postponedAt, confirmedAt time.Duration
 
 	// The latest order, the number of promises that it needs, and its time.
 	orderedHash       ring.Hash
@@ -74,6 +77,12 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 	request := g.pendingRequest
 	g.pendingRequest = nil
 	stalled, arbiter := request.Stalled.Config(), s.findArbiter(request)
+	if !hasQuorumReturned(request, members) {
+		g.confirmedAt = s.env.Now()
+	} else if s.env.Now()-max(g.confirmedAt, g.firstRequestAt) < 2*s.getOrderTimeout() {
+		// The members have returned, and the group will probably withdraw its request.
+		return
+	}
 	canArbiterAct := request.HasMajority() && arbiter != nil && !arbiter.IsListExhausted() && arbiterMembers.answerCount >= arbiter.Quorum()
 	if canArbiterAct && s.env.Now()-g.firstRequestAt < s.getOrderTimeout() || s.findStalledGroup(request) != g {
 		return
@@ -84,6 +93,11 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 	}
 	if request.Reports.Signers.Count() < minThreshold {
 		s.env.Logger().Debug("recovery postponed", "config", stalled.Ref, "probe_count", slots.sentCount, "answer_count", slots.answerCount)
+		g.postponedAt = s.env.Now()
+		return
+	}
+	if env.IsRecent(g.postponedAt, s.env.Now(), 3*probeTimeout) {
+		// The partition may have ended during the probes.
 		return
 	}
 	threshold := min(request.Reports.Signers.Count(), stalled.Majority())
@@ -100,6 +114,18 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
 		}
 	})
+}
+
+// hasQuorumReturned reports whether request is for a lost quorum, but a quorum answers the probe members,
+// with most of those that request replaces.
+func hasQuorumReturned(request *ring.RecoveryRequest, members *probe) bool {
+	stalled, replacedCount := request.Stalled.Config(), 0
+	for _, member := range stalled.Members {
+		if request.Config.FindSlot(member.ID) < 0 {
+			replacedCount++
+		}
+	}
+	return replacedCount > stalled.FaultLimit() && members.promiserCount >= max(stalled.Quorum(), stalled.Size()-replacedCount/2)
 }
 
 // computePartitionThreshold returns the fewest promises that are safe if the slots that did not answer
