@@ -93,6 +93,10 @@ func (d *Detector) watch(config *ring.Config, slot int, maxSilence time.Duration
 	}
 	if !env.IsRecent(peer.watchedAt, now, o.Heartbeat) {
 		// The watch starts, or resumes after the local process was suspended.
+		if peer.watchedAt != 0 && !env.IsRecent(o.Transport.GetLink(id).LastSent, now, o.Heartbeat) {
+			// This ends the peer's suspicion, which would otherwise last until its next probe.
+			o.Transport.Send(config.Contact(slot), &message.Heartbeat{})
+		}
 		peer.watchedSince, peer.checkedAt = now, now-o.Heartbeat
 	}
 	peer.config, peer.slot, peer.watchedAt = config, slot, now

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -21,6 +22,8 @@ type candidateSet struct {
 type candidateState struct {
 	invitedAt                         time.Duration
 	pending, answered, failed, copied bool
+	// defersCopy is that of the latest invitation.
+	defersCopy bool
 }
 
 // inviteCandidates invites the chosen candidates, and also those that come next if the locally
@@ -34,8 +37,17 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
-	for _, index := range slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen) {
-		m.invite(index)
+	invited, defersCopy := slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen), m.suspectsPartition() || m.pausesCopies
+	for _, index := range invited {
+		m.invite(index, defersCopy)
+	}
+	// A suspect that is not yet vacant may still need its candidate.
+	local.Vacant |= m.detector.ListSuspects(m.config)
+	needed := slices.Concat(invited, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen)
+	for _, index := range m.listCandidates((*candidateState).isCopying) {
+		if !slices.Contains(needed, index) && !m.watcher.IsSearching() {
+			m.invite(index, true)
+		}
 	}
 	haveAnswered = true
 	for _, index := range chosen {
@@ -46,24 +58,41 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	return laggingCount, haveAnswered
 }
 
-func (m *membership) invite(index uint16) {
+// suspectsPartition reports whether so many members and candidates are missing that no recovery is likely to be
+// ordered soon. The candidates are a sample of all peers, like the arbiter's. After an order, the newcomers copy as members.
+func (m *membership) suspectsPartition() bool {
+	suspects, invitedCount := m.detector.ListSuspects(m.config), len(m.candidates.states)
+	lacksStrictMajority := m.config.Size()-(suspects|m.watcher.ListMissing()).Count() < min(m.config.StrictMajority(), m.config.Quorum())
+	// The supervisor draws the next list from its own side, so the failures in one list count until members return.
+	wasSeen := env.IsRecent(m.partitionSeenAt, m.env.Now(), m.timing.heartbeat)
+	if m.config.Size()-suspects.Count() < m.config.Majority() || lacksStrictMajority && (wasSeen || 3*len(m.listCandidates((*candidateState).hasFailed)) > invitedCount) {
+		m.partitionSeenAt, wasSeen = m.env.Now(), true
+	}
+	isUndecided := lacksStrictMajority && 3*len(m.listCandidates((*candidateState).hasAnswered)) <= 2*invitedCount
+	return m.ordered == nil && (wasSeen || isUndecided)
+}
+
+func (m *membership) invite(index uint16, defersCopy bool) {
 	state := m.candidates.states[index]
 	if state == nil {
 		state = &candidateState{}
 		m.candidates.states[index] = state
 	}
 	interval := m.timing.heartbeat * 3 / 4
-	if state.answered && !m.isBusy() {
+	switch {
+	case state.answered && state.defersCopy != defersCopy:
+		interval = m.timing.debounce
+	case state.answered && !m.isBusy():
 		// A learner reports its copy by itself, so this only renews it.
 		interval = m.timing.batch * 2 / 3
 	}
 	if state.pending || !m.tryStartInterval(&state.invitedAt, interval) {
 		return
 	}
-	state.pending = true
+	state.pending, state.defersCopy = true, defersCopy
 	m.scheduleTick(m.timing.overdue + m.timing.debounce)
 	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: overload.ExtendTimeout(m.transport, m.timing.probe, overload.Fallback)}
-	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag}, options, func(status *message.LearnerStatus, err error) {
+	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag, DefersCopy: defersCopy}, options, func(status *message.LearnerStatus, err error) {
 		state.pending, state.answered, state.failed = false, err == nil, err != nil
 		state.copied = err == nil && (status.Copied || state.copied)
 		m.scheduleTick(m.timing.debounce)
@@ -71,6 +100,10 @@ func (m *membership) invite(index uint16) {
 }
 
 func (s *candidateState) hasFailed() bool { return s.failed }
+
+func (s *candidateState) hasAnswered() bool { return s.answered }
+
+func (s *candidateState) isCopying() bool { return s.answered && !s.defersCopy && !s.copied }
 
 // isOverdue reports whether a candidate has failed, or will probably not answer its first invitation.
 func (m *membership) isOverdue(state *candidateState) bool {

@@ -12,6 +12,9 @@ import (
 	"pollen.example/pollen/internal/statesync"
 )
 
+// maxInFlightCount is the number of missing records that writes in progress can explain.
+const maxInFlightCount = 8
+
 // handoff is a member's state in taking a range over and in passing it on.
 type handoff struct {
 	// ready, retired and successors are durable. A member with a successor is frozen.
@@ -206,15 +209,20 @@ func (m *membership) repair() {
 }
 
 // startRepairSession repeats itself quickly while a handoff is near and stores differ, because the
-// handoff must transfer whatever still differs at the freeze.
+// handoff must transfer whatever still differs at the freeze. It also does while the member lacks many
+// records, for which it can sign no state.
 func (m *membership) startRepairSession() {
 	if m.dropped || !m.caughtUp || m.promised != nil || m.retired {
 		return
 	}
-	m.runRepair(&m.repairer, m.view, func() {
-		if m.isOpen() && m.pendingSince != 0 {
+	m.runRepair(&m.repairer, m.view, func(newerCount int) {
+		wait, isBehind := overload.Fallback, newerCount > maxInFlightCount
+		if isBehind {
+			wait = overload.Reply
+		}
+		if m.isOpen() && (m.pendingSince != 0 && !m.awaitsReturn || isBehind) {
 			m.cancelRepair.Stop()
-			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), overload.Fallback, m.startRepairSession)
+			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), wait, m.startRepairSession)
 		}
 	})
 }

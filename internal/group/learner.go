@@ -19,37 +19,45 @@ const maxLearners = 64
 // learner copies a range that the peer expects to hold soon, and keeps the copy current.
 type learner struct {
 	*services
-	manager  *Manager
-	source   *view
-	inviters ring.Slots
+	manager *Manager
+	source  *view
+	// copyRequesters are the inviters whose latest invitation asks for the copy.
+	inviters, copyRequesters ring.Slots
 	// renewedAt is the time of the latest invitation.
-	renewedAt  time.Duration
-	copied     bool
-	repairer   statesync.Repairer
-	cancelCopy env.Cancel
-	cancelTick env.Cancel
+	renewedAt         time.Duration
+	isInvited, copied bool
+	repairer          statesync.Repairer
+	cancelCopy        env.Cancel
+	cancelTick        env.Cancel
+}
+
+// inviter is the sender of an Invitation, with its DefersCopy.
+type inviter struct {
+	id         identity.ID
+	defersCopy bool
 }
 
 // handleInvitation answers at once, because the answer shows that the candidate is alive. The
 // copy starts only when more than FaultLimit members ask, so colluders cannot cause transfers.
 func (g *Manager) handleInvitation(request *rpc.Request, invitation *message.Invitation) {
-	status := &message.LearnerStatus{Tag: invitation.Tag}
+	status, from := &message.LearnerStatus{Tag: invitation.Tag}, inviter{request.From, invitation.DefersCopy}
 	if !g.isFullyKnown(invitation.Tag) {
 		g.requestDescription(invitation.Tag, buildSenderContact(request))
-		g.rememberInvitation(invitation.Tag, request.From)
-	} else if l := g.countInvitation(g.views[invitation.Tag], request.From); l != nil {
+		g.rememberInvitation(invitation.Tag, from)
+	} else if l := g.countInvitation(g.views[invitation.Tag], from); l != nil {
 		status.Copied = l.copied
 	}
 	request.Reply(status)
 }
 
 // rememberInvitation keeps an invitation until the description of its configuration arrives.
-func (g *Manager) rememberInvitation(tag message.Tag, from identity.ID) {
+func (g *Manager) rememberInvitation(tag message.Tag, from inviter) {
 	if _, pending := g.describing[tag]; !pending {
 		return
 	}
 	inviters, _ := g.earlyInviters.Get(tag)
-	if len(inviters) < 2*ring.MaxGroupSize && !slices.Contains(inviters, from) {
+	inviters = slices.DeleteFunc(inviters, func(other inviter) bool { return other.id == from.id })
+	if len(inviters) < 2*ring.MaxGroupSize {
 		g.earlyInviters.Add(tag, append(inviters, from))
 	}
 }
@@ -57,13 +65,13 @@ func (g *Manager) rememberInvitation(tag message.Tag, from identity.ID) {
 func (g *Manager) countEarlyInvitations(v *view) {
 	inviters, _ := g.earlyInviters.Get(v.tag)
 	g.earlyInviters.Remove(v.tag)
-	for _, inviter := range inviters {
-		g.countInvitation(v, inviter)
+	for _, from := range inviters {
+		g.countInvitation(v, from)
 	}
 }
 
-func (g *Manager) countInvitation(v *view, from identity.ID) *learner {
-	slot := v.config.FindSlot(from)
+func (g *Manager) countInvitation(v *view, from inviter) *learner {
+	slot := v.config.FindSlot(from.id)
 	if slot < 0 {
 		return nil
 	}
@@ -71,8 +79,11 @@ func (g *Manager) countInvitation(v *view, from identity.ID) *learner {
 	if l == nil || l.source != v {
 		return nil
 	}
+	if l.copyRequesters = l.copyRequesters.With(slot); from.defersCopy {
+		l.copyRequesters = l.copyRequesters.Without(slot)
+	}
 	if l.inviters = l.inviters.With(slot); l.inviters.Count() > v.config.FaultLimit() {
-		l.renew()
+		l.followInviters()
 	}
 	return l
 }
@@ -83,7 +94,7 @@ func (g *Manager) findLearner(v *view) *learner {
 	for _, l := range g.learners {
 		if l.source.config.Prefix == v.config.Prefix {
 			if v.config.Supersedes(l.source.config.Ref) {
-				l.source, l.inviters = v, 0
+				l.source, l.inviters, l.copyRequesters = v, 0, 0
 			}
 			return l
 		}
@@ -97,9 +108,23 @@ func (g *Manager) findLearner(v *view) *learner {
 	return l
 }
 
+// followInviters extends the learner's lifetime, and starts or stops the copy if more than FaultLimit members ask for that.
+func (l *learner) followInviters() {
+	l.renewedAt, l.isInvited = l.env.Now(), true
+	faultLimit := l.source.config.FaultLimit()
+	switch {
+	case l.copyRequesters.Count() > faultLimit:
+		l.renew()
+	case l.cancelCopy != nil && !l.copied && (l.inviters&^l.copyRequesters).Count() > faultLimit:
+		l.log("learner paused")
+		l.cancelCopy()
+		l.cancelCopy = nil
+	}
+}
+
 // renew extends the learner's lifetime, and starts the copy if it has not started.
 func (l *learner) renew() {
-	l.renewedAt = l.env.Now()
+	l.renewedAt, l.isInvited = l.env.Now(), true
 	if l.cancelCopy != nil {
 		return
 	}
@@ -136,7 +161,7 @@ func (l *learner) tick() {
 		l.manager.learners = slices.DeleteFunc(l.manager.learners, func(other *learner) bool { return other == l })
 		return
 	}
-	if l.cancelCopy != nil {
+	if l.isInvited {
 		l.detector.SendHeartbeats(l.source.config)
 	}
 	if l.copied {

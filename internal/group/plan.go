@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
@@ -30,6 +31,9 @@ type planning struct {
 
 	candidates      candidateSet
 	lacksCandidates bool
+	// partitionSeenAt is when suspectsPartition last had evidence.
+	partitionSeenAt time.Duration
+	outageWait
 
 	// deferredList is a list that the member accepts when it freezes, or nil.
 	deferredList                                 *ring.CandidateList
@@ -47,6 +51,7 @@ func (m *membership) reviewPlan() {
 	list, proposal := m.findList(), m.buildMemberProposal()
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
 	m.lacksCandidates = uncapped.unfilled != 0
+	m.awaitsReturn = m.awaitsReturn && len(m.successors) == 0 && proposal.Vacant != 0
 	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
@@ -62,6 +67,7 @@ func (m *membership) reviewPlan() {
 	if transition != message.TransitionSplit || m.stalled {
 		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
 	}
+	m.reviewOutage(proposal, len(uncapped.chosen), laggingCount)
 	next, now := uncapped.next, m.env.Now()
 	// A few new addresses wait for the batch interval. Failures were batched before they were reported.
 	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal)
@@ -95,6 +101,8 @@ func (m *membership) reviewPlan() {
 	// Members become due at nearly the same time, or else the first round would time out.
 	switch remaining := m.pendingSince + timeout - now; {
 	case m.dueSince != 0:
+	case !hasTransition && m.awaitsReturn:
+		m.scheduleTick(m.timing.overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.debounce)
 	case hasTransition || isUrgent && areCopied || remaining <= 0:
@@ -194,7 +202,8 @@ func (m *membership) chooseTransition() message.Transition {
 
 func (m *membership) allowsTransition(transition message.Transition) bool {
 	if transition == message.TransitionOrder || transition == message.TransitionStrictOrder {
-		return m.arbiter.AllowsOrder(transition == message.TransitionStrictOrder)
+		// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
+		return !env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch) && m.arbiter.AllowsOrder(transition == message.TransitionStrictOrder)
 	}
 	return m.allowsResize(transition)
 }

@@ -13,6 +13,8 @@ type stallDetection struct {
 	// isolatedAt is when the member began to suspect more than FaultLimit others, and quorumLostAt
 	// when the reports began to show that many vacancies. Both are zero otherwise.
 	isolatedAt, quorumLostAt time.Duration
+	// partitionedAt is the latest time at which the member had been isolated for a heartbeat.
+	partitionedAt time.Duration
 }
 
 // trackCondition keeps in *since the time at which a condition began to hold, or zero.
@@ -41,6 +43,9 @@ func (m *membership) detectStall() bool {
 	isDepleted := 2*vacantCount > m.config.FaultLimit()
 	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
 	m.trackCondition(&m.isolatedAt, m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit())
+	if m.isolatedAt != 0 && now-m.isolatedAt > m.timing.heartbeat {
+		m.partitionedAt = now
+	}
 	if slices.ContainsFunc(m.listReplacements(), m.isProgressing) {
 		m.progressedAt = now
 	}
@@ -58,7 +63,7 @@ func (m *membership) detectStall() bool {
 	case m.awaitsMerge():
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
 		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
-	case hasLasted(m.quorumLostAt, m.timing.tick):
+	case hasLasted(m.quorumLostAt, m.timing.tick) && !m.awaitsReturn:
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))

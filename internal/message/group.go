@@ -228,10 +228,17 @@ func (m *ListReply) Code(c *wire.Codec) { wire.Optional(c, &m.List) }
 // Invitation asks a candidate to copy the range of the configuration Tag.
 type Invitation struct {
 	Tag Tag
+	// DefersCopy means that the sender needs no copy now. It revokes the sender's earlier request for one.
+	DefersCopy bool
 }
 
 // Code implements wire.Value.
-func (m *Invitation) Code(c *wire.Codec) { m.Tag.Code(c) }
+func (m *Invitation) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	if c.HasMore() {
+		c.Flags(&m.DefersCopy)
+	}
+}
 
 // LearnerStatus answers Invitation. A learner also sends it one-way when its copy completes.
 type LearnerStatus struct {

@@ -40,8 +40,8 @@ type Repair struct {
 	Config            *ring.Config
 	Scope             Scope
 	MayFetch, MayPush bool
-	// OnDifference, if set, runs if the partner's store differs from the local one.
-	OnDifference func()
+	// OnDifference, if set, runs after a session whose partner's store differed. newerCount of its records were newer.
+	OnDifference func(newerCount int)
 }
 
 // Start runs a session, unless one is running.
@@ -60,11 +60,14 @@ func (r *Repairer) Start(s *Service, options Repair) {
 		Prefix: config.Prefix, UsesSketch: true, IsApproximate: true,
 	}
 	s.Compare(comparison, func(difference Difference, err error) {
-		r.isRunning = false
-		if len(difference.Changes) > 0 && options.OnDifference != nil {
-			options.OnDifference()
+		newer := ListNewer(difference.Changes, s.Store)
+		finishSession := func(error) {
+			if r.isRunning = false; len(difference.Changes) > 0 && options.OnDifference != nil {
+				options.OnDifference(len(newer))
+			}
 		}
 		if err != nil {
+			finishSession(err)
 			r.handleFailure(s, options, err)
 			return
 		}
@@ -74,9 +77,11 @@ func (r *Repairer) Start(s *Service, options Repair) {
 		if options.MayPush && len(excess) <= 2*maxRepairCount {
 			s.pushRecords(comparison.Source, config, excess)
 		}
-		confirmed := r.confirmEntries(ListNewer(difference.Changes, s.Store), comparison.Source.ID)
-		if r.isRunning = options.MayFetch && len(confirmed) > 0; r.isRunning {
-			s.fetchConfirmed(confirmed, picker, listers.With(partner), false, func(error) { r.isRunning = false })
+		confirmed := r.confirmEntries(newer, comparison.Source.ID)
+		if options.MayFetch && len(confirmed) > 0 {
+			s.fetchConfirmed(confirmed, picker, listers.With(partner), false, finishSession)
+		} else {
+			finishSession(nil)
 		}
 	})
 }

@@ -1,0 +1,35 @@
+package group
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+)
+
+// massCopyRate is the bytes per second of a fast learner while many copy from members with home uplinks.
+const massCopyRate = 100_000
+
+// outageWait postpones the replacement of many members that have fallen silent together. A successor or
+// a recovery serves no better until learners have copied the range, and would exclude members that return with it.
+type outageWait struct {
+	// manyVacanciesSince is when hasManyVacancies began to hold, or zero.
+	manyVacanciesSince time.Duration
+	awaitsReturn       bool
+	// pausesCopies is set for the rest of the wait once the processor is busy. No copy would end in time
+	// then, and the returning members would find no capacity.
+	pausesCopies bool
+}
+
+// reviewOutage sets awaitsReturn. laggingCount of the chosenCount candidates have not copied the range.
+func (m *membership) reviewOutage(proposal *message.Proposal, chosenCount, laggingCount int) {
+	// The reports about returned members are withdrawn one by one, and the wait lasts until the last.
+	m.trackCondition(&m.manyVacanciesSince, m.hasManyVacancies(proposal) || m.awaitsReturn)
+	// The agreement or the recovery takes up to a heartbeat, and should end with the first copies.
+	_, byteCount := m.store.Usage(m.config.Prefix)
+	timeout := min(m.timing.outage, time.Duration(byteCount/massCopyRate)*time.Second-m.timing.heartbeat)
+	lost := m.detector.ListSuspects(m.config)&^m.detector.ListRecentlySilent(m.config, timeout) | m.listResignedSlots()
+	m.awaitsReturn = timeout > 0 && env.IsRecent(m.manyVacanciesSince, m.env.Now(), m.timing.batch) && !m.config.IsListExhausted() && m.ordered == nil &&
+		3*(lost&proposal.Vacant).Count() < proposal.Vacant.Count() && 8*laggingCount > 7*chosenCount
+	m.pausesCopies = m.awaitsReturn && (m.pausesCopies || m.transport.GetRetryDelay() > 0)
+}

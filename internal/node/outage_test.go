@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// storeRecords puts count new records with values of byteCount bytes directly into the stores of peers.
+func (n *testNetwork) storeRecords(peers []*testPeer, count, byteCount int) {
+	for index := range count {
+		r, err := record.Sign(record.Record{Name: fmt.Sprint("stored", index), Sequence: 1, Value: make([]byte, byteCount)}, n.parameters.ID, ownerKey)
+		require.NoError(n.t, err)
+		for _, peer := range peers {
+			_, err := peer.Groups.Store().Put(r)
+			require.NoError(n.t, err)
+		}
+		n.RunFor(time.Millisecond)
+	}
+}
+
+func isCopyRequest(m message.Message) bool {
+	request, isBatch := m.(*message.RecordBatchRequest)
+	return isBatch && request.Bulk
+}
+
+func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
+	for name, victimCount := range map[string]int{"with a quorum": 5, "without a quorum": 6} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 32, 16, 0, disableResizes)
+			config := n.waitUntilHealthy(time.Second)[0]
+			n.storeRecords(n.listMembers(config), 1700, 4000)
+			n.RunFor(time.Minute)
+			var requestedAt time.Duration
+			n.getCallDelay = func(_ *testPeer, m message.Message) time.Duration {
+				if !isCopyRequest(m) {
+					return 0
+				}
+				requestedAt = n.Now()
+				return 3 * time.Second
+			}
+			victims := n.listMembers(config)[:victimCount]
+			for _, peer := range victims {
+				peer.host.Pause()
+			}
+			n.RunFor(50 * time.Second)
+			require.NotZero(t, requestedAt, "the copies do not wait")
+			for _, peer := range victims {
+				peer.host.Resume()
+			}
+			resumedAt := n.Now()
+			n.RunFor(time.Minute)
+			require.Less(t, requestedAt-resumedAt, 10*time.Second, "the copies end")
+			require.Equal(t, config.Members, n.waitUntilHealthy(time.Second)[0].Members)
+
+			n.getCallDelay = nil
+			crashPeers(victims)
+			n.waitUntilHealthy(2 * time.Minute)
+			n.requireAllSaved()
+		})
+	}
+}
+
+func TestEvenPartitionCausesNoCopyAndNoRecovery(t *testing.T) {
+	n := startNetwork(t, 120, 32, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	// The supervisor is on the smaller side, with a bare majority of the first group.
+	spares := n.listSparePeers(configs...)
+	isInside := map[netip.AddrPort]bool{n.supervisorHost.Address(): true}
+	for _, peer := range slices.Concat(n.listMembers(configs[0])[:17], n.listMembers(configs[1])[:14], spares[:len(spares)/3]) {
+		isInside[peer.host.Address()] = true
+	}
+	healAt, copyRequestCount := n.Now()+2*time.Minute, 0
+	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if n.Now() >= healAt || isInside[sender.Address()] == isInside[packet.To] {
+			n.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	n.isCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
+		if isCopyRequest(m) && isInside[peer.host.Address()] {
+			copyRequestCount++
+		}
+		return false
+	}
+	n.RunFor(2 * time.Minute)
+	require.Zero(t, copyRequestCount)
+	n.RunFor(time.Minute)
+	n.serveFor(time.Second)
+	require.Zero(t, n.findMaxGeneration())
+}
+
+func TestMemberThatLacksManyRecordsRepairsQuickly(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0)
+	n.storeRecords(n.peers[1:], 600, 10)
+	require.True(t, n.RunUntil(25*time.Second, func() bool { return n.peers[0].Status().RecordCount == recordCount+600 }))
+}
