@@ -257,3 +257,50 @@ func TestGroupWithoutSpareSignersRepeatsARefusedPassAtOnce(t *testing.T) {
 	require.True(t, f.RunUntil(lifetime, func() bool { return len(proposedAt) == 3 }))
 	require.Less(t, proposedAt[2]-proposedAt[1], 500*time.Millisecond)
 }
+
+func TestMemberThatMissedManyProposalsGetsADelta(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	absent, writeCount := f.members[(slot+3)%groupSize], 0
+	env.Repeat(f.client, time.Second, func() {
+		writeCount++
+		f.storeRecord(strconv.Itoa(writeCount), 1, f.members[slot])
+	})
+	f.RunFor(lifetime)
+	absent.configs = nil
+	f.RunFor(4 * lifetime)
+	// A second comparison would fall behind again, so the collector must still hold the member's state.
+	dropRequests[*message.SummaryRequest](f.members...)
+	absent.configs = f.members[slot].configs
+	f.RunFor(lifetime)
+	require.Zero(t, f.fetchReply().Certificate.Signature.Absent.Slots)
+}
+
+func TestCollectorRepeatsRoundsThatMembersRefuse(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	rewriteReplies(f.members, func(*message.StateVote) *message.StateVote { return new(message.StateVote) })
+	f.RunFor(lifetime)
+	require.GreaterOrEqual(t, len(slices.DeleteFunc(f.listProposers(), func(proposer int) bool { return proposer != slot })), 2)
+}
+
+func TestFaultyProposalsPauseTheTurnsForALimitedTime(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	members, proposalCount := slices.Concat(f.members[slot:], f.members[:slot]), 0
+	// The faulty monitors start no rounds.
+	members[0].configs, members[1].configs = nil, nil
+	env.Repeat(f.client, 500*time.Millisecond, func() {
+		proposal := new(message.StateProposal)
+		proposal.Claim.Ref = f.config.Ref
+		proposalCount++
+		for _, member := range members[2:] {
+			members[1-proposalCount/24%2].transport.Send(member.getContact(), proposal)
+		}
+	})
+	f.proposers = nil
+	f.RunFor(5 * time.Second)
+	require.Empty(t, f.proposers)
+	f.RunFor(5 * time.Second)
+	f.requireSequence("a", 0, 10*lifetime)
+}

@@ -106,7 +106,7 @@ func New(options Options) *Certifier {
 		c.checkpoints.removeExpired(c.Env.Now())
 		c.reviewGroups()
 		for _, g := range c.groups {
-			g.schedule.measureWriteRate(c.Store.Snapshot(), g.config.Prefix)
+			c.reviewWriteRate(g)
 		}
 	})
 	return c

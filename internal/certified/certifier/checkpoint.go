@@ -6,7 +6,6 @@ import (
 
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/timebound"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -14,6 +13,9 @@ import (
 
 // minCheckpointInterval bounds the number of checkpoints. A skipped one only makes a deadline earlier.
 const minCheckpointInterval = 50 * time.Millisecond
+
+// maxMissingCount limits the entries from which a refusal draws those that it names.
+const maxMissingCount = 256
 
 // checkpoint is what a member knew just before it stored a version. Each version that index lacks
 // has a deadline of at least the earliest time in reading plus L, in each of configs.
@@ -55,5 +57,5 @@ func (l checkpointLog) listMissing(claim *certificate.Claim, config *ring.Config
 	if index < 0 {
 		return nil, false
 	}
-	return listNewer(l[index].index, state, config.Prefix, message.MaxMissingEntries), true
+	return listNewer(l[index].index, state, config.Prefix, maxMissingCount), true
 }

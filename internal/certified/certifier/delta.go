@@ -24,16 +24,20 @@ func computeEntryTag(root store.Digest, entry statesync.Entry) message.ShortTag 
 }
 
 // buildDelta returns the delta from base to state, which has the root of claim, or nil if it exceeds the
-// limits. Entries of stored get tags, except those whose tags are in unknown.
-func buildDelta(claim *certificate.Claim, base, state, stored store.Index, unknown []message.ShortTag) *message.StateDelta {
+// limits. New versions get tags, except those whose tags are in unknown.
+func buildDelta(claim *certificate.Claim, base, state store.Index, unknown []message.ShortTag) *message.StateDelta {
 	delta := &message.StateDelta{Base: getStateTag(base.Digest(claim.Ref.Prefix))}
-	changes := statesync.ListChanges(base, state, claim.Ref.Prefix)
+	var changes []statesync.Entry
+	for entry := range state.Diff(base, claim.Ref.Prefix) {
+		if changes = append(changes, statesync.Entry{Key: entry.Key, Version: entry.Version}); len(changes) > message.MaxEntryTags+message.MaxStateChanges {
+			return nil
+		}
+	}
 	for _, change := range changes {
 		tag := computeEntryTag(claim.Root, change)
-		held, _ := stored.Lookup(change.Key)
 		previous, _ := base.Lookup(change.Key)
-		isStoredWrite := held.Version == change.Version && change.Version.Compare(previous.Version) > 0
-		if isStoredWrite && len(changes) > maxUntaggedChanges && !slices.Contains(unknown, tag) {
+		isNewer := change.Version.Compare(previous.Version) > 0
+		if isNewer && len(changes) > maxUntaggedChanges && !slices.Contains(unknown, tag) {
 			delta.Tags = append(delta.Tags, tag)
 		} else {
 			delta.Changes = append(delta.Changes, change)
@@ -45,19 +49,14 @@ func buildDelta(claim *certificate.Claim, base, state, stored store.Index, unkno
 	return delta
 }
 
-// applyDelta returns base with the changes of delta, and the tags that name no entry of stored.
-func applyDelta(claim *certificate.Claim, delta *message.StateDelta, base, stored store.Index) (state store.Index, unknown []message.ShortTag) {
-	changes, candidates := slices.Clone(delta.Changes), map[message.ShortTag]statesync.Entry{}
-	if len(delta.Tags) > 0 {
-		for _, entry := range listNewer(stored, base, claim.Ref.Prefix, maxUnstoredCount) {
-			candidates[computeEntryTag(claim.Root, entry)] = entry
-		}
-	}
-	for _, tag := range delta.Tags {
-		if entry, found := candidates[tag]; found {
-			changes = append(changes, entry)
-		} else {
-			unknown = append(unknown, tag)
+// applyDelta returns base with the changes of delta, and the tags that name no entry of sources.
+func applyDelta(claim *certificate.Claim, delta *message.StateDelta, base store.Index, sources []store.Index) (state store.Index, unknown []message.ShortTag) {
+	changes, unknown := slices.Clone(delta.Changes), slices.Clone(delta.Tags)
+	for ; len(unknown) > 0 && len(sources) > 0; sources = sources[1:] {
+		for _, entry := range listNewer(sources[0], base, claim.Ref.Prefix, maxUnstoredCount) {
+			if position := slices.Index(unknown, computeEntryTag(claim.Root, entry)); position >= 0 {
+				changes, unknown = append(changes, entry), slices.Delete(unknown, position, position+1)
+			}
 		}
 	}
 	return statesync.ApplyChanges(base, changes), unknown

@@ -16,13 +16,17 @@ import (
 const (
 	// maxWaitingProposals is the number of one collector's proposals that can wait for a comparison.
 	maxWaitingProposals = 16
+	// maxTagSources is the number of proposers in whose last states a member looks for tagged entries.
+	maxTagSources = 3
+	// maxCheckpointCandidates is the number of earlier states of the store that a member compares with a root.
+	maxCheckpointCandidates = 6
 	// comparisonsPerHolder is the expected number of members that compare with one holder of a state in a period.
 	comparisonsPerHolder = 2
 	// holderDelay lets the proposal reach a holder before the comparison does.
 	holderDelay = 150 * time.Millisecond
 	// firstRetryDelay and maxRetryDelay space the comparisons of a member for which they fail.
 	firstRetryDelay = 500 * time.Millisecond
-	maxRetryDelay   = 16 * time.Second
+	maxRetryDelay   = 4 * time.Second
 )
 
 // comparisonState concerns the proposals whose states a member cannot derive from the ones that it holds.
@@ -52,15 +56,16 @@ func (c *Certifier) reconstructLocally(g *group, collector identity.ID, proposal
 		if !hasBase {
 			base = stored
 		}
-		state, unknown := applyDelta(claim, delta, base, stored)
+		state, unknown := applyDelta(claim, delta, base, append([]store.Index{stored}, g.states.listLast(maxTagSources)...))
 		candidates = append(candidates, state)
-		if hasBase && len(unknown) > 0 {
+		if hasBase {
+			// Without unknown tags, only a faulty delta misses the root, and that is not worth a comparison.
 			repairRequest = &message.StateVote{LacksState: true, Unknown: unknown}
 		} else if !hasBase && len(g.states) > 0 {
 			repairRequest = &message.StateVote{LacksState: true, Held: g.states.listTags()}
 		}
 	}
-	for _, p := range c.checkpoints[max(0, len(c.checkpoints)-maxStatesPerProposer):] {
+	for _, p := range c.checkpoints[max(0, len(c.checkpoints)-maxCheckpointCandidates):] {
 		candidates = append(candidates, p.index)
 	}
 	for _, state := range candidates {
@@ -124,7 +129,7 @@ func (c *Certifier) compareState(g *group, collector identity.ID, source ring.Co
 	base := mergeState(c.Store.Snapshot(), g.states.findLast(collector), prefix)
 	c.Sync.Compare(statesync.Comparison{
 		Source: source, Prefix: prefix, Base: base, Root: new(ring.Hash(proposal.Claim.Root)),
-		MaxNewerCount: maxUnstoredCount, FailureCount: 1 + min(s.failureCount, 1),
+		MaxNewerCount: maxUnstoredCount, FailureCount: 1 + min(s.failureCount, 2),
 	}, func(difference statesync.Difference, err error) {
 		if err == nil {
 			c.admitState(g, collector, statesync.ApplyChanges(base, difference.Changes))

@@ -22,8 +22,8 @@ const (
 	adoptionBurst    = 8
 	adoptionPenalty  = 30 * time.Second
 	maxExtraRecords  = 1024
-	// maxExtrasPerPass keeps a proposal in two datagrams.
-	maxExtrasPerPass = 32
+	// maxExtrasPerPass leaves room for the writes in a delta of whole entries.
+	maxExtrasPerPass = 96
 	// maxRevertCount is the number of inherited entries without a record that one round removes.
 	maxRevertCount = 4
 	// A monitor audits one entry in each auditInterval. Each failure counts for auditPenalty, and the

@@ -35,6 +35,12 @@ type round struct {
 	passCount        int
 	// expected are the members that sent a share in the local peer's previous round, if that was the last one.
 	expected ring.Slots
+	// rivalDuration is the age at its arrival of the last certificate that arrived during the round, or zero.
+	rivalDuration time.Duration
+	// responders are the members that have answered a proposal.
+	responders ring.Slots
+	// repairedAt holds the time of the last repair for each member that lacked the base of a proposal.
+	repairedAt [ring.MaxGroupSize]time.Duration
 
 	// cancelCalls run when the next round starts.
 	cancelCalls []env.Cancel
@@ -59,7 +65,8 @@ func (c *Certifier) startRound(g *group) {
 	revertCount := 0
 	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
 		g.holders, g.signers = 0, 0
-	} else if !r.isTakeover && g.current.isServable(r.startedAt) {
+	} else if !r.isTakeover && g.current.isServable(r.startedAt) && g.schedule.passCount == 1 {
+		// A revert can cost a second pass, so it waits for rounds that need only one.
 		revertCount = maxRevertCount
 	}
 	r.expected, g.signers = g.signers, 0
@@ -105,8 +112,10 @@ func (r *round) closeRound() {
 	c.Env.Logger().Debug("state certified", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(), "duration", g.schedule.roundDuration, "pass_count", r.passCount)
 	previous := g.schedule
 	c.acceptCertificate(g, c.Key.ID(), &certificate.Certificate{Statement: statement, Signature: signature}, p.shares.table)
-	if r.isTakeover && previous.dueAt > r.startedAt && previous.dueAt < c.Env.Now()+g.schedule.roundDuration/2 {
-		// The previous collector has finished too, and begins its next round before this certificate reaches it.
+	// Of two collectors whose rounds overlap, the faster one stays. The previous collector also stays if it
+	// begins its next round before this certificate reaches it.
+	if r.rivalDuration > 0 && r.rivalDuration < previous.roundDuration ||
+		r.isTakeover && previous.dueAt > r.startedAt && previous.dueAt < c.Env.Now()+previous.roundDuration/2 {
 		c.followCollector(g, previous.collector, g.schedule.dueAt)
 	}
 	notice := &message.StateCertificate{Statement: statement, Header: p.shares.table.GetHeader().ComputeTag(), Signers: p.shares.signers, Signature: signature.Sum}
@@ -123,39 +132,52 @@ func (r *round) startNextPass() {
 		return
 	}
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
-	// Refusals of colluders alone must not cost a second pass.
-	isRepairing := (p.pending & p.repaired).Count() > r.config.FaultLimit()/3
-	isBlocked := p.refused.Count() > r.config.FaultLimit()/2 || p.refused != 0 && !isRepairing && c.Env.Now()-r.startedAt > takeoverTimeout+passInterval
-	isBlocked = isBlocked || p.refused&r.expected != 0 && (r.expected&^p.refused).Count() < r.config.Quorum()+r.config.FaultLimit()/4
-	// While most proposals are unanswered, another pass would only queue behind them.
-	isBlocked = isBlocked && (2*p.pending.Count() <= r.config.Size() || p.refused.Count() > r.config.FaultLimit()*3/4)
-	if state := c.buildState(r.group, 0); isBlocked && state.Digest(r.config.Prefix) != p.proposal.Claim.Root {
-		r.startPass(state, p.proposal.Claim)
-	} else {
-		p.askMembers(p.unready)
+	if p.isBlocked() && c.Env.Now()-r.startedAt <= r.config.CertificateLifetime()*3/5 {
+		if state := c.buildState(r.group, 0); p.isImprovedBy(state) {
+			r.startPass(state, p.proposal.Claim)
+			return
+		}
 	}
+	p.askMembers(p.unready)
 }
 
 func (r *round) abandon(isRetired bool) {
-	c, p := r.certifier, r.latest
+	c, g, p := r.certifier, r.group, r.latest
 	r.stop()
 	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(),
 		"refusal_count", p.refused.Count(), "pending_count", p.pending.Count(), "pass_count", r.passCount)
-	if 2*p.pending.Count() > r.config.Size() {
-		// The local uplink is the bottleneck.
-		r.group.schedule.cancelCalls()
-	}
-	switch {
-	case isRetired && c.findConfig(r.group.config.Ref) != nil:
-		c.startRound(r.group)
-	case p.refused.Count() > r.config.FaultLimit():
+	if !isRetired && p.unready.Count() > r.config.FaultLimit() {
 		// The local wall clock may be wrong.
 		c.Time.SuggestSurvey()
 	}
+	switch {
+	case isRetired && c.findConfig(g.config.Ref) != nil:
+		c.refreshKeys(g)
+		c.startRound(g)
+	case !isRetired && r.shouldRepeat():
+		// The pending proposals hold the base of the next one.
+		g.schedule.cancelCalls = nil
+		c.refreshKeys(g)
+		c.startRound(g)
+	case 2*p.pending.Count() > r.config.Size():
+		// The local uplink is the bottleneck.
+		g.schedule.cancelCalls()
+	}
+}
+
+// shouldRepeat reports whether another round follows the failed r at once. Stores that differ in many
+// entries take several rounds to cover, and a new collector would have to start again.
+func (r *round) shouldRepeat() bool {
+	c, s, now := r.certifier, &r.group.schedule, r.certifier.Env.Now()
+	endsAt := s.attempts[r.config.FindSlot(c.Key.ID())].endsAt
+	if s.collector == c.Key.ID() {
+		endsAt = s.dueAt + maxAttemptDuration
+	}
+	return s.dueAt < now && now <= endsAt && r.responders.Count() >= r.config.Quorum() && !c.isUplinkCongested()
 }
 
 func (r *round) stop() {
 	r.cancelTimer.Stop()
 	s, now := &r.group.schedule, r.certifier.Env.Now()
-	s.round, s.roundDuration, s.roundEndedAt = nil, now-r.startedAt, now
+	s.round, s.roundDuration, s.roundEndedAt, s.passCount = nil, now-r.startedAt, now, r.passCount
 }

@@ -88,6 +88,9 @@ func (c *Certifier) serveCertificate(g *group, held *heldCertificate) {
 	}
 	g.current, g.baseState, g.early = held, held.state, nil
 	proposedAt, period := held.expiresAt+held.drift-held.Lifetime+expiryMargin, c.getPeriod(g.config)
+	if r := g.schedule.round; r != nil {
+		r.rivalDuration = c.Env.Now() - proposedAt
+	}
 	c.followCollector(g, held.collector, proposedAt+min(period, max(period+usualDrift-held.drift, period/2)))
 }
 

@@ -26,9 +26,7 @@ func (c *Certifier) handleProposal(request *rpc.Request, proposal *message.State
 		request.Reply(&message.StateVote{})
 		return
 	}
-	if request.From == g.schedule.collector {
-		g.schedule.proposedAt = c.Env.Now()
-	}
+	g.schedule.addProposal(request.From, config.FindSlot(request.From), c.Env.Now())
 	c.Time.FindBounds(claim.Origin)
 	sendVote := func() { request.Reply(c.voteOnClaim(g, claim)) }
 	switch repairRequest, isHeld := c.reconstructLocally(g, request.From, proposal); {
@@ -57,7 +55,9 @@ func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.Sta
 	}
 	checkpoints := append(slices.Clip(c.checkpoints), c.takeCheckpoint())
 	missing, isTimely := checkpoints.listMissing(claim, config, state)
-	vote.Missing = missing
+	// Members that miss the same entries in state name different ones.
+	c.Env.Random().Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
+	vote.Missing = missing[:min(len(missing), message.MaxMissingEntries)]
 	if isTimely && len(missing) == 0 {
 		statement := certificate.NewStatement(*claim, config)
 		vote.Share = new(c.secretKey.Sign(statement.BuildSignedMessage(c.Network.ID)))

@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -13,9 +14,11 @@ import (
 )
 
 const (
-	maxStates = 24
-	// maxStatesPerProposer keeps faulty monitors from displacing the states of the collector.
-	maxStatesPerProposer = 6
+	maxStates = 64
+	// stateRetention exceeds the duration of a comparison. Its source must keep the state that long, and the
+	// collector needs it as the base of the next delta. Each proposer's last minStatesPerProposer stay longer.
+	stateRetention       = 30 * time.Second
+	minStatesPerProposer = 3
 	// maxUnstoredCount limits the entries of a state that are newer than the local store.
 	maxUnstoredCount = 2048
 )
@@ -27,24 +30,42 @@ type proposedState struct {
 	root              store.Digest
 	index             store.Index
 	proposer          identity.ID
+	addedAt           time.Duration
 	cancelPublication env.Cancel
 }
 
-func (h *stateHistory) add(proposer identity.ID, prefix keyspace.Prefix, index store.Index) *proposedState {
-	added, keptCount := &proposedState{root: index.Digest(prefix), index: index, proposer: proposer}, 1
+func (h *stateHistory) add(proposer identity.ID, prefix keyspace.Prefix, index store.Index, now time.Duration) *proposedState {
+	added, keptCount := &proposedState{root: index.Digest(prefix), index: index, proposer: proposer, addedAt: now}, 1
 	for position, s := range slices.Backward(*h) {
 		if s.proposer != proposer {
 			continue
 		}
-		if s.root == added.root || keptCount == maxStatesPerProposer {
+		if s.root == added.root || keptCount >= minStatesPerProposer && now-s.addedAt > stateRetention {
 			h.remove(position)
 		} else {
 			keptCount++
 		}
 	}
-	h.truncate(maxStates - 1)
+	if len(*h) == maxStates {
+		h.remove(h.findSurplus())
+	}
 	*h = append(*h, added)
 	return added
+}
+
+// findSurplus returns the position of the oldest state of the proposer with the most states, so that faulty
+// monitors cannot displace those of the collector.
+func (h stateHistory) findSurplus() (surplus int) {
+	counts := map[identity.ID]int{}
+	for _, s := range h {
+		counts[s.proposer]++
+	}
+	for position, s := range h {
+		if counts[s.proposer] > counts[h[surplus].proposer] {
+			surplus = position
+		}
+	}
+	return surplus
 }
 
 // truncate forgets all but the last count states.
@@ -104,6 +125,17 @@ func (h stateHistory) findLast(proposer identity.ID) (index store.Index) {
 	return index
 }
 
+// listLast returns the last states of up to count proposers, the newest first.
+func (h stateHistory) listLast(count int) (states []store.Index) {
+	var proposers []identity.ID
+	for _, s := range slices.Backward(h) {
+		if len(states) < count && !slices.Contains(proposers, s.proposer) {
+			proposers, states = append(proposers, s.proposer), append(states, s.index)
+		}
+	}
+	return states
+}
+
 // mergeState returns stored, whose memory it shares, with the newer versions of state.
 func mergeState(stored, state store.Index, prefix keyspace.Prefix) store.Index {
 	return statesync.ApplyChanges(stored, listNewer(state, stored, prefix, maxUnstoredCount))
@@ -123,6 +155,6 @@ func listNewer(index, base store.Index, prefix keyspace.Prefix, limit int) (newe
 
 // addState adds index to the history of g, and lets other members compare with it.
 func (c *Certifier) addState(g *group, proposer identity.ID, index store.Index) {
-	added := g.states.add(proposer, g.config.Prefix, index)
+	added := g.states.add(proposer, g.config.Prefix, index, c.Env.Now())
 	added.cancelPublication = c.Sync.Publish(message.CheckpointRoot{Root: ring.Hash(added.root)}, index, nil)
 }
