@@ -57,13 +57,13 @@ type link struct {
 
 // linkTable is the LRU cache of links.
 type linkTable struct {
-	deriver  *packet.KeyDeriver
-	byID     *lru.Cache[identity.ID, *link]
-	byLinkID map[packet.LinkID]*link
+	deriveKeys func(identity.ID) (packet.Keys, error)
+	byID       *lru.Cache[identity.ID, *link]
+	byLinkID   map[packet.LinkID]*link
 }
 
-func newLinkTable(deriver *packet.KeyDeriver, capacity int) *linkTable {
-	table := &linkTable{deriver: deriver, byLinkID: map[packet.LinkID]*link{}}
+func newLinkTable(deriveKeys func(identity.ID) (packet.Keys, error), capacity int) *linkTable {
+	table := &linkTable{deriveKeys: deriveKeys, byLinkID: map[packet.LinkID]*link{}}
 	table.byID = lru.NewWithEviction(capacity, func(_ identity.ID, evicted *link) {
 		if table.byLinkID[evicted.keys.LinkID] == evicted {
 			delete(table.byLinkID, evicted.keys.LinkID)
@@ -80,7 +80,7 @@ func (t *linkTable) find(id identity.ID) *link {
 
 // derive returns a new link that is not cached, or nil if id is invalid.
 func (t *linkTable) derive(id identity.ID) *link {
-	if keys, err := t.deriver.DeriveKeys(id); err == nil {
+	if keys, err := t.deriveKeys(id); err == nil {
 		return &link{id: id, keys: keys}
 	}
 	return nil

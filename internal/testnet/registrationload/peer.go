@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -30,6 +31,8 @@ const (
 	// so they would return faster after an outage.
 	hashInterval   = 500 * time.Nanosecond
 	maxPuzzleDelay = 2 * time.Second
+	// maxRelayHeaderSize covers the header of a frame and the ID of the target that follows it.
+	maxRelayHeaderSize = 12 + packet.IDSize
 )
 
 var relayOptions = transport.Options{UploadLimit: 10 << 20, MaxLinks: 1 << 16}
@@ -50,6 +53,8 @@ type peer struct {
 	mux      rpc.Mux
 	endpoint *transport.Endpoint
 	usedAt   time.Duration
+	// supervisorKeys outlast the endpoints. They are nil until their first use.
+	supervisorKeys *packet.Keys
 }
 
 func (s *shard) addPeer() *peer {
@@ -74,9 +79,8 @@ func (s *shard) addRelays() {
 func (s *shard) joinPeer() *peer {
 	p := s.addPeer()
 	if p.Random().Float64() < relayedShare {
-		// The second request verifies the address. No NAT is emulated, so no keepalive is needed.
 		p.relay = s.relays[p.Random().IntN(len(s.relays))]
-		p.pingRelay(func() { p.pingRelay(func() {}) })
+		p.connectToRelay(p.relay, func() {})
 	}
 	rpc.Handle(&p.mux, func(request *rpc.Request, assignment *message.Assignment) {
 		s.acceptAssignment(assignment)
@@ -105,8 +109,12 @@ func (s *shard) replacePeer() {
 	s.online[index].startRegistration()
 }
 
-func (p *peer) pingRelay(onDone func()) {
-	p.openEndpoint().Call(p.relay.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) { onDone() })
+// connectToRelay pings relay twice, which verifies the address of p. No NAT is emulated, so no keepalive is needed.
+func (p *peer) connectToRelay(relay *peer, onDone func()) {
+	ping := func(onReply func()) {
+		p.openEndpoint().Call(relay.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) { onReply() })
+	}
+	ping(func() { ping(onDone) })
 }
 
 // getContact repeats one relay, which gives the contact its usual size.
@@ -145,10 +153,55 @@ func (p *peer) openEndpoint() *transport.Endpoint {
 			options = transport.Options{}
 			p.After(endpointIdleTimeout, p.closeIdleEndpoint)
 		}
+		options.DeriveKeys = p.deriveKeys
 		p.endpoint = transport.New(p, p.key, p.shard.network.ID, options)
 		p.endpoint.SetHandler(p.mux.Dispatch)
 	}
 	return p.endpoint
+}
+
+func (p *peer) deriveKeys(id identity.ID) (packet.Keys, error) {
+	isSupervisor := id == p.shard.network.Supervisor.ID
+	if isSupervisor && p.supervisorKeys != nil {
+		return *p.supervisorKeys, nil
+	}
+	keys, err := packet.NewKeyDeriver(p.key, p.shard.network.ID).DeriveKeys(id)
+	if isSupervisor && err == nil {
+		p.supervisorKeys = &keys
+	}
+	return keys, err
+}
+
+// receiveDatagram handles one datagram. A real monitor can relay to the members of its group, because it
+// gets their heartbeats. Those are too many to emulate, so a member contacts it only when that is needed.
+func (p *peer) receiveDatagram(from netip.AddrPort, datagram []byte) {
+	receive := func() { p.openEndpoint().Receive(from, datagram) }
+	if member := p.findRelayTarget(from, datagram); member != nil {
+		member.connectToRelay(p, receive)
+	} else {
+		receive()
+	}
+}
+
+// findRelayTarget returns the running member of a group of p to which the supervisor asks it to relay datagram, or nil.
+func (p *peer) findRelayTarget(from netip.AddrPort, datagram []byte) *peer {
+	supervisor := p.shard.network.Supervisor
+	if p.relay != nil || len(p.groups) == 0 || from != supervisor.Address {
+		return nil
+	}
+	if header, _ := packet.ParseHeader(datagram); header.Form != packet.FormLong && header.Form != packet.FormShort {
+		return nil
+	}
+	keys, _ := p.deriveKeys(supervisor.ID)       // Its key is valid.
+	plaintext, _ := packet.Open(&keys, datagram) // The result of a failure is empty.
+	for _, g := range p.groups {
+		for slot := range (g.proof.Config().AllSlots() &^ g.proof.Config().Reachable()).All() {
+			if id := g.proof.Config().Members[slot].ID; bytes.Contains(plaintext[:min(len(plaintext), maxRelayHeaderSize)], id[:]) && !g.members[slot].hasCrashed {
+				return g.members[slot]
+			}
+		}
+	}
+	return nil
 }
 
 func (p *peer) closeIdleEndpoint() {

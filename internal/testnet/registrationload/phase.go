@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/supervisor"
 )
 
@@ -28,6 +28,8 @@ type Phase struct {
 	MaxListGapSeconds float64 `json:"max_list_gap_seconds"`
 	// OutageCount is the number of ranges for which the supervisor has recorded an outage. No emulated range has one.
 	OutageCount int `json:"outage_count"`
+	// MaxUnknownCount is the most ranges whose health was unknown at once, after their first probes were due.
+	MaxUnknownCount int `json:"max_unknown_count"`
 	// PeakDropRate counts the datagrams that overflowed the supervisor's receive buffer.
 	PeakDropRate float64 `json:"peak_drop_rate"`
 	// PeakCores is the highest CPU usage in a sixtieth of a lease.
@@ -98,9 +100,22 @@ func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *superv
 	phase.PeakDatagramRate = max(phase.PeakDatagramRate, float64(datagramCount)/interval)
 	phase.PeakUploadRate = max(phase.PeakUploadRate, float64(uploadBytes)/interval)
 	phase.PeakDropRate, phase.dropCount = max(phase.PeakDropRate, float64(dropCount-phase.dropCount)/interval), dropCount
-	phase.OutageCount = len(slices.DeleteFunc(status.Groups, func(group supervisor.Group) bool { return group.OutageSeconds == nil }))
+	phase.recordHealth(status.Groups, g.network.Timing.Heartbeat)
 	phase.Admission, phase.CountersignatureCount = status.Admission, status.CountersignatureCount
 	return nil
+}
+
+func (p *Phase) recordHealth(groups []supervisor.Group, heartbeat time.Duration) {
+	outageCount, unknownCount := 0, 0
+	for _, group := range groups {
+		if group.OutageSeconds != nil {
+			outageCount++
+		}
+		if group.Health == coordinator.HealthUnknown && p.Seconds > 2*heartbeat.Seconds() {
+			unknownCount++
+		}
+	}
+	p.OutageCount, p.MaxUnknownCount = max(p.OutageCount, outageCount), max(p.MaxUnknownCount, unknownCount)
 }
 
 // sampleShards updates what the shards know of phase, and returns the traffic since the last call.

@@ -61,7 +61,7 @@ type generator struct {
 }
 
 // Run starts a supervisor from its key alone, and waits until every group has a list. It then
-// restarts the supervisor during a storm, and fails if the next list of any group is overdue.
+// restarts the supervisor during a storm, and fails if the next list of any group is overdue or a range shows an outage.
 func Run(ctx context.Context, options Options) (Report, error) {
 	minPeerCount := 2 * ring.MaxGroupSize * options.ShardCount
 	if options.ShardCount < 1 || options.PeerCount < minPeerCount || options.PeerCount > admission.MaxEntries || options.Speedup < 1 || options.Speedup > maxSpeedup {
@@ -143,6 +143,9 @@ func (g *generator) runPhases(ctx context.Context) (Report, error) {
 	report.Phases = append(report.Phases, phase)
 	if limit := overdueListIntervals * timing.ListInterval.Seconds(); err == nil && phase.MaxListGapSeconds > limit {
 		err = fmt.Errorf("%w: a group waited %.0f s, limit is %.0f s", ErrLateList, phase.MaxListGapSeconds, limit)
+	}
+	if outageCount := report.Phases[0].OutageCount + phase.OutageCount; err == nil && outageCount > 0 {
+		err = fmt.Errorf("the supervisor recorded outages of %d ranges, expected none", outageCount)
 	}
 	return report, err
 }

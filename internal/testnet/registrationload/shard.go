@@ -115,7 +115,7 @@ func (s *shard) deliver(packet virtual.Packet) {
 		}
 	}
 	if p := s.peersByAddress[packet.To]; p != nil {
-		p.openEndpoint().Receive(packet.From, packet.Payload)
+		p.receiveDatagram(packet.From, packet.Payload)
 	}
 }
 
