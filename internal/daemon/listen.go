@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/fileio"
@@ -16,6 +18,17 @@ import (
 
 // receiveBufferSize holds the votes of a few hundred concurrent lookups. The system may grant less.
 const receiveBufferSize = 4 << 20
+
+// receiveBufferLimitPath holds the largest receive buffer that Linux grants.
+const receiveBufferLimitPath = "/proc/sys/net/core/rmem_max"
+
+// checkReceiveBufferLimit logs a warning if the file at limitPath exists and holds less than receiveBufferSize.
+func checkReceiveBufferLimit(logger *slog.Logger, limitPath string) {
+	text, _ := os.ReadFile(limitPath) // Other systems lack the file.
+	if limit, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && limit < receiveBufferSize {
+		logger.Warn("net.core.rmem_max is small, so a large network may lose datagrams", "rmem_max", limit, "recommended", receiveBufferSize)
+	}
+}
 
 // openLoop creates the event loop on socket, or if that is nil on a UDP socket bound to address.
 func (h *host) openLoop(socket eventloop.Socket, address, directory string, clock eventloop.Clock) error {
@@ -30,6 +43,7 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		}
 		if h.isBusy {
 			socket = eventloop.NewPipelinedSocket(socket)
+			checkReceiveBufferLimit(h.logger, receiveBufferLimitPath)
 		}
 		h.address = connection.LocalAddr().(*net.UDPAddr).AddrPort()
 		h.address = netip.AddrPortFrom(h.address.Addr().Unmap(), h.address.Port())

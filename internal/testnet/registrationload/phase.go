@@ -30,7 +30,8 @@ type Phase struct {
 	OutageCount int `json:"outage_count"`
 	// MaxUnknownCount is the most ranges whose health was unknown at once, after their first probes were due.
 	MaxUnknownCount int `json:"max_unknown_count"`
-	// PeakDropRate counts the datagrams that overflowed the supervisor's receive buffer.
+	// DropCount and PeakDropRate count the datagrams that overflowed the supervisor's receive buffer.
+	DropCount    int     `json:"drop_count"`
 	PeakDropRate float64 `json:"peak_drop_rate"`
 	// PeakCores is the highest CPU usage in a sixtieth of a lease.
 	MeanCores        float64 `json:"mean_cores"`
@@ -50,7 +51,6 @@ type Phase struct {
 
 	startedAt  time.Time
 	cpuSeconds float64
-	dropCount  int
 }
 
 // runPhase starts a supervisor, and kills it once every group has a new list and the peers hold leases.
@@ -99,7 +99,7 @@ func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *superv
 	phase.MaxResidentBytes = max(phase.MaxResidentBytes, residentBytes)
 	phase.PeakDatagramRate = max(phase.PeakDatagramRate, float64(datagramCount)/interval)
 	phase.PeakUploadRate = max(phase.PeakUploadRate, float64(uploadBytes)/interval)
-	phase.PeakDropRate, phase.dropCount = max(phase.PeakDropRate, float64(dropCount-phase.dropCount)/interval), dropCount
+	phase.PeakDropRate, phase.DropCount = max(phase.PeakDropRate, float64(dropCount-phase.DropCount)/interval), dropCount
 	phase.recordHealth(status.Groups, g.network.Timing.Heartbeat)
 	phase.Admission, phase.CountersignatureCount = status.Admission, status.CountersignatureCount
 	return nil

@@ -5,30 +5,50 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/overlay"
 )
 
-func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
+// runLoad gives a supervisor, built with buildFlags, the request rates of 100 times peerCount peers.
+func runLoad(t *testing.T, peerCount int, buildFlags ...string) Report {
 	if runtime.GOOS != "linux" {
 		t.Skip("the peers need all of 127.0.0.0/8")
 	}
 	executable := filepath.Join(t.TempDir(), "pollen")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "pollen.example/pollen/cmd/pollen").CombinedOutput()
+	arguments := slices.Concat([]string{"build", "-buildvcs=false", "-o", executable}, buildFlags, []string{"pollen.example/pollen/cmd/pollen"})
+	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	report, err := Run(t.Context(), Options{
-		Executable: executable, Directory: t.TempDir(), PeerCount: 600, ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
+		Executable: executable, Directory: t.TempDir(), PeerCount: peerCount, ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
 	})
 	// The timeouts of challenges do not shrink with the intervals.
 	if !errors.Is(err, ErrLateList) {
 		require.NoError(t, err)
 	}
 	require.Len(t, report.Phases, 2)
+	return report
+}
+
+func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
+	report := runLoad(t, 600)
 	for _, phase := range report.Phases {
 		require.Equal(t, 8, phase.ListedCount)
 		require.GreaterOrEqual(t, phase.CountersignatureCount, uint64(8))
 		require.Positive(t, phase.MaxResidentBytes)
+		require.Zero(t, phase.OutageCount)
 	}
 	require.Positive(t, report.Phases[1].MaxListGapSeconds)
+}
+
+func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T) {
+	const maxDropRate = 1000.0
+	overlayPath := overlay.Write(t, "../../daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
+	for _, phase := range runLoad(t, 3000, "-overlay", overlayPath).Phases {
+		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, phase.DropCount, phase.Seconds, phase.PeakDatagramRate)
+		require.LessOrEqual(t, float64(phase.DropCount)/phase.Seconds, maxDropRate)
+	}
 }
