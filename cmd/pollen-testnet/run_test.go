@@ -22,6 +22,7 @@ import (
 
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/overlay"
+	"pollen.example/pollen/internal/testnet/scenario"
 )
 
 const colluderScenario = "testdata/colluders.toml"
@@ -163,10 +164,26 @@ func TestRunLoadsTheKeysOfAMachineLostBeforeGenesis(t *testing.T) {
 	assert.Less(t, report.Check.Unverified, report.AuditedKeys, "only the answers for the lost machine's own keys")
 }
 
+func TestRunSurvivesAMachineLostDuringGenesis(t *testing.T) {
+	t.Parallel()
+	runAndKillMachine(t, "waiting for the ring", 41)
+}
+
 func TestRunSurvivesAMachineLostDuringThePreload(t *testing.T) {
 	t.Parallel()
+	runAndKillMachine(t, "preloading", 31)
+}
+
+func TestPeakAndStormAllows20MissingAnd20PausedMachines(t *testing.T) {
+	loaded, err := scenario.Load("../../scenarios/peak_and_storm.toml")
+	require.NoError(t, err)
+	assert.Equal(t, []int{20, 20}, []int{loaded.Expect.MaxMissingMachines, loaded.Expect.MaxPausedMachines})
+}
+
+// runAndKillMachine kills one worker when it prints progressText, and requires that the run passes.
+func runAndKillMachine(t *testing.T, progressText string, firstAddress int) {
 	const lostIndex, recordCount = 2, 128
-	r := newMachineRun(t, "testdata/preload_loss.toml", 5, 31)
+	r := newMachineRun(t, "testdata/preload_loss.toml", 5, firstAddress)
 	r.arguments = append(r.arguments, "--machine-timeout", "5s")
 	first := startInBackground(t, r.buildCommand(0)...)
 	for _, index := range []int{1, 3, 4} {
@@ -177,7 +194,7 @@ func TestRunSurvivesAMachineLostDuringThePreload(t *testing.T) {
 	require.NoError(t, err)
 	lost.Stderr = lost.Stdout
 	require.NoError(t, lost.Start())
-	for lines := bufio.NewScanner(progress); !strings.Contains(lines.Text(), "preloading"); {
+	for lines := bufio.NewScanner(progress); !strings.Contains(lines.Text(), progressText); {
 		require.True(t, lines.Scan())
 	}
 	require.NoError(t, lost.Process.Kill())
