@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxRepairCount limits the records that one session fetches, and so what three colluders can inject.
+	// maxRepairCount limits the records that one session fetches on the word of two partners, and so what three colluders can inject.
 	maxRepairCount = 128
 	// maxRepairFailures is more than colluders are likely to cause in a row.
 	maxRepairFailures = 3
@@ -30,9 +30,9 @@ type Repairer struct {
 	// failureCount counts the consecutive sessions whose difference was too large for a sketch.
 	failureCount int
 	cancelCopy   env.Cancel
-	// candidates are the keys that were newer at the previous partner.
-	candidates      map[keyspace.Key]bool
-	previousPartner identity.ID
+	// holderCounts has the number of consecutive partners, up to the previous one, at which each key was newer.
+	holderCounts     map[keyspace.Key]int
+	previousPartners [2]identity.ID
 }
 
 // Repair describes one anti-entropy session with a random member of Config.
@@ -51,8 +51,11 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	}
 	r.isRunning = true
 	config, picker, listers := options.Config, s.NewPicker(options.Config), ring.Slots(0)
-	if slot := config.FindSlot(r.previousPartner); slot >= 0 {
-		listers = listers.With(slot)
+	for _, id := range r.previousPartners {
+		// The smallest groups have too few members for three partners and a supplier.
+		if slot := config.FindSlot(id); slot >= 0 && (listers == 0 || config.Size() > 4) {
+			listers = listers.With(slot)
+		}
 	}
 	partner := picker.PickSlot(listers)
 	comparison := Comparison{
@@ -62,8 +65,9 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	s.Compare(comparison, func(difference Difference, err error) {
 		newer := ListNewer(difference.Changes, s.Store)
 		finishSession := func(error) {
-			if r.isRunning = false; len(difference.Changes) > 0 && options.OnDifference != nil {
-				options.OnDifference(len(newer))
+			// A failed session leaves the result of the previous one.
+			if r.isRunning = false; len(difference.Changes)+len(r.holderCounts) > 0 && options.OnDifference != nil {
+				options.OnDifference(len(r.holderCounts))
 			}
 		}
 		if err != nil {
@@ -100,12 +104,14 @@ func (r *Repairer) handleFailure(s *Service, options Repair, err error) {
 // Stop ends a running copy, whose sources would refuse it for ever once they have retired.
 func (r *Repairer) Stop() { r.cancelCopy.Stop() }
 
-// confirmEntries returns up to maxRepairCount of newer that the previous partner held too.
+// confirmEntries returns up to maxRepairCount of newer that the previous partner held too, and all
+// that the two previous partners held.
 func (r *Repairer) confirmEntries(newer []Entry, partner identity.ID) (confirmed []Entry) {
-	previous := r.candidates
-	r.candidates, r.previousPartner = map[keyspace.Key]bool{}, partner
+	previous := r.holderCounts
+	r.holderCounts, r.previousPartners = map[keyspace.Key]int{}, [2]identity.ID{partner, r.previousPartners[0]}
 	for _, entry := range newer {
-		if r.candidates[entry.Key] = true; previous[entry.Key] && len(confirmed) < maxRepairCount {
+		holderCount := previous[entry.Key] + 1
+		if r.holderCounts[entry.Key] = holderCount; holderCount > 2 || holderCount == 2 && len(confirmed) < maxRepairCount {
 			confirmed = append(confirmed, entry)
 		}
 	}
