@@ -218,6 +218,28 @@ func (d *Detector) ListRecentlySilent(config *ring.Config, maxAge time.Duration)
 	})
 }
 
+// ListSimultaneouslySilent returns the largest subset of ListRecentlySilent that one event can explain:
+// their suspicions began within the time that the detection of a failure takes.
+func (d *Detector) ListSimultaneouslySilent(config *ring.Config, maxAge time.Duration) (largest ring.Slots) {
+	recent := d.ListRecentlySilent(config, maxAge)
+	var startTimes [ring.MaxGroupSize]time.Duration
+	for slot := range recent.All() {
+		startTimes[slot] = d.peers[config.Members[slot].ID].suspectSince
+	}
+	for first := range recent.All() {
+		var subset ring.Slots
+		for slot := range recent.All() {
+			if gap := startTimes[slot] - startTimes[first]; gap >= 0 && gap <= d.options.Heartbeat*3/2 {
+				subset = subset.With(slot)
+			}
+		}
+		if subset.Count() > largest.Count() {
+			largest = subset
+		}
+	}
+	return largest
+}
+
 // ListOldSuspects returns the members of config that have been suspects for minAge.
 func (d *Detector) ListOldSuspects(config *ring.Config, minAge time.Duration) ring.Slots {
 	return d.filterSlots(config, func(peer *health) bool { return peer.isSuspect() && d.options.Env.Now()-peer.suspectSince >= minAge })

@@ -37,7 +37,8 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
-	invited, defersCopy := slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen), m.suspectsPartition() || m.pausesCopies
+	invited := slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen)
+	defersCopy := m.suspectsPartition() || m.pausesCopies || m.areVacanciesStale(proposal)
 	for _, index := range invited {
 		m.invite(index, defersCopy)
 	}
