@@ -2,7 +2,10 @@ package group
 
 import (
 	"cmp"
+	"time"
 
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 )
@@ -18,6 +21,19 @@ func (g *Manager) ListReadableConfigs() (configs []*ring.Config) {
 		}
 	}
 	return configs
+}
+
+// SetReadProbe sets the function that makes a certified read of key, and calls onAnswer if it succeeds within timeout.
+func (g *Manager) SetReadProbe(probe func(key keyspace.Key, timeout time.Duration, onAnswer func())) {
+	g.probeRead = probe
+}
+
+// checkCertifiedReads reports whether the range has recently answered a certified read, and repeats that read.
+func (m *membership) checkCertifiedReads() bool {
+	if probe := m.manager.probeRead; probe != nil && m.tryStartInterval(&m.readProbedAt, callTimeout/2) {
+		probe(m.config.Prefix.FirstKey(), callTimeout/2, func() { m.readAnsweredAt = m.env.Now() })
+	}
+	return env.IsRecent(m.readAnsweredAt, m.env.Now(), 2*callTimeout)
 }
 
 // haveOldCertificatesExpired reports whether the open membership may vote on a successor, which can

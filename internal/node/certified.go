@@ -1,12 +1,15 @@
 package node
 
 import (
+	"time"
+
 	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/certified/addresstoken"
 	"pollen.example/pollen/internal/certified/certifier"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/referral"
 	"pollen.example/pollen/internal/certified/timesync"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -34,6 +37,13 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 	n.Client.UseCertifiedReads(certifiedReader)
 	if n.Groups != nil {
 		timeService.ServePeers(mux)
+		n.Groups.SetReadProbe(func(key keyspace.Key, timeout time.Duration, onAnswer func()) {
+			certifiedReader.Read(reader.Request{Key: key, Timeout: timeout}, func(_ reader.Answer, err error) {
+				if err == nil {
+					onAnswer()
+				}
+			})
+		})
 		referrer := &referral.Referrer{Env: e, SuggestCaches: n.Client.Aggregation().SuggestCaches}
 		certifiedReader.ServeCache(mux, referrer)
 		certifier.New(certifier.Options{

@@ -34,7 +34,10 @@ func isCopyRequest(m message.Message) bool {
 }
 
 func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
-	for name, victimCount := range map[string]int{"with a quorum": 5, "without a quorum": 6} {
+	for name, test := range map[string]struct {
+		victimCount int
+		duration    time.Duration
+	}{"safe quorum": {3, 90 * time.Second}, "bare quorum": {5, 50 * time.Second}, "no quorum": {6, 50 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 32, 16, 0, disableResizes)
 			config := n.waitUntilHealthy(time.Second)[0]
@@ -46,13 +49,13 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 					return 0
 				}
 				requestedAt = n.Now()
-				return 3 * time.Second
+				return 15 * time.Second
 			}
-			victims := n.listMembers(config)[:victimCount]
+			victims := n.listMembers(config)[:test.victimCount]
 			for _, peer := range victims {
 				peer.host.Pause()
 			}
-			n.RunFor(50 * time.Second)
+			n.RunFor(test.duration)
 			require.NotZero(t, requestedAt, "the copies do not wait")
 			for _, peer := range victims {
 				peer.host.Resume()
@@ -103,4 +106,19 @@ func TestMemberThatLacksManyRecordsRepairsQuickly(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0)
 	n.storeRecords(n.peers[1:], 600, 10)
 	require.True(t, n.RunUntil(25*time.Second, func() bool { return n.peers[0].Status().RecordCount == recordCount+600 }))
+}
+
+func TestDepletedGroupThatAnswersReadsIsNotRecoveredEarly(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		return carriesCheckpointVote(m) && n.findMaxGeneration() == 0
+	}
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool { return n.isWithheld(nil, m) }
+	n.stopPeers(members[:4])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return members[4].Groups.Statuses()[0].Frozen }))
+	n.RunFor(30 * time.Second)
+	require.Zero(t, n.findMaxGeneration())
+	require.EqualValues(t, 1, n.waitUntilHealthy(30 * time.Second)[0].Generation)
 }
