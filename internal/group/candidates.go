@@ -35,13 +35,16 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
 	}
 	local := *proposal
-	local.Vacant |= m.listCorrelatedFailures()
+	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
-	invited := slices.Concat(chosen, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen)
+	expected := assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen
+	invited := slices.Concat(chosen, expected)
 	defersCopy := m.suspectsPartition() || m.pausesCopies || m.areVacanciesStale(proposal)
 	for _, index := range invited {
 		m.invite(index, defersCopy)
 	}
+	m.invitedCount = len(expected)
+	m.copiedCount = len(slices.DeleteFunc(expected, func(index uint16) bool { return !m.candidates.states[index].copied }))
 	// A suspect that is not yet vacant may still need its candidate.
 	local.Vacant |= m.detector.ListSuspects(m.config)
 	needed := slices.Concat(invited, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen)
@@ -71,6 +74,11 @@ func (m *membership) suspectsPartition() bool {
 	}
 	isUndecided := lacksStrictMajority && 3*len(m.listCandidates((*candidateState).hasAnswered)) <= 2*invitedCount
 	return m.ordered == nil && (wasSeen || isUndecided)
+}
+
+// areVacanciesStale reports whether most of the vacant members answer, so that their reports will probably be withdrawn.
+func (m *membership) areVacanciesStale(proposal *message.Proposal) bool {
+	return 2*(proposal.Vacant&^m.detector.ListSuspects(m.config)&^m.listResignedSlots()).Count() > proposal.Vacant.Count()
 }
 
 func (m *membership) invite(index uint16, defersCopy bool) {

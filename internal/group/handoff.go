@@ -220,7 +220,7 @@ func (m *membership) startRepairSession() {
 		if isBehind {
 			wait = overload.Reply
 		}
-		if m.isOpen() && (m.pendingSince != 0 && !m.awaitsReturn || isBehind) {
+		if m.isOpen() && (m.pendingSince != 0 || isBehind) {
 			m.cancelRepair.Stop()
 			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), wait, m.startRepairSession)
 		}

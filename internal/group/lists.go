@@ -49,7 +49,7 @@ func (g *Manager) acceptList(list *ring.CandidateList) {
 // did. A group that has no candidates, or does not decide, asks the supervisor for the list itself.
 func (g *Manager) deferList(list *ring.CandidateList) bool {
 	for _, m := range g.memberships {
-		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && m.listReportedSuspects().Count() > 1
+		isReplacing := m.isOpen() && m.findList() != nil && !m.lacksCandidates && !m.stalled && (m.listReportedSuspects()|m.awaited&^m.listDeferredSuspects()).Count() > 1
 		if list != nil && list.Prefix == m.config.Prefix && isReplacing && !m.config.IsListExhausted() {
 			m.deferredList = list
 			return true

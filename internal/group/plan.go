@@ -51,13 +51,13 @@ func (m *membership) reviewPlan() {
 	list, proposal := m.findList(), m.buildMemberProposal()
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
 	m.lacksCandidates = uncapped.unfilled != 0
-	m.awaitsReturn = m.awaitsReturn && len(m.successors) == 0 && proposal.Vacant != 0
+	m.reviewOutage()
 	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
+	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -67,7 +67,6 @@ func (m *membership) reviewPlan() {
 	if transition != message.TransitionSplit || m.stalled {
 		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
 	}
-	m.reviewOutage(proposal, len(uncapped.chosen), laggingCount)
 	next, now := uncapped.next, m.env.Now()
 	// A few new addresses wait for the batch interval. Failures were batched before they were reported.
 	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal)
@@ -101,7 +100,7 @@ func (m *membership) reviewPlan() {
 	// Members become due at nearly the same time, or else the first round would time out.
 	switch remaining := m.pendingSince + timeout - now; {
 	case m.dueSince != 0:
-	case !hasTransition && m.awaitsReturn:
+	case !hasTransition && m.awaitsReturn():
 		m.scheduleTick(m.timing.overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.debounce)

@@ -66,7 +66,7 @@ func (m *membership) detectStall() bool {
 	case m.awaitsMerge():
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
 		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
-	case hasLasted(m.quorumLostAt, m.timing.tick) && !m.awaitsReturn:
+	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
