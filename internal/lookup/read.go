@@ -94,10 +94,20 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	if c.certified.reader != nil && !options.Quorum {
 		read = c.readCertified
 	}
-	return read(key, options, func(seen observation) {
+	var cancelRead env.Cancel
+	cancelChecks := c.startDeadlineChecks(key, resolveTimeout(options.Timeout), func(err error) {
+		cancelRead()
+		onDone(GetResult{Err: err})
+	})
+	cancelRead = read(key, options, func(seen observation) {
+		cancelChecks()
 		c.cache.remember(seen)
 		onDone(seen.GetResult)
 	})
+	return func() {
+		cancelChecks()
+		cancelRead()
+	}
 }
 
 // readQuorum reads key from a quorum. It obeys the minimum version, but does not raise it.

@@ -1,0 +1,35 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/rpc"
+)
+
+// starvedTransport reports a constant retry delay.
+type starvedTransport struct {
+	rpc.Transport
+	retryDelay time.Duration
+}
+
+func (t starvedTransport) GetRetryDelay() time.Duration { return t.retryDelay }
+
+func TestBusyProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
+	const timeout = 12 * time.Second
+	c, members, proof, saved := startHomeGroup(t)
+	killPeers(members)
+	for retryDelay, expected := range map[time.Duration]time.Duration{0: timeout, 2 * time.Second: 10 * time.Second, time.Minute: 8 * time.Second} {
+		reader := c.addIdleReader(proof, 0)
+		client, startedAt := NewClient(reader, starvedTransport{reader.endpoint, retryDelay}, c.network, reader.router), c.Now()
+		var durations []time.Duration
+		client.Get(saved.Key(), GetOptions{Timeout: timeout}, func(result GetResult) {
+			require.ErrorIs(t, result.Err, ErrUnavailable)
+			durations = append(durations, c.Now()-startedAt)
+		})
+		c.RunFor(2 * timeout)
+		require.Equal(t, []time.Duration{expected}, durations)
+	}
+}
