@@ -2,12 +2,14 @@ package lookup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -40,4 +42,24 @@ func TestCertifiedReadReturnsTheNewerRecordOfAConcurrentRead(t *testing.T) {
 	g := &certifiedGet{client: client, key: newer.Key(), cancelFallback: func() {}, onDone: func(seen observation) { result = seen.GetResult }}
 	g.handleAnswer(reader.Answer{Record: &record.Record{Sequence: 4}, Statement: new(certificate.Statement)}, nil)
 	require.Equal(t, GetResult{Record: newer}, result)
+}
+
+// busyTransport is the transport of a process whose processor stays busy.
+type busyTransport struct{ rpc.Transport }
+
+func (busyTransport) GetRetryDelay() time.Duration { return time.Second }
+
+func TestBusyClientFallsBackOnlyAsALastResortInALapse(t *testing.T) {
+	network := virtual.New(1)
+	client := &Client{env: network.AddHost("client", virtual.MakeAddress(1)), transport: busyTransport{}}
+	g := &certifiedGet{client: client, startedAt: client.env.Now(), deadline: client.env.Now() + DefaultTimeout}
+	require.True(t, g.admitFallback(reader.ErrDisabled))
+	require.False(t, g.admitFallback(reader.ErrNoAnswer), "before half of the timeout")
+	network.RunFor(DefaultTimeout / 2)
+	require.False(t, g.admitFallback(reader.ErrTimeout))
+	require.False(t, g.admitFallback(reader.ErrBusy))
+	require.True(t, g.admitFallback(reader.ErrNoAnswer))
+	require.False(t, g.admitFallback(reader.ErrNoAnswer), "over the budget")
+	network.RunFor(quorumReadCost * time.Second)
+	require.True(t, g.admitFallback(reader.ErrNoAnswer))
 }
