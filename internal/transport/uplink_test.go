@@ -144,6 +144,19 @@ func TestRequestThatWaitedTooLongForTheProcessorIsDropped(t *testing.T) {
 	}
 }
 
+func TestCallOutlastsItsTimeoutIfTheProcessorBecomesBusy(t *testing.T) {
+	for receiveDelay, expected := range map[time.Duration]error{0: rpc.ErrTimeout, time.Second: nil} {
+		n := newTestNetwork(t, 1)
+		client, server := n.addPeer(0), n.addPeer(10)
+		client.host.After(time.Millisecond, func() {
+			for range 100 {
+				client.load.AddLocalDelay(client.host.Now(), receiveDelay)
+			}
+		})
+		assert.Equal(t, expected, n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: 2 * time.Millisecond}).err)
+	}
+}
+
 func TestSmallMessagesForOnePeerShareADatagram(t *testing.T) {
 	for _, hasRestarted := range []bool{false, true} {
 		n := newTestNetwork(t, 1)
