@@ -59,6 +59,17 @@ func TestMembersKeepTheirSlotsThroughAShortSharedOutage(t *testing.T) {
 	require.Equal(t, config.Epoch+1, n.waitUntilHealthy(2 * time.Minute)[0].Epoch)
 }
 
+func TestSuccessiveCrashesAreNotASharedOutage(t *testing.T) {
+	n := startNetwork(t, 90, ring.MaxGroupSize, 0)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	for index := range 7 {
+		crashPeers(members[index : index+1])
+		n.RunFor(11 * time.Second)
+	}
+	require.Positive(t, n.countDatagrams("invitation"))
+}
+
 func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 	n := startNetwork(t, 32, 32, 0)
 	n.RunFor(time.Minute)
