@@ -116,7 +116,7 @@ func TestDepletedGroupThatAnswersReadsIsNotRecoveredEarly(t *testing.T) {
 		return carriesCheckpointVote(m) && n.findMaxGeneration() == 0
 	}
 	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool { return n.isWithheld(nil, m) }
-	n.stopPeers(members[:4])
+	crashPeers(members[:4])
 	require.True(t, n.RunUntil(time.Minute, func() bool { return members[4].Groups.Statuses()[0].Frozen }))
 	n.RunFor(30 * time.Second)
 	require.Zero(t, n.findMaxGeneration())
