@@ -33,3 +33,17 @@ func TestBusyProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
 		require.Equal(t, []time.Duration{expected}, durations)
 	}
 }
+
+func TestOneLongWaitForTheProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
+	c, members, proof, saved := startHomeGroup(t)
+	killPeers(members)
+	reader, isDone := c.addIdleReader(proof, 0), false
+	reader.client.Get(saved.Key(), GetOptions{Timeout: 12 * time.Second}, func(GetResult) { isDone = true })
+	reader.Pause()
+	c.RunFor(2 * time.Second)
+	reader.Resume()
+	c.RunFor(5 * time.Second)
+	require.False(t, isDone)
+	c.RunFor(2 * time.Second)
+	require.True(t, isDone)
+}
