@@ -38,7 +38,8 @@ const contextDelay = 50 * time.Millisecond
 // maxLoopStallSeconds is the time after which a late event loop counts as stuck.
 const maxLoopStallSeconds = 60
 
-// preloadGCPercent spares a small heap most collections while it receives a whole range. journal/machines.md has the gain.
+// preloadGCPercent spares a small heap most collections while it receives a whole range. It leaves a peer
+// a few MB larger, so only runs on several machines use it; see journal/machines.md.
 const preloadGCPercent = 400
 
 // child is the state of one child process.
@@ -286,14 +287,17 @@ func (c *child) setPreloading(isPreloading bool) {
 	c.socket.accessLink(func(l *link.Link) { l.SetBypass(isPreloading) })
 	limit, gcPercent := c.Spec.UploadLimit, c.defaultGCPercent
 	if isPreloading {
-		limit, gcPercent = max(limit, driver.PreloadUploadLimit), preloadGCPercent
+		limit = max(limit, driver.PreloadUploadLimit)
+	}
+	if isPreloading && c.Setup.Shard.IsPartial() {
+		gcPercent = preloadGCPercent
 	}
 	debug.SetGCPercent(gcPercent)
 	if c.daemon != nil {
 		c.daemon.Do(func(n *node.Node) { n.Transport.SetUploadLimit(limit) })
 	}
-	if !isPreloading {
-		debug.FreeOSMemory() // The report must not count the larger heap.
+	if !isPreloading && c.Setup.Shard.IsPartial() {
+		debug.FreeOSMemory()
 	}
 }
 
