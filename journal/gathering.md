@@ -29,6 +29,9 @@ Synthetic data, on a loaded 32-core AMD EPYC machine, one run each.
 | The same with a map of configurations in each poll | 103 MB, 15 s |
 | One partition of 520,000 entries, 200,000 of them on one key | 1 s to check twice |
 | The exchange between 120 loopback addresses, with small histories | 3.5 s |
+| Splitting one machine's history of 16,700 entries | 0.17 s |
+| 1,000 backups of a preload history, which machine 0 keeps | 0.9 GB |
+| The exchange between 980 of 1,000 loopback addresses in one process on two cores, with small digests and one full partition of 258,000 entries | 16 s after the barrier |
 
 The first version decoded each digest before it accepted the next. On a slow core that could have made healthy
 machines miss the timeout, so machine 0 now stores the bytes and decodes them last.

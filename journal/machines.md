@@ -136,3 +136,30 @@ processor seems to set the pace.
 
 With nine runners on one machine and 150 peers, we killed one runner during genesis and another during the preload of a shortened `peak_and_storm`. The run went on, and met every expectation of the brief. Each loss costs a barrier its timeout.
 Colluders held 4.8% of the slots with 500 peers on 10 machines, 4.1% with 750, and 4.8 to 5.4% in other scenarios with 2,000 on 8.
+
+## The time before the measurement
+
+A minute of 1,000 machines costs 17 core-hours. All figures are from real processes; the new ones are from two cores of a shared machine, with three runners on loopback addresses.
+
+| Step | Time |
+|---|---|
+| A runner derives the 8.35 million keys of 50,000 peers, before `--start` | 4.2 s, and 78 MB afterwards |
+| Genesis | 27 s with 500 peers. 340 s in the old run with 50,000, of which the start took 150; we have no breakdown of the rest |
+| Preload | About 200 s with 50 peers on each of 10 one-core machines, and 104 s locally with 64 on a core |
+| Each barrier at which a machine is newly lost | 120 s; about two are likely in a full run |
+| Warm-up | 120 s, set by the scenario |
+
+The preload's profile is flat: signatures 22%, commits 15%, idle 12%, allocation 8% and collection 5%.
+
+| Change | Result | Kept |
+|---|---|---|
+| Machine 0 probes the absent machines, and stops waiting for one that is silent for 30 s | 37 s instead of at least 122, with 20 of 1,000 lost. A slow machine is still awaited | Yes |
+| `GOGC=400` during the preload | 128 peers on one core, 48 records each: 54 and 63 s instead of 63 and 89 | On several machines |
+| The loaders run at nice -10, so that a slow machine does not starve its own | One pair in that setting: 69 s instead of 79, within the noise. Machines of unequal speed were not tried | Yes |
+| 1, 2, 3 or 6 loaders for each group | 59, 77, 77 and 77 s, one run each | 3, which by calculation shortens the tail once other groups have finished |
+| No certificate rounds at all, in a scratch build | 78 s with one loader and 76 with three; with `GOGC=400`, 55 and 59 | No |
+| Fill the stores directly | Not built: the run would no longer check its preloaded writes. We estimate a quarter of the time | No |
+
+**With all 167 records the gain is small, and within the noise.** Three alternating pairs with 64 peers on a core took 84, 99 and 92 s without the second and third row, and 98, 82 and 75 s with them.
+The larger heap also leaves a trace, although the runner returns free memory: 100 s later the median peer had 13.5 MB instead of 12.4, and the largest 18 instead of 15. Reports from several machines
+overstate memory by about that much. In half of the runs with 128 peers on one core, bulk copies ran during the preload; we did not find out why.

@@ -71,4 +71,16 @@ What this does not show:
 - A million peers were not tried again. With 600,000, the event loop was at least 70% busy while lists caught up.
 - During a refill, the supervisor logged outages of healthy emulated ranges, apparently because their members behind NAT can be reached only through registered relays. We did not confirm that.
 
+## False outages, and the scratch generator
+
+The guess about registered relays was wrong. The supervisor reaches an unregistered member through the monitors of its group, which know it from its heartbeats, and the generator
+emulated none. A member now contacts a monitor when that must relay to it. With the same supervisor, 16,000 peers and intervals divided by 10, there were no outages instead of 27. The load test now fails on any.
+
+Reading that code showed a real case too. A restarted supervisor probes the configurations that it had stored, and took the answers of former members for an outage. For half a lease, such a range is now
+"unknown", unless a probe has confirmed its configuration. The price: a range that is down to 21 voters or fewer at the restart shows as unavailable only after those five minutes.
+
+The generator in the project now caches its pair keys with the supervisor. **It has not run with 600,000 peers**, and does not set the priorities or huge pages of runs 2 and 3. One run had the rates of 300,000: 30,000 peers
+with intervals divided by 10, and a receive buffer of 212,992 bytes. It passed on two cores, of which the generator took 0.85 and the supervisor 0.6. The kernel dropped 122 and 1,690 datagrams in the two phases of 81 and 85 s, and 1,163
+in the worst second. In a shorter test it dropped 242 with the supervisor's own receive queue, and 3,101 without. The supervisor now warns about a small `rmem_max`.
+
 [Tombstones](tombstones.md) have their own entry.
