@@ -14,11 +14,11 @@ const (
 	// Fanout is the largest number of prefixes that SplitPrefix returns.
 	Fanout     = 1 << nibbleBits
 	nibbleBits = 4
-	// bucketSize is the largest number of entries in a node of the index. A change copies and hashes all of them.
-	bucketSize = 8
+	// bucketSize is the largest number of entries in a node of the index.
+	bucketSize = 32
 	// bucketGrowth is the number of entries by which a full bucket grows. Doubling would waste a
 	// third of the index.
-	bucketGrowth = 2
+	bucketGrowth = 4
 )
 
 // IsLeaf reports whether a prefix with recordCount records is processed whole instead of split.
