@@ -289,3 +289,36 @@ An independent run of the scripts that showed each fault at d1df40b, unchanged, 
 | False referrals | Pass, simulated in 1,024 groups at 8d78e19: cold p99 840 ms, against 968 in the baseline |
 | Filling a range | Ported as `TestGrowthOfExistingKeysNeedsWork` and `TestFullRangeAcceptsWritesThatAddNoBytes` |
 | Reads during a recovery; all peers replaced without the supervisor | **Fail**, as expected, with no wrong answer. Reads pause for 26 s. In the second case both ranges are lost once the registered peers have left |
+
+## The reproductions with certified reads as the default
+
+Another independent run of the unchanged scripts, at 3f08999. Those that passed above still pass, as do those of the deployment faults and the tests under Wine.
+The script for erased values did not run, nor that for port mapping, whose discovery uses multicast.
+
+| Case | Result |
+|---|---|
+| A majority after turnover, at new addresses, in one group and in all | Real processes: served again after 33, 14, 29 and 34 s. The last three at 4da61d1: 13, 29 and 35 s |
+| Four colluders among 36 survivors | Simulated: served again after about 10 minutes |
+| Empty batches, false queue reports, unsigned writes | Simulated, 500 peers: lookup p99 1,030, 1,010 and 529 ms against a baseline of 573, and every write saved. Under 15 reads of each run reached a quorum, which the first two attack |
+| False referrals | Simulated in 1,024 groups at 8251bfd: cold p99 831 ms |
+| Kernel NAT and IPv6 | Every operation succeeded. Two IPv6 packets exceeded 1,280 bytes, probably by the envelope of a tunnel's gateway |
+| Backup, restore and key replacement as an unprivileged user | They work as documented. This was a manual run, and has no test |
+
+**Local timing still has quorum reads**, so most small scripts never meet the default. We repeated those with a lifetime of 3.5 s, and saw no wrong answer, reordered
+write or missed deadline. Five needed a longer timeout for their first write, and two a shorter series of saved writes. The write burst and the 1,000 watches cannot pass with a commit wait.
+While a peer stored 1 MiB, its presence writes took at most 3.8 s.
+
+### Full stores do not heal within 60 s
+
+Every check above has nearly empty stores. The reference load puts about 12 MB in a range. This is `group_recovery`, simulated with 160 peers in two groups,
+records of 4,000 bytes and seed 1. Cells are the seconds from the crash to the start of the last read, and the last write, that failed.
+
+| Build | Range | Supervisor | 24 members lost | 31 lost |
+|---|--:|---|---|---|
+| 4da61d1 | 3 MB | Up | 35, 35 | 45, 49 |
+| 4da61d1 | 12 MB | Up | **93, 97** | **134, 133** |
+| 4da61d1 | 12 MB | Down | **100, 97** | **138, 141** |
+| 3f08999 | 12 MB | Down | **99, 105** | **138, 140** |
+
+No answer was wrong and no write was lost. We suspected the new waits for returning members, but the earlier build is as slow. The probable cause is that all new members copy the
+range at once: 31 copies from 33 survivors take 90 s at the default upload limit, and the 10 that a quorum needs would take 29 s (computed).

@@ -232,3 +232,28 @@ A model that wrote none of them read every changed or deleted line of the tests,
   not its snapshot), restarts, restores, pruning and commit waits.
 - **The campaign does not guard that rule.** With joint and ordinary votes added up, 254 seeds passed; with jointly acknowledged keys
   discarded, 203 did; with joint votes after the successor's freeze, 299 did. The scripted tests find them, which `make test-mutation` now requires.
+
+## Review of the tests that changed with the certified default
+
+A model that wrote no product code read cb64f36, 7ef0814, and every changed or deleted line of the tests after 3f08999.
+
+| Change | Verdict |
+|---|---|
+| cb64f36: `open_network_no_supervisor` lasts 20 minutes | Accepted. The first 5 minutes keep their limits, and three more intervals get them. Only `min_reconfigurations` is easier, and it checks the scenario, not the product |
+| 7ef0814: the two-hop test of `scale` pins quorum reads | Accepted. With certified reads it fails only its demand for more datagrams than members |
+| 7ef0814: the write limits of `reference` | Accepted. Both were set before the choice of the default |
+| 7ef0814: the production promise check replaces the lifetime | It used 3.8 s, so **it did not test the default**. It now uses 3.5 s, and requires that a new network has that |
+| 0114c99: `overload.toml` is no longer pinned | Stricter: the same limits and seeds now apply to both kinds of read, each with its own mutation |
+| 4da61d1: `machines.toml` pins quorum reads again | Accepted: it tests the runner. With certified reads, no colluder could roll back in 5 of 20 simulated seeds. One of 20 still gives them no occasion |
+| 190e9a9: the simulation of all strategies pins quorum reads | Accepted. It runs as before 7ef0814, and a new case has certified reads. No test requires a parallel run with certified reads to be reproducible |
+| 56e4f12: the old build of the rolling upgrade | As strict: it still neither advertises nor starts certification |
+| 4de6878: the health probe tests start with a learned ring | The same assertions, for a **narrower promise**: after a restart, an outage of an unconfirmed configuration shows as unknown for about 5 minutes. Two new tests cover restarts |
+| a0e6b7d: copies take 15 s instead of 3 s in `TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots` | Accepted. Slow copies are the test's premise, it gained a longer outage, and it is new since 3f08999 |
+| The tests of lost machines and of the supervisor's load | The same assertions, with more cases |
+| The preload gives its loaders more processor time, and collects garbage less often | No measured process has the priority. Peers release memory once before the warm-up, so memory figures may be lower than in earlier reports |
+
+Three requirements had no test, and now have one: the single deadline of a batch (40 s without it), the log entry for a new owner key, and a semicolon in a watched address.
+**No test bounds the recovery of a range of production size**, and [it misses its limit](promise-check.md#full-stores-do-not-heal-within-60-s).
+
+Since 6d45f69, a put need not outrank another device's write that is only stored. `test/promises` still demands that. We kept the rule, because it has not failed: a server
+also returns a newer record than the certified one. In 200 trials on real processes, a deletion always outranked such a write.
