@@ -40,8 +40,13 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	expected := assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen
 	invited := slices.Concat(chosen, expected)
 	defersCopy := m.suspectsPartition() || m.pausesCopies || m.areVacanciesStale(proposal)
+	// The survivors' upload limits the copies, so those that restore the quorum come first.
+	var postponed []uint16
+	if urgentCount := len(expected) - 2*m.config.FaultLimit()/3; m.awaited != 0 && urgentCount > 0 {
+		expected, postponed = expected[:urgentCount], expected[urgentCount:]
+	}
 	for _, index := range invited {
-		m.invite(index, defersCopy)
+		m.invite(index, defersCopy || slices.Contains(postponed, index))
 	}
 	m.invitedCount = len(expected)
 	m.copiedCount = len(slices.DeleteFunc(expected, func(index uint16) bool { return !m.candidates.states[index].copied }))

@@ -28,17 +28,17 @@ func (m *membership) reviewOutage() {
 	// The reports and the agreement or the recovery take about a heartbeat, and should end with the copies.
 	spareTime := time.Duration(byteCount/massCopyRate)*time.Second - m.timing.heartbeat
 	suspects, faultLimit := m.detector.ListSuspects(m.config), m.config.FaultLimit()
-	timeout, areCopied := min(2*m.timing.batch, 2*spareTime), 2*m.copiedCount > m.invitedCount
+	timeout := min(2*m.timing.batch, 2*spareTime)
 	if 3*suspects.Count() > 2*faultLimit {
-		// Reads may be failing, and the first copies restore them.
-		timeout, areCopied = min(m.timing.outage, spareTime), 8*m.copiedCount > m.invitedCount
+		// Few further failures would cost the quorum.
+		timeout = min(m.timing.outage, spareTime)
 	}
 	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listAccused()
 	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
 		silent &^= own.Report.Suspects
 	}
 	isOutage := m.awaited&silent != 0 || silent.Count() > (faultLimit+1)/3 && 3*silent.Count() > 2*suspects.Count()
-	if !isOutage || areCopied || m.isBusy() {
+	if !isOutage || 2*m.copiedCount > m.invitedCount || m.isBusy() {
 		silent = 0
 	}
 	if m.awaited != 0 && silent == 0 && suspects.Count() <= (faultLimit+1)/3 {

@@ -122,3 +122,24 @@ func TestDepletedGroupThatAnswersReadsIsNotRecoveredEarly(t *testing.T) {
 	require.Zero(t, n.findMaxGeneration())
 	require.EqualValues(t, 1, n.waitUntilHealthy(30 * time.Second)[0].Generation)
 }
+
+func TestCopiesThatRestoreTheQuorumComeFirst(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	n.storeRecords(members, 1700, 4000)
+	n.RunFor(time.Minute)
+	learners := map[int]bool{}
+	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		if isCopyRequest(m) {
+			learners[peer.index] = true
+		}
+		return 0
+	}
+	crashPeers(members[:6])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return len(learners) > 0 }))
+	n.RunFor(15 * time.Second)
+	clear(learners)
+	n.RunFor(5 * time.Second)
+	require.Len(t, learners, 3)
+	n.waitUntilHealthy(2 * time.Minute)
+}
