@@ -128,6 +128,11 @@ func (g *certifiedGet) startAttempt() {
 		g.finish(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: timeout behind other reads", ErrUnavailable, g.key)}})
 	})
 	c.windows.Acquire(&g.permits, g.key, g.deadline, g.askServers)
+	if isFirstAttempt := g.cancelRace == nil; isFirstAttempt {
+		g.permits.AllowRejection(func() {
+			g.finish(observation{GetResult: GetResult{Err: fmt.Errorf("%w: key %.8s: too many other reads are waiting", ErrUnavailable, g.key)}})
+		})
+	}
 }
 
 func (g *certifiedGet) askServers() {

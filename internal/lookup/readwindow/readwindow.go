@@ -78,6 +78,14 @@ func (s *Set) Acquire(p *Permits, key keyspace.Key, deadline time.Duration, onGr
 	}
 }
 
+// AllowRejection runs onRejected instead of a grant if the queue of the range is far too long for the deadline.
+// Each waiting read costs memory and garbage collection time.
+func (p *Permits) AllowRejection(onRejected func()) {
+	if p.ofRange != nil {
+		p.ofRange.onRejected = onRejected
+	}
+}
+
 // ReportCongestion handles refusals or a failed round. They slow the reads of other ranges only while the
 // load signal, which is a median over many peers, is raised.
 func (p *Permits) ReportCongestion() {

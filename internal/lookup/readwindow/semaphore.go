@@ -6,6 +6,13 @@ import (
 	"pollen.example/pollen/internal/env"
 )
 
+// A late read is rejected if more than minRejectionLength reads are ahead of it, and if they would take
+// longer than its whole timeout at the rate that it has seen.
+const minRejectionLength = 1024
+
+// lateDivisor gives the part of its timeout after which a waiting read is late.
+const lateDivisor = 4
+
 // semaphore is a congestion window of reads. Its capacity halves when a read meets congestion, and grows
 // with each that succeeds without. The excess of an overload thus waits in the client, where it costs nothing.
 //
@@ -14,6 +21,7 @@ import (
 type semaphore struct {
 	env                         env.Env
 	maxCapacity, capacity, used int
+	grantCount                  int
 	decreasedAt, succeededAt    time.Duration
 	// waiting and late are in order of arrival. The newest of late is admitted first.
 	waiting, late []*permit
@@ -28,6 +36,10 @@ func newSemaphore(e env.Env, maxCapacity int) semaphore {
 type permit struct {
 	semaphore *semaphore
 	onGranted func()
+	// onRejected is nil if the claim must keep waiting.
+	onRejected func()
+	// initialGrantCount is the grantCount of the semaphore at the arrival of the claim.
+	initialGrantCount int
 	// grantedAt is zero while the claim waits.
 	lateAt, grantedAt       time.Duration
 	isCongested, isReleased bool
@@ -39,7 +51,7 @@ func (s *semaphore) acquire(deadline time.Duration, onGranted func()) *permit {
 	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, congestionMemory) {
 		s.capacity = s.maxCapacity
 	}
-	p := &permit{semaphore: s, lateAt: now + (deadline-now)/4, onGranted: onGranted}
+	p := &permit{semaphore: s, lateAt: now + (deadline-now)/lateDivisor, onGranted: onGranted, initialGrantCount: s.grantCount}
 	s.waiting = append(s.waiting, p)
 	s.scheduleGrants()
 	return p
@@ -70,7 +82,7 @@ func (p *permit) release(succeeded bool) {
 			s.capacity = min(s.capacity+1, s.maxCapacity)
 		}
 	}
-	p.isReleased, p.onGranted = true, nil
+	p.isReleased, p.onGranted, p.onRejected = true, nil, nil
 	s.scheduleGrants()
 }
 
@@ -91,17 +103,26 @@ func (s *semaphore) grant() {
 		}
 		if !p.isReleased {
 			p.grantedAt, s.used = s.env.Now(), s.used+1
+			s.grantCount++
 			p.onGranted()
 		}
 	}
 	s.isScheduled = false
 }
 
-// sortOutLate moves the late claims at the head of waiting to late, and drops withdrawn ones from both heads.
+// sortOutLate moves the late claims at the head of waiting to late or rejects them, and drops withdrawn ones from both heads.
 func (s *semaphore) sortOutLate() {
 	for ; len(s.waiting) > 0 && (s.waiting[0].isReleased || s.waiting[0].lateAt < s.env.Now()); s.waiting = s.waiting[1:] {
-		if !s.waiting[0].isReleased {
-			s.late = append(s.late, s.waiting[0])
+		switch p := s.waiting[0]; {
+		case p.isReleased:
+		case p.onRejected != nil && len(s.waiting) > max(minRejectionLength, lateDivisor*(s.grantCount-p.initialGrantCount)):
+			s.env.After(0, func() {
+				if !p.isReleased {
+					p.onRejected()
+				}
+			})
+		default:
+			s.late = append(s.late, p)
 		}
 	}
 	for len(s.late) > 0 && s.late[0].isReleased {

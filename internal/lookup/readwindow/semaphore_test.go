@@ -30,3 +30,20 @@ func TestWindowHalvesOncePerRoundAndRecovers(t *testing.T) {
 	window.acquire(c.Now()+time.Minute, func() {})
 	require.Equal(t, maxCapacity, window.capacity, "an idle window is reset")
 }
+
+func TestLateReadsAreRejectedOnlyIfTheQueueOutlastsTheirTimeout(t *testing.T) {
+	const readCount, readDuration = 4 * minRejectionLength, 10 * time.Millisecond
+	for timeout, expectsRejections := range map[time.Duration]bool{readCount * readDuration: false, time.Second: true} {
+		c := virtual.New(1)
+		window, rejectedCount := newSemaphore(c.AddHost("client", virtual.MakeAddress(1)), 1), 0
+		c.RunFor(time.Second)
+		for range readCount {
+			var claim *permit
+			claim = window.acquire(c.Now()+timeout, func() { window.env.After(readDuration, func() { claim.release(true) }) })
+			claim.onRejected = func() { rejectedCount++ }
+		}
+		c.RunFor(timeout / 2)
+		require.Equal(t, expectsRejections, rejectedCount > 0)
+		require.LessOrEqual(t, rejectedCount, readCount-minRejectionLength)
+	}
+}
