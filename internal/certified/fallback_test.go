@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/certified/reader"
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -32,4 +33,18 @@ func TestSignerRefusesAnOriginThatReadersMayNotKnow(t *testing.T) {
 	f.requireRefused(f.buildClaim(lifetime))
 	f.RunFor(f.network.Timing.Lease / 2)
 	f.requireSigned(f.buildClaim(lifetime))
+}
+
+func TestReaderReportsSilentWitnessesInTimeForAQuorumRead(t *testing.T) {
+	f := newFixture(t)
+	f.requireSequence("a", 0, 0)
+	countReports := func() (reportCount int) {
+		request := reader.Request{Key: record.DeriveKey(ownerKey.ID(), "a"), Timeout: lifetime, OnVerdictOverdue: func() { reportCount++ }}
+		f.client.reader.Read(request, func(reader.Answer, error) {})
+		f.RunFor(1500 * time.Millisecond)
+		return reportCount
+	}
+	require.Zero(t, countReports())
+	dropRequests[*message.ClockRequest](f.members...)
+	require.Equal(t, 1, countReports())
 }

@@ -150,14 +150,20 @@ func (g *certifiedGet) askServers() {
 	remaining := c.getRemainingTime(g.deadline)
 	g.cancelFallback = c.env.After(min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), remaining/2), func() {
 		g.permits.ReportCongestion()
-		if g.admitFallback(reader.ErrTimeout) {
-			g.startQuorumRead()
-		}
+		g.handleTimeout()
 	})
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.ReportRefusals,
-		OnOverload: func(isKeyHot bool) { c.certified.overloadedAt, g.isKeyHot = c.env.Now(), g.isKeyHot || isKeyHot },
+		OnVerdictOverdue: g.handleTimeout,
+		OnOverload:       func(isKeyHot bool) { c.certified.overloadedAt, g.isKeyHot = c.env.Now(), g.isKeyHot || isKeyHot },
 	}, g.handleAnswer)
+}
+
+// handleTimeout starts a quorum read beside the certified one, if it may.
+func (g *certifiedGet) handleTimeout() {
+	if g.admitFallback(reader.ErrTimeout) {
+		g.startQuorumRead()
+	}
 }
 
 func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {

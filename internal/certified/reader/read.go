@@ -24,6 +24,8 @@ const (
 	maxLapseCount = 5
 	maxBusyCount  = 8
 	serverTimeout = 1500 * time.Millisecond
+	// verdictTimeout leaves time for a quorum read within 2 s, if the group of the witnesses has failed.
+	verdictTimeout = time.Second
 	// minBusyCount busy servers are a sign of overload. A read then also asks the monitors behind a router,
 	// which holds a mapping for each reader.
 	minBusyCount = 2
@@ -77,7 +79,7 @@ type read struct {
 	// hasLastingAnswer is set once an answer is so far from its expiry that another would not pass sooner.
 	hasLastingAnswer bool
 
-	cancelTimeout, cancelStep env.Cancel
+	cancelTimeout, cancelStep, cancelVerdictTimer env.Cancel
 }
 
 // server is a monitor of the key's group, or a cache.
@@ -340,7 +342,11 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	switch {
 	case bounds.Advance(-elapsed, -elapsed).Latest < statement.ExpiresAt:
 		d.hasLastingAnswer = d.hasLastingAnswer || bounds.Latest+statement.Lifetime/4 < statement.ExpiresAt
+		if d.cancelVerdictTimer == nil && d.request.OnVerdictOverdue != nil {
+			d.cancelVerdictTimer = overload.StartTimer(r.env, r.transport, verdictTimeout, overload.Fallback, d.request.OnVerdictOverdue)
+		}
 		d.check.AwaitVerdict(statement.Origin, statement.ExpiresAt, func(isConfirmed bool) {
+			d.cancelVerdictTimer.Stop()
 			if !isConfirmed {
 				d.hasLastingAnswer = false
 				d.rejectServer(server, errExpired)
@@ -421,6 +427,7 @@ func (d *read) stop() {
 	}
 	d.isDone = true
 	d.cancelTimeout.Stop()
+	d.cancelVerdictTimer.Stop()
 	d.cancelStep.Stop()
 	d.reader.runningCount--
 }

@@ -43,6 +43,8 @@ type Request struct {
 	OnRefusal func(refusalCount int)
 	// OnOverload, if set, runs while most of the servers that have replied are busy or have named caches.
 	OnOverload func(isKeyHot bool)
+	// OnVerdictOverdue, if set, runs once if an answer has waited verdictTimeout for the witnesses.
+	OnVerdictOverdue func()
 	// isForCache asks for a complete reply without a time check, for a cache of cacheTier. The roots ask the
 	// monitors, and the leaves follow referrals to the roots, so the monitors' load has a fixed bound.
 	isForCache bool
