@@ -15,7 +15,7 @@
 
 byte index, now, replaced, lifetime[2];
 /* Sets of honest peers. */
-byte holders, frozen, retired, readable[2], acknowledged[2];
+byte holders, joint, frozen, retired, readable[2], acknowledged[2];
 /* The deadline of the write, and the highest expiry time signed for a root without it. */
 byte deadline[8], signed_expiry[8];
 byte saved_at = 255, reader_latest;
@@ -31,10 +31,17 @@ byte saved_at = 255, reader_latest;
 #define COMMIT_WAIT(epoch) LIFETIME
 #endif
 
+/* In epoch 0, a member ignores what it has only fetched for the handoff. */
+#ifdef WEAK_OMITTED_JOINT_WRITE
+#define REQUIRERS(epoch) ((epoch) == 0 -> acknowledged[0] : holders)
+#else
+#define REQUIRERS(epoch) ((epoch) == 0 -> acknowledged[0] | joint : holders)
+#endif
+
 #ifdef WEAK_MOVING_DEADLINE
 #define MAX_EXPIRY(epoch, peer) (now + lifetime[epoch])
 #else
-#define MAX_EXPIRY(epoch, peer) (holders >> (peer) & 1 -> deadline[AT(epoch, peer)] : now + lifetime[epoch])
+#define MAX_EXPIRY(epoch, peer) (REQUIRERS(epoch) >> (peer) & 1 -> deadline[AT(epoch, peer)] : now + lifetime[epoch])
 #endif
 
 #ifdef WEAK_SIGN_AFTER_RETIREMENT
@@ -82,7 +89,8 @@ inline acknowledge_write(epoch, peer) {
 /* A faulty collector obtains every signature as soon as the rule allows it. */
 inline collect_signatures() {
 	for (index : 0 .. 7) {
-		signed_expiry[index] = (MAY_SIGN(index / 4, index % 4) -> MAX_EXPIRY(index / 4, index % 4) : signed_expiry[index])
+		signed_expiry[index] = (MAY_SIGN(index / 4, index % 4) && MAX_EXPIRY(index / 4, index % 4) > signed_expiry[index] ->
+			MAX_EXPIRY(index / 4, index % 4) : signed_expiry[index])
 	}
 	index = 0
 }
@@ -91,6 +99,11 @@ proctype member(byte self) {
 end:	do
 	:: d_step { IS_READABLE(0, self) && !frozen -> acknowledge_write(0, self) }
 	:: d_step { IS_READABLE(1, self) && HAS_QUORUM(0, retired) -> acknowledge_write(1, self) }
+	:: d_step { IS_READABLE(0, self) && frozen && self != replaced ->
+		store_write(self);
+		joint = joint | 1 << self;
+		saved_at = (saved_at == 255 && HAS_QUORUM(1, joint) -> now + COMMIT_WAIT(0) : saved_at)
+	}
 	/* handoff.pml shows that a ready member holds each write that a quorum has acknowledged. */
 	:: d_step { frozen && self != replaced ->
 		if

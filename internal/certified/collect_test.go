@@ -304,3 +304,18 @@ func TestFaultyProposalsPauseTheTurnsForALimitedTime(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.requireSequence("a", 0, 10*lifetime)
 }
+
+func TestCheckpointIsTheBaseOfTheFirstProposal(t *testing.T) {
+	f := newFixture(t)
+	f.replaceMembers((f.listProposers()[0] + 3) % groupSize)
+	dropRequests[*message.SummaryRequest](f.members...)
+	for index := range message.MaxEntryTags + 1 {
+		f.storeRecord(strconv.Itoa(index), 1, f.members...)
+	}
+	for index, member := range f.members {
+		member.certifier.AddHandoffState(f.config, member.store.Snapshot())
+		f.storeRecord(strconv.Itoa(index), 2, member)
+	}
+	f.RunFor(lifetime)
+	f.requireSequence("100", 1, lifetime)
+}

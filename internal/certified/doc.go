@@ -12,7 +12,8 @@
 //     supports. It discards its bounds if its clocks disagree, or if they contradict a certificate.
 //  2. A collector proposes a root, an origin and an expiry time E. A member signs if it may answer
 //     reads in that configuration, and if the root holds everything that it had stored at some moment
-//     when it could, and when E <= earliest + L. A newer version of a key counts too.
+//     when it could, and when E <= earliest + L. A newer version of a key counts too. Of the versions
+//     stored after its freeze, the root needs only those of keys with a joint acknowledgement.
 //  3. A configuration has a commit wait W >= L, and a write is saved W after its quorum. A successor
 //     takes the highest W of its predecessors. Members vote to lower W only after being active for W.
 //  4. A reply holds the record, a Merkle path and the certificate. The certified range must contain

@@ -58,6 +58,7 @@ type process struct {
 	time      *timesync.Service
 	reader    *reader.Reader
 	store     *store.Store
+	certifier *certifier.Certifier
 	tokens    *addresstoken.Service
 	// configs are those in which the process may answer reads.
 	configs []*ring.Config
@@ -129,12 +130,13 @@ func (f *fixture) startMember() *process {
 		return &message.KeyHot{Tier: tier, Aggregators: f.caches[tier]}
 	}}
 	p.reader.ServeCache(&p.mux, referrer)
-	certifier.New(certifier.Options{
+	p.certifier = certifier.New(certifier.Options{
 		Env: p, Transport: p.transport, Mux: &p.mux, Network: f.network, Key: p.key, Store: p.store, Time: p.time,
-		Sync:        statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
-		Tokens:      p.tokens,
-		Referrer:    referrer,
-		ListConfigs: func() []*ring.Config { return slices.Clone(p.configs) },
+		Sync:               statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
+		Tokens:             p.tokens,
+		Referrer:           referrer,
+		OmitUnacknowledged: func(_ *ring.Config, stored store.Index) store.Index { return stored },
+		ListConfigs:        func() []*ring.Config { return slices.Clone(p.configs) },
 	})
 	return p
 }

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
 )
 
 // GetSyncService returns the service that compares the peer's index with those of others.
@@ -34,6 +35,28 @@ func (m *membership) checkCertifiedReads() bool {
 		probe(m.config.Prefix.FirstKey(), callTimeout/2, func() { m.readAnsweredAt = m.env.Now() })
 	}
 	return env.IsRecent(m.readAnsweredAt, m.env.Now(), 2*callTimeout)
+}
+
+// OmitUnacknowledged returns stored, a snapshot of the store, without the versions that are newer than at the
+// freeze in config, except for the keys of joint acknowledgements. After a restart, it omits nothing.
+func (g *Manager) OmitUnacknowledged(config *ring.Config, stored store.Index) store.Index {
+	var restored []store.Entry
+	for _, m := range g.memberships {
+		if m.config != config || m.state != stateFrozen || m.joint == nil {
+			continue
+		}
+		for entry := range stored.Diff(m.frozenIndex, config.Prefix) {
+			if frozen, _ := m.frozenIndex.Lookup(entry.Key); entry.Version.Compare(frozen.Version) > 0 && !m.joint.Keys[entry.Key] {
+				restored = append(restored, store.Entry{Key: entry.Key, Version: frozen.Version})
+			}
+		}
+	}
+	return stored.With(restored...)
+}
+
+// SetCheckpointObserver passes each checkpoint that the peer has stored for successor to observer.
+func (g *Manager) SetCheckpointObserver(observer func(successor *ring.Config, index store.Index)) {
+	g.checkpoints.SetObserver(observer)
 }
 
 // haveOldCertificatesExpired reports whether the open membership may vote on a successor, which can

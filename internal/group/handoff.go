@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
 )
 
 // maxInFlightCount is the number of missing records that writes in progress can explain.
@@ -34,6 +35,8 @@ type handoff struct {
 	repairer statesync.Repairer
 	// joint is set if the member was open at its freeze, in this process.
 	joint *replica.Joint
+	// frozenIndex is the store at that freeze.
+	frozenIndex store.Index
 
 	createdAt, frozenAt                                                          time.Duration
 	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
@@ -46,6 +49,7 @@ func (m *membership) freeze(successor *view) {
 	}
 	if m.isOpen() {
 		m.joint = &replica.Joint{Continuing: listJointSlots(m.config, successor.config), Keys: map[keyspace.Key]bool{}}
+		m.frozenIndex = m.store.Snapshot()
 	}
 	m.markFrozen(successor)
 	m.frozenAt = m.env.Now()

@@ -46,10 +46,11 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 		})
 		referrer := &referral.Referrer{Env: e, SuggestCaches: n.Client.Aggregation().SuggestCaches}
 		certifiedReader.ServeCache(mux, referrer)
-		certifier.New(certifier.Options{
+		signer := certifier.New(certifier.Options{
 			Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: options.Store,
 			Sync: n.Groups.GetSyncService(), Time: timeService, ListConfigs: n.Groups.ListReadableConfigs,
-			Tokens: tokens, Referrer: referrer,
+			Tokens: tokens, Referrer: referrer, OmitUnacknowledged: n.Groups.OmitUnacknowledged,
 		})
+		n.Groups.SetCheckpointObserver(signer.AddHandoffState)
 	}
 }

@@ -49,6 +49,9 @@ type Options struct {
 	Referrer *referral.Referrer
 	// ListConfigs returns the configurations in which the local peer may answer reads now.
 	ListConfigs func() []*ring.Config
+	// OmitUnacknowledged returns stored, a snapshot of the store, without the versions that the peer has
+	// fetched since its freeze in config. Those can be thousands, which the members receive at different times.
+	OmitUnacknowledged func(config *ring.Config, stored store.Index) store.Index
 }
 
 // Certifier signs, collects and serves the certificates of one peer's ranges.
@@ -69,6 +72,9 @@ type group struct {
 	confirmedAt time.Duration
 	states      stateHistory
 	comparisons comparisonState
+	// share is the signature of signed, the last statement.
+	signed certificate.Statement
+	share  bls.Share
 	// requestBuckets limit the work that the holder of each slot can cause.
 	requestBuckets [ring.MaxGroupSize]ratelimit.Bucket
 
@@ -78,6 +84,10 @@ type group struct {
 	records  recordState
 	// baseState is the last state that the peer has proposed or served. Its next proposal continues it.
 	baseState store.Index
+	// handoffState is the checkpoint from which the configuration handoffRef has started. It is nil
+	// after the first round or certificate there.
+	handoffState *store.Index
+	handoffRef   ring.Ref
 	// holders are the members that have reconstructed its last proposal.
 	holders ring.Slots
 	// signers are the members that have sent a share since its last round began.
@@ -139,6 +149,22 @@ func (c *Certifier) reviewGroups() []*ring.Config {
 		}
 	}
 	return configs
+}
+
+// AddHandoffState takes the index of a checkpoint that the peer has stored for successor. Most members
+// hold the same one, so it is a base for the first deltas, also for a new member.
+func (c *Certifier) AddHandoffState(successor *ring.Config, index store.Index) {
+	if successor.CertificateLifetime() == 0 {
+		return
+	}
+	g := c.findGroup(successor.Prefix)
+	if g == nil {
+		g = c.addGroup(successor)
+		g.confirmedAt = c.Env.Now()
+	}
+	if c.addState(g, identity.ID{}, index); c.findRank(successor, identity.ID{}) >= 0 {
+		g.handoffState, g.handoffRef = &index, successor.Ref
+	}
 }
 
 func (c *Certifier) addGroup(config *ring.Config) *group {

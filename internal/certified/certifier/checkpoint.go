@@ -52,10 +52,11 @@ func (l *checkpointLog) removeExpired(now time.Duration) {
 
 // listMissing applies the signing rule. If isTimely is false, the member cannot sign claim. Otherwise it
 // can once state holds the returned entries, or newer ones; so at once if there are none.
-func (l checkpointLog) listMissing(claim *certificate.Claim, config *ring.Config, state store.Index) (missing []statesync.Entry, isTimely bool) {
-	index := slices.IndexFunc(l, func(p checkpoint) bool { return p.allowsOmission(claim, config) })
-	if index < 0 {
-		return nil, false
+func (c *Certifier) listMissing(claim *certificate.Claim, config *ring.Config, state store.Index) (missing []statesync.Entry, isTimely bool) {
+	for _, p := range append(slices.Clip(c.checkpoints), c.takeCheckpoint()) {
+		if p.allowsOmission(claim, config) {
+			return listNewer(c.OmitUnacknowledged(config, p.index), state, config.Prefix, maxMissingCount), true
+		}
 	}
-	return listNewer(l[index].index, state, config.Prefix, maxMissingCount), true
+	return nil, false
 }

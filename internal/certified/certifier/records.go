@@ -118,7 +118,7 @@ func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missin
 // maxExtrasPerPass extras. It reverts up to revertCount entries whose records the
 // collector lacks. Reverting all that it has inherited would make most members refuse.
 func (c *Certifier) buildState(g *group, revertCount int) store.Index {
-	stored, prefix := c.Store.Snapshot(), g.config.Prefix
+	stored, prefix := c.OmitUnacknowledged(g.config, c.Store.Snapshot()), g.config.Prefix
 	state := stored
 	if g.current == nil || !c.hasFailedAudits(g.current.collector) {
 		state = mergeState(stored, g.baseState, prefix)

@@ -62,6 +62,11 @@ func (c *Certifier) startRound(g *group) {
 			cancel()
 		}
 	}
+	if state := g.handoffState; state != nil && g.handoffRef == g.config.Ref {
+		if g.handoffState = nil; len(listNewer(*state, g.baseState, g.config.Prefix, message.MaxStateChanges)) == message.MaxStateChanges {
+			g.baseState = *state
+		}
+	}
 	revertCount := 0
 	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
 		g.holders, g.signers = 0, 0

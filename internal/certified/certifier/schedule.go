@@ -63,7 +63,7 @@ type attempt struct{ endsAt, proposedAt, pausedDuration time.Duration }
 
 // reviewWriteRate postpones the turns while the range takes too many writes.
 func (c *Certifier) reviewWriteRate(g *group) {
-	s, stored := &g.schedule, c.Store.Snapshot()
+	s, stored := &g.schedule, c.OmitUnacknowledged(g.config, c.Store.Snapshot())
 	if s.busyReviewCount++; !s.isRunning || len(listNewer(stored, s.reviewedIndex, g.config.Prefix, maxWritesPerReview)) < maxWritesPerReview {
 		s.busyReviewCount = 0
 	}
@@ -162,6 +162,6 @@ func (c *Certifier) isUplinkCongested() bool {
 // shouldSkipTurn reports whether another standby is likely to be faster. That includes a store with more
 // additions to a recently certified state than a delta can list.
 func (c *Certifier) shouldSkipTurn(g *group) bool {
-	return c.isUplinkCongested() || g.current != nil && c.Env.Now()-g.current.expiresAt < minAttemptDuration &&
-		len(listNewer(c.Store.Snapshot(), g.current.state, g.config.Prefix, message.MaxStateChanges)) == message.MaxStateChanges
+	return c.isUplinkCongested() || g.current != nil && g.current.Ref == g.config.Ref && c.Env.Now()-g.current.expiresAt < minAttemptDuration &&
+		len(listNewer(g.schedule.reviewedIndex, g.current.state, g.config.Prefix, message.MaxStateChanges)) == message.MaxStateChanges
 }

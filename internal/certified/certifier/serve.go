@@ -87,6 +87,9 @@ func (c *Certifier) serveCertificate(g *group, held *heldCertificate) {
 		return
 	}
 	g.current, g.baseState, g.early = held, held.state, nil
+	if held.Ref == g.handoffRef {
+		g.handoffState = nil
+	}
 	proposedAt, period := held.expiresAt+held.drift-held.Lifetime+expiryMargin, c.getPeriod(g.config)
 	if r := g.schedule.round; r != nil {
 		r.rivalDuration = c.Env.Now() - proposedAt

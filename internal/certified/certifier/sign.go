@@ -2,7 +2,6 @@ package certifier
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/certified/certificate"
@@ -53,14 +52,16 @@ func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.Sta
 		c.Time.SuggestSurvey()
 		return vote
 	}
-	checkpoints := append(slices.Clip(c.checkpoints), c.takeCheckpoint())
-	missing, isTimely := checkpoints.listMissing(claim, config, state)
+	missing, isTimely := c.listMissing(claim, config, state)
 	// Members that miss the same entries in state name different ones.
 	c.Env.Random().Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
 	vote.Missing = missing[:min(len(missing), message.MaxMissingEntries)]
 	if isTimely && len(missing) == 0 {
-		statement := certificate.NewStatement(*claim, config)
-		vote.Share = new(c.secretKey.Sign(statement.BuildSignedMessage(c.Network.ID)))
+		// A tenth of the proposals are retransmissions.
+		if statement := certificate.NewStatement(*claim, config); statement != g.signed {
+			g.signed, g.share = statement, c.secretKey.Sign(statement.BuildSignedMessage(c.Network.ID))
+		}
+		vote.Share = new(g.share)
 	}
 	return vote
 }
