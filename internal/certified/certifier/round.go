@@ -16,6 +16,8 @@ const (
 	expiryMargin = 200 * time.Millisecond
 	// lateShareDelay is the wait for further shares after the threshold. Each absent signer enlarges every reply.
 	lateShareDelay = 200 * time.Millisecond
+	// maxWallTimeError is half of what the signers tolerate.
+	maxWallTimeError = 2500 * time.Millisecond
 	// passInterval separates the passes of a round that has met refusals.
 	passInterval = 300 * time.Millisecond
 )
@@ -67,7 +69,7 @@ func (c *Certifier) startRound(g *group) {
 			g.baseState = *state
 		}
 	}
-	revertCount := 0
+	revertCount, wallTime := 0, c.chooseWallTime(g)
 	if !env.IsRecent(g.schedule.roundEndedAt, r.startedAt, g.config.CertificateLifetime()) {
 		g.holders, g.signers = 0, 0
 	} else if !r.isTakeover && g.current.isServable(r.startedAt) && g.schedule.passCount == 1 {
@@ -76,10 +78,25 @@ func (c *Certifier) startRound(g *group) {
 	}
 	r.expected, g.signers = g.signers, 0
 	r.startPass(c.buildState(g, revertCount), certificate.Claim{
-		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(c.Time.GetWallTime().Unix(), 0)),
+		Ref: g.config.Ref, Origin: bounds.Origin, WallTime: uint64(max(wallTime.Unix(), 0)),
 		ExpiresAt: (bounds.Earliest + g.config.CertificateLifetime() - expiryMargin).Truncate(time.Millisecond),
 	})
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
+}
+
+// chooseWallTime returns the wall time of a new round. If a standby's clock disagrees with the last
+// certificate, its first round continues the certified time, while it makes a survey.
+func (c *Certifier) chooseWallTime(g *group) time.Time {
+	own, now := c.Time.GetWallTime(), c.Env.Now()
+	if g.current == nil || env.IsRecent(g.schedule.roundEndedAt, now, attemptGap) || now-g.current.expiresAt > maxAttemptDuration {
+		return own
+	}
+	certified := time.Unix(int64(g.current.WallTime), 0).Add(now - g.current.getProposalTime())
+	if own.Sub(certified).Abs() <= maxWallTimeError {
+		return own
+	}
+	c.Time.SuggestSurvey()
+	return certified
 }
 
 // reviewPass closes the round, at once or after the late shares, if p is the first pass with enough shares.
@@ -151,7 +168,7 @@ func (r *round) abandon(isRetired bool) {
 	r.stop()
 	c.Env.Logger().Debug("certification failed", "configuration", r.config.Ref, "signer_count", p.shares.signers.Count(),
 		"refusal_count", p.refused.Count(), "pending_count", p.pending.Count(), "pass_count", r.passCount)
-	if !isRetired && p.unready.Count() > r.config.FaultLimit() {
+	if !isRetired && p.unready.Count() > r.config.FaultLimit()/4 {
 		// The local wall clock may be wrong.
 		c.Time.SuggestSurvey()
 	}

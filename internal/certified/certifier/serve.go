@@ -38,6 +38,10 @@ func (h *heldCertificate) isServable(now time.Duration) bool {
 	return h != nil && h.expiresAt-now > minRemainingLifetime
 }
 
+func (h *heldCertificate) getProposalTime() time.Duration {
+	return h.expiresAt + h.drift - h.Lifetime + expiryMargin
+}
+
 func (c *Certifier) handleCertificate(request *rpc.Request, m *message.StateCertificate) {
 	request.Reply(&message.Ack{})
 	config := c.findConfig(m.Statement.Ref)
@@ -90,7 +94,7 @@ func (c *Certifier) serveCertificate(g *group, held *heldCertificate) {
 	if held.Ref == g.handoffRef {
 		g.handoffState = nil
 	}
-	proposedAt, period := held.expiresAt+held.drift-held.Lifetime+expiryMargin, c.getPeriod(g.config)
+	proposedAt, period := held.getProposalTime(), c.getPeriod(g.config)
 	if r := g.schedule.round; r != nil {
 		r.rivalDuration = c.Env.Now() - proposedAt
 	}
