@@ -319,3 +319,18 @@ func TestCheckpointIsTheBaseOfTheFirstProposal(t *testing.T) {
 	f.RunFor(lifetime)
 	f.requireSequence("100", 1, lifetime)
 }
+
+func TestSilentMemberGetsOneProposalInEachRound(t *testing.T) {
+	f := newFixture(t)
+	silent, proposalCount := f.members[(f.listProposers()[0]+3)%groupSize], 0
+	silent.configs, silent.filterRequest = nil, func(request *rpc.Request) bool {
+		if _, isProposal := request.Message.(*message.StateProposal); isProposal {
+			proposalCount++
+		}
+		return false
+	}
+	f.RunFor(2 * lifetime)
+	proposalCount = 0
+	roundCount := len(f.listProposers())
+	require.Equal(t, roundCount, proposalCount)
+}

@@ -13,6 +13,17 @@ var classWeights = [ClassCount]int{
 	ClassBulk:          4,
 }
 
+// proposalWeight is that of the local peer's own certification traffic, which no other peer can claim. A
+// collector sends each change to every member, and must keep up with the changes during a handoff.
+const proposalWeight = 64
+
+func getWeight(classIndex int) int {
+	if Class(classIndex) == ClassCount+ClassCertification {
+		return proposalWeight
+	}
+	return classWeights[Class(classIndex)%ClassCount]
+}
+
 // quantum is the number of bytes that a flow sends in its turn.
 const quantum = 1280
 
@@ -125,7 +136,7 @@ func (q *Queue[T]) Remove(entry *Entry[T], isSent bool) {
 	}
 	if isSent {
 		f.deficit -= entry.size
-		q.classes[f.key.getClassIndex()].virtualTime += int64(100 * entry.size / classWeights[f.key.Class])
+		q.classes[f.key.getClassIndex()].virtualTime += int64(100 * entry.size / getWeight(f.key.getClassIndex()))
 	}
 }
 
@@ -153,7 +164,7 @@ func (q *Queue[T]) CountBytesAhead(flow Flow, size int) (total int) {
 		classBytes += min(f.byteCount, max(size, quantum))
 	}
 	for index := range q.classes {
-		total += min(q.classes[index].byteCount, classBytes*classWeights[Class(index)%ClassCount]/classWeights[flow.Class])
+		total += min(q.classes[index].byteCount, classBytes*getWeight(index)/getWeight(flow.getClassIndex()))
 	}
 	return total
 }

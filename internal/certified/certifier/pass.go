@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/certified/certificate"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
@@ -15,6 +16,9 @@ import (
 
 // repairRate limits the repairs that one member can request.
 var repairRate = ratelimit.ByteRate{PerSecond: 3000, Burst: 24_000}
+
+// maxSilence covers several rounds.
+const maxSilence = 5 * time.Second
 
 // proposalOverhead is the cost of a repair besides its encoding, in bytes.
 const proposalOverhead = 500
@@ -55,17 +59,26 @@ func (r *round) startPass(state store.Index, claim certificate.Claim) {
 	r.latest.askMembers(r.config.AllSlots())
 }
 
+// isSilent reports whether the holder of slot has probably failed. It gets only one proposal in each round.
+func (p *pass) isSilent(slot int) bool {
+	c, id := p.round.certifier, p.round.config.Members[slot].ID
+	link := c.Transport.GetLink(id)
+	return id != c.Key.ID() && (link.FailureCount > 1 || p.round.expected != 0 && !env.IsRecent(link.LastReceived, c.Env.Now(), maxSilence))
+}
+
 func (p *pass) askMembers(slots ring.Slots) {
 	p.refused, p.unready = p.refused&^slots, p.unready&^slots
 	for slot := range slots.All() {
-		p.askMember(slot, p.proposal)
+		if p.round.passCount == 1 || !p.isSilent(slot) {
+			p.askMember(slot, p.proposal)
+		}
 	}
 }
 
 func (p *pass) askMember(slot int, proposal *message.StateProposal) {
 	r, sentAt := p.round, p.round.certifier.Env.Now()
 	p.pending = p.pending.With(slot)
-	options := rpc.CallOptions{Timeout: r.config.CertificateLifetime()}
+	options := rpc.CallOptions{Timeout: r.config.CertificateLifetime(), Once: p.isSilent(slot)}
 	r.cancelCalls = append(r.cancelCalls, rpc.Call(r.certifier.Transport, r.config.Contact(slot), proposal, options, func(vote *message.StateVote, err error) {
 		p.pending = p.pending.Without(slot)
 		if err == nil {
