@@ -334,3 +334,12 @@ func TestSilentMemberGetsOneProposalInEachRound(t *testing.T) {
 	roundCount := len(f.listProposers())
 	require.Equal(t, roundCount, proposalCount)
 }
+
+func TestFrozenCollectorAddsAFetchedVersionThatOthersRequire(t *testing.T) {
+	f := newFixture(t)
+	slot := f.listProposers()[0]
+	f.members[slot].frozenIndex = new(f.members[slot].store.Snapshot())
+	f.storeRecord("a", 1, f.members...)
+	require.Equal(t, []int{slot}, slices.Compact(f.listProposers()))
+	f.requireSequence("a", 1, 0)
+}

@@ -1,6 +1,7 @@
 package certified_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,8 @@ type process struct {
 	tokens    *addresstoken.Service
 	// configs are those in which the process may answer reads.
 	configs []*ring.Config
+	// frozenIndex, if set, holds all that the process has acknowledged.
+	frozenIndex *store.Index
 	// filterRequest, if set, may change each incoming request, and drops it by returning false.
 	filterRequest func(*rpc.Request) bool
 }
@@ -132,11 +135,13 @@ func (f *fixture) startMember() *process {
 	p.reader.ServeCache(&p.mux, referrer)
 	p.certifier = certifier.New(certifier.Options{
 		Env: p, Transport: p.transport, Mux: &p.mux, Network: f.network, Key: p.key, Store: p.store, Time: p.time,
-		Sync:               statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
-		Tokens:             p.tokens,
-		Referrer:           referrer,
-		OmitUnacknowledged: func(_ *ring.Config, stored store.Index) store.Index { return stored },
-		ListConfigs:        func() []*ring.Config { return slices.Clone(p.configs) },
+		Sync:     statesync.New(statesync.Options{Env: p, Transport: p.transport, Mux: &p.mux, Store: p.store}),
+		Tokens:   p.tokens,
+		Referrer: referrer,
+		OmitUnacknowledged: func(_ *ring.Config, stored store.Index) store.Index {
+			return *cmp.Or(p.frozenIndex, &stored)
+		},
+		ListConfigs: func() []*ring.Config { return slices.Clone(p.configs) },
 	})
 	return p
 }

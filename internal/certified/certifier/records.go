@@ -51,6 +51,13 @@ type extraRecord struct {
 	record *record.Record
 }
 
+func (s *recordState) addExtra(r *record.Record) {
+	entry := statesync.Entry{Key: r.Key(), Version: r.Version()}
+	if !slices.ContainsFunc(s.extras, func(x extraRecord) bool { return x.entry == entry }) {
+		s.extras = append(slices.Delete(s.extras, 0, max(0, len(s.extras)+1-maxExtraRecords)), extraRecord{entry, r})
+	}
+}
+
 // loadRecord returns a record that is at least as new as entry, or nil.
 func (c *Certifier) loadRecord(g *group, entry statesync.Entry) *record.Record {
 	if held, _ := c.Store.Lookup(entry.Key); held.Version.Compare(entry.Version) >= 0 {
@@ -91,8 +98,7 @@ func (c *Certifier) fetchRecord(g *group, source ring.Contact, entry statesync.E
 		r := reply.Records[0]
 		isValid := r.Key() == entry.Key && r.Version().Compare(entry.Version) >= 0 && r.Verify(c.Network.ID) == nil
 		if isValid {
-			s.extras = slices.Delete(s.extras, 0, max(0, len(s.extras)+1-maxExtraRecords))
-			s.extras = append(s.extras, extraRecord{statesync.Entry{Key: entry.Key, Version: r.Version()}, r})
+			s.addExtra(r)
 		}
 		onDone(isValid)
 	})
@@ -102,8 +108,16 @@ func (c *Certifier) fetchRecord(g *group, source ring.Contact, entry statesync.E
 func (c *Certifier) adoptRecords(g *group, config *ring.Config, slot int, missing []statesync.Entry) {
 	bucket := &g.records.adoptionBuckets[slot]
 	for _, entry := range missing {
-		isNeeded := config.Prefix.Contains(entry.Key) && !slices.Contains(g.records.fetching, entry) && c.loadRecord(g, entry) == nil
-		if !isNeeded || !bucket.Take(c.Env.Now(), ratelimit.Rate{Interval: adoptionInterval, Burst: adoptionBurst}) {
+		if !config.Prefix.Contains(entry.Key) || slices.Contains(g.records.fetching, entry) ||
+			slices.ContainsFunc(g.records.extras, func(x extraRecord) bool { return x.entry == entry }) {
+			continue
+		}
+		if held := c.loadRecord(g, entry); held != nil {
+			// The state of a frozen collector omits some of its store.
+			g.records.addExtra(held)
+			continue
+		}
+		if !bucket.Take(c.Env.Now(), ratelimit.Rate{Interval: adoptionInterval, Burst: adoptionBurst}) {
 			continue
 		}
 		c.fetchRecord(g, config.Contact(slot), entry, func(isSupplied bool) {
