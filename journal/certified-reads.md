@@ -135,7 +135,7 @@ Networks on one machine keep L = 0.
 
 The aggregators stay. A group stops certifying after 75 minutes without the supervisor, and its quorum reads serve only about 100 a second of one key.
 
-## Processor overload (still lost)
+## Processor overload
 
 `cmd/pollen-testnet/testdata/overload.toml` puts 40 peers on one simulated core, and raises the load 2.5 times while 10% crash. The table has the
 successful lookups in %, for seeds 1 to 3.
@@ -152,7 +152,13 @@ successful lookups in %, for seeds 1 to 3.
 At 0%, the group never recovered, and the audit could not read its records. Every request waited too long and was dropped, so no reply raised the load signal, and each
 read went through all monitors and witnesses with retransmissions. Now a read has at most 7 requests pending, avoids a group for half the length of its lapse, and after a
 failure starts the time check only when it has an answer. That ends the permanent collapse, but not the loss: rounds take over 2 s on a full core, so certificates lapse
-just when the fallback is least affordable. The test of the load signal therefore runs with L = 0.
+just when the fallback is least affordable. The [retry delay](retry-delay.md) ended that.
+
+## Witnesses in a failed group
+
+In `group_majority_loss` (256 peers, seed 1), a fifth of the clients took 2.7 s to read healthy groups. They had an answer but no time check, and a warm client does not race.
+A quorum read now starts when an answer has waited 1 s and the load extension for its witnesses. The p99 of the other groups fell from 2,760 to 1,290 ms.
+In a short `congested_uplinks`, the unaffected clients' p99 went from 1,240 and 1,540 ms to 1,370 and 1,880 ms (two seeds, with other commits between).
 
 ## Lapses in a handoff (open)
 

@@ -123,6 +123,22 @@ a copy that has arrived. The pause is deleted. Copies have weight 4 instead of 1
 The price is lookups. Quorum reads fell from about 60% to between 7 and 16% of the offered load in the worst minute: writes and copies now take their
 shares, and with 15 members gone a read needs nearly all others.
 
+## A storm is not a shared outage
+
+With certified reads, the unchanged `sustained_overload` lost its group again (simulated, 3f08999). We guessed that the load signal slowed the repair, but at a quarter
+of the scale most members' signal was zero during the failed agreement. The first report came 70 to 115 s into the storm, because several suspicions
+were always recent, so each [waited 45 s for a return](machines.md). Now only suspicions that began within 30 s of each other wait. Without the surge, the first epoch
+came one or two 30 s samples sooner in each of six seeds (300 peers).
+
+| Simulated, 2,000 peers | Seed | First learner, s into the storm | Outcome |
+|---|--:|--:|---|
+| 3f08999 | 1 | | A recovery, and no lookup succeeds; stopped there |
+| 901cf47 | 1 | 106 | The first handoff ends 143 s into the storm; stopped there |
+| The same with the change, but 25 s | 1 | 62 | It ends at 118 s. No recovery or lost write. **Fails:** 18.5% in the worst minute, and a p99 of 2.4 s from 10 to 20 s after the load |
+| The change as merged | 2 | 52 | No recovery or lost write. **Fails:** 5.3% in the worst minute, and a p99 of 2.5 s |
+
+Only 2 to 3% of the writes are saved in time. Nearly all reads are diverted to a quorum, which is slow with a dozen members gone. Without the diversion, 15 to 19% of the lookups succeeded in the first minutes at a quarter of the scale, against 28 to 42%.
+
 ## One saturated core (real processes)
 
 30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy

@@ -28,6 +28,21 @@ The stricter rules keep a high share only of a lower peak. A rule by delay would
 The certified runs here and in [the report](../reports/overload.md) had no rate limit on fallbacks. That was wrong: fast members
 leave the window open, so 2,000 reads fell back at once in `TestReadsFallBackToAQuorumUntilCertificatesReturn`. The limit stays.
 
+## The queue itself costs time
+
+One real client at 6,000 lookups a second held about 60,000 of them until their timeout. Its one thread spent more time on timers and garbage collection than on replies. The simulator,
+which charges little for either, passed. Now a read that has waited a quarter of its timeout is rejected if over 1,024 are ahead of it, and if they would take longer than its whole timeout.
+A fixed limit would also reject large batches that can finish.
+
+| `client_steps`, 250 real processes on 4 cores, 20 records per peer, one run each | Worst goodput share | Lookups without a result in time |
+|---|--:|--:|
+| Before; simulations shared the cores | 0.46 | 173,199 |
+| Before; free cores, and only 40 s of the highest rate | | 2,162 |
+| **After**; free cores | 0.96 | 0 |
+
+At that size and with the [retry delay](retry-delay.md) (0114c99), two other real runs passed. In `load_steps` every lookup succeeded, so it was no overload; p99 was 388 ms 30 s after it.
+In `restart_in_storm` 99.98% succeeded, with a p99 of 0.9 and 1.6 s in the windows after the restarts.
+
 ## One saturated core
 
 256 peers on one core, of which 30% are suspended for 40 s, **still fail**. With the variant that halves by the load signal, all quorum
