@@ -9,30 +9,30 @@ import (
 )
 
 const (
-	// deadlineCheckCount is the number of checks during a read's timeout.
-	deadlineCheckCount = 12
-	// latenessFactor is the ratio of the margin before a deadline to the longest delay of a check.
-	latenessFactor = 8
+	// deadlineCheckCount is the number of checks after the first third of a read's timeout.
+	deadlineCheckCount = 8
+	// marginFactor is the ratio of the margin before a deadline to the longest recent wait for the processor.
+	marginFactor = 8
 )
 
-// startDeadlineChecks calls onExpiry in the last third of timeout if the process waits so long for the processor
-// that it could not report a later result in time.
-func (c *Client) startDeadlineChecks(key keyspace.Key, timeout time.Duration, onExpiry func(error)) env.Cancel {
+// startDeadlineChecks calls onExpiry after the first third of the timeout in options, if the process waits so long
+// for the processor that it could not report a later result in time.
+func (c *Client) startDeadlineChecks(key keyspace.Key, options GetOptions, onExpiry func(error)) env.Cancel {
 	var cancel env.Cancel
 	var checkDeadline func()
-	deadline, interval := c.env.Now()+timeout, timeout/deadlineCheckCount
-	dueAt, maxLateness := c.env.Now()+interval, time.Duration(0)
+	timeout := resolveTimeout(options.Timeout)
+	deadline, interval := c.env.Now()+timeout-options.Elapsed, max(timeout*2/3/deadlineCheckCount, time.Millisecond)
+	dueAt, delay := c.env.Now()+max(timeout/3-options.Elapsed, 0), options.Elapsed
 	checkDeadline = func() {
-		// The retry delay follows an average, which soon forgets one long wait.
-		maxLateness, dueAt = max(maxLateness, c.env.Now()-dueAt), c.env.Now()+interval
-		margin := min(max(c.transport.GetRetryDelay(), latenessFactor*maxLateness), timeout/3)
+		// The timers of a backlogged event loop are late, even if no datagram has waited.
+		delay = max(delay, c.env.Now()-dueAt, c.transport.GetPeakProcessorDelay())
 		switch remaining := deadline - c.env.Now(); {
-		case remaining > 0 && remaining <= margin:
+		case remaining > 0 && remaining <= marginFactor*delay:
 			onExpiry(fmt.Errorf("%w: key %.8s: the processor is too busy for an answer within %s", ErrUnavailable, key, timeout))
 		case remaining > interval:
-			cancel = c.env.After(interval, checkDeadline)
+			dueAt, cancel = c.env.Now()+interval, c.env.After(interval, checkDeadline)
 		}
 	}
-	cancel = c.env.After(interval, checkDeadline)
+	cancel = c.env.After(dueAt-c.env.Now(), checkDeadline)
 	return func() { cancel() }
 }

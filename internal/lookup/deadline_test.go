@@ -9,21 +9,21 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// starvedTransport reports a constant retry delay.
+// starvedTransport reports a constant wait for the processor.
 type starvedTransport struct {
 	rpc.Transport
-	retryDelay time.Duration
+	peakDelay time.Duration
 }
 
-func (t starvedTransport) GetRetryDelay() time.Duration { return t.retryDelay }
+func (t starvedTransport) GetPeakProcessorDelay() time.Duration { return t.peakDelay }
 
 func TestBusyProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
 	const timeout = 12 * time.Second
 	c, members, proof, saved := startHomeGroup(t)
 	killPeers(members)
-	for retryDelay, expected := range map[time.Duration]time.Duration{0: timeout, 2 * time.Second: 10 * time.Second, time.Minute: 8 * time.Second} {
+	for peakDelay, expected := range map[time.Duration]time.Duration{0: timeout, time.Second / 4: 10 * time.Second, time.Minute: 4 * time.Second} {
 		reader := c.addIdleReader(proof, 0)
-		client, startedAt := NewClient(reader, starvedTransport{reader.endpoint, retryDelay}, c.network, reader.router), c.Now()
+		client, startedAt := NewClient(reader, starvedTransport{reader.endpoint, peakDelay}, c.network, reader.router), c.Now()
 		var durations []time.Duration
 		client.Get(saved.Key(), GetOptions{Timeout: timeout}, func(result GetResult) {
 			require.ErrorIs(t, result.Err, ErrUnavailable)
@@ -40,9 +40,9 @@ func TestOneLongWaitForTheProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
 	reader, isDone := c.addIdleReader(proof, 0), false
 	reader.client.Get(saved.Key(), GetOptions{Timeout: 12 * time.Second}, func(GetResult) { isDone = true })
 	reader.Pause()
-	c.RunFor(2 * time.Second)
+	c.RunFor(4500 * time.Millisecond)
 	reader.Resume()
-	c.RunFor(5 * time.Second)
+	c.RunFor(3 * time.Second)
 	require.False(t, isDone)
 	c.RunFor(2 * time.Second)
 	require.True(t, isDone)

@@ -24,6 +24,8 @@ const maxReads = 1 << 16
 type GetOptions struct {
 	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
 	Timeout time.Duration
+	// Elapsed is the part of Timeout that the caller has spent waiting for the event loop.
+	Elapsed time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(tracing.Event)
 	// Quorum asks the members themselves, so the read also finds writes that are stored but not yet saved.
@@ -95,10 +97,11 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 		read = c.readCertified
 	}
 	var cancelRead env.Cancel
-	cancelChecks := c.startDeadlineChecks(key, resolveTimeout(options.Timeout), func(err error) {
+	cancelChecks := c.startDeadlineChecks(key, options, func(err error) {
 		cancelRead()
 		onDone(GetResult{Err: err})
 	})
+	options.Timeout = max(resolveTimeout(options.Timeout)-options.Elapsed, 1)
 	cancelRead = read(key, options, func(seen observation) {
 		cancelChecks()
 		c.cache.remember(seen)
