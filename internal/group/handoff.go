@@ -26,6 +26,8 @@ type handoff struct {
 	caughtUp bool
 	// hasTakenOver is set if the member became ready in this process.
 	hasTakenOver bool
+	// isFirstProcess is set if no earlier process of the peer can have voted in the configuration.
+	isFirstProcess bool
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool

@@ -8,12 +8,13 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
-// handleVoteProbe answers with SelectMembership, which also decides on real reads and writes.
+// handleVoteProbe answers with SelectMembership, which also decides on real reads and writes. Partial
+// votes do not count, because a quorum of them decides nothing.
 func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe) {
 	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
-		if found && m.config == selected.Config {
+		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed
 			reply.HasNewerConfig, reply.IsStalled = m.config.Compare(probe.Ref) > 0, m.stalled
 			reply.SuspectCount = uint8(g.detector.ListSuspects(m.config).Count())

@@ -144,6 +144,7 @@ func (g *Manager) join(v *view) *membership {
 	}
 	g.markStoreRestoredIfForgotten(v.config)
 	m := g.addMembership(v)
+	m.isFirstProcess = g.precedesConfig(v)
 	m.log("membership started")
 	for _, other := range g.memberships {
 		if other.proof != nil && other.succeeds(v) {

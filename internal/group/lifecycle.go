@@ -7,9 +7,9 @@ import "pollen.example/pollen/internal/ring"
 type lifecycleState uint8
 
 const (
-	// stateCatchingUp lasts until the store holds every saved write. The member answers nothing.
+	// stateCatchingUp lasts until the store holds every saved write. The member gives partial votes at most.
 	stateCatchingUp lifecycleState = iota
-	// stateReady answers reads, and waits for the predecessors to retire.
+	// stateReady answers reads, and waits for the predecessors to retire. After a recovery it acknowledges writes too.
 	stateReady
 	// stateActive also acknowledges writes and votes on a successor.
 	stateActive

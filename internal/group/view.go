@@ -115,7 +115,7 @@ func (v *view) certifyReady() *ring.Certificate {
 }
 
 // isActive reports whether the configuration may accept writes and decide a successor: a
-// quorum is ready, and no predecessor can answer a read any more.
+// quorum is ready, and no predecessor can answer a read any more. A recovered one accepts writes earlier.
 func (v *view) isActive() bool { return len(v.config.Predecessors) == 0 || v.activation != nil }
 
 // updateActivation activates v if the pools hold the evidence.

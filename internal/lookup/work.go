@@ -70,7 +70,7 @@ func (b *batch) findDemandedBits() uint8 {
 	if isBacked {
 		limit = max(limit, demands[len(demands)-1-t.Config().FaultLimit()])
 	}
-	bits := min(limit, demands[min(t.Config().Quorum()-b.ListUseful(t).Count(), len(demands))-1])
+	bits := min(limit, demands[min(t.Config().Quorum()-t.SelectCountable(b.ListUseful(t)).Count(), len(demands))-1])
 	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.Config().Ref, b.call.GetDigest()), b.write.Work) {
 		return 0
 	}

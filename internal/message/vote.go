@@ -56,11 +56,13 @@ type Vote struct {
 	WorkBits uint8
 	// Continuing is set with a joint status. It holds the slots whose members are in the successor.
 	Continuing ring.Slots
+	// IsPartial says that the member may lack the writes of configurations before Ref. Other votes are called full.
+	IsPartial bool
 }
 
 // Code implements wire.Value.
 func (v *Vote) Code(c *wire.Codec) {
-	wire.Uint(c, &v.Status)
+	v.codeStatus(c)
 	c.Require(v.Status <= VoteJointSuperseded, "unknown vote status")
 	if v.Status != VoteAbstain {
 		v.Ref.Code(c)
@@ -78,6 +80,18 @@ func (v *Vote) Code(c *wire.Codec) {
 	}
 	if v.Status == VoteJointSaved || v.Status == VoteJointSuperseded {
 		wire.Uint(c, &v.Continuing)
+	}
+}
+
+// codeStatus codes Status and IsPartial in one byte.
+func (v *Vote) codeStatus(c *wire.Codec) {
+	const partialFlag = 1 << 6
+	coded := v.Status
+	if v.IsPartial {
+		coded |= partialFlag
+	}
+	if wire.Uint(c, &coded); c.IsDecoding() {
+		v.Status, v.IsPartial = coded&^partialFlag, coded&partialFlag != 0
 	}
 }
 

@@ -86,11 +86,12 @@ const (
 // IsFinal reports whether o ends a read.
 func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 
-// DecideRead applies the read rule: a quorum must have voted for the held version or an older one.
+// DecideRead applies the read rule: a quorum must have voted for the held version or an older one,
+// and more than f of those votes must be full.
 func (t *Tally) DecideRead(read Read) ReadOutcome {
 	held := read.Held
 	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && held.Version.Compare(read.MinVersion) >= 0
-	if !isEligible || !t.IsQuorum(t.ListAtMost(held.Version)) {
+	if !isEligible || !t.isDecisive(t.ListAtMost(held.Version)) {
 		return ReadUndecided
 	}
 	expiry := t.DecideExpiry(held)
@@ -123,16 +124,15 @@ func (t *Tally) IsConfirmed(version record.Version) bool {
 	return !t.IsQuorum(t.config.AllSlots() &^ t.Filter(func(vote *message.Vote) bool { return vote.Version == version }))
 }
 
-// FindCommonVersion returns the version that most members voted for.
+// FindCommonVersion returns the version with the most full votes.
 func (t *Tally) FindCommonVersion() (common record.Version) {
-	var counted ring.Slots
-	bestCount := 0
+	counted, bestCount := t.partial, 0
 	for slot := range t.voted.All() {
 		if counted.Has(slot) {
 			continue
 		}
 		version := t.votes[slot].Version
-		voters := t.Filter(func(vote *message.Vote) bool { return vote.Version == version })
+		voters := t.Filter(func(vote *message.Vote) bool { return vote.Version == version }) &^ t.partial
 		if counted |= voters; voters.Count() > bestCount {
 			common, bestCount = version, voters.Count()
 		}

@@ -14,6 +14,8 @@ type Tally struct {
 	config *ring.Config
 	votes  []message.Vote
 	voted  ring.Slots
+	// partial holds the slots whose entry in votes has IsPartial.
+	partial ring.Slots
 }
 
 // NewTally returns an empty tally of config.
@@ -32,7 +34,8 @@ func (t *Tally) GetVote(slot int) message.Vote { return t.votes[slot] }
 
 // Add counts vote, which the caller has authenticated, if it names the configuration of t and voter
 // is a member. A later vote replaces an earlier one, except that an acknowledgement yields only to a joint
-// one, and the lower of two versions stays: both were current at some time during the query.
+// one, and the lower of two versions stays: both were current at some time during the query. A full
+// vote always replaces a partial one of the same status.
 func (t *Tally) Add(voter identity.ID, vote message.Vote) {
 	slot := t.config.FindSlot(voter)
 	if slot < 0 || vote.Status == message.VoteAbstain || vote.Ref != t.config.Ref {
@@ -41,8 +44,12 @@ func (t *Tally) Add(voter identity.ID, vote message.Vote) {
 	previous := &t.votes[slot]
 	isLower := previous.Status == message.VoteVersion && previous.Version.Compare(vote.Version) < 0
 	isFinal := previous.Status == message.VoteJointSaved || previous.Status == message.VoteSaved && vote.Status != message.VoteJointSaved
-	if !t.voted.Has(slot) || !isFinal && !isLower {
-		*previous, t.voted = vote, t.voted.With(slot)
+	isUpgrade := previous.IsPartial && !vote.IsPartial && previous.Status == vote.Status
+	if !t.voted.Has(slot) || isUpgrade || !isFinal && !isLower {
+		*previous, t.voted, t.partial = vote, t.voted.With(slot), t.partial.Without(slot)
+		if vote.IsPartial {
+			t.partial = t.partial.With(slot)
+		}
 	}
 }
 

@@ -25,9 +25,9 @@ const (
 // DecideWrite applies the write rule.
 func (t *Tally) DecideWrite() WriteOutcome {
 	switch {
-	case t.IsQuorum(t.ListSaving()):
+	case t.isDecisive(t.ListSaving()):
 		return WriteSaved
-	case t.IsQuorum(t.ListCovering()):
+	case t.isDecisive(t.ListCovering()):
 		return WriteCovered
 	case t.IncludesHonestMember(t.FilterStatus(message.VoteFull)):
 		return WriteFull

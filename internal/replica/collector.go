@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -66,14 +67,22 @@ func (c *collector) start(ranking []int) {
 	c.advance()
 }
 
-// listCommonVoters returns the members that have cast the most frequent vote.
-func (c *collector) listCommonVoters() (common ring.Slots) {
+// listCommonVoters returns the members that have cast the most frequent full vote, and the
+// partial voters that can complete their quorum.
+func (c *collector) listCommonVoters() ring.Slots {
+	var common message.VoteSet
 	for _, set := range c.sets {
-		if set.Status != message.VoteAbstain && set.Voters.Count() > common.Count() {
-			common = set.Voters
+		if set.Status != message.VoteAbstain && !set.IsPartial && set.Voters.Count() > common.Voters.Count() {
+			common = set
 		}
 	}
-	return common
+	var partial ring.Slots
+	for _, set := range c.sets {
+		if set.IsPartial && set.Status == common.Status && set.Ref == common.Ref && set.Version.Compare(common.Version) <= 0 {
+			partial |= set.Voters
+		}
+	}
+	return quorum.LimitPartial(c.config, common.Voters|partial, partial)
 }
 
 // countExpected returns the number of votes that are likely to arrive. While many replies are late,

@@ -37,6 +37,8 @@ type Membership struct {
 	Writable bool
 	// Joint is set instead of Writable if the member is frozen, but may acknowledge writes on behalf of the successor too.
 	Joint *Joint
+	// IsPartial is as in message.Vote.
+	IsPartial bool
 }
 
 // Joint is the state of a member that acknowledges writes during a handoff.
@@ -110,7 +112,7 @@ func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) 
 		return message.Vote{}, nil
 	}
 	entry, _ := v.store.Lookup(read.Key)
-	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version}
+	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version, IsPartial: membership.IsPartial}
 	vote.Expired = entry.Pruned || v.hasPassed(entry.ExpiresAt)
 	if vote.Deadline = read.Deadline; read.Deadline == message.DeadlineNow {
 		vote.Deadline = uint64(max(v.env.WallTime().Unix(), 0))

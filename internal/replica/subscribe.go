@@ -112,7 +112,7 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 		return
 	}
 	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
-	isMember := vote.Status != message.VoteAbstain
+	isMember := vote.Status != message.VoteAbstain && !vote.IsPartial
 	isAccepted := (isMember || subscribe.LeaseSeconds == 0) && v.subscriptions.add(request, subscribe)
 	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored})
 }

@@ -108,7 +108,7 @@ func (j *Joint) convertVote(vote *message.Vote, write *message.Write) {
 }
 
 func (v *Replica) storeWrite(membership Membership, write *message.Write) (message.Vote, *record.Record) {
-	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records)}
+	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records), IsPartial: membership.IsPartial}
 	if vote.Status != message.VoteSaved {
 		return vote, nil
 	}

@@ -207,7 +207,7 @@ func (c *Call) Advance() {
 	}
 	c.permits.ReportRefusals(refusalCount)
 	c.fetchConfiguration()
-	useful := c.operation.ListUseful(c.target)
+	useful := c.target.SelectCountable(c.operation.ListUseful(c.target))
 	canSucceed := c.target.IsQuorum(useful | c.target.listUnanswered())
 	if canSucceed && c.state == callDelegating {
 		c.delegate(useful)

@@ -42,7 +42,7 @@ func (c *Call) BuildTimeoutError() error {
 		progress = "no query sent"
 	}
 	if t := c.target; t != nil {
-		progress = fmt.Sprintf("%d usable votes in %s, quorum is %d", c.operation.ListUseful(t).Count(), t.Config().Ref, t.Config().Quorum())
+		progress = fmt.Sprintf("%d usable votes in %s, quorum is %d", t.SelectCountable(c.operation.ListUseful(t)).Count(), t.Config().Ref, t.Config().Quorum())
 	}
 	return fmt.Errorf("%w: key %.8s: timeout with %s", routing.ErrUnavailable, c.Key, progress)
 }

@@ -1,0 +1,35 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// A recovered configuration serves before its newcomers have copied the range, because its proof already
+// shows that no predecessor has a quorum. A newcomer gives partial votes, which vouch only for its own
+// acknowledgements. It is a source for those after a freeze or a promise, like any member. Agreement and
+// certificates still need a quorum of ready members. spec/partial.pml checks that.
+
+// votesPartially reports whether the member may give partial votes now.
+func (m *membership) votesPartially() bool {
+	return m.state == stateCatchingUp && m.isProvenRecovery() && m.isFirstProcess && m.knowsOwnHistory()
+}
+
+func (v *view) isProvenRecovery() bool {
+	return v.config.Origin == ring.OriginRecovery && v.proof != nil
+}
+
+// acceptsWrites reports whether a member that votes may give ordinary acknowledgements.
+func (m *membership) acceptsWrites() bool {
+	return (m.isOpen() || m.state < stateActive && m.isProvenRecovery()) && m.pausedAt == 0 && !m.config.IsListExhausted()
+}
+
+// precedesConfig reports whether this process, which now joins v, started before v could save a write.
+// Otherwise its disk may be an old image, which has lost both the membership and its acknowledgements.
+// Invitations are no proof: they can come from members that have missed the recovery. An old image then counts against f.
+func (g *Manager) precedesConfig(v *view) bool {
+	return g.store.IsNew() ||
+		slices.ContainsFunc(g.memberships, func(m *membership) bool { return v.succeeds(m.view) && (m.caughtUp || m.isFirstProcess) }) ||
+		slices.ContainsFunc(g.learners, func(l *learner) bool { return v.succeeds(l.source) && l.isInvited })
+}
