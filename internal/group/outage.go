@@ -10,8 +10,8 @@ import (
 // massCopyRate is the bytes per second of a fast learner while many copy from members with home uplinks.
 const massCopyRate = 100_000
 
-// outageWait postpones the reports about many members that have fallen silent together. A successor or
-// a recovery serves no better until learners have copied the range, and would exclude members that return with it.
+// outageWait postpones the reports about many members that have fallen silent together. A successor
+// serves no better until learners have copied the range, and would exclude members that return with it.
 type outageWait struct {
 	// awaited are the suspects that the member does not report. It invites their candidates nevertheless.
 	awaited ring.Slots
@@ -32,6 +32,10 @@ func (m *membership) reviewOutage() {
 	if 3*suspects.Count() > 2*faultLimit {
 		// Few further failures would cost the quorum.
 		timeout = min(m.timing.outage, spareTime)
+	}
+	if suspects.Count() > faultLimit && !m.pausesCopies {
+		// A recovery serves with partial votes, so the wait only shows whether the copies overload the processor.
+		timeout = min(timeout, m.timing.heartbeat)
 	}
 	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listAccused()
 	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {

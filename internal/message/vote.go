@@ -56,7 +56,7 @@ type Vote struct {
 	WorkBits uint8
 	// Continuing is set with a joint status. It holds the slots whose members are in the successor.
 	Continuing ring.Slots
-	// IsPartial says that the member may lack the writes of configurations before Ref. Other votes are called full.
+	// IsPartial says that the member may lack the writes of configurations before Ref. Other votes are called complete.
 	IsPartial bool
 }
 

@@ -50,6 +50,8 @@ type testNetwork struct {
 	isCallDropped func(*testPeer, ring.Contact, message.Message) bool
 	// getCallDelay, if set, returns the time for which a peer holds a request back.
 	getCallDelay func(*testPeer, message.Message) time.Duration
+	// retryDelay is the minimum of GetRetryDelay at every peer. A positive value means a busy processor.
+	retryDelay time.Duration
 }
 
 type testPeer struct {

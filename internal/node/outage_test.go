@@ -37,7 +37,7 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 	for name, test := range map[string]struct {
 		victimCount int
 		duration    time.Duration
-	}{"safe quorum": {3, 90 * time.Second}, "bare quorum": {5, 50 * time.Second}, "no quorum": {6, 50 * time.Second}} {
+	}{"safe quorum": {3, 90 * time.Second}, "bare quorum": {5, 50 * time.Second}, "no quorum and busy processors": {6, 50 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 32, 16, 0, disableResizes)
 			config := n.waitUntilHealthy(time.Second)[0]
@@ -48,7 +48,9 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 				if !isCopyRequest(m) {
 					return 0
 				}
-				requestedAt = n.Now()
+				if requestedAt = n.Now(); test.victimCount > config.FaultLimit() {
+					n.retryDelay = time.Millisecond
+				}
 				return 15 * time.Second
 			}
 			victims := n.listMembers(config)[:test.victimCount]
@@ -65,7 +67,7 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 			require.Less(t, requestedAt-resumedAt, 10*time.Second, "the copies end")
 			require.Equal(t, config.Members, n.waitUntilHealthy(time.Second)[0].Members)
 
-			n.getCallDelay = nil
+			n.getCallDelay, n.retryDelay = nil, 0
 			crashPeers(victims)
 			n.waitUntilHealthy(2 * time.Minute)
 			n.requireAllSaved()

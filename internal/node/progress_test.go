@@ -28,6 +28,10 @@ func (d callDelayer) Call(to ring.Contact, m message.Message, options rpc.CallOp
 	return func() { cancel() }
 }
 
+func (d callDelayer) GetRetryDelay() time.Duration {
+	return max(d.network.retryDelay, d.withholder.GetRetryDelay())
+}
+
 // carriesReady reports whether m holds ready statements or their certificate.
 func carriesReady(m message.Message) bool {
 	update, isUpdate := m.(*message.Update)

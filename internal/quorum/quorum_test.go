@@ -49,6 +49,11 @@ func voteFor(held Candidate) message.Vote {
 	return message.Vote{Status: message.VoteVersion, Ref: testRef, Version: held.Version}
 }
 
+func markPartial(vote message.Vote) message.Vote {
+	vote.IsPartial = true
+	return vote
+}
+
 func voteExpired(held Candidate) message.Vote {
 	return message.Vote{Status: message.VoteVersion, Ref: testRef, Version: held.Version, Expired: true}
 }
@@ -74,6 +79,12 @@ func TestReadRule(t *testing.T) {
 		{"42 votes do not decide", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}}, ReadUndecided},
 		{"43 votes prove absence", 0, Read{}, []step{{0, 43, voteFor(absent)}}, ReadLive},
 		{"42 votes do not prove absence", 0, Read{}, []step{{0, 42, voteFor(absent)}, {42, 22, voteFor(old)}}, ReadUndecided},
+		{"22 complete and 21 partial votes decide", 0, Read{Held: old}, []step{{0, 21, markPartial(voteFor(absent))}, {21, 22, voteFor(old)}}, ReadLive},
+		{"21 complete votes do not decide", 0, Read{}, []step{{0, 43, markPartial(voteFor(absent))}, {43, 21, voteFor(absent)}}, ReadUndecided},
+		{"newer complete votes do not count", 0, Read{}, []step{{0, 22, markPartial(voteFor(absent))}, {22, 21, voteFor(absent)}, {43, 21, voteFor(old)}}, ReadUndecided},
+		{"a newer partial vote does not count", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {42, 1, markPartial(voteFor(latest))}}, ReadUndecided},
+		{"a complete vote replaces a partial one", 0, Read{Held: old}, []step{{0, 43, markPartial(voteFor(absent))}, {0, 22, voteFor(old)}}, ReadLive},
+		{"it does not make the lower version complete", 0, Read{}, []step{{0, 43, markPartial(voteFor(absent))}, {0, 22, voteFor(old)}}, ReadUndecided},
 		{"older votes count", 0, Read{Held: latest}, []step{{0, 21, voteFor(absent)}, {21, 22, voteFor(old)}}, ReadLive},
 		{"a newer vote does not count", 0, Read{Held: old}, []step{{0, 42, voteFor(old)}, {42, 1, voteFor(latest)}}, ReadUndecided},
 		{"21 newer votes do not block", 0, Read{Held: old}, []step{{0, 43, voteFor(old)}, {43, 21, voteFor(latest)}}, ReadLive},
@@ -121,6 +132,11 @@ func TestWriteRule(t *testing.T) {
 		{"21 joint ones do not hide an ordinary quorum", []step{{0, 21, joint}, {21, 43, saved}}, WriteSaved},
 		{"joint votes for a newer version cover", []step{{0, 20, joint}, {20, 23, jointSuperseded}}, WriteCovered},
 		{"ordinary ones do not add to those", []step{{0, 42, jointSuperseded}, {42, 14, makeVote(message.VoteSuperseded)}}, WriteUndecided},
+		{"22 complete and 21 partial ones save", []step{{0, 21, markPartial(saved)}, {21, 22, saved}}, WriteSaved},
+		{"21 complete ones do not save", []step{{0, 31, markPartial(saved)}, {31, 21, saved}, {52, 12, makeVote(message.VoteConflict)}}, WriteUndecided},
+		{"21 complete ones do not cover", []step{{0, 43, markPartial(saved)}, {43, 21, makeVote(message.VoteSuperseded)}}, WriteUndecided},
+		{"partial ones do not save a superseded record", []step{{0, 31, markPartial(saved)}, {31, 21, saved}, {52, 1, makeVote(message.VoteSuperseded)}}, WriteCovered},
+		{"a complete one replaces a partial one for good", []step{{0, 43, markPartial(saved)}, {0, 22, saved}, {0, 43, markPartial(saved)}}, WriteSaved},
 		{"43 acknowledgements save", []step{{0, 43, saved}, {43, 21, invalid}}, WriteSaved},
 		{"42 acknowledgements do not save", []step{{0, 42, saved}, {42, 22, paused}}, WriteUndecided},
 		{"another configuration does not count", []step{{0, 42, saved}, {42, 22, message.Vote{Status: message.VoteSaved}}}, WriteUndecided},
@@ -132,6 +148,12 @@ func TestWriteRule(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) { require.Equal(t, test.expected, runScript(0, test.script).DecideWrite()) })
 	}
+}
+
+func TestCommonVersionIgnoresPartialVotes(t *testing.T) {
+	held := makeCandidate(1, 0, false)
+	tally := runScript(0, []step{{0, 31, markPartial(voteFor(Candidate{}))}, {31, 1, voteFor(Candidate{})}, {32, 22, voteFor(held)}})
+	require.Equal(t, held.Version, tally.FindCommonVersion())
 }
 
 func TestExpiryRule(t *testing.T) {

@@ -87,7 +87,7 @@ const (
 func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 
 // DecideRead applies the read rule: a quorum must have voted for the held version or an older one,
-// and more than f of those votes must be full.
+// and more than f of those votes must be complete.
 func (t *Tally) DecideRead(read Read) ReadOutcome {
 	held := read.Held
 	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && held.Version.Compare(read.MinVersion) >= 0
@@ -124,7 +124,7 @@ func (t *Tally) IsConfirmed(version record.Version) bool {
 	return !t.IsQuorum(t.config.AllSlots() &^ t.Filter(func(vote *message.Vote) bool { return vote.Version == version }))
 }
 
-// FindCommonVersion returns the version with the most full votes.
+// FindCommonVersion returns the version with the most complete votes.
 func (t *Tally) FindCommonVersion() (common record.Version) {
 	counted, bestCount := t.partial, 0
 	for slot := range t.voted.All() {

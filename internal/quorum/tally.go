@@ -34,7 +34,7 @@ func (t *Tally) GetVote(slot int) message.Vote { return t.votes[slot] }
 
 // Add counts vote, which the caller has authenticated, if it names the configuration of t and voter
 // is a member. A later vote replaces an earlier one, except that an acknowledgement yields only to a joint
-// one, and the lower of two versions stays: both were current at some time during the query. A full
+// one, and the lower of two versions stays: both were current at some time during the query. A complete
 // vote always replaces a partial one of the same status.
 func (t *Tally) Add(voter identity.ID, vote message.Vote) {
 	slot := t.config.FindSlot(voter)

@@ -67,7 +67,7 @@ func (c *collector) start(ranking []int) {
 	c.advance()
 }
 
-// listCommonVoters returns the members that have cast the most frequent full vote, and the
+// listCommonVoters returns the members that have cast the most frequent complete vote, and the
 // partial voters that can complete their quorum.
 func (c *collector) listCommonVoters() ring.Slots {
 	var common message.VoteSet

@@ -78,9 +78,9 @@ func (c *Call) StartRound(minWindow int) {
 	for _, t := range c.tallies {
 		t.paused |= t.FilterStatus(message.VotePaused)
 		t.Retain(c.operation.ListUseful(t))
-		if full := t.Voted() &^ t.ListPartial(); !t.IncludesHonestMember(full) {
+		if complete := t.Voted() &^ t.ListPartial(); !t.IncludesHonestMember(complete) {
 			// The partial voters may have finished their takeover since.
-			t.Retain(full)
+			t.Retain(complete)
 		}
 		t.declined, t.named, t.hedged = 0, 0, 0
 		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true

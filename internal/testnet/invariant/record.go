@@ -30,14 +30,15 @@ func (m *Monitor) BeginRead(key keyspace.Key) (checkResult func(record.Version))
 }
 
 // checkKey checks that no configuration, however old, has a quorum that would vote for a version
-// below the saved one. So it finds a lost write or a possible stale read whether or not a client
-// happens to ask those members now.
+// below the saved one, with more than f complete votes. So it finds a lost write or a possible stale read
+// whether or not a client happens to ask those members now.
 func (m *Monitor) checkKey(key keyspace.Key) {
 	saved := m.saved[key]
 	for _, config := range m.held {
 		if !config.Prefix.Contains(key) {
 			continue
 		}
+		partialCount := 0
 		staleCount := CountMembers(config.Config, func(id identity.ID) bool {
 			p := m.peersByID[id]
 			if p == nil || m.colluders[id] {
@@ -45,9 +46,13 @@ func (m *Monitor) checkKey(key keyspace.Key) {
 			}
 			membership, answers := p.node.Groups.SelectMembership(key, config.Ref)
 			entry, _ := p.store.Lookup(key)
-			return answers && membership.Config.Ref == config.Ref && entry.Version.Compare(saved) < 0
+			isStale := answers && membership.Config.Ref == config.Ref && entry.Version.Compare(saved) < 0
+			if isStale && membership.IsPartial {
+				partialCount++
+			}
+			return isStale
 		})
-		if staleCount >= config.Quorum() {
+		if staleCount >= config.Quorum() && staleCount-partialCount > computeFaultLimit(config.Config) {
 			m.ReportViolation(key.Prefix(ring.MaxDepth), "saved write lost: %d of %d members of %s would vote below sequence %d of key %.8s",
 				staleCount, config.Size(), config.Ref, saved.Sequence, key)
 			return

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+func (p *testPeer) votesPartially() bool {
+	membership, found := p.Groups.SelectMembership(deriveKey(buildName(0)), ring.Ref{})
+	return found && membership.IsPartial
+}
+
+// recoverWithoutCopies crashes 7 of 16 members of a large range, and runs for a minute in which no copy ends.
+func recoverWithoutCopies(t *testing.T) (n *testNetwork, newcomers []*testPeer) {
+	n = startNetwork(t, 40, 16, 0, disableResizes)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members, spares := n.listMembers(config), n.listSparePeers(config)
+	n.storeRecords(members, 1700, 4000)
+	// Most real candidates have restarted at some time.
+	crashPeers(spares)
+	n.restartPeers(spares)
+	n.RunFor(time.Minute)
+	copiesResumeAt := n.Now() + 80*time.Second
+	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(spares, peer) {
+			return max(copiesResumeAt-n.Now(), 0)
+		}
+		return 0
+	}
+	crashPeers(members[:7])
+	n.RunFor(time.Minute)
+	newcomers = slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.votesPartially() })
+	n.serveFor(time.Second)
+	require.Len(t, newcomers, 7)
+	return n, newcomers
+}
+
+func TestRecoveredRangeServesBeforeAnyCopyEnds(t *testing.T) {
+	n, _ := recoverWithoutCopies(t)
+	n.requireAllSaved()
+	n.waitUntilHealthy(5 * time.Minute)
+	n.requireAllSaved()
+}
+
+func TestNextRecoveryKeepsPartiallyAcknowledgedWrites(t *testing.T) {
+	n, newcomers := recoverWithoutCopies(t)
+	generation := n.findMaxGeneration()
+	crashPeers(newcomers)
+	require.Greater(t, n.waitUntilHealthy(10 * time.Minute)[0].Generation, generation)
+	n.requireAllSaved()
+}
+
+func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
+	n, newcomers := recoverWithoutCopies(t)
+	restarted := newcomers[:2]
+	restoreFiles := backUpPeers(restarted[:1])
+	n.writeAll()
+	crashPeers(restarted)
+	restoreFiles()
+	n.restartPeers(restarted)
+	require.False(t, n.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(restarted, (*testPeer).votesPartially) }))
+	n.requireAllSaved()
+}
