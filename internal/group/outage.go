@@ -35,7 +35,7 @@ func (m *membership) reviewOutage() {
 	}
 	if suspects.Count() > faultLimit && !m.pausesCopies {
 		// A recovery serves with partial votes, so the wait only shows whether the copies overload the processor.
-		timeout = min(timeout, m.timing.heartbeat)
+		timeout = min(timeout, m.timing.heartbeat*3/4)
 	}
 	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listAccused()
 	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
