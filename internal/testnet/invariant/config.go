@@ -19,6 +19,9 @@ type observedConfig struct {
 	activeCount int
 }
 
+// maySaveWrites is true for a recovery from its proof on.
+func (c *observedConfig) maySaveWrites() bool { return c.isActive || c.Origin == ring.OriginRecovery }
+
 func (m *Monitor) observePeers() {
 	for _, config := range m.held {
 		config.isHeld, config.isKnownActive, config.activeCount = false, false, 0
@@ -70,7 +73,7 @@ func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 }
 
 // checkSuccession checks that each predecessor of config has decided one successor, and that of
-// two successors that became active, through recoveries too, one took over from the other.
+// two successors that may save writes, through recoveries too, one took over from the other.
 func (m *Monitor) checkSuccession(config *observedConfig) {
 	for _, predecessor := range config.Predecessors {
 		for _, other := range m.successors[predecessor] {
@@ -81,8 +84,8 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 			areChained := slices.Contains(config.Predecessors, other.hash) || slices.Contains(other.Predecessors, config.hash)
 			if areDecisions && config.DecisionHash() != other.DecisionHash() {
 				m.recordViolation(config.Prefix, "two successors: %s and %s were decided from one configuration", config.Ref, other.Ref)
-			} else if config.isActive && other.isActive && config.Prefix.Overlaps(other.Prefix) && !areChained {
-				m.recordViolation(config.Prefix, "two successors: %s and %s became active from one configuration", config.Ref, other.Ref)
+			} else if config.maySaveWrites() && other.maySaveWrites() && config.Prefix.Overlaps(other.Prefix) && !areChained {
+				m.recordViolation(config.Prefix, "two successors: %s and %s may both save writes after one configuration", config.Ref, other.Ref)
 			}
 		}
 	}
