@@ -125,7 +125,7 @@ func TestDepletedGroupThatAnswersReadsIsNotRecoveredEarly(t *testing.T) {
 	require.EqualValues(t, 1, n.waitUntilHealthy(30 * time.Second)[0].Generation)
 }
 
-func TestCopiesThatRestoreTheQuorumComeFirst(t *testing.T) {
+func TestCopiesThatProtectABareQuorumComeFirst(t *testing.T) {
 	n := startNetwork(t, 32, 16, 0, disableResizes)
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
 	n.storeRecords(members, 1700, 4000)
@@ -137,11 +137,11 @@ func TestCopiesThatRestoreTheQuorumComeFirst(t *testing.T) {
 		}
 		return 0
 	}
-	crashPeers(members[:6])
+	crashPeers(members[:5])
 	require.True(t, n.RunUntil(time.Minute, func() bool { return len(learners) > 0 }))
 	n.RunFor(15 * time.Second)
 	clear(learners)
 	n.RunFor(5 * time.Second)
-	require.Len(t, learners, 3)
+	require.Len(t, learners, 2)
 	n.waitUntilHealthy(2 * time.Minute)
 }
