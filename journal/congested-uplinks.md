@@ -87,3 +87,20 @@ In the real run with 500 peers, heartbeats, pings, pongs, acknowledgements and a
 second. Time checks were 4.8, copies 3.5, and quorum queries with their votes 6.7. Fewer keep-alives cannot reach 10.
 
 `BenchmarkCall` takes 9 µs for both ends of a call, of which encryption is a fifth and allocation another fifth. We left it as it is.
+
+## 2,000 real processes with certified reads as the default
+
+Seed 1, on six 8-core machines and one core for the supervisor. No run gave a wrong answer or lost a write.
+
+| Expectation | Limit | 3f08999 | 3cdc998 |
+|---|--:|--:|--:|
+| Unaffected clients' p99 at 60-480 s, ms | 2,000 | 1,460 | 1,710 |
+| Affected clients' successful lookups, % | 98 | 99.1 | 99.4 |
+| Successful lookups at 690-780 s, % | 98 | **90.4** | **96.6** |
+| p99 at 720-780 s, ms | 2,000 | **8,540** | 1,040 |
+| Write freeze p99, s | | 38.7 | 2.5 |
+| Mean upload at 660-720 s, kB/s | | 38 | 27 |
+
+So congestion and the flood are solved, and the resume is what remains. At 3f08999, the suspended members were evicted after 45 s, and the copies to their successors met their logins.
+3cdc998 keeps them. Its failures had another cause: one machine needed three times the processor time of the others, and was 91% busy during the logins.
+From 680 s on, it had 1,089 failed lookups and each of the others about 50. In the whole run, 1,108 reads were ended early because the processor was busy.
