@@ -13,6 +13,9 @@ const (
 	deadlineCheckCount = 8
 	// marginFactor is the ratio of the margin before a deadline to the longest recent wait for the processor.
 	marginFactor = 8
+	// Shorter waits than minStarvation end no read, and shorter ones than minServedStarvation none of a client that gets answers.
+	minStarvation       = 300 * time.Millisecond
+	minServedStarvation = 800 * time.Millisecond
 )
 
 // startDeadlineChecks calls onExpiry after the first third of the timeout in options, if the process waits so long
@@ -26,8 +29,9 @@ func (c *Client) startDeadlineChecks(key keyspace.Key, options GetOptions, onExp
 	checkDeadline = func() {
 		// The timers of a backlogged event loop are late, even if no datagram has waited.
 		delay = max(delay, c.env.Now()-dueAt, c.transport.GetPeakProcessorDelay())
+		isStarved := delay >= minServedStarvation || delay >= minStarvation && !env.IsRecent(c.readSucceededAt, c.env.Now(), timeout/4)
 		switch remaining := deadline - c.env.Now(); {
-		case remaining > 0 && remaining <= marginFactor*delay:
+		case isStarved && remaining > 0 && remaining <= marginFactor*delay:
 			onExpiry(fmt.Errorf("%w: key %.8s: the processor is too busy for an answer within %s", ErrUnavailable, key, timeout))
 		case remaining > interval:
 			dueAt, cancel = c.env.Now()+interval, c.env.After(interval, checkDeadline)

@@ -21,7 +21,7 @@ func TestBusyProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
 	const timeout = 12 * time.Second
 	c, members, proof, saved := startHomeGroup(t)
 	killPeers(members)
-	for peakDelay, expected := range map[time.Duration]time.Duration{0: timeout, time.Second / 4: 10 * time.Second, time.Minute: 4 * time.Second} {
+	for peakDelay, expected := range map[time.Duration]time.Duration{0: timeout, time.Second / 4: timeout, time.Second / 2: 8 * time.Second, time.Minute: 4 * time.Second} {
 		reader := c.addIdleReader(proof, 0)
 		client, startedAt := NewClient(reader, starvedTransport{reader.endpoint, peakDelay}, c.network, reader.router), c.Now()
 		var durations []time.Duration
@@ -46,4 +46,15 @@ func TestOneLongWaitForTheProcessorEndsAReadBeforeItsDeadline(t *testing.T) {
 	require.False(t, isDone)
 	c.RunFor(2 * time.Second)
 	require.True(t, isDone)
+}
+
+func TestBusyClientThatGetsAnswersKeepsItsReads(t *testing.T) {
+	c, _, proof, saved := startHomeGroup(t)
+	reader := c.addIdleReader(proof, 0)
+	reader.client = NewClient(reader, starvedTransport{reader.endpoint, time.Second / 2}, c.network, reader.router)
+	reader.client.startDeadlineChecks(saved.Key(), GetOptions{Timeout: 12 * time.Second}, func(err error) { require.NoError(t, err) })
+	for range 12 {
+		c.requireRecord(reader, saved)
+		c.RunFor(time.Second)
+	}
 }

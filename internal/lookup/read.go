@@ -103,7 +103,9 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	})
 	options.Timeout = max(resolveTimeout(options.Timeout)-options.Elapsed, 1)
 	cancelRead = read(key, options, func(seen observation) {
-		cancelChecks()
+		if cancelChecks(); seen.Err == nil {
+			c.readSucceededAt = c.env.Now()
+		}
 		c.cache.remember(seen)
 		onDone(seen.GetResult)
 	})
