@@ -37,10 +37,7 @@ func (m *membership) reviewOutage() {
 		// A recovery serves with partial votes, so the wait only shows whether the copies overload the processor.
 		timeout = min(timeout, m.timing.heartbeat*3/4)
 	}
-	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listAccused()
-	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
-		silent &^= own.Report.Suspects
-	}
+	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listStartedEvictions()
 	isOutage := m.awaited&silent != 0 || silent.Count() > (faultLimit+1)/3 && 3*silent.Count() > 2*suspects.Count()
 	if !isOutage || 2*m.copiedCount > m.invitedCount || m.isBusy() {
 		silent = 0
@@ -50,6 +47,26 @@ func (m *membership) reviewOutage() {
 		maps.DeleteFunc(m.candidates.states, func(_ uint16, state *candidateState) bool { return state.failed })
 	}
 	m.awaited, m.pausesCopies = silent, silent != 0 && (m.pausesCopies || m.transport.GetRetryDelay() > 0)
+}
+
+// listDeferredSuspects returns the members that have recently fallen silent together, while most of the slack is left.
+// They are not reported either, and their candidates are not invited: such an outage often ends by itself.
+func (m *membership) listDeferredSuspects() ring.Slots {
+	silent := m.detector.ListSimultaneouslySilent(m.config, m.timing.outage)
+	// In a storm, several suspicions are always recent.
+	isStorm := silent != m.detector.ListRecentlySilent(m.config, m.timing.outage)
+	if silent &^= m.listStartedEvictions(); isStorm || silent.Count() < 2 || m.isBusy() || m.hasManySuspects() {
+		return 0
+	}
+	return silent
+}
+
+// listStartedEvictions returns the members that the monitors' reports or the member's own accuse.
+func (m *membership) listStartedEvictions() ring.Slots {
+	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
+		return m.listAccused() | own.Report.Suspects
+	}
+	return m.listAccused()
 }
 
 // awaitsReturn reports whether the next epoch waits for the end of the outage.

@@ -125,24 +125,6 @@ func (m *membership) listReportedSuspects() ring.Slots {
 	return 0
 }
 
-// listDeferredSuspects returns the members that have recently fallen silent together, unless the quorum is
-// in danger or their eviction has begun. A shared outage often ends sooner than their successors could copy the range.
-func (m *membership) listDeferredSuspects() ring.Slots {
-	recent := m.detector.ListRecentlySilent(m.config, m.timing.outage)
-	if recent != m.detector.ListSimultaneouslySilent(m.config, m.timing.outage) {
-		// In a storm, several suspicions are always recent.
-		return 0
-	}
-	recent &^= m.listAccused()
-	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
-		recent &^= own.Report.Suspects
-	}
-	if recent.Count() < 2 || m.isBusy() || m.hasManySuspects() {
-		return 0
-	}
-	return recent
-}
-
 // hasManySuspects reports whether more than half of the slack is gone.
 func (m *membership) hasManySuspects() bool {
 	return 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
