@@ -25,6 +25,7 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"deadline_in_any_configuration", "certified/certifier/checkpoint.go", " && slices.Contains(p.configs, config)", "", "TestDeadlineBelongsToOneConfiguration"},
 	{"deadline_for_any_origin", "certified/certifier/checkpoint.go", "return found &&", "return (found || true) &&", "TestDeadlineBelongsToTheOrigins"},
 	{"signature_after_retirement", "certified/certifier/sign.go", "StateVote), c.findConfig(claim.Ref)", "StateVote), g.config", "TestRetiredMember"},
+	{"joint_write_omitted", "group/certified.go", " && !m.joint.Keys[entry.Key]", "", "TestFrozenMemberOmitsOnly"},
 	{"no_audits", "certified/certifier/serve.go", " || c.hasFailedAudits(request.From)", "", "TestAuditsReplaceACollector"},
 	{"uncertified_state_inherited", "certified/certifier/records.go", "(stored, g.baseState", "(stored, g.states.findLast(identity.ID{})", "TestUncertifiedProposals"},
 	{"no_inherited_wait", "ring/certification.go", "max(x.commitWaitMilliseconds, predecessor", "min(x.commitWaitMilliseconds, predecessor", "TestCommitWaitOutlasts"},
@@ -53,11 +54,12 @@ func TestScriptsFindCertifiedMutations(t *testing.T) {
 	for _, bug := range certifiedMutations {
 		t.Run(bug.name, func(t *testing.T) {
 			topDirectory, _, _ := strings.Cut(bug.path, "/")
+			arguments := []string{"-vet=off", "-run", bug.testName, "./internal/" + topDirectory + "/..."}
 			if topDirectory == "group" {
-				topDirectory = "node"
+				arguments = append(arguments, "./internal/node")
 			}
 			applied := mutation{path: "internal/" + bug.path, replacements: []string{bug.original, bug.replacement}}
-			require.Contains(t, runMutated(t, applied, "test", "-vet=off", "-run", bug.testName, "./internal/"+topDirectory+"/..."), "--- FAIL: "+bug.testName)
+			require.Contains(t, runMutated(t, applied, "test", arguments...), "--- FAIL: "+bug.testName)
 		})
 	}
 }
