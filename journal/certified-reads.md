@@ -160,11 +160,11 @@ In `group_majority_loss` (256 peers, seed 1), a fifth of the clients took 2.7 s 
 A quorum read now starts when an answer has waited 1 s and the load extension for its witnesses. The p99 of the other groups fell from 2,760 to 1,290 ms.
 In a short `congested_uplinks`, the unaffected clients' p99 went from 1,240 and 1,540 ms to 1,370 and 1,880 ms (two seeds, with other commits between).
 
-## Lapses in a handoff (open)
+## Lapses in a handoff
 
 With 7 colluders and 9 suspended members, one group of `clock_faults` (200 peers, seed 1, bb051fd) had no certificate for 90 s, and the run failed. Seed 2 passed, as did
 `supervisor_outage_2h`. Such a group needs nearly every live member, while the handoff fills the monitors' uplinks. Honest collectors often ended a round with their last proposals unanswered,
-and after a takeover they sent up to 61 members a delta of their own. Smaller entries or a tree of collectors might help; we tried neither.
+and after a takeover they sent up to 61 members a delta of their own. [Long lapses](long-lapses.md) has the causes.
 
 A shorter period did not help. With 38% of the uplinks saturated, eight groups lacked a certificate for 8, 8 and 2 s in all at 1.4 s, and for 3, 15 and 8 s at 1.05 s.
 

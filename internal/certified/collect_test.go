@@ -298,9 +298,6 @@ func TestFaultyProposalsPauseTheTurnsForALimitedTime(t *testing.T) {
 			members[1-proposalCount/24%2].transport.Send(member.getContact(), proposal)
 		}
 	})
-	f.proposers = nil
-	f.RunFor(5 * time.Second)
-	require.Empty(t, f.proposers)
 	f.RunFor(5 * time.Second)
 	f.requireSequence("a", 0, 10*lifetime)
 }

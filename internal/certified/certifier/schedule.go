@@ -24,6 +24,8 @@ const (
 	minAttemptDuration = 6 * time.Second
 	maxAttemptDuration = 30 * time.Second
 	attemptGap         = 10 * time.Second
+	// sharedAttemptDuration is the last part of an attempt, in which the turns continue.
+	sharedAttemptDuration = 5500 * time.Millisecond
 	// maxLoadDelay is the load signal above which a monitor leaves the rounds to others.
 	maxLoadDelay = 100 * time.Millisecond
 	// Rounds pause while the range takes maxWritesPerReview in two review intervals in a row. Proposals
@@ -78,7 +80,7 @@ func (s *schedule) addProposal(proposer identity.ID, slot int, now time.Duration
 	if !env.IsRecent(a.proposedAt, now, attemptGap+s.pausedDuration-a.pausedDuration) {
 		a.endsAt = now + min(minAttemptDuration+max(now-s.dueAt, 0)/2, maxAttemptDuration)
 	}
-	if a.proposedAt, a.pausedDuration = now, s.pausedDuration; proposer == s.collector || now >= a.endsAt {
+	if a.proposedAt, a.pausedDuration = now, s.pausedDuration; proposer == s.collector || now >= a.endsAt-sharedAttemptDuration {
 		return
 	}
 	added := max(resumesAt-max(now, s.dueAt, s.resumesAt), 0)
