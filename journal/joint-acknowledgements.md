@@ -42,6 +42,9 @@ It is now a certified read. A put then outranks every saved write, but no longer
 A client's own order is unchanged: it remembers its sequences until they are saved, and asks a quorum in its first 6 s, for the sake of earlier runs.
 Signing before the read, and again after a conflict, remains [unsafe](write-order.md#signing-once).
 
+**Reverted.** The production promise check then failed once in 76,725 operations: a put began 0.75 s after another daemon had stored its own, and got the lower sequence.
+An application that shows "sent" for a stored write would see a later deletion lose to it. The read asks a quorum again, and the gain in the next table is lost. 6d45f69 has the certified variant.
+
 ## What saved the writes
 
 **Wrong guess: that the freeze caused most failures under congestion.** Removing it gained nothing there. The traces showed about 11 uncongested

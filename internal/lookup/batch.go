@@ -220,7 +220,7 @@ func newSupersededError(sent, newer *record.Record) error {
 
 func (b *batch) finish() {
 	for _, e := range b.entries {
-		b.client.markStored(e, max(b.job.savedAt-b.client.env.Now(), 0))
+		b.client.markStored(e)
 	}
 	b.job.replaceBatch(b, nil)
 }

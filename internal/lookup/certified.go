@@ -51,7 +51,6 @@ type CertifiedCounts struct{ Answered, FellBack uint64 }
 // certifiedState is the part of a Client that makes certified reads.
 type certifiedState struct {
 	reader         *reader.Reader
-	startedAt      time.Duration
 	fallbackBucket ratelimit.Bucket
 	lapseBucket    ratelimit.Bucket
 	raceBucket     ratelimit.Bucket
@@ -64,7 +63,7 @@ type certifiedState struct {
 
 // UseCertifiedReads makes Get try r before a quorum read.
 func (c *Client) UseCertifiedReads(r *reader.Reader) {
-	c.certified.reader, c.certified.startedAt = r, c.env.Now()
+	c.certified.reader = r
 	c.certified.diversionEnds = lru.New[keyspace.Prefix, time.Duration](maxDivertedRanges)
 }
 
@@ -76,7 +75,7 @@ type certifiedGet struct {
 	client                                 *Client
 	key                                    keyspace.Key
 	startedAt, deadline                    time.Duration
-	isKeyHot, isForWrite                   bool
+	isKeyHot                               bool
 	trace                                  tracing.Tracer
 	onDone                                 func(observation)
 	permits                                readwindow.Permits
@@ -87,7 +86,7 @@ type certifiedGet struct {
 
 // readCertified is like readQuorum, but asks for a certified answer first.
 func (c *Client) readCertified(key keyspace.Key, options GetOptions, onDone func(observation)) env.Cancel {
-	g := &certifiedGet{client: c, key: key, startedAt: c.env.Now(), deadline: c.computeDeadline(options.Timeout), isForWrite: options.isForWrite, trace: tracing.New(c.env, options.Trace), onDone: onDone}
+	g := &certifiedGet{client: c, key: key, startedAt: c.env.Now(), deadline: c.computeDeadline(options.Timeout), trace: tracing.New(c.env, options.Trace), onDone: onDone}
 	g.startAttempt()
 	return g.stop
 }
@@ -111,7 +110,7 @@ func (g *certifiedGet) startQuorumRead() {
 	// Refusals may have shrunk the windows to this one read.
 	g.permits.Release(false)
 	c.certified.counts.FellBack++
-	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1), isForWrite: g.isForWrite}
+	options := GetOptions{Timeout: max(g.deadline-c.env.Now(), 1)}
 	if g.trace != nil {
 		options.Trace = func(event tracing.Event) { g.trace(event.Kind, event.Peer, event.Detail) }
 	}
@@ -185,15 +184,13 @@ func (g *certifiedGet) handleAnswer(answer reader.Answer, err error) {
 	g.trace.Emit(tracing.Quorum, identity.ID{}, "%s has certified sequence %d or older", answer.Statement.Ref, getVersion(answer.Record).Sequence)
 	c.certified.counts.Answered++
 	c.certified.answeredAt = c.env.Now()
-	g.finish(observation{GetResult: result, era: answer.Statement.Era})
+	g.finish(observation{GetResult: result})
 }
 
 // convertAnswer returns the result for answer, or the reason why it needs a quorum read.
 func (g *certifiedGet) convertAnswer(answer reader.Answer) (GetResult, error) {
 	cache, r, version := g.client.cache, answer.Record, getVersion(answer.Record)
 	switch {
-	case g.isForWrite:
-		// Only the sequence matters, and ReserveSequence also outranks what the client has seen.
 	case version.Compare(cache.getMinVersion(g.key)) < 0:
 		return GetResult{}, errors.New("this client has seen a newer version")
 	case !r.IsValidInEra(answer.Statement.Era):

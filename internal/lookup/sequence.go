@@ -8,7 +8,6 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
 )
 
 const (
@@ -29,15 +28,10 @@ var ErrRevoked = errors.New("the name is permanently revoked")
 
 var errWriteRevoked = fmt.Errorf("%w: %w", ErrSuperseded, ErrRevoked)
 
-// ReserveSequence passes a sequence number to onDone that outranks every saved version of key, and
-// every earlier write and reservation of this client, whatever its outcome.
+// ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
+// every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	read := c.readQuorum
-	// A certificate may lack a write that an earlier run has stored, until the commit wait has passed.
-	if c.certified.reader != nil && c.env.Now()-c.certified.startedAt > ring.AddDrift(ring.MaxCertificateLifetime) {
-		read = c.readCertified
-	}
-	return read(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
+	return c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
 		if seen.Err != nil && !errors.Is(seen.Err, ErrReopened) {
 			onDone(0, seen.Err)
 			return
@@ -86,12 +80,10 @@ func (c *Client) MarkIssued(key keyspace.Key, sequence uint64) {
 	}
 }
 
-// markStored records that a quorum holds e or a newer version, which every read finds after commitWait.
-func (c *Client) markStored(e entry, commitWait time.Duration) {
+// markStored records that a quorum holds e or a newer version, which every later read finds.
+func (c *Client) markStored(e entry) {
 	c.cache.remember(observation{GetResult: GetResult{Record: e.record}, isConfirmed: true})
-	c.env.After(commitWait, func() {
-		if issued, _ := c.issuedSequences.Peek(e.key); issued <= e.record.Sequence {
-			c.issuedSequences.Remove(e.key)
-		}
-	})
+	if issued, _ := c.issuedSequences.Peek(e.key); issued <= e.record.Sequence {
+		c.issuedSequences.Remove(e.key)
+	}
 }

@@ -138,29 +138,27 @@ func TestOnlyAQuorumDecidesNearTheExpiryTime(t *testing.T) {
 	}
 }
 
-func TestPutTakesItsSequenceFromACertificateOnceEarlierRunsAreSaved(t *testing.T) {
+func TestPutOutranksAStoredWriteOfAnotherClient(t *testing.T) {
 	n := startCertifiedNetwork(t)
 	host := n.AddHost("writer", n.makeAddress(10001))
 	writer, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: n.client.Router.Routes()})
 	require.NoError(t, err)
 	host.SetReceiver(writer.Receive)
-	n.client = writer
-	require.NoError(t, n.put(buildName(0)))
-	require.Zero(t, writer.Client.GetCertifiedCounts())
+	n.RunFor(2 * ring.MaxCertificateLifetime)
 
-	// The later puts start before a certificate holds the earlier ones.
-	n.RunFor(ring.MaxCertificateLifetime)
-	const putCount = 5
-	var sequences []uint64
-	for range putCount {
-		writer.Client.Put(ownerKey, record.Record{Name: buildName(0)}, lookup.WriteOptions{}, func(saved *record.Record, err error) {
+	// Each put starts before a certificate holds the previous one.
+	sequences := make([]uint64, 10)
+	for index := range sequences {
+		client, isStored := []*node.Node{writer, n.client}[index%2].Client, false
+		options := lookup.WriteOptions{OnStored: func(time.Duration) { isStored = true }}
+		client.Put(ownerKey, record.Record{Name: buildName(0)}, options, func(saved *record.Record, err error) {
 			require.NoError(t, err)
-			sequences = append(sequences, saved.Sequence)
+			sequences[index] = saved.Sequence
 		})
+		require.True(t, n.RunUntil(time.Minute, func() bool { return isStored }))
 	}
-	require.True(t, n.RunUntil(time.Minute, func() bool { return len(sequences) == putCount }))
-	require.True(t, slices.IsSorted(sequences))
-	require.EqualValues(t, putCount, writer.Client.GetCertifiedCounts().Answered)
+	require.True(t, n.RunUntil(time.Minute, func() bool { return !slices.Contains(sequences, 0) }))
+	require.True(t, slices.IsSorted(sequences), sequences)
 }
 
 // busyMonitors answers each certified read with Busy.
