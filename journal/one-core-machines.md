@@ -55,7 +55,7 @@ See [the report](../reports/scenarios/peak_and_storm-750.json).
 
 ## 256 peers on one core
 
-30% of them are suspended from 60 s to 100 s, and p99 must be under 2 s from 130 s on. **This still fails**: in two runs, it held from 240 s on. We took it for a matter of
+30% of them are suspended from 60 s to 100 s, and p99 must be under 2 s from 130 s on. This failed before [evictions waited for the copies](mass-outages.md): in two runs, it held from 240 s on. We took it for a matter of
 processor time, but it also fails in the simulator, where computation is free. There are three causes.
 
 - **The copies.** The suspended members are evicted at 82 to 114 s, so the groups have barely 43 ready members until about 78 copies end, nearly all between 150 and 190 s (simulated, two seeds).

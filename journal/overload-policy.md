@@ -141,7 +141,7 @@ Only 2 to 3% of the writes are saved in time. Nearly all reads are diverted to a
 
 ## One saturated core (real processes)
 
-30% of 256 peers on one core are suspended from 60 s to 100 s. **This still fails.** Calm load takes 85 to 100% of the core on a busy
+30% of 256 peers on one core are suspended from 60 s to 100 s. These runs failed; [later ones](mass-outages.md) sometimes pass. Calm load takes 85 to 100% of the core on a busy
 host, so copies of about 400 MB find little spare capacity. Each row is one run, and other changes landed between them.
 
 | Build | Lookups succeed, 120 to 330 s | Back at 100% | Lookups without a result in time |

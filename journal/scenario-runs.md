@@ -42,8 +42,8 @@ ba598ae, so we cannot say what each contributed.
 
 **An even partition takes over twice the processor time of a full restart:** 57% against 25%. Every group stalls on both sides and invites candidates, which copy its range: 14% of the datagrams were
 bulk records. That probably causes the one unanswered lookup that remains in `partition_50_50`. Half of the groups are then recovered, and the colluders, who
-are alive on both sides, gain slots: up to 13 in a group, and 14 in a simulation of the one-way case. A recovery from a bare majority tolerates 11.
+are alive on both sides, gain slots: up to 13 in a group, and 14 in a simulation of the one-way case. A recovery from a bare majority tolerates 11. [Those copies are now deferred](partition-cost.md).
 
-**`calm` changes epoch in bursts** with 128 simulated peers: 22.5 times in a group-hour against a target of 7, and 15 at a5153c1 with fewer records and lookups. We did not find the cause.
+**`calm` changes epoch in bursts** with 128 simulated peers: 22.5 times in a group-hour against a target of 7, and 15 at a5153c1 with fewer records and lookups. [Short lists](short-lists.md) were the cause.
 
 Simulating 2,000 peers with 20 records each takes 13 GB and 20 to 30 core-minutes. Five such runs exhausted a machine with 32 GB, and those were abandoned.
