@@ -322,3 +322,24 @@ records of 4,000 bytes and seed 1. Cells are the seconds from the crash to the s
 
 No answer was wrong and no write was lost. We suspected the new waits for returning members, but the earlier build is as slow. The probable cause is that all new members copy the
 range at once: 31 copies from 33 survivors take 90 s at the default upload limit, and the 10 that a quorum needs would take 29 s (computed).
+
+With [partial votes](partial-votes.md), the 12 MB cases with the supervisor took 39 and 42 s until the last failed operation began, and 31 losses without it 59 s.
+
+## The last runs with both kinds of read
+
+These are all the completed runs in production mode since certified reads became the default, on real processes. None had a forged, stale or lost record.
+
+| Build | Reads | Cores | Operations | Outages that needed a recovery | Result |
+|---|---|--:|--:|---|---|
+| 4c5fe46 | Certified | 3 | 82,150 | 39, 51, 37 and 45 s | Passed |
+| About 83df618 | Certified | 3 | 76,725 | 39, 46, 41 and 28 s | **Failed**: one put had a lower sequence than a write that another daemon had stored 0.7 s earlier |
+| 41e9fb1 | Quorum | 12, shared | 69,237 | 35, 37, 37 and 44 s | Passed |
+| 41e9fb1 | Certified | The same 12 | 71,181 | 43, 47, 47 and 44 s | **Failed P6**: one get was unavailable |
+
+6d45f69 allowed the first failure, and 41e9fb1 reverts it. We had expected it to stay hidden, because 200 trials in a calm network never showed it.
+
+**The second failure is open, and the run was not repeated.** 97 s into the run, during the turnover, a get of the key with frequent, expiring and partial writes ended after its 30 s with "39 usable
+votes, quorum is 43". No other get failed outside a planned outage, so the group was serving. We did not establish the cause. The turnover now leaves dead members in their slots for longer
+(7ad5696), which leaves fewer spare votes when partial writes divide the others.
+
+In both runs of 41e9fb1, the supervisor showed an unavailable range after 28 s.

@@ -250,10 +250,19 @@ A model that wrote no product code read cb64f36, 7ef0814, and every changed or d
 | 4de6878: the health probe tests start with a learned ring | The same assertions, for a **narrower promise**: after a restart, an outage of an unconfirmed configuration shows as unknown for about 5 minutes. Two new tests cover restarts |
 | a0e6b7d: copies take 15 s instead of 3 s in `TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots` | Accepted. Slow copies are the test's premise, it gained a longer outage, and it is new since 3f08999 |
 | The tests of lost machines and of the supervisor's load | The same assertions, with more cases |
+| `TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots` makes the processors busy in its case without a quorum; the test of the order of copies crashes 5 members instead of 6 | **Weaker**, by design: an idle group without a quorum is now recovered without waiting for copies, so members that return after 50 s can lose their slots |
+| 4792534: the tests of a read's early end | They follow a wider margin: a starved client may give up after a third of its timeout. The pause grew from 2 to 4.5 s, which is **weaker**. The rule turns unanswered reads into unavailable ones, so quote the share of successes beside `max_unanswered` |
+| The campaign's monitor counts a stale quorum only with more than f complete votes, and rejects a rival of any proven recovery | The first follows the new read rule; the second is stricter |
+| `spec/check` searches all of the output for a violated assertion | As strict |
+| 916fce8: `TestFaultyProposalsPauseTheTurnsForALimitedTime` lost a failing assertion | Its bound on the attack is stricter, 5 s instead of 10, and the old code fails it. But it is **weaker** on the pause itself: with the pause disabled, all tests of `internal/certified` pass |
+| 41e9fb1: `TestPutOutranksAStoredWriteOfAnotherClient` | **It passed without its fix.** It now also requires that the writer makes no certified read, and then fails without it |
 | The preload gives its loaders more processor time, and collects garbage less often | No measured process has the priority. Peers release memory once before the warm-up, so memory figures may be lower than in earlier reports |
 
 Three requirements had no test, and now have one: the single deadline of a batch (40 s without it), the log entry for a new owner key, and a semicolon in a watched address.
-**No test bounds the recovery of a range of production size**, and [it misses its limit](promise-check.md#full-stores-do-not-heal-within-60-s).
 
-Since 6d45f69, a put need not outrank another device's write that is only stored. `test/promises` still demands that. We kept the rule, because it has not failed: a server
-also returns a newer record than the certified one. In 200 trials on real processes, a deletion always outranked such a write.
+### Two protocol changes
+
+| Change | Verdict |
+|---|---|
+| [Partial votes](partial-votes.md) | No fault found by reading. The flag is authenticated, reads, attestations and writes share one rule, and certificates and retention ignore partial members. The monitor compared only active successors, although a proven recovery now saves writes; 8277ec9 corrects that. 1,100 further campaign seeds passed, 500 of them with that check |
+| 0c86bc6: a frozen member signs without what it has only fetched | No fault found by reading. The honest signer in a write's quorum acknowledged it before its freeze, or jointly |

@@ -159,6 +159,8 @@ func TestPutOutranksAStoredWriteOfAnotherClient(t *testing.T) {
 	}
 	require.True(t, n.RunUntil(time.Minute, func() bool { return !slices.Contains(sequences, 0) }))
 	require.True(t, slices.IsSorted(sequences), sequences)
+	// These servers hold every write and return it, so the order alone would not reveal a certified read.
+	require.Zero(t, writer.Client.GetCertifiedCounts())
 }
 
 // busyMonitors answers each certified read with Busy.
