@@ -38,8 +38,8 @@ type mutation struct {
 // campaignMutations are found by random faults.
 var campaignMutations = []mutation{
 	{
-		"skipped_freeze", "internal/group/manager.go",
-		[]string{"Writable: best.isOpen()", "Writable: best.isActive()"}, lostWrite,
+		"skipped_freeze", "internal/group/partial.go",
+		[]string{"m.isOpen()", "m.isActive()"}, lostWrite,
 	},
 	{
 		"acknowledgement_before_fsync", "internal/replica/write.go",
