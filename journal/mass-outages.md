@@ -66,6 +66,12 @@ The survivors' upload is the limit, and after the order all newcomers copy at on
 
 With 15% suspended for 90 s, a 45 s wait still evicted in two of four groups, for seeds 1 and 2. With 120 s for groups that have a safe quorum, no epoch preceded the return.
 
+## Reads no longer end early
+
+The mechanism is removed; 41e9fb1 has it. It did not make the reproduction pass reliably, and it failed the simulated `overload.toml` test. Fewer lookups succeeded with it
+in each of ten seeds: 76 to 99% against 86 to 100%. Two seeds fell below the limit of 80% with it, and one missed the final p99 without it.
+The reproduction was not repeated, and will probably have unanswered lookups again.
+
 ## Early recoveries
 
 With over f/2 vacancies, a handoff counted as stalled after 5 s. With 43 to 45 honest members it takes 6 to 11 s, and one of four seeds was recovered: 33% of its lookups succeeded in the next 30 s.

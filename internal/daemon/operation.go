@@ -60,9 +60,7 @@ func Await[T any](ctx context.Context, d *Daemon, start func(n *node.Node, finis
 
 // Get looks key up. It returns at the end of ctx, even while the event loop is blocked.
 func (d *Daemon) Get(ctx context.Context, key keyspace.Key, options lookup.GetOptions) (lookup.GetResult, error) {
-	queuedAt := time.Now()
 	return Await(ctx, d, func(n *node.Node, finish func(lookup.GetResult, error)) env.Cancel {
-		options.Elapsed = time.Since(queuedAt)
 		return n.Client.Get(key, options, func(found lookup.GetResult) {
 			found.Err = explainTimeout(n, found.Err)
 			finish(found, nil)

@@ -68,8 +68,6 @@ type Client struct {
 	issuedSequences *lru.Cache[keyspace.Key, uint64]
 	clockOffset     clockOffset
 	watches         *watch.Set
-	// readSucceededAt is when a Get last had an answer.
-	readSucceededAt time.Duration
 }
 
 // NewClient returns a Client.

@@ -24,8 +24,6 @@ const maxReads = 1 << 16
 type GetOptions struct {
 	// Timeout is the time after which the read is unavailable. Zero selects DefaultTimeout.
 	Timeout time.Duration
-	// Elapsed is the part of Timeout that the caller has spent waiting for the event loop.
-	Elapsed time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(tracing.Event)
 	// Quorum asks the members themselves, so the read also finds writes that are stored but not yet saved.
@@ -96,23 +94,10 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	if c.certified.reader != nil && !options.Quorum {
 		read = c.readCertified
 	}
-	var cancelRead env.Cancel
-	cancelChecks := c.startDeadlineChecks(key, options, func(err error) {
-		cancelRead()
-		onDone(GetResult{Err: err})
-	})
-	options.Timeout = max(resolveTimeout(options.Timeout)-options.Elapsed, 1)
-	cancelRead = read(key, options, func(seen observation) {
-		if cancelChecks(); seen.Err == nil {
-			c.readSucceededAt = c.env.Now()
-		}
+	return read(key, options, func(seen observation) {
 		c.cache.remember(seen)
 		onDone(seen.GetResult)
 	})
-	return func() {
-		cancelChecks()
-		cancelRead()
-	}
 }
 
 // readQuorum reads key from a quorum. It obeys the minimum version, but does not raise it.

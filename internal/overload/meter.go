@@ -29,8 +29,8 @@ const (
 // of round trips. Each peer has one sample in a median, so a minority cannot raise the signal.
 // The zero Meter is ready for use.
 type Meter struct {
-	local, peak sample
-	roundTrips  []sample
+	local      sample
+	roundTrips []sample
 	// roundTripDelay is valid for usualDelay after computedAt.
 	roundTripDelay, computedAt time.Duration
 }
@@ -43,10 +43,6 @@ type sample struct {
 // AddLocalDelay records how long a datagram has waited for the processor. The sample is clamped,
 // so that a single pause of the process hardly raises the average.
 func (m *Meter) AddLocalDelay(now, delay time.Duration) {
-	// A longer wait is a suspension.
-	if delay >= m.GetPeakProcessorDelay(now) && delay < maxDelay {
-		m.peak = sample{delay: delay, takenAt: now}
-	}
 	average := m.local.getDelay(now)
 	m.local = sample{delay: average + (min(delay, 3*average+4*usualDelay)-average)/8, takenAt: now}
 }
@@ -74,11 +70,6 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 // one. It is zero unless the processor is busy: another path may avoid a full uplink, but not a full processor.
 func (m *Meter) GetRetryDelay(now time.Duration) time.Duration {
 	return min(retryDelayFactor*max(m.local.getDelay(now)-usualDelay, 0), maxRetryDelay)
-}
-
-// GetPeakProcessorDelay returns the longest recent wait of a datagram for the processor. It falls to zero in sampleLifetime.
-func (m *Meter) GetPeakProcessorDelay(now time.Duration) time.Duration {
-	return time.Duration(float64(m.peak.delay) * max(0, 1-(now-m.peak.takenAt).Seconds()/sampleLifetime.Seconds()))
 }
 
 // IsProcessorBusy reports whether recent datagrams have waited for the processor.

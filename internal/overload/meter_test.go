@@ -89,12 +89,3 @@ func TestRetryNoticesThatTheRetryDelayHasFallen(t *testing.T) {
 	assert.Zero(t, ComputeRetryWait(idle, -time.Second))
 	assert.Zero(t, ComputeRetryWait(busy, -maxRetryDelay))
 }
-
-func TestPeakProcessorDelayDecaysAndIgnoresSuspensions(t *testing.T) {
-	var meter Meter
-	meter.AddLocalDelay(time.Second, time.Second)
-	meter.AddLocalDelay(time.Second, 0)
-	meter.AddLocalDelay(time.Second, time.Minute)
-	assert.Equal(t, time.Second/2, meter.GetPeakProcessorDelay(8500*time.Millisecond))
-	assert.Zero(t, meter.GetPeakProcessorDelay(time.Minute))
-}
