@@ -84,3 +84,12 @@ The last range served again 19 s into the audit, which has 120 s. A slower run m
 
 The next quorum needs ten of the 31 learners, and they all copy the range from 33 survivors at once. A faster order would only wait for them, so the 15 s target needs
 both earlier detection and copies that favour ten learners. We built neither.
+
+## Two open failures at 41e9fb1
+
+**Seed 2299 loses a saved write**, in a group of 7 with 2 colluders and quorum reads. A member acknowledged at 48.0 s, was restored from files at 48.7 s, and had caught up at 51.6 s,
+when no honest source held the write yet. Two others acknowledged at 51.8 s, and the writer counted the lost acknowledgement towards its quorum. Catching up covers saved writes, but not
+those in progress. A fix needs two rules: a writer drops acknowledgements older than some bound, and a restored member waits that long before it catches up. Neither is built.
+
+**Seed 2006 does not converge.** `01*` lost its honest majority, which is excused. The merge `1*/0.5` then went through four recoveries, of which none became active. We have not found
+the cause, nor checked whether partial votes play a part.

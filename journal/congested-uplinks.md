@@ -104,3 +104,6 @@ Seed 1, on six 8-core machines and one core for the supervisor. No run gave a wr
 So congestion and the flood are solved, and the resume is what remains. At 3f08999, the suspended members were evicted after 45 s, and the copies to their successors met their logins.
 3cdc998 keeps them. Its failures had another cause: one machine needed three times the processor time of the others, and was 91% busy during the logins.
 From 680 s on, it had 1,089 failed lookups and each of the others about 50. In the whole run, 1,108 reads were ended early because the processor was busy.
+
+41e9fb1 held every window, on eight such machines: 1,400 ms, 99.1%, 98.4% and 897 ms in the first four rows. The busiest machine used 58% of its processor time.
+The build and the number of cores both changed, so we cannot say which mattered, and the margin after the resume is small.

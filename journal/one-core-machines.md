@@ -66,3 +66,8 @@ processor time, but it also fails in the simulator, where computation is free. T
 We tried to let some copies finish first: each drew a random time of up to 120 s, until which it paused after every batch, in proportion to the load signal or
 to the duration of that batch. No copy ended much earlier, and no variant was better over two simulated seeds. One real run with up to 300 s failed like the others. A copy is slow
 even without competitors. Preferring fast suppliers was not tried: a fast colluder would then confirm more of another colluder's records.
+
+## Certified reads at 41e9fb1
+
+One run of `peak_and_storm`, seed 1, with 50 peers on each of ten machines, **missed the storm's limit**: p99 was 2,750 ms, although every operation succeeded and the machines averaged at most 52% of their cores.
+3.8% of the reads fell back to a quorum. That p99 is the 2.5 s before a fallback plus one quorum read, which suggests silent servers in one group. We did not trace it.
