@@ -23,6 +23,7 @@
 //     would let an attacker force new draws.
 //  6. A client falls back to a quorum read if servers fail, unless they are overloaded. It also does
 //     if the answer is from another era, or below a version that it has seen and no longer holds.
+//     The read that chooses a sequence number always asks a quorum.
 //  7. A member signs only a wall time close to its own. A record that expires too close to the
 //     certified time needs a quorum read.
 //

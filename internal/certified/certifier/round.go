@@ -65,7 +65,7 @@ func (c *Certifier) startRound(g *group) {
 		}
 	}
 	if state := g.handoffState; state != nil && g.handoffRef == g.config.Ref {
-		if g.handoffState = nil; len(listNewer(*state, g.baseState, g.config.Prefix, message.MaxStateChanges)) == message.MaxStateChanges {
+		if g.handoffState = nil; hasNewerEntries(*state, g.baseState, g.config.Prefix, message.MaxStateChanges) {
 			g.baseState = *state
 		}
 	}

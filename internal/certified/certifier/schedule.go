@@ -66,7 +66,7 @@ type attempt struct{ endsAt, proposedAt, pausedDuration time.Duration }
 // reviewWriteRate postpones the turns while the range takes too many writes.
 func (c *Certifier) reviewWriteRate(g *group) {
 	s, stored := &g.schedule, c.OmitUnacknowledged(g.config, c.Store.Snapshot())
-	if s.busyReviewCount++; !s.isRunning || len(listNewer(stored, s.reviewedIndex, g.config.Prefix, maxWritesPerReview)) < maxWritesPerReview {
+	if s.busyReviewCount++; !s.isRunning || !hasNewerEntries(stored, s.reviewedIndex, g.config.Prefix, maxWritesPerReview) {
 		s.busyReviewCount = 0
 	}
 	if s.reviewedIndex = stored; s.busyReviewCount > 1 {
@@ -165,5 +165,5 @@ func (c *Certifier) isUplinkCongested() bool {
 // additions to a recently certified state than a delta can list.
 func (c *Certifier) shouldSkipTurn(g *group) bool {
 	return c.isUplinkCongested() || g.current != nil && g.current.Ref == g.config.Ref && c.Env.Now()-g.current.expiresAt < minAttemptDuration &&
-		len(listNewer(g.schedule.reviewedIndex, g.current.state, g.config.Prefix, message.MaxStateChanges)) == message.MaxStateChanges
+		hasNewerEntries(g.schedule.reviewedIndex, g.current.state, g.config.Prefix, message.MaxStateChanges)
 }

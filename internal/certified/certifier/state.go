@@ -153,6 +153,11 @@ func listNewer(index, base store.Index, prefix keyspace.Prefix, limit int) (newe
 	return newer
 }
 
+// hasNewerEntries reports whether at least minCount entries of index under prefix are newer than in base.
+func hasNewerEntries(index, base store.Index, prefix keyspace.Prefix, minCount int) bool {
+	return len(listNewer(index, base, prefix, minCount)) == minCount
+}
+
 // addState adds index to the history of g, and lets other members compare with it.
 func (c *Certifier) addState(g *group, proposer identity.ID, index store.Index) {
 	added := g.states.add(proposer, g.config.Prefix, index, c.Env.Now())

@@ -159,11 +159,14 @@ func (d *read) rankMonitors(slots ring.Slots) (servers []server) {
 	return servers
 }
 
-func (d *read) isOverloaded() bool { return d.busyCount+d.referralCount > minBusyCount+len(d.lapsed) }
+// countRefusals returns the number of servers that were busy or named others.
+func (d *read) countRefusals() int { return d.busyCount + d.referralCount }
+
+func (d *read) isOverloaded() bool { return d.countRefusals() > minBusyCount+len(d.lapsed) }
 
 // isGroupSilent reports whether many requests have timed out, and no server has shown that it has a certificate.
 func (d *read) isGroupSilent() bool {
-	return d.timeoutCount >= maxPendingCount && d.busyCount+d.referralCount == 0
+	return d.timeoutCount >= maxPendingCount && d.countRefusals() == 0
 }
 
 func (d *read) reportOverload() {
@@ -175,7 +178,7 @@ func (d *read) reportOverload() {
 // askServers asks the next count servers, or ends the read if none is likely to have an answer.
 func (d *read) askServers(count int) {
 	d.cancelStep.Stop()
-	if d.busyCount+d.referralCount >= maxBusyCount {
+	if d.countRefusals() >= maxBusyCount {
 		d.servers = nil
 	}
 	switch isExhausted := len(d.servers)+d.pendingCount == 0; {
@@ -185,7 +188,7 @@ func (d *read) askServers(count int) {
 		d.group.busyAt = d.reader.env.Now()
 		d.finish(Answer{}, ErrBusy)
 		return
-	case isExhausted || len(d.lapsed) >= maxLapseCount+d.busyCount+d.referralCount || d.isGroupSilent():
+	case isExhausted || len(d.lapsed) >= maxLapseCount+d.countRefusals() || d.isGroupSilent():
 		d.group.addFailure(d.reader.env.Now())
 		d.finish(Answer{}, ErrNoAnswer)
 		return
@@ -212,7 +215,7 @@ func (d *read) scheduleHedge(timeout time.Duration) {
 	d.cancelStep = overload.StartRetryTimer(d.reader.env, d.reader.transport, min(extended, timeout+maxLoadExtension), func() {
 		switch {
 		case d.hasLastingAnswer:
-		case len(d.asked) == 1 || d.busyCount+d.referralCount > 0 || len(d.servers) > 0 && d.servers[0].isCache || d.reader.runningCount > minBurstSize:
+		case len(d.asked) == 1 || d.countRefusals() > 0 || len(d.servers) > 0 && d.servers[0].isCache || d.reader.runningCount > minBurstSize:
 			d.askServers(1)
 		default:
 			d.askServers(hedgeWidth)
