@@ -2,7 +2,6 @@ package peer_test
 
 import (
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,17 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
 func TestRestoredNetworkServesOnlyAfterAcceptBackup(t *testing.T) {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, socket.Close())
 	supervisorDirectory, original, backup := t.TempDir(), t.TempDir(), t.TempDir()
 	network, err := supervisor.CreateNetwork(supervisorDirectory, filepath.Join(t.TempDir(), "network.toml"),
-		supervisor.Genesis{Address: socket.LocalAddr().String(), GenesisPeers: 1, LocalTiming: true})
+		supervisor.Genesis{Address: freeport.FindAddress(t), GenesisPeers: 1, LocalTiming: true})
 	require.NoError(t, err)
 	running, err := supervisor.Start(network, supervisor.Options{DataDirectory: supervisorDirectory})
 	require.NoError(t, err)

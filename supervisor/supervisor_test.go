@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,6 +17,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
@@ -38,22 +37,10 @@ type deployment struct {
 	peers                  []*peer.Peer
 }
 
-// findFreeAddress stays below the ephemeral ports, which other tests take while the supervisor is stopped.
-func findFreeAddress(t *testing.T) string {
-	for attemptCount := 1; ; attemptCount++ {
-		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 10_000 + rand.IntN(10_000)})
-		if err == nil || attemptCount == 100 {
-			require.NoError(t, err)
-			require.NoError(t, socket.Close())
-			return socket.LocalAddr().String()
-		}
-	}
-}
-
 func startDeployment(t *testing.T, genesis supervisor.Genesis) *deployment {
 	t.Parallel()
 	d := &deployment{t: t, directory: t.TempDir(), networkFile: filepath.Join(t.TempDir(), "network.toml")}
-	genesis.Address = findFreeAddress(t)
+	genesis.Address = freeport.FindAddress(t)
 	_, err := supervisor.CreateNetwork(d.directory, d.networkFile, genesis)
 	require.NoError(t, err)
 	file, err := netfile.Read(d.networkFile)

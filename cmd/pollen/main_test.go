@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
@@ -94,10 +94,7 @@ func (s *shell) writeFile(name, content string) {
 }
 
 func (s *shell) initNetwork() {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(s.t, err)
-	require.NoError(s.t, socket.Close())
-	s.run(0, "network", "init", "--address", socket.LocalAddr().String())
+	s.run(0, "network", "init", "--address", freeport.FindAddress(s.t))
 }
 
 func TestRecordCommands(t *testing.T) {
