@@ -16,11 +16,15 @@ import (
 const valueSourceCount = 2
 
 // FetchValue asks members that voted for a newer version than held to produce it, unless they are so few
-// that a quorum is likely without them, or a request for it is pending.
+// that the pending votes will likely give a quorum without them, or a request for it is pending.
 func (c *Call) FetchValue(held *quorum.Candidates) {
 	t := c.target
 	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(held.Complete.Version)
-	isEarly := 4*newer.Count() <= t.Voted().Count() || c.state == callDelegating && !t.IncludesHonestMember(t.Voted())
+	expected := t.Voted() &^ newer
+	for _, x := range c.exchanges {
+		expected |= x.listPending(t)
+	}
+	isEarly := 4*newer.Count() <= t.Voted().Count() && t.IsQuorum(expected) || c.state == callDelegating && !t.IncludesHonestMember(t.Voted())
 	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
 		return
 	}
