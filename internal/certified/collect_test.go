@@ -83,7 +83,7 @@ func TestWritesToSingleMembersDoNotStopCertificates(t *testing.T) {
 }
 
 func TestStoresThatDifferFromTheStartAreCertified(t *testing.T) {
-	f := newIdleFixture(t)
+	f := newIdleFixture(t, groupSize)
 	for index := range 300 {
 		f.storeRecord(strconv.Itoa(index), 1, f.members...)
 	}
@@ -210,7 +210,7 @@ func TestBurstOfWritesIsCertified(t *testing.T) {
 }
 
 func TestMembersWithWrongWallClocksSign(t *testing.T) {
-	f := newIdleFixture(t)
+	f := newIdleFixture(t, groupSize)
 	for index, member := range f.members[:3] {
 		member.SetClockOffset(time.Duration(1+index) * time.Hour)
 	}

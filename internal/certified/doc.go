@@ -17,7 +17,8 @@
 //  3. A configuration has a commit wait W >= L, and a write is saved W after its quorum. A successor
 //     takes the highest W of its predecessors. Members vote to lower W only after being active for W.
 //  4. A reply holds the record, a Merkle path and the certificate. The certified range must contain
-//     the key, and the record must be no older than the path's leaf.
+//     the key, and the record must be no older than the path's leaf. The signers must number a quorum
+//     of the certified configuration, also under the header of a smaller one.
 //  5. E must exceed the reader's latest at the start of the call, and enough witnesses must confirm
 //     that for a new nonce. Witnesses hold secret slots, and are never redrawn after a failure, which
 //     would let an attacker force new draws.
@@ -29,7 +30,8 @@
 //
 // One honest signer has acknowledged each saved write of that configuration. If the root lacks the
 // write, E is at most L after that member stored it, and so has passed when the write is saved. Older
-// configurations stopped signing before the write, and newer ones hold it. spec/certificate.pml checks this.
+// configurations stopped signing before the write, and newer ones hold it. spec/certificate.pml checks this,
+// and spec/certificate_threshold.pml that a recovered configuration has too few signers left.
 //
 // # Keys
 //

@@ -74,15 +74,15 @@ func (p *process) getContact() ring.Contact {
 }
 
 // newIdleFixture returns a group whose members know an origin but no configuration.
-func newIdleFixture(t *testing.T) *fixture {
+func newIdleFixture(t *testing.T, size int) *fixture {
 	t.Parallel()
-	f := &fixture{Network: virtual.New(1), t: t, network: &ring.Network{ID: [32]byte{1}, Timing: ring.DefaultTiming()}, config: new(ring.Config)}
+	f := &fixture{Network: virtual.New(1), t: t, network: &ring.Network{ID: [32]byte{1}, GroupSize: size, Timing: ring.DefaultTiming()}, config: new(ring.Config)}
 	f.config.SetCertificateLifetime(lifetime)
 	s := f.startProcess()
 	f.supervisor, f.network.Supervisor = s, s.getContact()
 	createOrigin := timesync.ServeOrigins(s, &s.mux, f.network, func(identity.ID) bool { return true })
 	certifier.ServeEndorsements(s, env.RunInline, &s.mux, f.network, s.key, f.findProof)
-	for range groupSize {
+	for range size {
 		f.members = append(f.members, f.startMember())
 	}
 	f.client = f.startProcess()
@@ -97,8 +97,10 @@ func newIdleFixture(t *testing.T) *fixture {
 }
 
 // newFixture returns a group that certifies its state.
-func newFixture(t *testing.T) *fixture {
-	f := newIdleFixture(t)
+func newFixture(t *testing.T) *fixture { return newSizedFixture(t, groupSize) }
+
+func newSizedFixture(t *testing.T, size int) *fixture {
+	f := newIdleFixture(t, size)
 	f.startEpoch()
 	f.RunFor(2 * lifetime)
 	return f

@@ -90,7 +90,7 @@ func (f *fixture) skipRounds(duration time.Duration) {
 }
 
 func TestLongSupervisorOutageStopsCertificatesUntilItEnds(t *testing.T) {
-	f := newIdleFixture(t)
+	f := newIdleFixture(t, groupSize)
 	f.supervisor.Suspend()
 	f.RunFor(70 * time.Minute)
 	// The supervisor returns only to endorse the first header.

@@ -21,7 +21,7 @@ type signerFixture struct {
 }
 
 func newSignerFixture(t *testing.T) *signerFixture {
-	f := &signerFixture{fixture: newIdleFixture(t)}
+	f := &signerFixture{fixture: newIdleFixture(t, groupSize)}
 	f.collector, f.signer = f.members[0], f.members[1]
 	f.startSignerEpoch()
 	return f

@@ -16,7 +16,7 @@ import (
 
 var (
 	supervisorKey = identity.NewKey(identity.Seed{255})
-	network       = &ring.Network{ID: [32]byte{1}, Supervisor: ring.Contact{ID: supervisorKey.ID()}}
+	network       = &ring.Network{ID: [32]byte{1}, GroupSize: 7, Supervisor: ring.Contact{ID: supervisorKey.ID()}}
 	lowerHalf     = keyspace.Prefix{Length: 1}
 )
 
@@ -94,16 +94,35 @@ func TestCertificateNeedsAQuorumOnExactlyItsStatement(t *testing.T) {
 		var decoded Certificate
 		require.NoError(t, wire.Decode(encoded, &decoded))
 		forge(&decoded)
-		require.Equal(t, name == "", decoded.Verify(network.ID, table.GetHeader()) == nil, name)
-		require.Error(t, decoded.Verify([32]byte{2}, table.GetHeader()), "another network")
+		require.Equal(t, name == "", decoded.Verify(network, table.GetHeader()) == nil, name)
+		require.Error(t, decoded.Verify(&ring.Network{ID: [32]byte{2}}, table.GetHeader()), "another network")
 	}
 }
 
 func TestOldHeaderNeedsMoreSignersForALargerGroup(t *testing.T) {
-	table, grown := endorseTable(t, new(KeyTable), makeConfig(0, 1, 2, 3)), makeConfig(0, 1, 2, 3, 4, 5, 6)
-	// Of three signers, two are honest, and five acknowledgements can avoid both.
-	require.Error(t, certifyState(table, 0b0111, grown).Verify(network.ID, table.GetHeader()))
-	require.NoError(t, certifyState(table, 0b1111, grown).Verify(network.ID, table.GetHeader()))
+	table, grown := endorseTable(t, new(KeyTable), makeConfig(0, 1, 2, 3, 4)), makeConfig(0, 1, 2, 3, 4, 5, 6)
+	grown.Epoch++
+	// Four signers are a quorum of the header only.
+	require.Error(t, certifyState(table, 0b01111, grown).Verify(network, table.GetHeader()))
+	require.NoError(t, certifyState(table, 0b11111, grown).Verify(network, table.GetHeader()))
+}
+
+func TestThresholdIsAQuorumOfTheCertifiedConfiguration(t *testing.T) {
+	makeSizedConfig := func(size int) *ring.Config { return &ring.Config{Members: make([]ring.Member, size)} }
+	for groupSize := 1; groupSize <= ring.MaxGroupSize; groupSize++ {
+		parameters := &ring.Network{GroupSize: groupSize}
+		for size := 1; size <= groupSize; size++ {
+			config := makeSizedConfig(size)
+			statement := Statement{Claim: Claim{Ref: ring.Ref{Epoch: 2}}, FaultLimit: uint8(config.FaultLimit())}
+			require.Equal(t, config.Quorum(), statement.ComputeThreshold(parameters, &Header{Ref: statement.Ref, Size: uint8(size)}))
+			for headerSize := 1; headerSize <= groupSize; headerSize++ {
+				threshold := statement.ComputeThreshold(parameters, &Header{Ref: ring.Ref{Epoch: 1}, Size: uint8(headerSize)})
+				isSafe, isExact := threshold >= max(config.Quorum(), makeSizedConfig(headerSize).Quorum()), threshold == config.Quorum()
+				require.True(t, isSafe && (isExact || size < groupSize),
+					"threshold %d for size %d of %d, under a header of size %d", threshold, size, groupSize, headerSize)
+			}
+		}
+	}
 }
 
 func TestUpdateGivesTheSameHeaderAsAFreshStart(t *testing.T) {

@@ -42,7 +42,7 @@ func (h *Header) Code(c *wire.Codec) {
 	h.KeyRoot.Code(c)
 }
 
-func (h *Header) getQuorum() int { return 2*int(h.Size)/3 + 1 }
+func computeQuorum(size int) int { return 2*size/3 + 1 }
 
 // GetStepThreshold returns the number of signers that a Step from h needs. One honest signer would
 // suffice, and a majority survives whenever the range does.

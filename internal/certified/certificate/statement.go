@@ -83,11 +83,16 @@ func (s *Statement) IsBefore(unixSeconds uint64) bool {
 	return unixSeconds > s.WallTime+wallToleranceSeconds+uint64(ring.AddDrift(s.Lifetime)/time.Second)+1
 }
 
-// ComputeThreshold returns the number of signers that s needs among those of header, which may
-// describe an earlier configuration. Honest signers are members of the configuration of s. Once they
-// exceed its fault limit, each of its quorums includes one of them.
-func (s *Statement) ComputeThreshold(header *Header) int {
-	return max(header.getQuorum(), int(header.Size)-header.getQuorum()+int(s.FaultLimit)+1)
+// ComputeThreshold returns the number of signers that s needs among those of header, which may describe an
+// earlier configuration. It is a quorum of both. So the honest signers, who are members of the configuration
+// of s, intersect each of its quorums, and also the promises that let a recovery replace it.
+func (s *Statement) ComputeThreshold(network *ring.Network, header *Header) int {
+	size := int(header.Size)
+	if header.Ref != s.Ref {
+		// Three sizes share one fault limit. The largest one counts, which is exact for a full group.
+		size = max(size, min(3*int(s.FaultLimit)+3, network.GroupSize))
+	}
+	return computeQuorum(size)
 }
 
 // Certificate shows that, until it expires, Root holds each saved write of its range or a newer version.
@@ -103,9 +108,9 @@ func (t *Certificate) Code(c *wire.Codec) {
 }
 
 // Verify checks the signature of t against the last header of a verified Chain.
-func (t *Certificate) Verify(networkID [32]byte, header *Header) error {
+func (t *Certificate) Verify(network *ring.Network, header *Header) error {
 	if !header.Ref.Prefix.Covers(t.Ref.Prefix) {
 		return fmt.Errorf("%w: the signers of %s cannot certify %s", ring.ErrUnproven, header.Ref, t.Ref)
 	}
-	return t.Signature.Verify(header, t.BuildSignedMessage(networkID), t.ComputeThreshold(header))
+	return t.Signature.Verify(header, t.BuildSignedMessage(network.ID), t.ComputeThreshold(network, header))
 }

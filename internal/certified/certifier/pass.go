@@ -53,7 +53,7 @@ func (r *round) startPass(state store.Index, claim certificate.Claim) {
 	statement, table := certificate.NewStatement(claim, r.config), g.keys.chooseTable(r.config)
 	r.latest = &pass{round: r, startedAt: c.Env.Now(), state: state, proposal: proposal, shares: &shareSet{
 		table: table, message: statement.BuildSignedMessage(c.Network.ID),
-		threshold: statement.ComputeThreshold(table.GetHeader()), excluded: c.excludedSigners,
+		threshold: statement.ComputeThreshold(c.Network, table.GetHeader()), excluded: c.excludedSigners,
 	}}
 	r.passCount++
 	r.latest.askMembers(r.config.AllSlots())

@@ -60,7 +60,7 @@ func (c *Certifier) handleCertificate(request *rpc.Request, m *message.StateCert
 	}
 	c.resolveKeyTable(g, config.Contact(config.FindSlot(request.From)), m.Header, func(table *certificate.KeyTable) {
 		received := &certificate.Certificate{Statement: m.Statement, Signature: table.BuildMultisignature(m.Signers, m.Signature)}
-		if received.Verify(c.Network.ID, table.GetHeader()) == nil {
+		if received.Verify(c.Network, table.GetHeader()) == nil {
 			c.acceptCertificate(g, request.From, received, table)
 		}
 	})

@@ -28,13 +28,13 @@ func verifyReply(network *ring.Network, request *Request, known *knownSigners, r
 		if err := reply.Chain.Verify(network); err != nil {
 			return Answer{}, err
 		}
-		return answer, reply.Certificate.Verify(network.ID, reply.Chain.GetHeader())
+		return answer, reply.Certificate.Verify(network, reply.Chain.GetHeader())
 	}
 	if known == nil {
 		return Answer{}, fmt.Errorf("%w: the certificate of %s has no header", ring.ErrUnproven, statement.Ref)
 	}
 	reply.Certificate.Signature.Absent.RestoreKeys(known.absent)
-	return answer, reply.Certificate.Verify(network.ID, &known.header)
+	return answer, reply.Certificate.Verify(network, &known.header)
 }
 
 // verifyRecord checks that r, which is nil for an absent key, is authentic and no older than certified.

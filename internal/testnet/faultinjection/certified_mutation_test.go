@@ -35,7 +35,7 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"record_below_the_leaf", "certified/reader/verify.go", "case version.Compare(certified) < 0:", "case false:", "TestReaderRejectsEveryAlteredPart"},
 	{"unsigned_record", "certified/reader/verify.go", "return r.Verify(network.ID)", "return nil", "TestReaderRejectsEveryAlteredPart"},
 	{"unproven_absent_keys", "certified/certificate/multisignature.go", "!m.Absent.matchesHeader(header) || ", "", "TestCertificateNeedsAQuorum"},
-	{"threshold_of_the_old_header", "certified/certificate/statement.go", "+int(s.FaultLimit)+1", "", "TestOldHeaderNeedsMoreSigners"},
+	{"threshold_of_the_old_header", "certified/certificate/statement.go", "if header.Ref != s.Ref {", "if false {", "TestOldHeaderNeedsMoreSigners"},
 	{"former_members_keep_their_keys", "certified/certificate/update.go", " || !u.keepsOnlyMembers(previous, config)", "", "TestUpdateAdmitsOnlyKeysOfMembers"},
 	{"no_proof_of_possession", "certified/certificate/update.go", " && bls.VerifyPossession(d.Key, d.Possession)", "", "TestUpdateAdmitsOnlyKeysOfMembers"},
 	{"no_own_time_check", "certified/reader/read.go", ".Latest < statement.ExpiresAt:", ".Latest < timebound.Unbounded:", "TestOwnBoundsReject"},
