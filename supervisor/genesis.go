@@ -70,7 +70,6 @@ func CreateNetwork(dataDirectory, networkFile string, genesis Genesis) (*pollen.
 		Supervisor: ring.Contact{ID: key.ID()}, Timing: ring.DefaultTiming(),
 		GroupSize: cmp.Or(genesis.GroupSize, DefaultGroupSize), GenesisPeers: cmp.Or(genesis.GenesisPeers, DefaultGenesisPeers),
 	}
-	network.Timing.CertificateLifetime = ring.DefaultCertificateLifetime
 	if genesis.LocalTiming {
 		network.Timing = netfile.LocalTiming()
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -44,38 +43,26 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 
 func TestMutationThatIgnoresTheRetryDelayCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, "testdata/overload.toml", buildMutant(t, "internal/overload/meter.go", "retryDelayFactor = 32", "retryDelayFactor = 0"))
+	checkOverload(t, "3.5s", buildMutant(t, "internal/overload/meter.go", "retryDelayFactor = 32", "retryDelayFactor = 0"))
 }
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, copyWithQuorumReads(t, "testdata/overload.toml"), buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))
+	checkOverload(t, "0", buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))
 }
 
-// checkOverload expects the product to pass scenarioPath, and mutant to collapse. The speed of the core follows
-// the product's cost, so that the scenario stays an overload as the product gets cheaper.
-func checkOverload(t *testing.T, scenarioPath, mutant string) {
+// checkOverload expects the product to pass an overload with certificateLifetime, and mutant to collapse. The speed of the
+// core follows the product's cost, so that the scenario stays an overload as the product gets cheaper.
+func checkOverload(t *testing.T, certificateLifetime, mutant string) {
 	t.Helper()
 	const demandPercent, seedCount = 100, 3
 	simulateOverload := func(expectedCode int, program string, seed int, slowdown float64) report.Report {
-		return simulateAndExpect(t, expectedCode, program,
-			scenarioPath, "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
+		return simulateAndExpect(t, expectedCode, program, "testdata/overload.toml",
+			"--certificate-lifetime", certificateLifetime, "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
 	}
 	slowdown := demandPercent / float64(simulateOverload(0, testnetPath, 1, 1).Machines.CPUPercent.P50)
 	for seed := range seedCount {
 		simulateOverload(0, testnetPath, 1+seed, slowdown)
 	}
 	assert.Less(t, float64(simulateOverload(exitFailure, mutant, 1, slowdown).Lookups.SuccessShare), 0.75)
-}
-
-// copyWithQuorumReads returns the path of a copy of scenarioPath without certified reads.
-func copyWithQuorumReads(t *testing.T, scenarioPath string) string {
-	t.Helper()
-	data, err := os.ReadFile(scenarioPath)
-	require.NoError(t, err)
-	before, after, found := strings.Cut(string(data), "[pollen]\n")
-	require.True(t, found)
-	copyPath := filepath.Join(t.TempDir(), filepath.Base(scenarioPath))
-	require.NoError(t, os.WriteFile(copyPath, []byte(before+"[pollen]\ncertificate_lifetime_s = 0\n"+after), 0o600))
-	return copyPath
 }

@@ -14,8 +14,14 @@ import (
 	"pollen.example/pollen/internal/testnet/shard"
 )
 
+// readKindFlag lets one scenario file cover both kinds of read.
+type readKindFlag struct {
+	CertificateLifetime *time.Duration `placeholder:"T" help:"Certificate lifetime, instead of the scenario's: 3.5s for certified reads, or 0 for quorum reads."`
+}
+
 // scenarioArguments are common to run and simulate.
 type scenarioArguments struct {
+	readKindFlag
 	Scenario  string     `arg:"" help:"Scenario file."`
 	Peers     int        `placeholder:"N" help:"Number of peers, instead of the scenario's."`
 	Seed      *uint64    `placeholder:"S" help:"Random seed, instead of the scenario's."`
@@ -27,6 +33,9 @@ func (a *scenarioArguments) loadScenario() (*scenario.Scenario, error) {
 	loaded, err := scenario.Load(a.Scenario)
 	if err != nil {
 		return nil, err
+	}
+	if a.CertificateLifetime != nil {
+		loaded.Pollen.CertificateLifetime = *a.CertificateLifetime
 	}
 	return loaded, loaded.Override(a.Peers, a.Seed)
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// DefaultCertificateLifetime is that of a new network. It covers a period and a round on congested
-	// uplinks, and leaves a write 1.5 s to be stored if it is to be saved within 5 s.
+	// DefaultCertificateLifetime suits a network that selects certified reads. It covers a period and a round
+	// on congested uplinks, and leaves a write 1.5 s to be stored if it is to be saved within 5 s.
 	DefaultCertificateLifetime = 3500 * time.Millisecond
 	// MaxCertificateLifetime keeps the commit wait well below the timeout of a write.
 	MaxCertificateLifetime = 6 * time.Second

@@ -59,8 +59,10 @@ type Timing struct {
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
 	// CertificateLifetime is the Config.CertificateLifetime that the supervisor gives to all groups.
-	// Above zero, one peer answers a lookup, and each write takes that much longer to be saved.
-	// New networks get DefaultCertificateLifetime.
+	// Above zero, one peer answers a lookup instead of a quorum, which lowers the median latency by about
+	// a third and holds on congested uplinks, and each write takes that much longer to be saved. It is zero
+	// in new networks, because freshness then depends on clock rates and on the supervisor's time. Set it to
+	// DefaultCertificateLifetime if lookup cost matters more than that; see journal/default-read.md.
 	CertificateLifetime time.Duration
 	// CertificatePeriod separates two state certificates of a group. Zero selects 40% of the lifetime.
 	CertificatePeriod time.Duration

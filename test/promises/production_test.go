@@ -27,7 +27,7 @@ const (
 	waveCount, waveSize = 3, 18
 	// maxOutageDuration is the time within which docs/membership.md promises to heal a range with a majority.
 	maxOutageDuration = time.Minute
-	// defaultCertificateLifetime is the one that docs/operations.md gives for a new network.
+	// defaultCertificateLifetime is the one that docs/operations.md gives for certified reads.
 	defaultCertificateLifetime = 3500 * time.Millisecond
 	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
 	firstPort = 21000
@@ -69,10 +69,9 @@ func (r *productionRun) startDaemons() {
 		"--group-size", strconv.Itoa(productionGroupSize), "--genesis-peers", strconv.Itoa(productionPeerCount), "--genesis-depth", "1")
 	content, err := os.ReadFile(r.filePath)
 	require.NoError(r.t, err)
-	const settingFormat = "certificate_lifetime = '%s'"
-	defaultSetting := fmt.Sprintf(settingFormat, defaultCertificateLifetime)
-	require.Contains(r.t, string(content), defaultSetting)
-	content = []byte(strings.Replace(string(content), defaultSetting, fmt.Sprintf(settingFormat, r.certificateLifetime), 1))
+	require.NotContains(r.t, string(content), "certificate_lifetime")
+	require.Contains(r.t, string(content), "[timing]\n")
+	content = []byte(strings.Replace(string(content), "[timing]\n", fmt.Sprintf("[timing]\ncertificate_lifetime = '%s'\n", r.certificateLifetime), 1))
 	require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
 	r.loadSigner()
 	processes := append([]*process{r.supervisor}, r.peers...)

@@ -51,7 +51,6 @@ func newDefaultScenario() *Scenario {
 		Pollen: Pollen{
 			GroupSize: ring.MaxGroupSize, ListInterval: timing.ListInterval, Lease: timing.Lease,
 			Probation: timing.Probation, ResizeDelay: timing.ResizeDelay, Heartbeat: timing.Heartbeat,
-			CertificateLifetime: ring.DefaultCertificateLifetime,
 		},
 		Records: Records{InitialVersions: 1},
 		Load:    Workload{LookupTimeout: 10 * time.Second},

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,9 +70,15 @@ func TestSeedReproducesAParallelRun(t *testing.T) {
 
 func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
 	t.Parallel()
+	t.Run("quorum", func(t *testing.T) { checkRecordKinds(t, 0) })
+	t.Run("certified", func(t *testing.T) { checkRecordKinds(t, ring.DefaultCertificateLifetime) })
+}
+
+func checkRecordKinds(t *testing.T, certificateLifetime time.Duration) {
+	t.Parallel()
 	loaded, err := scenario.Load("../../../scenarios/record_kinds.toml")
 	require.NoError(t, err)
-	loaded.Pollen.GroupSize, loaded.Attack.Share = 16, 0.125
+	loaded.Pollen.GroupSize, loaded.Pollen.CertificateLifetime, loaded.Attack.Share = 16, certificateLifetime, 0.125
 	require.NoError(t, loaded.Override(16, nil))
 	directory := t.TempDir()
 	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: directory})
