@@ -24,8 +24,7 @@ type arbitration struct {
 	// found most of the members missing that the request replaces.
 	postponedAt, confirmedAt time.Duration
 
-	// The latest order, the number of promises that it needs, and its time.
-	orderedHash       ring.Hash
+	// The number of promises that the latest order needs, and its time.
 	orderedThreshold  int
 	recoveryOrderedAt time.Duration
 }
@@ -36,7 +35,8 @@ func (s *Supervisor) getOrderTimeout() time.Duration {
 	return max(s.network.Timing.Heartbeat*3/4, 2*callTimeout)
 }
 
-// handleOrderRequest only acknowledges the request. An order goes to all members.
+// handleOrderRequest only acknowledges the request. An order goes to all members. Only the operator orders
+// a recovery from fewer than a majority: the other members may be recovered too, and no lease or probe excludes that.
 func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message.OrderRequest) {
 	call.Reply(&message.OrderReply{})
 	request, now := &orderRequest.RecoveryRequest, s.env.Now()
@@ -44,7 +44,7 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 	s.learnFromPeer(call, request.Stalled)
 	g := s.findStalledGroup(request)
 	switch {
-	case g == nil, s.refill.isActive, stalled.FindSlot(call.From) < 0, request.Reports.Signers.Count() < s.computeMinThreshold(request):
+	case g == nil, s.refill.isActive, stalled.FindSlot(call.From) < 0, !request.HasMajority():
 		return
 	case env.IsRecent(g.recoveryOrderedAt, now, s.getOrderTimeout()), g.pendingRequest != nil && request.Compare(g.pendingRequest) <= 0:
 		return
@@ -83,15 +83,12 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		// The members have returned, and the group will probably withdraw its request.
 		return
 	}
-	canArbiterAct := request.HasMajority() && arbiter != nil && !arbiter.IsListExhausted() && arbiterMembers.answerCount >= arbiter.Quorum()
+	canArbiterAct := arbiter != nil && !arbiter.IsListExhausted() && arbiterMembers.answerCount >= arbiter.Quorum()
 	if canArbiterAct && s.env.Now()-g.firstRequestAt < s.getOrderTimeout() || s.findStalledGroup(request) != g {
 		return
 	}
-	minThreshold := s.computeMinThreshold(request)
-	if minThreshold == stalled.Majority() {
-		minThreshold = computePartitionThreshold(stalled, len(s.groups), slots)
-	}
-	if request.Reports.Signers.Count() < minThreshold {
+	threshold := computePartitionThreshold(stalled, len(s.groups), slots)
+	if request.Reports.Signers.Count() < threshold {
 		s.env.Logger().Debug("recovery postponed", "config", stalled.Ref, "probe_count", slots.sentCount, "answer_count", slots.answerCount)
 		g.postponedAt = s.env.Now()
 		return
@@ -100,16 +97,11 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		// The partition may have ended during the probes.
 		return
 	}
-	threshold := min(request.Reports.Signers.Count(), stalled.Majority())
-	if g.orderedHash == request.Reports.Subject {
-		// Some signers have not promised.
-		threshold = min(threshold, g.orderedThreshold-1)
-	}
 	if stalled.Prefix.Length > 0 {
 		// The members that can promise must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
 		threshold = max(threshold, members.promiserCount-stalled.FaultLimit())
 	}
-	s.orderRecovery(g, request, max(threshold, minThreshold), func(_ ring.Ref, err error) {
+	s.orderRecovery(g, request, threshold, func(_ ring.Ref, err error) {
 		if err != nil {
 			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
 		}
@@ -139,18 +131,4 @@ func computePartitionThreshold(stalled *ring.Config, groupCount int, slots *prob
 	default:
 		return stalled.Majority()
 	}
-}
-
-// computeMinThreshold returns the fewest promises that an automatic order for request may need. That is
-// a majority, unless the registry shows that the group's quorum is gone, and that no partition hides
-// it: the arbiter could not act elsewhere, and two thirds of the other groups' members hold leases.
-func (s *Supervisor) computeMinThreshold(request *ring.RecoveryRequest) int {
-	stalled, arbiter := request.Stalled.Config(), s.findArbiter(request)
-	if s.countRegistered(stalled) >= stalled.Quorum() {
-		return stalled.Majority()
-	}
-	if request.Config.Prefix.Length > 0 && (arbiter == nil || s.countRegistered(arbiter) < arbiter.Majority() || !s.isRingRegistered(request.Config.Prefix)) {
-		return stalled.Majority()
-	}
-	return stalled.MinAutomaticPromises()
 }

@@ -83,7 +83,7 @@ func suggestRepair(p *healthProbe) string {
 	case p.answerCount >= p.config.Majority():
 		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)
 	case p.answerCount >= p.config.MinPromises():
-		return fmt.Sprintf(restart+"pollen ring recover '%s' --promises %d", prefix, p.answerCount)
+		return fmt.Sprintf("No recovery is automatic from fewer than %d members. "+restart+"pollen ring recover '%s' --promises %d", p.config.Majority(), prefix, p.answerCount)
 	default:
 		return fmt.Sprintf(restart+"pollen ring reopen '%s'", prefix)
 	}

@@ -45,6 +45,7 @@ func TestOutageShowsWithinAMinute(t *testing.T) {
 		{8, 5, "recover '*' --promises 3"},
 		{8, 8, "reopen '*'"},
 		{64, 32, "recover '*' --promises 32"},
+		{64, 35, "No recovery is automatic from fewer than 33 members"},
 	} {
 		t.Run(fmt.Sprint(test.killedCount, " of ", test.groupSize), func(t *testing.T) {
 			c := startProductionGroup(t, uint64(index), test.groupSize)

@@ -41,7 +41,9 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		case request == nil:
 			fail(ErrNotStalled)
 		case request.Reports.Signers.Count() < min(threshold, config.Majority()):
-			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises", ErrNotStalled, request.Reports.Signers.Count(), threshold))
+			signerCount := request.Reports.Signers.Count()
+			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
+				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
 			s.orderRecovery(g, request, threshold, func(successor ring.Ref, err error) {
 				if err != nil {

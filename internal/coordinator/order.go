@@ -47,7 +47,7 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 		return
 	}
 	stalled, successor := request.Stalled.Config(), plan.Config
-	g.orderedHash, g.orderedThreshold, g.recoveryOrderedAt = successor.Hash(), threshold, s.env.Now()
+	g.orderedThreshold, g.recoveryOrderedAt = threshold, s.env.Now()
 	s.writeState(orderStatePrefix+successor.Prefix.String(), plan)
 	s.store.Sync(func() {
 		s.env.Logger().Warn("recovery ordered", "successor", successor.Ref, "promise_count", threshold, "group_size", stalled.Size())

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -72,16 +71,4 @@ func (s *Supervisor) countRegistered(config *ring.Config) (memberCount int) {
 		}
 	}
 	return memberCount
-}
-
-// isRingRegistered reports whether two thirds of the sampled members outside excluded hold a lease. Groups
-// refill after a storm, but not on the smaller side of a partition, however long it lasts.
-func (s *Supervisor) isRingRegistered(excluded keyspace.Prefix) bool {
-	var slotCount, registeredCount int
-	for _, config := range s.sampleRing() {
-		if !config.Prefix.Overlaps(excluded) {
-			slotCount, registeredCount = slotCount+config.Size(), registeredCount+s.countRegistered(config)
-		}
-	}
-	return 3*registeredCount >= 2*slotCount
 }

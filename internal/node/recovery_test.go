@@ -14,7 +14,7 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// A group of 16 has a quorum of 11 and a majority of 9. The supervisor recovers it from 8 promises.
+// A group of 16 has a quorum of 11 and a majority of 9.
 
 func disableResizes(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour }
 
@@ -87,27 +87,6 @@ func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
 	}
 }
 
-func TestSupervisorRecoversFromFewerThanAMajorityOnceTheLeasesEnd(t *testing.T) {
-	for name, crashCount := range map[string]int{"too few sign": 8, "a signer never promises": 7} {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 48, 16, 1, disableResizes)
-			n.RunFor(time.Minute)
-			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
-			crashPeers(members[:crashCount])
-			n.isWithheld = func(peer *testPeer, m message.Message) bool {
-				if peer == members[7] && findStatement(m, ring.ClaimPromise) != nil {
-					peer.host.Kill()
-				}
-				return !peer.host.IsRunning()
-			}
-			n.RunFor(5 * time.Minute)
-			require.Zero(t, n.findMaxGeneration(), "the missing members still hold leases")
-			require.EqualValues(t, 1, n.waitUntilHealthy(10 * time.Minute)[0].Generation)
-			n.serveFor(time.Second)
-		})
-	}
-}
-
 func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
 	for name, insideCount := range map[string]int{"majority": 9, "half": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -130,7 +109,7 @@ func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
 				return false
 			}
 			n.RunFor(3 * time.Minute)
-			require.True(t, hasRequested)
+			require.Equal(t, insideCount > 8, hasRequested, "only a majority requests an order")
 			require.Zero(t, n.supervisor.Proofs()[0].Config().Generation)
 		})
 	}

@@ -26,10 +26,6 @@ type OrderProof struct {
 // promise tolerates one faulty member.
 func (c *Config) MinPromises() int { return c.FaultLimit() + 1 }
 
-// MinAutomaticPromises returns the fewest promises that the supervisor accepts without an operator:
-// 29 of 64. docs/operations.md gives the risk.
-func (c *Config) MinAutomaticPromises() int { return c.Majority() - (c.Majority()-c.MinPromises())*2/5 }
-
 // SignOrder orders the recovery successor in place of an arbiter.
 func SignOrder(supervisorKey *identity.Key, successor *Config, thresholdOffset int) *OrderProof {
 	order := &OrderProof{ThresholdOffset: int8(thresholdOffset)}
