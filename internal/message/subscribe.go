@@ -15,6 +15,8 @@ func init() {
 	register[WriteStored](146, "write_stored", PriorityControl)
 	register[Notification](147, "notification", PriorityNormal)
 	register[NotificationAck](148, "notification_ack", PriorityControl)
+	register[WatchCheck](149, "watch_check", PriorityNormal)
+	register[WatchCheckReply](150, "watch_check_reply", PriorityNormal)
 }
 
 const (
@@ -24,6 +26,8 @@ const (
 	MaxClientSubscriptions = 1024
 	// MaxNotificationRelays limits Subscribe.Relays.
 	MaxNotificationRelays = 3
+	// MaxCheckedKeys limits WatchCheck.States to one datagram.
+	MaxCheckedKeys = 16
 )
 
 // Subscribe asks a member for a Notification of each write of Key. It replaces the sender's earlier
@@ -53,16 +57,57 @@ func (m *Subscribe) Code(c *wire.Codec) {
 
 // SubscribeReply answers Subscribe.
 type SubscribeReply struct {
-	// IsMember says that the peer serves the key, and IsAccepted that it has capacity for the subscription.
+	// IsMember says that the peer serves the key and hears from a quorum, and IsAccepted that it has capacity for the subscription.
 	IsMember, IsAccepted bool
 	// Record is the stored record if it is newer than Known, and else nil.
 	Record *record.Record
+	// IsExpired says that the stored record has expired by the peer's clock.
+	IsExpired bool
 }
 
 // Code implements wire.Value.
 func (m *SubscribeReply) Code(c *wire.Codec) {
 	c.Flags(&m.IsMember, &m.IsAccepted)
 	wire.Optional(c, &m.Record)
+	if c.HasMore() {
+		c.Flags(&m.IsExpired)
+	}
+}
+
+// WatchCheck asks a member whether the sender has missed a notification, or will miss the next one.
+type WatchCheck struct {
+	States []WatchedState
+}
+
+// Code implements wire.Value.
+func (m *WatchCheck) Code(c *wire.Codec) { wire.Slice(c, &m.States, MaxCheckedKeys) }
+
+// WatchedState is the state of a key that a watch has delivered.
+type WatchedState struct {
+	Key       keyspace.Key
+	Version   record.Version
+	IsExpired bool
+}
+
+// Code implements wire.Value.
+func (s *WatchedState) Code(c *wire.Codec) {
+	s.Key.Code(c)
+	s.Version.Code(c)
+	c.Flags(&s.IsExpired)
+}
+
+// WatchCheckReply answers WatchCheck. Bit i of each mask describes States[i].
+type WatchCheckReply struct {
+	// CurrentMask marks the keys that the peer serves as in SubscribeReply.IsMember, and of which it knows no later state.
+	CurrentMask uint16
+	// SubscribedMask marks the keys for which it holds a subscription of the sender.
+	SubscribedMask uint16
+}
+
+// Code implements wire.Value.
+func (m *WatchCheckReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.CurrentMask)
+	wire.Uint(c, &m.SubscribedMask)
 }
 
 // WriteStored is a writer's one-way claim that a quorum has acknowledged Version.

@@ -39,6 +39,8 @@ type Membership struct {
 	Joint *Joint
 	// IsPartial is as in message.Vote.
 	IsPartial bool
+	// IsIsolated says that the member does not hear from a quorum, so writes may be saved without its knowledge.
+	IsIsolated bool
 }
 
 // Joint is the state of a member that acknowledges writes during a handoff.
@@ -75,6 +77,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 	rpc.Handle(mux, func(request *rpc.Request, batch *message.ReadBatch) { SplitBatch(request, batch, v.handleRead) })
 	rpc.Handle(mux, v.handleWrite)
 	rpc.Handle(mux, v.handleSubscribe)
+	rpc.Handle(mux, v.handleWatchCheck)
 	rpc.Handle(mux, v.handleWriteStored)
 	return v
 }

@@ -59,13 +59,20 @@ func (t *subscriptionTable) list(key keyspace.Key) []*subscription {
 	return nil
 }
 
+// find returns the subscription of client on key, or nil.
+func (t *subscriptionTable) find(key keyspace.Key, client identity.ID) *subscription {
+	if index := slices.IndexFunc(t.list(key), func(s *subscription) bool { return s.request.From == client }); index >= 0 {
+		return t.list(key)[index]
+	}
+	return nil
+}
+
 // add starts a lease for request, in place of an earlier one of its sender. A replay changes nothing.
 // It reports false if request gets no notifications.
 func (t *subscriptionTable) add(request *rpc.Request, subscribe *message.Subscribe) bool {
 	key, added := subscribe.Key, &subscription{request: request, subscribe: subscribe}
 	hasCapacity := t.count < maxSubscriptions && len(t.list(key)) < maxKeySubscriptions && t.countByClient[request.From] < message.MaxClientSubscriptions
-	if index := slices.IndexFunc(t.list(key), func(s *subscription) bool { return s.request.From == request.From }); index >= 0 {
-		current := t.list(key)[index]
+	if current := t.find(key, request.From); current != nil {
 		if subscribe.Serial <= current.subscribe.Serial {
 			return subscribe.Serial == current.subscribe.Serial
 		}
@@ -112,9 +119,32 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 		return
 	}
 	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
-	isMember := vote.Status != message.VoteAbstain && !vote.IsPartial
+	isMember := v.isInformed(subscribe.Key, vote)
 	isAccepted := (isMember || subscribe.LeaseSeconds == 0) && v.subscriptions.add(request, subscribe)
-	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored})
+	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored, IsExpired: vote.Expired})
+}
+
+// isInformed reports whether a watcher may take the local vote on key for the current state.
+func (v *Replica) isInformed(key keyspace.Key, vote message.Vote) bool {
+	membership, _ := v.authority.SelectMembership(key, vote.Ref)
+	return vote.Status != message.VoteAbstain && !vote.IsPartial && !membership.IsIsolated
+}
+
+func (v *Replica) handleWatchCheck(request *rpc.Request, check *message.WatchCheck) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
+		return
+	}
+	reply := new(message.WatchCheckReply)
+	for index, state := range check.States {
+		vote, _ := v.voteOnRead(&message.Read{Key: state.Key})
+		if v.isInformed(state.Key, vote) && vote.Version.Compare(state.Version) <= 0 && (state.IsExpired || !vote.Expired) {
+			reply.CurrentMask |= 1 << index
+		}
+		if v.subscriptions.find(state.Key, request.From) != nil {
+			reply.SubscribedMask |= 1 << index
+		}
+	}
+	request.Reply(reply)
 }
 
 func (v *Replica) handleWriteStored(_ *rpc.Request, stored *message.WriteStored) {

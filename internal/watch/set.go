@@ -1,13 +1,13 @@
-// Package watch follows keys for a client. Members push notifications under long leases, and
-// infrequent quorum reads bound the delay if all pushes fail.
+// Package watch follows keys for a client. Members push notifications under long leases. Small checks at
+// one member find a lost subscription, and infrequent quorum reads bound the delay if all notifiers lie.
 //
 // A watch delivers a pushed version once two notifiers agree that its writer has confirmed it. The
 // confirmation is not signed, but whoever can forge one for a record can also write that record. Any
 // other sign of a newer version starts a quorum read, whose result is delivered only if the members
 // without it are no quorum. A failed write that a later writer could overlook is thus never delivered.
 //
-// Leases and reads get rarer as the number of keys grows, so the idle traffic stays constant. Long
-// leases outlast NAT mappings, so all members notify a client through its few relays.
+// Leases and reads get rarer as the number of keys grows. The checks do not, because they bound the age of
+// every state. Long leases outlast NAT mappings, so all members notify a client through its few relays.
 package watch
 
 import (
@@ -24,14 +24,11 @@ import (
 )
 
 const (
-	// The intervals of each key grow with the number of keys, so that a client's idle traffic does not.
+	// The intervals of each key grow with the number of keys, which limits a client's idle traffic.
 	minPollInterval, pollIntervalPerKey = time.Minute, 15 * time.Second
 	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
 	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
 	maxScaledKeyCount = 300
-	// A Set runs minRunningReads at once, and one more for each that has ended, up to maxRunningReads or the
-	// reader's window. The others wait in the Set, where their timeouts have not started.
-	minRunningReads, maxRunningReads = 4, 32
 	// refreshSpacing separates the refreshes of two keys after an interruption.
 	refreshSpacing = 10 * time.Millisecond
 )
@@ -74,6 +71,12 @@ type Set struct {
 	// due holds the watches that wait to start a read. readCount counts the running reads.
 	due                       []*watch
 	readCount, endedReadCount int
+	rangeReadCounts           map[keyspace.Prefix]int
+	// cancelReviews stops reviewAges, which runs while there are watches.
+	cancelReviews env.Cancel
+	// repliedAt is when any member last answered a subscription or a check, and testedAt when a failed check
+	// last started a test of the connection.
+	repliedAt, testedAt time.Duration
 	// relays is nil while no key has subscriptions.
 	relays          *relaySet
 	serial          uint64
@@ -82,7 +85,10 @@ type Set struct {
 
 // NewSet returns an empty Set. Its HandleNotification must receive the client's notifications.
 func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, reader Reader) *Set {
-	return &Set{env: e, transport: t, networkID: networkID, router: router, reader: reader, byKey: map[keyspace.Key]*watch{}}
+	return &Set{
+		env: e, transport: t, networkID: networkID, router: router, reader: reader,
+		byKey: map[keyspace.Key]*watch{}, rangeReadCounts: map[keyspace.Prefix]int{},
+	}
 }
 
 // Count returns the number of calls to Add that are not cancelled.
@@ -91,8 +97,11 @@ func (s *Set) Count() int { return s.listenerCount }
 // Add passes the state of key and its changes to onChange.
 func (s *Set) Add(key keyspace.Key, onChange func(Result)) env.Cancel {
 	w, added := s.byKey[key], &listener{onChange: onChange}
+	if len(s.watches) == 0 {
+		s.cancelReviews = env.Repeat(s.env, reviewInterval, s.reviewAges)
+	}
 	if w == nil {
-		w = &watch{set: s, key: key}
+		w = &watch{set: s, key: key, verifiedAt: s.env.Now()}
 		s.watches, s.byKey[key] = append(s.watches, w), w
 	}
 	s.listenerCount++
@@ -112,7 +121,11 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	}
 	w.stop()
 	delete(s.byKey, w.key)
-	if s.watches = slices.DeleteFunc(s.watches, func(other *watch) bool { return other == w }); len(s.watches) == 0 && s.relays != nil {
+	if s.watches = slices.DeleteFunc(s.watches, func(other *watch) bool { return other == w }); len(s.watches) > 0 {
+		return
+	}
+	s.cancelReviews()
+	if s.relays != nil {
 		s.relays.stop()
 		s.relays = nil
 	}
@@ -123,14 +136,6 @@ func (s *Set) HandleNotification(request *rpc.Request, notification *message.Not
 	if w := s.byKey[notification.Key]; w != nil {
 		request.Reply(&message.NotificationAck{})
 		w.handleNotification(request.From, *notification)
-	}
-}
-
-func (s *Set) startDueReads() {
-	for len(s.due) > 0 && s.readCount < min(minRunningReads+s.endedReadCount, maxRunningReads, s.reader.GetReadWindow(s.due[0].key)) {
-		w := s.due[0]
-		s.due = s.due[1:]
-		w.startRead()
 	}
 }
 
@@ -162,8 +167,7 @@ func (s *Set) getNetworkTime(key keyspace.Key) (now time.Time, isRecent bool) {
 func (s *Set) reportDisconnection(silence time.Duration) {
 	err := fmt.Errorf("%w: no peer has answered for %s", routing.ErrUnavailable, silence.Round(time.Second))
 	for _, w := range slices.Clone(s.watches) {
-		w.isFresh = false
-		w.deliver(Result{Err: err})
+		w.reportError(err)
 	}
 }
 
@@ -172,6 +176,8 @@ func (s *Set) refreshWatches() {
 	for index, w := range s.watches {
 		if delay := time.Duration(index) * refreshSpacing; w.isFresh {
 			w.renewSubscriptions(delay)
+			// The timer may have stopped in a suspend.
+			w.scheduleExpiry()
 		} else {
 			w.schedulePoll(delay)
 		}

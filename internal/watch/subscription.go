@@ -39,6 +39,8 @@ type subscription struct {
 	// notification is the newest one of member.
 	notification message.Notification
 	failureCount int
+	// isAccepted is set once member has granted the lease.
+	isAccepted bool
 	// cancelStep cancels the request or the wait for the next one, and cancelReview the wait for an agreement.
 	cancelStep, cancelReview, cancelFetch env.Cancel
 }
@@ -89,22 +91,26 @@ func (w *watch) subscribe(s *subscription, shareCount int) {
 	w.endLease(*s)
 	s.member, s.notification = chooseMember(set.env, route, listNotifiers(route, w.key, notifierCount), excluded), message.Notification{}
 	duration := set.scaleInterval(minLease, leasePerKey) * time.Duration(shareCount) / subscriptionCount
-	s.renewAt = set.env.Now() + duration
+	requestedAt := set.env.Now()
+	s.renewAt, s.isAccepted = requestedAt+duration, false
 	request := &message.Subscribe{
 		Key: w.key, Known: w.version, Serial: set.allocateSerial(), LeaseSeconds: uint16((duration + leaseMargin) / time.Second), Relays: set.relays.list(),
 	}
 	s.cancelStep = rpc.Call(set.transport, s.member, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.SubscribeReply, err error) {
+		if err == nil {
+			set.repliedAt = set.env.Now()
+		}
 		if err != nil || !reply.IsMember {
 			s.renewAt = 0
 			w.retrySubscription(s)
 			return
 		}
-		if !reply.IsAccepted {
-			duration = min(duration, minLease)
-		}
+		s.isAccepted = reply.IsAccepted
 		s.failureCount, s.cancelStep = 0, set.env.After(duration, func() { w.subscribe(s, subscriptionCount) })
 		if w.isNewer(reply.Record) {
 			w.announce(reply.Record.Version())
+		} else if reply.Record == nil && (w.current.Expired || !reply.IsExpired) {
+			w.markVerified(requestedAt)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -39,6 +40,15 @@ type watch struct {
 	// pollAt is the time of the next quorum read, if cancelPoll is set. cancelRead is set while one runs.
 	pollAt                               time.Duration
 	cancelPoll, cancelRead, cancelExpiry env.Cancel
+	// readPrefix is the range for which the running read counts.
+	readPrefix    keyspace.Prefix
+	hasReadFailed bool
+	// expiryReadCount counts the reads for the expiry of the current version.
+	expiryReadCount int
+	// verifiedAt is when the age of the state began. The latest check was sent at checkedAt. The next one is due
+	// at checkAt, and goes to the member of subscriptions[checkIndex].
+	verifiedAt, checkedAt, checkAt time.Duration
+	checkIndex                     int
 
 	subscriptions [subscriptionCount]subscription
 	// pushed is the latest authentic record that a notification has named, or nil.
@@ -89,31 +99,42 @@ func (w *watch) poll() {
 func (w *watch) endRead() {
 	w.cancelRead = nil
 	w.set.readCount--
+	if w.set.rangeReadCounts[w.readPrefix]--; w.set.rangeReadCounts[w.readPrefix] == 0 {
+		delete(w.set.rangeReadCounts, w.readPrefix)
+	}
 	w.set.endedReadCount++
 	w.set.startDueReads()
 }
 
 func (w *watch) startRead() {
 	w.set.readCount++
+	w.set.rangeReadCounts[w.readPrefix]++
 	var ignored record.Version
 	if w.unconfirmedCount > 1 {
 		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
 		ignored = w.unconfirmed
 	}
-	listeners := slices.Clone(w.listeners)
+	listeners, requestedAt := slices.Clone(w.listeners), w.set.env.Now()
 	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
+		w.hasReadFailed = result.Err != nil
 		w.endRead()
 		switch isAccepted := w.reviewResult(result, isConfirmed); {
 		case isAccepted:
 			for _, l := range listeners {
 				l.hasRead = true
 			}
+			w.markVerified(requestedAt)
 			w.accept(result, isConfirmed)
 		case result.Err != nil && ignored.Sequence == 0:
-			w.isFresh = false
-			w.deliver(result)
+			w.reportError(result.Err)
 		}
 	})
+}
+
+// reportError withdraws the state of the key until a read succeeds.
+func (w *watch) reportError(err error) {
+	w.isFresh = false
+	w.deliver(Result{Err: err})
 }
 
 // reviewResult schedules the next read, and reports whether the listeners may receive result.
@@ -154,20 +175,35 @@ func (w *watch) accept(result Result, isConfirmed bool) {
 		w.renewSubscriptions(0)
 	}
 	w.set.reader.Remember(result, isConfirmed)
-	w.current, w.version, w.isFresh = result, quorum.NewCandidate(result.Record).Version, true
+	version := quorum.NewCandidate(result.Record).Version
+	if version != w.version {
+		w.expiryReadCount = 0
+	}
+	w.current, w.version, w.isFresh = result, version, true
 	w.scheduleExpiry()
 	w.deliver(result)
 }
 
-// scheduleExpiry starts a read when the current value expires. After that time, the delay grows with
-// the apparent error of the estimate.
+// scheduleExpiry starts a read when the current value expires, and backs off while the members disagree.
 func (w *watch) scheduleExpiry() {
 	w.cancelExpiry.Stop()
-	if r := w.current.Record; r != nil && r.ExpiresAt != 0 && !w.current.Expired {
-		now, _ := w.set.getNetworkTime(w.key)
-		delay := min(time.Unix(int64(r.ExpiresAt), 0).Sub(now).Abs(), maxExpiryDelay) + minPollDelay
-		w.cancelExpiry = w.set.env.After(delay, func() { w.schedulePoll(0) })
+	r := w.current.Record
+	if r == nil || r.ExpiresAt == 0 || w.current.Expired {
+		return
 	}
+	now, isRecent := w.set.getNetworkTime(w.key)
+	delay := min(time.Unix(int64(r.ExpiresAt), 0).Sub(now), maxExpiryDelay)
+	if delay < 0 && !isRecent {
+		// The measurement calls scheduleExpiry again.
+		return
+	}
+	if delay > 0 {
+		w.expiryReadCount = 0
+	}
+	w.cancelExpiry = w.set.env.After(max(delay, 0)+ratelimit.ComputeBackoff(minPollDelay, maxExpiryDelay, w.expiryReadCount), func() {
+		w.expiryReadCount++
+		w.schedulePoll(0)
+	})
 }
 
 // deliver passes result to each listener for which it is a change. A callback may remove listeners.

@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
 )
 
 // scriptedReader answers one read with each of results, unconfirmed, and records the ignored versions.
@@ -36,7 +40,9 @@ func TestOutageDoesNotMakeAWatchIgnoreAWriteInProgress(t *testing.T) {
 	network := virtual.New(1)
 	failed, inProgress := Result{Err: routing.ErrUnavailable}, Result{Record: &record.Record{Sequence: 7}}
 	reader := &scriptedReader{env: network.AddHost("watcher", virtual.MakeAddress(0)), results: []Result{failed, failed, inProgress, inProgress}}
-	NewSet(reader.env, nil, [32]byte{}, nil, reader).Add(keyspace.Key{}, func(Result) {})
+	endpoint := transport.New(reader.env, identity.NewKey(identity.Seed{}), [32]byte{}, transport.Options{})
+	router := routing.New(reader.env, endpoint, new(rpc.Mux), new(ring.Network), routing.Options{})
+	NewSet(reader.env, endpoint, [32]byte{}, router, reader).Add(keyspace.Key{}, func(Result) {})
 	network.RunFor(time.Minute)
 	require.Equal(t, []uint64{0, 0, 0, 0, 7}, reader.ignoredSequences)
 }
