@@ -34,8 +34,9 @@ func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result
 	queue := &resultQueue{capacity: len(addresses) + maxWatchBacklog, changed: make(chan struct{}, 1)}
 	running := daemon.Begin(ctx, d, func(n *node.Node, _ func(any, error)) env.Cancel {
 		var cancels []env.Cancel
+		hasEnded := func() bool { return ctx.Err() != nil }
 		for _, address := range watched {
-			cancels = append(cancels, n.Client.Watch(address.deriveKey(), func(result lookup.GetResult) {
+			cancels = append(cancels, n.Client.WatchUntil(address.deriveKey(), hasEnded, func(result lookup.GetResult) {
 				found, err := convertResult(result)
 				queue.push(Result{address, found, wrapError("watch", address, err)})
 			}))

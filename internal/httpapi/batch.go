@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ const (
 	maxBatchBodySize = 2 << 20
 	// maxRunningAddresses limits the memory of all lookup requests, whose results wait for their clients.
 	maxRunningAddresses = 16 * maxBatchSize
+	// watchSlotTimeout gives the server time to notice the end of a stream that a new watch replaces.
+	watchSlotTimeout = 3 * time.Second
 	// keepAliveInterval separates the comments that reveal a dead event stream.
 	keepAliveInterval = 15 * time.Second
 )
@@ -80,7 +83,9 @@ func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !a.watchSlots.TryAcquire(int64(len(addresses))) {
+	acquireContext, cancel := context.WithTimeout(r.Context(), watchSlotTimeout)
+	defer cancel()
+	if a.watchSlots.Acquire(acquireContext, int64(len(addresses))) != nil {
 		return NewProblem(http.StatusTooManyRequests, "quota", "open watches would exceed the limit of %d addresses", pollen.MaxWatches)
 	}
 	defer a.watchSlots.Release(int64(len(addresses)))

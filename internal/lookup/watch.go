@@ -20,10 +20,19 @@ const MaxWatches = message.MaxClientSubscriptions
 // ErrUnavailable once when it can no longer vouch for the state, and then the state once it can again.
 // ErrQuota, for exceeding MaxWatches, is final.
 func (c *Client) Watch(key keyspace.Key, onChange func(GetResult)) env.Cancel {
+	return c.WatchUntil(key, nil, onChange)
+}
+
+// WatchUntil is Watch for a caller whose cancellation takes time to arrive. Once hasEnded returns true,
+// the watch yields its quota to a new one.
+func (c *Client) WatchUntil(key keyspace.Key, hasEnded func() bool, onChange func(GetResult)) env.Cancel {
+	if c.watches.Count() >= MaxWatches {
+		c.watches.RemoveEnded()
+	}
 	if c.watches.Count() >= MaxWatches {
 		return c.env.After(0, func() { onChange(GetResult{Err: fmt.Errorf("%w: the client has %d watches", ErrQuota, MaxWatches)}) })
 	}
-	return c.watches.Add(key, func(result watch.Result) { onChange(GetResult(result)) })
+	return c.watches.Add(key, hasEnded, func(result watch.Result) { onChange(GetResult(result)) })
 }
 
 // ReceiveNotifications registers the handler that the watches of c need.

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // watchBound is the time within which a watch delivers the current state or ErrUnavailable.
@@ -177,4 +178,22 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 	}
 	c.RunFor(watchBound)
 	require.Equal(t, GetResult{Record: saved}, latest[0])
+}
+
+func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
+	measureIdleBytes := func(keyCount int) uint64 {
+		c := newCluster(t)
+		watcher := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+		for index := range keyCount {
+			watcher.client.Watch(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), func(result GetResult) { require.NoError(t, result.Err) })
+		}
+		c.RunFor(time.Minute)
+		byteCount := c.countSentBytes()
+		c.RunFor(20 * time.Minute)
+		return c.countSentBytes() - byteCount
+	}
+	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(MaxWatches)
+	knownbug.ExpectFailure(t, "idle traffic grows", func(t require.TestingT) {
+		require.Less(t, largeByteCount, smallByteCount*3/2, "idle traffic grows with the number of keys")
+	})
 }

@@ -94,9 +94,9 @@ func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Rout
 // Count returns the number of calls to Add that are not cancelled.
 func (s *Set) Count() int { return s.listenerCount }
 
-// Add passes the state of key and its changes to onChange.
-func (s *Set) Add(key keyspace.Key, onChange func(Result)) env.Cancel {
-	w, added := s.byKey[key], &listener{onChange: onChange}
+// Add passes the state of key and its changes to onChange. hasEnded, which may be nil, is for RemoveEnded.
+func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
+	w, added := s.byKey[key], &listener{onChange: onChange, hasEnded: hasEnded}
 	if len(s.watches) == 0 {
 		s.cancelReviews = env.Repeat(s.env, reviewInterval, s.reviewAges)
 	}
@@ -108,6 +108,17 @@ func (s *Set) Add(key keyspace.Key, onChange func(Result)) env.Cancel {
 	w.listeners = append(w.listeners, added)
 	w.schedulePoll(0)
 	return func() { s.removeListener(w, added) }
+}
+
+// RemoveEnded cancels each call of Add whose hasEnded returns true.
+func (s *Set) RemoveEnded() {
+	for _, w := range slices.Clone(s.watches) {
+		for _, l := range slices.Clone(w.listeners) {
+			if l.hasEnded != nil && l.hasEnded() {
+				s.removeListener(w, l)
+			}
+		}
+	}
 }
 
 func (s *Set) removeListener(w *watch, removed *listener) {

@@ -42,7 +42,7 @@ func TestOutageDoesNotMakeAWatchIgnoreAWriteInProgress(t *testing.T) {
 	reader := &scriptedReader{env: network.AddHost("watcher", virtual.MakeAddress(0)), results: []Result{failed, failed, inProgress, inProgress}}
 	endpoint := transport.New(reader.env, identity.NewKey(identity.Seed{}), [32]byte{}, transport.Options{})
 	router := routing.New(reader.env, endpoint, new(rpc.Mux), new(ring.Network), routing.Options{})
-	NewSet(reader.env, endpoint, [32]byte{}, router, reader).Add(keyspace.Key{}, func(Result) {})
+	NewSet(reader.env, endpoint, [32]byte{}, router, reader).Add(keyspace.Key{}, nil, func(Result) {})
 	network.RunFor(time.Minute)
 	require.Equal(t, []uint64{0, 0, 0, 0, 7}, reader.ignoredSequences)
 }

@@ -1,0 +1,33 @@
+package httpapi_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/pollentest"
+)
+
+// The server may notice that a stream has ended only after the request that replaces it.
+func TestWatchWaitsForTheSlotsOfAnEndingWatch(t *testing.T) {
+	a := newAPITest(t, pollentest.Options{})
+	body := encodeAddresses(t, slices.Repeat([]string{"self/a"}, 600)...)
+	openWatch := func(ctx context.Context) int {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, a.URL+"/v1/watch", strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+a.Token)
+		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The end of ctx closes the stream.
+		require.NoError(t, err)
+		return response.StatusCode
+	}
+	first, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.Equal(t, http.StatusOK, openWatch(first))
+	time.AfterFunc(200*time.Millisecond, cancel)
+	require.Equal(t, http.StatusOK, openWatch(t.Context()))
+}
