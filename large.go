@@ -35,14 +35,14 @@ func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, 
 	if len(value) > MaxLargeValueSize {
 		err = fmt.Errorf("%w: source exceeds the limit of %d bytes", ErrValueTooLarge, MaxLargeValueSize)
 	}
-	var expiresAt time.Time
+	var sharedExpiry PutOption
 	if err == nil {
-		expiresAt, err = c.resolveExpiry(ctx, key.Owner(), options)
+		sharedExpiry, err = c.resolveExpiry(ctx, key.Owner(), options)
 	}
 	level := value
 	for err == nil && len(level) > maxRootBodySize {
 		isLeafLevel := len(level) == len(value)
-		level, err = c.putChunks(ctx, key, level, expiresAt, func(storedSize int) {
+		level, err = c.putChunks(ctx, key, level, sharedExpiry, func(storedSize int) {
 			if isLeafLevel && onProgress != nil {
 				onProgress(storedSize, len(value))
 			}
@@ -51,7 +51,7 @@ func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, 
 	root := slices.Concat(binary.BigEndian.AppendUint32([]byte(rootMagic), uint32(len(value))), level)
 	var saved *Record
 	if err == nil {
-		saved, err = c.PutBlob(ctx, key, root, WithExpiry(expiresAt))
+		saved, err = c.PutBlob(ctx, key, root, sharedExpiry)
 	}
 	if err != nil {
 		return BlobAddress{}, wrapError("put large value of", key.Owner(), err)
@@ -60,25 +60,25 @@ func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, 
 }
 
 // resolveExpiry converts a lifetime to a time, because all blobs of a large value share one expiry.
-func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOption) (time.Time, error) {
+func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOption) (PutOption, error) {
 	chosen, err := applyOptions(options)
 	if err != nil || chosen.lifetime == 0 {
-		return chosen.at, err
+		return WithExpiry(chosen.at), err
 	}
 	// The address only selects the group to ask.
 	now, err := c.GetNetworkTime(ctx, Address{owner, "time"})
-	return now.Add(chosen.lifetime), err
+	return func(e *expiry) { *e = expiry{at: now.Add(chosen.lifetime).Round(time.Second), requiresLive: true} }, err
 }
 
 // putChunks saves level as blobs, and returns their concatenated hashes.
-func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, expiresAt time.Time, onStored func(storedSize int)) (hashes []byte, err error) {
+func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedExpiry PutOption, onStored func(storedSize int)) (hashes []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
 	var writes []*PendingWrite
 	for index := range chunks {
 		for len(writes) < min(index+chunkWriteWindow, len(chunks)) {
-			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)], WithExpiry(expiresAt)))
+			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)], sharedExpiry))
 		}
 		if _, err := writes[index].Stored(); err != nil {
 			return nil, err

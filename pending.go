@@ -2,7 +2,6 @@ package pollen
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -13,9 +12,6 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 )
-
-// maxSavedSequences limits the files that one failed write leaves in the data or cache directory.
-const maxSavedSequences = 64
 
 // PendingWrite is a write in progress. It is first stored: a quorum has it on disk. After the commit
 // wait of its group, which lasts a few seconds at most, it is saved: every read finds it.
@@ -107,14 +103,8 @@ func (c *Client) startWrite(ctx context.Context, operation string, subject any, 
 		defer close(w.finished)
 		defer cancel()
 		hasFinished, err := running.Wait(ctx)
-		sent := w.listSent()
-		if !hasFinished && (len(sent) > 0 || running.MayBeRunning) {
+		if !hasFinished && (len(w.listSent()) > 0 || running.MayBeRunning) {
 			err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
-		}
-		if errors.Is(err, ErrOutcomeUnknown) && !w.isStored() {
-			for _, r := range sent[:min(len(sent), maxSavedSequences)] {
-				c.getDaemon().SaveFailedSequence(r)
-			}
 		}
 		w.err = wrapError(operation, subject, err)
 	}()

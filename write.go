@@ -22,6 +22,8 @@ type PutOption func(*expiry)
 type expiry struct {
 	at       time.Time
 	lifetime time.Duration
+	// requiresLive says that at is the end of a lifetime.
+	requiresLive bool
 }
 
 func applyOptions(options []PutOption) (chosen expiry, err error) {
@@ -35,7 +37,8 @@ func applyOptions(options []PutOption) (chosen expiry, err error) {
 }
 
 // WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
-// It needs no correct local clock. The minimum is one second, and zero means never.
+// It needs no correct local clock. The minimum is one second, and zero means never. The lifetime counts
+// from a moment during the call, and the write fails with ErrUnavailable instead of outlasting it.
 func WithLifetime(lifetime time.Duration) PutOption {
 	return func(e *expiry) { *e = expiry{lifetime: lifetime} }
 }
@@ -105,7 +108,7 @@ func (c *Client) startDraft(ctx context.Context, operation string, subject any, 
 	draft.ExpiresAt = chosen.at
 	internalDraft := draft.toInternal()
 	return c.startWrite(ctx, operation, subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.Lifetime = chosen.lifetime
+		options.Lifetime, options.RequiresLive = chosen.lifetime, chosen.requiresLive
 		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
 	})
 }
@@ -116,7 +119,8 @@ func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingW
 }
 
 // StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
-// [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent write has a higher sequence.
+// [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent write other than a revocation has
+// a higher sequence, and fails with ErrInvalid if the record has expired.
 func (c *Client) StartPutSigned(ctx context.Context, signed *Record) *PendingWrite {
 	return c.startPublish(ctx, []*Record{signed}, true)
 }
@@ -134,7 +138,7 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 		subject = records[0].Address()
 	}
 	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.IsReserved = isReserved
+		options.IsReserved, options.RequiresLive = isReserved, isReserved
 		return client.Write(signed, options, onDone)
 	})
 }

@@ -27,7 +27,7 @@ type Options struct {
 	Network *ring.Network
 	// Resolver, if set, keeps the addresses in Network current.
 	Resolver Resolver
-	// DataDirectory holds the state of a peer, or only the route cache of a client. Clients may
+	// DataDirectory holds the state of a peer, or only the routes and sequences of a client. Clients may
 	// share one, and keep no state if it is empty.
 	DataDirectory string
 	// Routes are added to the cached routes.
@@ -70,9 +70,7 @@ type Daemon struct {
 	supervisorAddresses []netip.AddrPort
 	rotatedAt           time.Duration
 	cancelRotation      env.Cancel
-	// sequenceDirectory holds the files of SaveFailedSequence. It is empty without a data directory.
-	sequenceDirectory string
-	lookupStats       LookupStats
+	lookupStats         LookupStats
 }
 
 // Start starts a peer or a client.
@@ -122,7 +120,7 @@ func (d *Daemon) start(options Options) (err error) {
 		return err
 	}
 	if options.DataDirectory != "" {
-		d.loadFailedSequences(options.DataDirectory)
+		d.openSequenceLog(options.DataDirectory)
 	}
 	d.run(d.node.Receive)
 	d.followHostNames(options.Resolver, hostsChanged)

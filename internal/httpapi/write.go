@@ -153,7 +153,7 @@ func (a *peerAPI) getNextSequence(w http.ResponseWriter, r *http.Request) error 
 		if err != nil {
 			return err
 		}
-		next.ExpiresAt = now.Unix() + lifetime
+		next.ExpiresAt = now.Round(time.Second).Unix() + lifetime
 	}
 	return WriteJSON(w, next)
 }

@@ -36,10 +36,13 @@ type batch struct {
 	job     *writeJob
 	entries []entry
 	// write holds the records once a route has shown that they fit into one query.
-	write  message.Write
-	solver solver
+	write    message.Write
+	solver   solver
+	lifetime lifetimeCheck
 	// hasNewerVersion is set once a member has proven a newer version of the only record.
 	hasNewerVersion bool
+	// isLogging is set while the batch waits for the SequenceLog.
+	isLogging bool
 
 	releaseWindow func(succeeded bool)
 	cancelRead    env.Cancel
@@ -74,6 +77,7 @@ func (j *writeJob) startBatch(entries []entry) {
 func (b *batch) cancel() {
 	b.call.Stop()
 	b.cancelRead.Stop()
+	b.lifetime.cancelQuery.Stop()
 	b.releaseWindow(false)
 }
 
@@ -105,10 +109,27 @@ func (b *batch) AcceptRoute(target *routing.Route) {
 		}
 	}
 	b.call.UseBroadcast(b.estimateLatency(size))
-	b.write.Records = nil
+	if b.write.Records != nil {
+		return
+	}
+	for _, e := range b.entries {
+		b.write.Records = append(b.write.Records, e.record)
+	}
+	b.write.RequiresLive = b.job.requiresLive(b.entries[0].record)
+	b.isLogging = !b.client.sent.add(b.entries, b.handleLogged)
+}
+
+func (b *batch) handleLogged(err error) {
+	if b.isLogging = false; err != nil && !b.call.IsDone() {
+		b.fail(fmt.Errorf("%w: save the sequence number in the data or cache directory: %w", ErrUnavailable, err))
+	}
+	b.call.Advance()
+}
+
+// markAttempted runs before the call may send the records.
+func (b *batch) markAttempted() {
 	for index := range b.entries {
 		e := &b.entries[index]
-		b.write.Records = append(b.write.Records, e.record)
 		if e.isAttempted {
 			continue
 		}
@@ -145,6 +166,7 @@ func (b *batch) AddRecord(_ identity.ID, stored *record.Record) {
 	case index < 0 || stored.Verify(b.client.network.ID) != nil:
 	case stored.Sequence == b.entries[index].record.Sequence:
 		// At most one record of a sequence is saved, although the other may win by its hash.
+		b.client.residueSalt = 0
 		b.dropEntry(index, fmt.Errorf("%w: record %q has another version with sequence %d", ErrSuperseded, stored.Name, stored.Sequence))
 	case len(b.entries) == 1:
 		b.hasNewerVersion = true
@@ -154,10 +176,13 @@ func (b *batch) AddRecord(_ identity.ID, stored *record.Record) {
 }
 
 func (b *batch) Evaluate() bool {
+	if b.isLogging {
+		return true
+	}
 	for _, t := range b.call.ListTallies() {
 		if outcome := t.DecideWrite(); outcome == quorum.WriteSaved || outcome == quorum.WriteCovered && b.hasNewerVersion {
 			b.call.Succeed(t)
-			b.handleQuorum(t.Route, outcome)
+			b.handleQuorum(t, outcome)
 			return false
 		}
 	}
@@ -167,6 +192,10 @@ func (b *batch) Evaluate() bool {
 	case quorum.WriteInvalid:
 		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.Config().Ref, t.Config().Era))
 	default:
+		if b.reviewLifetime() {
+			return true
+		}
+		b.markAttempted()
 		b.reviewWork()
 	}
 	return false
@@ -179,36 +208,61 @@ func (b *batch) ListUseful(t *collection.Tally) ring.Slots {
 	return t.ListSaving()
 }
 
-func (b *batch) fail(err error) { b.job.replaceBatch(b, err) }
+func (b *batch) fail(err error) {
+	if b.isLogging {
+		err = fmt.Errorf("%w: timeout while the disk saves the sequence number in the data or cache directory", ErrUnavailable)
+	}
+	b.job.replaceBatch(b, err)
+}
 
-// handleQuorum runs when a quorum of route holds the records of b, or newer versions.
-func (b *batch) handleQuorum(route *routing.Route, outcome quorum.WriteOutcome) {
+// handleQuorum runs when a quorum of t holds the records of b, or newer versions.
+func (b *batch) handleQuorum(t *collection.Tally, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
+	for _, e := range b.entries {
+		b.client.markCovered(e)
+	}
 	b.client.writeLatency += (b.call.GetDuration() - b.client.writeLatency) / 4
-	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+route.Config.CommitWait())
+	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+t.Config().CommitWait())
 	// The watchers of a bulk write make a quorum read instead.
 	if first := b.entries[0].record; outcome == quorum.WriteSaved && len(b.entries) == 1 && first.Kind != record.KindBlob {
-		watch.AnnounceStored(b.client.transport, route, first)
+		watch.AnnounceStored(b.client.transport, t.Route, first)
 	}
-	if outcome == quorum.WriteSaved || b.job.options.IsReserved {
+	// A Put has found no revocation since it began, so any newer version is concurrent.
+	if outcome == quorum.WriteSaved || b.job.isPut {
 		b.finish()
 		return
 	}
 	// The newer version may have been saved before this write began, or be a failed write at one member.
 	sent := b.entries[0].record
 	b.cancelRead = b.client.readQuorum(b.call.Key, GetOptions{Timeout: b.client.getRemainingTime(b.job.deadline)}, func(seen observation) {
-		switch {
+		switch newer := seen.Record; {
 		case seen.Err != nil:
 			b.fail(seen.Err)
-		case getVersion(seen.Record).Compare(sent.Version()) <= 0:
+		case getVersion(newer).Compare(sent.Version()) <= 0, b.job.options.IsReserved && newer.Kind != record.KindRevocation:
 			b.finish()
+		case t.IsWriteReplaced():
+			b.failWithoutEffect(newSupersededError(sent, newer))
+		case seen.isConfirmed && !newer.Pruned:
+			b.storeNewerVersion(newer)
 		default:
-			if seen.isConfirmed {
-				b.job.effectCount--
-			}
-			b.fail(newSupersededError(sent, seen.Record))
+			b.fail(newSupersededError(sent, newer))
 		}
 	})
+}
+
+// storeNewerVersion settles the outcome of a record that some members have accepted: it writes newer,
+// which every read finds already, to a quorum.
+func (b *batch) storeNewerVersion(newer *record.Record) {
+	err := newSupersededError(b.entries[0].record, newer)
+	job := &writeJob{client: b.client, deadline: b.job.deadline, onDone: func(error) { b.fail(err) }}
+	job.options.OnStored = func(time.Duration) { b.failWithoutEffect(err) }
+	b.cancelRead = job.stop
+	job.startBatch([]entry{{record: newer, key: b.call.Key}})
+}
+
+func (b *batch) failWithoutEffect(err error) {
+	b.job.effectCount--
+	b.fail(err)
 }
 
 func newSupersededError(sent, newer *record.Record) error {
@@ -220,7 +274,7 @@ func newSupersededError(sent, newer *record.Record) error {
 
 func (b *batch) finish() {
 	for _, e := range b.entries {
-		b.client.markStored(e)
+		b.client.cache.remember(observation{GetResult: GetResult{Record: e.record}, isConfirmed: true})
 	}
 	b.job.replaceBatch(b, nil)
 }

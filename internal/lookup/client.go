@@ -64,10 +64,13 @@ type Client struct {
 	latestReads map[keyspace.Key]*read
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts map[keyspace.Key][]*put
-	// issuedSequences holds the highest sequence of each key that was reserved or sent, until it is stored.
-	issuedSequences *lru.Cache[keyspace.Key, uint64]
-	clockOffset     clockOffset
-	watches         *watch.Set
+	// reservations holds the highest sequence of each key that was reserved or passed to Write, until it is stored.
+	reservations *lru.Cache[keyInEra, uint64]
+	sent         sentSequences
+	// residueSalt is zero until deriveResidue draws it.
+	residueSalt      uint64
+	latestTimeSample timeSample
+	watches          *watch.Set
 }
 
 // NewClient returns a Client.
@@ -76,8 +79,8 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
-		issuedSequences: lru.New[keyspace.Key, uint64](maxIssuedSequences),
-		puts:            map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
+		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}},
+		puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
 	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})

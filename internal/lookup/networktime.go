@@ -12,53 +12,105 @@ import (
 )
 
 const (
-	// maxClockOffsetAge limits the drift of a clockOffset, and the effect of a pause that stops all local clocks.
-	maxClockOffsetAge = 10 * time.Minute
+	// maxEstimateAge limits the drift of an estimate, and the effect of a pause that stops all local clocks.
+	maxEstimateAge = 10 * time.Minute
 	// maxClockStep is the difference between the wall and the monotonic clock that shows a step or a suspend.
 	maxClockStep = 500 * time.Millisecond
+	// maxTimeVoteAge limits the duration of a query whose result counts as the present time.
+	maxTimeVoteAge = 2 * time.Second
 )
 
-// clockOffset is the network time minus the local wall clock, which read wallTime at measuredAt.
-type clockOffset struct {
-	offset, measuredAt time.Duration
-	wallTime           time.Time
+// clockReading is one reading of both local clocks.
+type clockReading struct {
+	monotonic time.Duration
+	wall      time.Time
 }
 
-// estimateNetworkTime applies the latest clockOffset, and reports whether that is still valid.
+func (c *Client) readClocks() clockReading { return clockReading{c.env.Now(), c.env.WallTime()} }
+
+// since includes a suspend, which stops only the monotonic clock, and a step forward of the wall clock.
+func (r clockReading) since(earlier clockReading) time.Duration {
+	return max(r.monotonic-earlier.monotonic, r.wall.Sub(earlier.wall))
+}
+
+// timeSample is the result of one query: the network time at endedAt, from votes that were cast after startedAt.
+type timeSample struct {
+	time               time.Time
+	startedAt, endedAt clockReading
+}
+
+func (s timeSample) extrapolate(now clockReading) time.Time { return s.time.Add(now.since(s.endedAt)) }
+
+// estimateNetworkTime extrapolates the latest result of GetNetworkTime, and reports whether that is still
+// valid. It misses a slew and a pause of all local clocks, so no write may depend on it.
 func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
-	local, age := c.env.WallTime(), c.env.Now()-c.clockOffset.measuredAt
-	return local.Add(c.clockOffset.offset), age <= maxClockOffsetAge && local.Sub(c.clockOffset.wallTime.Add(age)).Abs() <= maxClockStep
+	local, measured := c.readClocks(), c.latestTimeSample.endedAt
+	if measured.wall.IsZero() {
+		return local.wall, false
+	}
+	age, wallAge := local.monotonic-measured.monotonic, local.wall.Sub(measured.wall)
+	return c.latestTimeSample.time.Add(wallAge), age <= maxEstimateAge && (wallAge-age).Abs() <= maxClockStep
 }
 
-// GetNetworkTime passes the median time of a quorum of members to onDone, to within about a second.
-// It asks the group of key unless it has a recent measurement.
+// GetNetworkTime passes the median time of a quorum of the group of key to onDone, to within about a
+// second. It repeats a query that took too long for that.
 func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	if now, isRecent := c.estimateNetworkTime(); isRecent {
-		return c.env.After(0, func() { onDone(now, nil) })
+	var cancel env.Cancel
+	var handleSample func(timeSample, error)
+	deadline := c.computeDeadline(timeout)
+	handleSample = func(sample timeSample, err error) {
+		if err == nil && sample.endedAt.since(sample.startedAt) > maxTimeVoteAge {
+			cancel = c.sampleNetworkTime(key, deadline, handleSample)
+			return
+		}
+		if err == nil {
+			c.latestTimeSample = sample
+		}
+		onDone(sample.time, err)
 	}
-	startedAt := c.env.Now()
+	cancel = c.sampleNetworkTime(key, deadline, handleSample)
+	return func() { cancel() }
+}
+
+// sampleNetworkTime makes one query. The result is never much later than the true time, but earlier by
+// up to the duration of the query.
+func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
+	startedAt := c.readClocks()
 	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) }}
 	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
-		local := c.env.WallTime()
-		minOffset := time.Unix(int64(min(query.decisive.FindMedianTime(), record.MaxExpiresAt)), 0).Sub(local)
-		offset := max(minOffset, min(minOffset+time.Second+c.env.Now()-startedAt, 0))
-		c.clockOffset = clockOffset{offset, c.env.Now(), local}
-		onDone(local.Add(offset), nil)
+		endedAt := c.readClocks()
+		earliest := time.Unix(int64(min(query.decisive.FindMedianTime(), record.MaxExpiresAt)), 0)
+		width, now := time.Second+min(endedAt.since(startedAt), maxTimeVoteAge), endedAt.wall
+		if now.Before(earliest) || now.After(earliest.Add(width)) {
+			now = earliest.Add(width / 2)
+		}
+		onDone(timeSample{now, startedAt, endedAt}, nil)
 	}
-	query.ask(c, key, c.computeDeadline(timeout), nil)
-	query.call.FailAtDeadline(func(err error) { onDone(time.Time{}, err) })
+	query.ask(c, key, deadline, nil)
+	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
 	return query.call.Stop
 }
 
 // isLiveAt reports whether r has an expiry time, and that is after now.
 func isLiveAt(r *record.Record, now time.Time) bool { return r.ExpiresAt > uint64(max(now.Unix(), 0)) }
 
-// checkExpiry fails if r is live by the local clock only. It would replace a value by an expired one.
-func (c *Client) checkExpiry(r *record.Record, networkTime time.Time) error {
-	if local := c.env.WallTime(); isLiveAt(r, local) && !isLiveAt(r, networkTime) {
-		return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
-			record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339), networkTime.Sub(local).Round(time.Second))
+// checkExpiry fails if r has expired at networkTime, unless the caller has written an expired record on
+// purpose: isRequiredLive is false and the local clock agrees.
+func (c *Client) checkExpiry(r *record.Record, networkTime time.Time, isRequiredLive bool) error {
+	if r.ExpiresAt == 0 || isLiveAt(r, networkTime) {
+		return nil
+	}
+	err := fmt.Errorf("%w: record %q expired at %s", record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339))
+	if local := c.env.WallTime(); isLiveAt(r, local) {
+		return fmt.Errorf("%w, and the local clock is %s behind the network; set the clock, or give a lifetime", err, networkTime.Sub(local).Round(time.Second))
+	} else if isRequiredLive {
+		return err
 	}
 	return nil
+}
+
+// needsExpiryCheck reports whether checkExpiry can fail for r.
+func (c *Client) needsExpiryCheck(r *record.Record, options WriteOptions) bool {
+	return r.ExpiresAt != 0 && options.RequiresLive || isLiveAt(r, c.env.WallTime())
 }

@@ -11,6 +11,10 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
+// lifetimeDivisor gives the share of its lifetime that a value may lose to the age of the time votes, if
+// that exceeds maxTimeVoteAge. A slow link could not write otherwise.
+const lifetimeDivisor = 8
+
 // put is one Put. It signs once: a reader may have seen the first signature, so a second one would
 // apply the call twice.
 type put struct {
@@ -24,6 +28,7 @@ type put struct {
 
 	// queryCount is the number of queries that must end before draft is complete.
 	queryCount    int
+	timeSample    timeSample
 	cancels       []env.Cancel
 	cancelTimeout env.Cancel
 	releaseWindow func(succeeded bool)
@@ -37,6 +42,7 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 	if draft.Kind == record.KindRevocation {
 		draft.Sequence = record.RevocationSequence
 	}
+	options.RequiresLive = options.RequiresLive || options.Lifetime > 0
 	// An invalid draft fails at once, even without a route.
 	if err := draft.Prepare(owner.ID()); err != nil {
 		return c.env.After(0, func() { onDone(nil, err) })
@@ -72,28 +78,38 @@ func (p *put) completeDraft(queueErr error) {
 			p.finishQuery(err)
 		}))
 	}
-	if p.options.Lifetime > 0 || isLiveAt(&p.draft, p.client.env.WallTime()) {
-		p.queryCount++
-		p.cancels = append(p.cancels, p.client.GetNetworkTime(p.key, timeout, p.applyNetworkTime))
+	if p.options.Lifetime > 0 || p.client.needsExpiryCheck(&p.draft, p.options) {
+		p.startTimeQuery()
 	}
 	p.finishQuery(nil)
 }
 
-func (p *put) applyNetworkTime(now time.Time, err error) {
-	if p.options.Lifetime > 0 {
-		p.draft.ExpiresAt = uint64(max(now.Add(p.options.Lifetime).Unix(), 1))
-	} else if err == nil {
-		err = p.client.checkExpiry(&p.draft, now)
-	}
-	p.finishQuery(err)
+func (p *put) startTimeQuery() {
+	p.queryCount++
+	p.cancels = append(p.cancels, p.client.sampleNetworkTime(p.key, p.deadline, func(sample timeSample, err error) {
+		if p.timeSample = sample; err == nil && p.options.Lifetime <= 0 {
+			err = p.client.checkExpiry(&p.draft, sample.time, p.options.RequiresLive)
+		}
+		p.finishQuery(err)
+	}))
 }
 
 func (p *put) finishQuery(err error) {
 	if p.queryCount--; err != nil {
 		p.finish(nil, err)
-	} else if p.queryCount == 0 {
-		p.signAndWrite()
+		return
+	} else if p.queryCount > 0 {
+		return
 	}
+	if now, lifetime := p.client.readClocks(), p.options.Lifetime; lifetime > 0 {
+		if now.since(p.timeSample.startedAt) > max(maxTimeVoteAge, lifetime/lifetimeDivisor) {
+			p.startTimeQuery()
+			return
+		}
+		// Only monotonic time is added, because the wall clock may have stepped forward.
+		p.draft.ExpiresAt = uint64(max(p.timeSample.time.Add(now.monotonic-p.timeSample.endedAt.monotonic).Add(lifetime).Round(time.Second).Unix(), 1))
+	}
+	p.signAndWrite()
 }
 
 func (p *put) signAndWrite() {
@@ -102,7 +118,7 @@ func (p *put) signAndWrite() {
 		p.finish(nil, err)
 		return
 	}
-	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, onDone: func(err error) { p.finish(signed, err) }}
+	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, timeSample: p.timeSample, onDone: func(err error) { p.finish(signed, err) }}
 	job.options.IsReserved = true
 	job.options.OnStored = func(commitWait time.Duration) {
 		p.leaveQueues(true)

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -16,17 +18,32 @@ const (
 	maxEraOffset = 1<<record.EraShift - 1
 	// maxClockSequence leaves half of an era for steps, however wrong the clock is.
 	maxClockSequence = 1 << (record.EraShift - 1)
-	// maxSequenceStep limits the random step that keeps two devices from choosing the same number.
-	// It equals about one second of the clock.
-	maxSequenceStep = 1 << 18
-	// maxIssuedSequences limits the keys with an unfinished or failed write that a client remembers.
-	maxIssuedSequences = 32 << 10
+	// maxSequenceLead, 750 ms, limits how far the random steps take a sequence ahead of the clock.
+	maxSequenceLead = 750 << clockShift
+	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
+	// up with a key that is written up to 30 times a second.
+	maxStepWhileAhead = 1 << 14
+	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
+	residueCount = 1 << 7
+	// maxReservations limits the keys with an unsent sequence that a client remembers.
+	maxReservations = 32 << 10
 )
 
 // ErrRevoked accompanies ErrSuperseded if the latest version of the key is a revocation.
 var ErrRevoked = errors.New("the name is permanently revoked")
 
 var errWriteRevoked = fmt.Errorf("%w: %w", ErrSuperseded, ErrRevoked)
+
+// keyInEra separates the sequences of a key by era. Members refuse a future era, so a sequence
+// of one must neither be followed nor hide those of the current era.
+type keyInEra struct {
+	key keyspace.Key
+	era uint16
+}
+
+func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
+	return keyInEra{key, uint16(sequence >> record.EraShift)}
+}
 
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
@@ -36,54 +53,65 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 			onDone(0, seen.Err)
 			return
 		}
-		issued, _ := c.issuedSequences.Get(key)
-		if issued>>record.EraShift > uint64(seen.era) {
-			// Members refuse a future era, so following it would fail every write.
-			issued = 0
-		}
-		known := max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(key).Sequence, issued)
+		reserved, _ := c.reservations.Get(keyInEra{key, seen.era})
+		known := max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(key).Sequence, reserved, c.sent.highest[keyInEra{key, seen.era}])
 		if known == record.RevocationSequence {
 			onDone(0, errWriteRevoked)
 			return
 		}
-		sequence := c.chooseSequence(known, seen.era)
+		sequence := c.chooseSequence(known, seen.era, c.deriveResidue(key))
 		if sequence == known {
 			onDone(0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known))
 			return
 		}
-		c.issuedSequences.Add(key, sequence)
+		c.markReserved(key, sequence)
 		onDone(sequence, nil)
 	})
 }
 
 // chooseSequence returns a number above known, if its era has one. It follows the clock, so that it
-// also outranks most failed writes that neither this client nor the quorum knows.
-func (c *Client) chooseSequence(known uint64, era uint16) uint64 {
+// also outranks the failed writes of other clients, which the quorum may not know. The random step and
+// residue keep two clients from choosing the same number.
+func (c *Client) chooseSequence(known uint64, era uint16, residue uint64) uint64 {
 	eraStart := max(uint64(era), known>>record.EraShift) << record.EraShift
-	base := max(known, eraStart+convertToSequence(c.env.WallTime()))
-	return base + min(1+c.env.Random().Uint64N(maxSequenceStep), eraStart+maxEraOffset-base)
+	now := eraStart + convertToSequence(c.env.WallTime())
+	base, limit := max(known, now), now+maxSequenceLead
+	var maxStep uint64
+	if base < limit {
+		maxStep = (limit - base) / 2
+	} else {
+		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
+	}
+	step := 1 + c.env.Random().Uint64N(maxStep+1)
+	step += (residue - base - step) % residueCount
+	return base + min(step, eraStart+maxEraOffset-base)
+}
+
+// deriveResidue returns the low bits of this client's sequences of key. The steps of a frequently written
+// key are small, but clients with different residues never collide, and a collision changes the salt.
+func (c *Client) deriveResidue(key keyspace.Key) uint64 {
+	if c.residueSalt == 0 {
+		c.residueSalt = c.env.Random().Uint64()
+	}
+	return uint64(sha256.Sum256(binary.BigEndian.AppendUint64(key[:], c.residueSalt))[0]) % residueCount
 }
 
 func convertToSequence(wallTime time.Time) uint64 {
 	return min(uint64(max(wallTime.UnixMilli(), 0)), maxClockSequence>>clockShift) << clockShift
 }
 
-// IsAheadOfClock reports whether a client that does not know sequence might choose a lower one at wallTime.
-func IsAheadOfClock(sequence uint64, wallTime time.Time) bool {
-	return sequence != record.RevocationSequence && sequence&maxEraOffset > convertToSequence(wallTime)
-}
-
-// MarkIssued makes later reservations of key outrank sequence, unless it is that of a revocation.
-func (c *Client) MarkIssued(key keyspace.Key, sequence uint64) {
-	if issued, _ := c.issuedSequences.Get(key); sequence > issued && sequence != record.RevocationSequence {
-		c.issuedSequences.Add(key, sequence)
+// markReserved makes later reservations of key outrank sequence, unless it is that of a revocation.
+func (c *Client) markReserved(key keyspace.Key, sequence uint64) {
+	if reserved, _ := c.reservations.Get(newKeyInEra(key, sequence)); sequence > reserved && sequence != record.RevocationSequence {
+		c.reservations.Add(newKeyInEra(key, sequence), sequence)
 	}
 }
 
-// markStored records that a quorum holds e or a newer version, which every later read finds.
-func (c *Client) markStored(e entry) {
-	c.cache.remember(observation{GetResult: GetResult{Record: e.record}, isConfirmed: true})
-	if issued, _ := c.issuedSequences.Peek(e.key); issued <= e.record.Sequence {
-		c.issuedSequences.Remove(e.key)
+// markCovered records that a quorum holds e or a newer version, which every later read finds.
+func (c *Client) markCovered(e entry) {
+	slot := newKeyInEra(e.key, e.record.Sequence)
+	if reserved, _ := c.reservations.Peek(slot); reserved <= e.record.Sequence {
+		c.reservations.Remove(slot)
 	}
+	c.sent.removeUpTo(SentSequence{e.key, e.record.Sequence})
 }

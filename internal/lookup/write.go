@@ -19,8 +19,11 @@ type WriteOptions struct {
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration
 	// IsReserved says that ReserveSequence chose the sequence. A higher one is then that of a
-	// concurrent write, which replaces this one without an error.
+	// concurrent write, which replaces this one without an error unless it is a revocation.
 	IsReserved bool
+	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
+	// instead of being sent after its expiry. Lifetime implies it.
+	RequiresLive bool
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
 	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,
@@ -44,6 +47,9 @@ type writeJob struct {
 	isPut  bool
 	onDone func(error)
 
+	// timeSample is set if a record needs an expiry check.
+	timeSample timeSample
+
 	batches []*batch
 	// cancelStep cancels the query for the network time, or the commit wait.
 	cancelStep env.Cancel
@@ -63,7 +69,7 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 	}
 	job := &writeJob{client: c, options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone}
 	for _, e := range entries {
-		c.MarkIssued(e.key, e.record.Sequence)
+		c.markReserved(e.key, e.record.Sequence)
 	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
 	offset := c.env.Random().IntN(len(entries))
@@ -95,17 +101,18 @@ func (c *Client) prepareEntries(records []*record.Record) ([]entry, error) {
 	return slices.CompactFunc(entries, func(a, b entry) bool { return a.key == b.key }), nil
 }
 
-// checkExpiryAndStart sends entries, unless one of them is live by the local clock only.
+// checkExpiryAndStart sends entries, unless checkExpiry refuses one of them.
 func (j *writeJob) checkExpiryAndStart(entries []entry) {
 	c := j.client
-	index := slices.IndexFunc(entries, func(e entry) bool { return isLiveAt(e.record, c.env.WallTime()) })
+	index := slices.IndexFunc(entries, func(e entry) bool { return c.needsExpiryCheck(e.record, j.options) })
 	if index < 0 {
 		j.startBatch(entries)
 		return
 	}
-	j.cancelStep = c.GetNetworkTime(entries[index].key, c.getRemainingTime(j.deadline), func(now time.Time, err error) {
+	j.cancelStep = c.sampleNetworkTime(entries[index].key, j.deadline, func(sample timeSample, err error) {
+		j.timeSample = sample
 		for index := 0; err == nil && index < len(entries); index++ {
-			err = c.checkExpiry(entries[index].record, now)
+			err = c.checkExpiry(entries[index].record, sample.time, j.options.RequiresLive)
 		}
 		if err != nil {
 			j.onDone(err)
@@ -113,6 +120,10 @@ func (j *writeJob) checkExpiryAndStart(entries []entry) {
 		}
 		j.startBatch(entries)
 	})
+}
+
+func (j *writeJob) requiresLive(r *record.Record) bool {
+	return j.options.RequiresLive && r.ExpiresAt != 0
 }
 
 func (j *writeJob) stop() {

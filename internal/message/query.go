@@ -145,11 +145,14 @@ type Write struct {
 	Records []*record.Record
 	// Work is the solution that CountWorkBits rates. It is zero until members demand work.
 	Work uint64
+	// RequiresLive asks for VotePaused if a new record has expired by the member's clock. It is advisory:
+	// Digest does not cover it, and older builds ignore it.
+	RequiresLive bool
 }
 
 // CopyWithHeader implements Query.
 func (m *Write) CopyWithHeader(header QueryHeader) Query {
-	return &Write{QueryHeader: header, Records: m.Records, Work: m.Work}
+	return &Write{QueryHeader: header, Records: m.Records, Work: m.Work, RequiresLive: m.RequiresLive}
 }
 
 // Digest implements Query. It covers everything that decides whether a record is valid, so a
@@ -174,7 +177,7 @@ func (m *Write) FindSuperseded(stored *record.Record) int {
 // Code implements wire.Value.
 func (m *Write) Code(c *wire.Codec) {
 	hasWork := m.Work != 0
-	m.code(c, &hasWork, new(bool), new(bool))
+	m.code(c, &hasWork, &m.RequiresLive, new(bool))
 	if hasWork {
 		wire.Uint(c, &m.Work)
 	}

@@ -48,6 +48,12 @@ func (t *Tally) ListCovering() ring.Slots {
 		t.FilterStatus(message.VoteJointSaved)|t.FilterStatus(message.VoteJointSuperseded))
 }
 
+// IsWriteReplaced reports whether a quorum holds a higher sequence than the only record of a write, which
+// can then never become the latest version. A recovery may lose a version that fewer members hold.
+func (t *Tally) IsWriteReplaced() bool {
+	return t.isDecisive(t.selectAcknowledgements(t.FilterStatus(message.VoteSuperseded), t.FilterStatus(message.VoteJointSuperseded)))
+}
+
 // selectAcknowledgements returns the ordinary or the joint ones, whichever can still form a quorum.
 //
 // Joint votes add up if they name the same continuing slots and come from those. A quorum of them

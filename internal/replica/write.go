@@ -120,6 +120,10 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 		}
 		return vote, v.loadRecord(conflicting.Key())
 	}
+	if write.RequiresLive && slices.ContainsFunc(change.records, func(r *record.Record) bool { return v.hasPassed(r.ExpiresAt) }) {
+		vote.Status = message.VotePaused
+		return vote, nil
+	}
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}

@@ -272,7 +272,9 @@ export class PollenClient {
         sequence: BigInt(next.sequence),
         expiresAt: Number(next.expires_at ?? expires_at ?? 0),
       });
-      return this.#store({ ...buildPublishRequest(record), query: { if_newer: "succeed" } }, deadline, decodeReceipt);
+      // That parameter also refuses an expired record, which a caller with an expiresAt in the past asks for.
+      const query = Number(expires_at) * 1000 <= Date.now() ? undefined : { if_newer: "succeed" };
+      return this.#store({ ...buildPublishRequest(record), query }, deadline, decodeReceipt);
     });
   }
 

@@ -1,0 +1,43 @@
+package lookup
+
+import (
+	"fmt"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+)
+
+// lifetimeCheck keeps a batch with WriteOptions.RequiresLive from replacing a value by an expired one.
+//
+// The local clocks miss a pause of the whole machine, so the members are asked to refuse the record if it
+// has expired by their clocks. Those may be wrong too. So a refusal only makes the batch measure the
+// network time again, which then decides.
+type lifetimeCheck struct {
+	isRefused, isMeasuring bool
+	cancelQuery            env.Cancel
+}
+
+// reviewLifetime runs before each send. It ends b if the record has expired, and reports whether b must wait.
+func (b *batch) reviewLifetime() (isSuspended bool) {
+	check, sent := &b.lifetime, b.entries[0].record
+	if !b.job.requiresLive(sent) || check.isMeasuring {
+		return check.isMeasuring
+	}
+	if !isLiveAt(sent, b.job.timeSample.extrapolate(b.client.readClocks())) {
+		b.fail(fmt.Errorf("%w: the lifetime of record %q ended before a quorum had stored it", ErrUnavailable, sent.Name))
+		return true
+	}
+	check.isRefused = check.isRefused || b.call.GetTarget().FilterStatus(message.VotePaused) != 0
+	if b.write.RequiresLive && check.isRefused && b.call.GetRound() > 0 {
+		check.isMeasuring = true
+		check.cancelQuery = b.client.sampleNetworkTime(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
+			if err != nil {
+				b.fail(err)
+				return
+			}
+			b.job.timeSample, b.write.RequiresLive, check.isMeasuring = sample, false, false
+			b.call.Advance()
+		})
+	}
+	return check.isMeasuring
+}

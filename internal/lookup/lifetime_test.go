@@ -1,0 +1,123 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/record"
+)
+
+const valueLifetime = 15 * time.Second
+
+var lifetimeOptions = WriteOptions{Lifetime: valueLifetime, Timeout: time.Minute}
+
+// requireFullLifetime checks a put that starts now.
+func (c *cluster) requireFullLifetime(writer *testPeer) {
+	c.t.Helper()
+	outcome := c.runPut(writer, record.Record{Name: "presence"}, lifetimeOptions)
+	require.NoError(c.t, outcome.err)
+	require.WithinDuration(c.t, c.WallTime().Add(valueLifetime), time.Unix(int64(outcome.attempts[0].ExpiresAt), 0), 1500*time.Millisecond)
+}
+
+func TestLifetimeIgnoresEarlierMeasurements(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(7)))
+	c.requireFullLifetime(writer)
+	writer.SuspendAllClocks()
+	c.RunFor(30 * time.Second)
+	writer.Resume()
+	c.requireFullLifetime(writer)
+}
+
+func TestSlowTimeQueryIsRepeated(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, 10 * time.Second, time.Hour} {
+		c := newCluster(t)
+		members := c.addMembers(7)
+		writer := c.addReader(c.startGroup("*", 1, members))
+		writer.SetClockOffset(offset)
+		for _, p := range members[4:] {
+			p.Suspend()
+			c.After(25*time.Second, p.Resume)
+		}
+		var measuredError time.Duration
+		writer.client.GetNetworkTime(record.DeriveKey(c.owner.ID(), "time"), time.Minute, func(now time.Time, err error) {
+			require.NoError(t, err)
+			measuredError = now.Sub(c.WallTime()).Abs() + 1
+		})
+		c.requireFullLifetime(writer)
+		require.True(t, c.RunUntil(time.Minute, func() bool { return measuredError > 0 }))
+		require.Less(t, measuredError, time.Second)
+	}
+}
+
+// The writer stops at every point of a put, for twice the lifetime.
+func TestInterruptedPutStoresNoExpiredValue(t *testing.T) {
+	for name, interrupt := range map[string]func(*testPeer){"stop": (*testPeer).Pause, "suspend": (*testPeer).Suspend, "pause": (*testPeer).SuspendAllClocks} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			members, log := c.addMembers(7), newMemorySequenceLog()
+			proof := c.startGroup("*", 1, members)
+			log.delay = 30 * time.Millisecond
+			refusalCount := 0
+			for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 5 * time.Millisecond {
+				writer, draft := c.startWriter(proof, log), record.Record{Name: fmt.Sprint(delay)}
+				live := c.put(writer, draft)
+				outcome := c.startPut(writer, c.owner, draft, lifetimeOptions)
+				c.RunFor(delay)
+				wasSent := len(outcome.attempts) > 0
+				interrupt(writer)
+				c.RunFor(2 * valueLifetime)
+				writer.Resume()
+				if c.awaitPuts(outcome); wasSent {
+					continue
+				}
+				if outcome.err == nil {
+					live = outcome.attempts[0]
+				} else {
+					require.ErrorIs(t, outcome.err, ErrUnavailable)
+					refusalCount++
+				}
+				c.requireRecord(c.addReader(proof), live)
+			}
+			require.Positive(t, refusalCount)
+		})
+	}
+}
+
+func TestPutIsNotRepeatedAfterItsLifetime(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	live := c.put(writer, record.Record{Name: "presence"})
+	dropWrites(members, true)
+	c.After(2*valueLifetime, func() { dropWrites(members, false) })
+	require.ErrorIs(t, c.runPut(writer, record.Record{Name: live.Name}, lifetimeOptions).err, ErrUnavailable)
+	c.RunFor(2 * valueLifetime)
+	c.requireRecord(writer, live)
+}
+
+func TestMembersWithFastClocksDoNotBlockAPutWithALifetime(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	for _, p := range members[:2] {
+		p.SetClockOffset(time.Hour)
+	}
+	dropWrites(members[5:], true)
+	outcome := c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{Lifetime: valueLifetime})
+	require.NoError(t, outcome.err)
+}
+
+func TestSignedPutOfAnExpiredRecordIsRefused(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	expired := c.sign(record.Record{Name: "presence", Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() - 5)})
+	err := await(c, func(onDone func(error)) {
+		writer.client.Write([]*record.Record{expired}, WriteOptions{IsReserved: true, RequiresLive: true}, onDone)
+	})
+	require.ErrorIs(t, err, record.ErrInvalid)
+	require.Equal(t, GetResult{}, c.get(writer, expired.Key()))
+}

@@ -1,0 +1,81 @@
+package lookup
+
+import (
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+)
+
+// SentSequence identifies a write that may be on a few members, where a quorum read can miss it.
+type SentSequence struct {
+	Key      keyspace.Key
+	Sequence uint64
+}
+
+// SequenceLog keeps a set of SentSequence across restarts. It applies changes in the order of the calls.
+type SequenceLog interface {
+	// Add passes nil to onDurable, in a later callback, once sequences survive a power loss.
+	Add(sequences []SentSequence, onDurable func(error))
+	// Remove need not be durable.
+	Remove(sequence SentSequence)
+}
+
+// sentSequences holds the highest sent sequence of each key until a quorum has that or a newer version.
+// No clock can tell that an entry is obsolete, because the clock may go back.
+type sentSequences struct {
+	highest map[keyInEra]uint64
+	// log is nil for a client without a directory.
+	log SequenceLog
+}
+
+// UseSequenceLog makes the writes of c outrank loaded, which is the content of log, and makes each
+// write wait until log has its sequence. Call it before the first write.
+func (c *Client) UseSequenceLog(log SequenceLog, loaded []SentSequence) {
+	c.sent.log = log
+	for _, sequence := range loaded {
+		c.sent.keepHighest(sequence)
+	}
+}
+
+// add reports whether entries may be sent at once. Otherwise it runs onDurable later.
+func (s *sentSequences) add(entries []entry, onDurable func(error)) (isDurable bool) {
+	var added []SentSequence
+	for _, e := range entries {
+		if !e.record.IsFinal() {
+			added = append(added, SentSequence{e.key, e.record.Sequence})
+		}
+	}
+	if isDurable = s.log == nil || len(added) == 0; isDurable {
+		for _, sequence := range added {
+			s.keepHighest(sequence)
+		}
+		return true
+	}
+	s.log.Add(added, func(err error) {
+		for index := 0; err == nil && index < len(added); index++ {
+			s.keepHighest(added[index])
+		}
+		onDurable(err)
+	})
+	return false
+}
+
+// keepHighest keeps the higher of logged and the present entry of its key, and removes the other from the log.
+func (s *sentSequences) keepHighest(logged SentSequence) {
+	slot := newKeyInEra(logged.Key, logged.Sequence)
+	previous, exists := s.highest[slot]
+	s.highest[slot] = max(previous, logged.Sequence)
+	if exists && previous != logged.Sequence && s.log != nil {
+		s.log.Remove(SentSequence{logged.Key, min(previous, logged.Sequence)})
+	}
+}
+
+// removeUpTo removes the entry that covered, which a quorum holds, makes obsolete.
+func (s *sentSequences) removeUpTo(covered SentSequence) {
+	slot := newKeyInEra(covered.Key, covered.Sequence)
+	if highest, exists := s.highest[slot]; exists && highest <= covered.Sequence && covered.Sequence != record.RevocationSequence {
+		delete(s.highest, slot)
+		if s.log != nil {
+			s.log.Remove(SentSequence{covered.Key, highest})
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package lookup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// memorySequenceLog makes an Add durable after delay, unless its host is killed first.
+type memorySequenceLog struct {
+	env       env.Env
+	delay     time.Duration
+	err       error
+	sequences map[SentSequence]bool
+}
+
+func (l *memorySequenceLog) Add(sequences []SentSequence, onDurable func(error)) {
+	l.env.After(l.delay, func() {
+		for _, sequence := range sequences {
+			l.sequences[sequence] = true
+		}
+		onDurable(l.err)
+	})
+}
+
+func (l *memorySequenceLog) Remove(sequence SentSequence) { delete(l.sequences, sequence) }
+
+func newMemorySequenceLog() *memorySequenceLog {
+	return &memorySequenceLog{delay: 200 * time.Millisecond, sequences: map[SentSequence]bool{}}
+}
+
+// startWriter starts a client on the content of log.
+func (c *cluster) startWriter(proof *ring.Proof, log *memorySequenceLog) *testPeer {
+	writer := c.addReader(proof)
+	log.env = writer
+	writer.client.UseSequenceLog(log, slices.Collect(maps.Keys(log.sequences)))
+	return writer
+}
+
+// failPut returns the record of a put that no member has received.
+func (c *cluster) failPut(writer *testPeer, members []*testPeer, name string) *record.Record {
+	dropWrites(members, true)
+	defer dropWrites(members, false)
+	failed := c.runPut(writer, record.Record{Name: name}, WriteOptions{Timeout: 500 * time.Millisecond})
+	require.ErrorIs(c.t, failed.err, ErrOutcomeUnknown)
+	// The last copies are still in flight.
+	c.RunFor(500 * time.Millisecond)
+	return failed.attempts[0]
+}
+
+func setLoopbackDelay(peers ...*testPeer) {
+	for _, p := range peers {
+		p.delay = 200 * time.Microsecond
+	}
+}
+
+func TestOtherDeviceOutranksAFailedPutAfterABurst(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, phone := c.addReader(proof), c.addReader(proof)
+	setLoopbackDelay(append(members, laptop)...)
+	for index := range 8 {
+		name := fmt.Sprint("pointer", index)
+		for range 100 {
+			require.Less(t, c.put(laptop, record.Record{Name: name}).Sequence, convertToSequence(c.WallTime().Add(time.Second)))
+		}
+		failed := c.failPut(laptop, members, name)
+		require.Greater(t, c.put(phone, record.Record{Name: name, Kind: record.KindTombstone}).Sequence, failed.Sequence)
+	}
+}
+
+func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, phone := c.addReader(proof), c.addReader(proof)
+	lostCount := 0
+	for index := range 16 {
+		name := fmt.Sprint("pointer", index)
+		c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
+		if failed := c.failPut(laptop, members, name); failed.Sequence >= c.put(phone, record.Record{Name: name}).Sequence {
+			lostCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "failed puts outrank the later put", func(t require.TestingT) {
+		require.Zero(t, lostCount, "failed puts outrank the later put")
+	})
+}
+
+func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	setLoopbackDelay(slices.Concat(members, devices)...)
+	failureCount := 0
+	for range 2000 {
+		outcomes := []*putOutcome{
+			c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{}),
+			c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{}),
+		}
+		if c.awaitPuts(outcomes...); outcomes[0].attempts[0].Sequence == outcomes[1].attempts[0].Sequence {
+			failureCount++
+		}
+	}
+	require.Zero(t, failureCount)
+}
+
+func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	for index := range 12 {
+		name, log := fmt.Sprint("pointer", index), newMemorySequenceLog()
+		writer := c.startWriter(proof, log)
+		if index%2 == 0 {
+			writer.SetClockOffset(time.Hour)
+		} else {
+			c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
+		}
+		dropWrites(members, true)
+		interrupted := c.startPut(writer, c.owner, record.Record{Name: name}, WriteOptions{})
+		require.True(t, c.RunUntil(time.Second, func() bool { return len(interrupted.attempts) > 0 }))
+		writer.Kill()
+		c.RunFor(time.Second)
+		dropWrites(members, false)
+		tombstone := c.put(c.startWriter(proof, log), record.Record{Name: name, Kind: record.KindTombstone})
+		require.Greater(t, tombstone.Sequence, interrupted.attempts[0].Sequence, "case %d", index)
+		require.Empty(t, log.sequences)
+	}
+}
+
+func TestSequenceLogKeepsOneEntryForRepeatedFailures(t *testing.T) {
+	c := newCluster(t)
+	members, log := c.addMembers(4), newMemorySequenceLog()
+	log.delay = 0
+	writer := c.startWriter(c.startGroup("*", 1, members), log)
+	for range 3 {
+		failed := c.failPut(writer, members, "pointer")
+		require.Equal(t, map[SentSequence]bool{{failed.Key(), failed.Sequence}: true}, log.sequences)
+	}
+}
+
+func TestWriteIsNotSentUnlessItsSequenceIsDurable(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	failing, hung := newMemorySequenceLog(), newMemorySequenceLog()
+	failing.err, hung.delay = errors.New("no space left on device"), time.Minute
+	for _, log := range []*memorySequenceLog{failing, hung} {
+		writer, signed := c.startWriter(proof, log), c.signValue("pointer", 1)
+		for _, err := range []error{c.runPut(writer, record.Record{Name: signed.Name}, WriteOptions{}).err, c.write(writer, signed)} {
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.ErrorContains(t, err, "cache directory")
+			require.NotErrorIs(t, err, ErrOutcomeUnknown)
+		}
+		c.RunFor(2 * time.Minute)
+		require.Equal(t, GetResult{}, c.get(writer, signed.Key()))
+	}
+}
+
+func TestRefusedFutureEraDoesNotHideAFailedPut(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	writer.SetClockOffset(time.Hour)
+	failed := c.failPut(writer, members, "pointer")
+	writer.SetClockOffset(0)
+	require.ErrorIs(t, c.write(writer, c.signValue("pointer", 1<<60)), record.ErrInvalid)
+	require.Greater(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
+}

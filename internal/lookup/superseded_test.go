@@ -1,0 +1,57 @@
+package lookup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// A recovery from the four members that lack the newer version would make the refused record the latest one.
+func TestSupersededWriteHasAKnownOutcomeOnlyIfAQuorumHoldsTheNewerVersion(t *testing.T) {
+	for _, acceptsNewer := range []bool{false, true} {
+		c := newCluster(t)
+		members := c.addMembers(7)
+		writer := c.addReader(c.startGroup("*", 1, members))
+		older, newer := c.signValue("pointer", 20), c.signValue("pointer", 30)
+		c.storeRecord(newer, members[:3])
+		killPeers(members[5:])
+		for _, p := range members[3:] {
+			p.intercept = func(request *rpc.Request) bool {
+				write, isWrite := request.Message.(*message.Write)
+				return isWrite && !acceptsNewer && write.Records[0].Sequence == newer.Sequence
+			}
+		}
+		err := c.write(writer, older)
+		require.ErrorIs(t, err, ErrSuperseded)
+		require.Equal(t, countHolders(members, newer) < 5, errors.Is(err, ErrOutcomeUnknown))
+		require.Equal(t, !acceptsNewer, errors.Is(err, ErrOutcomeUnknown))
+	}
+}
+
+func TestReservedWriteFailsOnlyBesideARevocation(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	writeReserved := func(sequence uint64) error {
+		return await(c, func(onDone func(error)) {
+			writer.client.Write([]*record.Record{c.signValue("profile", sequence)}, WriteOptions{IsReserved: true}, onDone)
+		})
+	}
+	c.storeRecord(c.signValue("profile", 30), members)
+	require.NoError(t, writeReserved(20))
+
+	// The nearest members have missed the revocation, and prove only an ordinary newer version.
+	c.storeRecord(c.sign(record.Record{Kind: record.KindRevocation, Name: "profile", Sequence: record.RevocationSequence}), members[2:])
+	members[0].delay, members[1].delay = time.Millisecond, time.Millisecond
+	for _, sequence := range []uint64{21, 40} {
+		err := writeReserved(sequence)
+		require.ErrorIs(t, err, ErrRevoked)
+		require.NotErrorIs(t, err, ErrOutcomeUnknown)
+	}
+}

@@ -1,0 +1,32 @@
+# A put with a lifetime is saved already expired (U14)
+
+Model testers of field conditions and of clocks found it. After a suspend, a slow time query, a slew or a pause of the writer's machine, puts with a lifetime of
+15 or 40 s were saved with a negative one, for up to 10 minutes, and replaced the live value.
+
+## Cause
+
+The client cached its offset to the network time. It trusted a measurement however long that had taken, also across a suspend, and later
+noticed only faults that move its two clocks apart.
+
+## Fix
+
+- Each put with a lifetime measures the time itself. Only watches, for which an error moves a poll, use the cached measurement.
+- The age of the votes is the larger of the monotonic and the wall-clock difference. A put repeats the query if that exceeds 2 s and an eighth of the
+  lifetime. `GetNetworkTime` repeats it above 2 s.
+- Before each send, the put fails if its record has expired by that measurement.
+- No local clock shows a pause of the whole machine between the votes and the send. So the write has a flag that asks members to refuse an expired record.
+- A signed put (`StartPutSigned`, which JavaScript uses) and the blobs of a large value get the same checks.
+- The expiry is rounded to the nearest second. Rounding down could leave a lifetime of 1 s with 1 ms.
+
+I first planned to let the members' refusal decide. Then each member with a fast clock would count against the quorum of every short-lived value. So a refusal
+only makes the writer measure again, and it then gives up or sends without the flag.
+
+Tests: internal/lookup/lifetime_test.go. `TestInterruptedPutStoresNoExpiredValue` stops, suspends and pauses the writer at 60 points of a put.
+
+## What remains, and the cost
+
+A member with a slow clock, an older build or a colluder can accept the record of a put that paused for longer than its lifetime. Repair then spreads it, as with any
+write whose outcome is unknown, and the put reports that.
+
+Each write with an expiry makes one more query of its group, beside its read. A member whose clock is fast by more than the lifetime gets the record only by repair.
+The flag uses a bit that older builds ignore.
