@@ -82,9 +82,10 @@ func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
 	return p, nil
 }
 
-// AcceptBackup declares that the copied or restored data directory of a stopped peer is the newest
-// state of that peer. It is for restoring a whole network: without it, a group in which half of the
-// members were restored stays unavailable. Writes that were saved after the backup are lost.
+// AcceptBackup is for restoring a whole network: call it for the data directory of each stopped peer. Without
+// it, a peer whose directory was copied or restored takes a new identity. With it, the peer resumes its old one
+// once a majority of its group confirms the same. If they refuse, it stops with an error, and takes a new
+// identity at its next start. Writes that were saved after the backup are lost.
 func AcceptBackup(network *pollen.Network, dataDirectory string) error {
 	if err := daemon.AcceptBackup(dataDirectory, (*netfile.Resolved)(network).Network().ID); err != nil {
 		return fmt.Errorf("accept backup: %w", err)

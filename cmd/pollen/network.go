@@ -19,7 +19,7 @@ type networkCommand struct {
 	Update       networkUpdateCommand `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
 	AddRootKey   addRootKeyCommand    `cmd:"" help:"Give a root key to a network that was created without one."`
 	ReplaceKey   replaceKeyCommand    `cmd:"" help:"Replace the supervisor's key in three steps."`
-	AcceptBackup acceptBackupCommand  `cmd:"" help:"Make a stopped peer's restored directory count as current, to restore a whole network. Later writes are lost."`
+	AcceptBackup acceptBackupCommand  `cmd:"" help:"Let a stopped peer's restored directory keep its identity. Run it for all peers, to restore a whole network. Later writes are lost."`
 }
 
 type networkInitCommand struct {
@@ -79,7 +79,7 @@ func (c *acceptBackupCommand) Run() error {
 		err = peer.AcceptBackup(network, directory)
 	}
 	if err == nil {
-		_, err = fmt.Printf("Accepted %s. Start its peer.\n", directory)
+		_, err = fmt.Printf("Accepted %s. Start its peer. It resumes once a majority of its group has been accepted and started.\n", directory)
 	}
 	return err
 }

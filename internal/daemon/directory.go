@@ -10,6 +10,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/store"
 )
 
@@ -57,10 +58,6 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 	if h.store.IsDamaged() {
 		h.logger.Warn("store was damaged; its state is discarded", "directory", directory)
 	}
-	if h.store.IsRestored() {
-		h.logger.Warn("data directory is a copy or a restored backup: the peer counts towards no quorum until it has caught up; "+
-			"never run two copies, which have the same identity", "directory", directory)
-	}
 	switch saved := h.store.State(networkStateName); {
 	case saved == nil:
 		h.store.SetState(networkStateName, networkID[:])
@@ -88,7 +85,7 @@ func (h *host) changeStore(directory string, networkID [32]byte, change func(*st
 	return h.store.Err()
 }
 
-// AcceptBackup makes the restored data directory of a stopped peer count as the original.
+// AcceptBackup applies group.AcceptBackup to the data directory of a stopped peer.
 func AcceptBackup(directory string, networkID [32]byte) (err error) {
 	if directory, err = fileio.ResolvePath(directory); err != nil {
 		return err
@@ -101,5 +98,7 @@ func AcceptBackup(directory string, networkID [32]byte) (err error) {
 	if err := h.lockDirectory(directory); err != nil {
 		return err
 	}
-	return h.changeStore(directory, networkID, (*store.Store).MarkOriginal)
+	var acceptErr error
+	err = h.changeStore(directory, networkID, func(s *store.Store) { acceptErr = group.AcceptBackup(s) })
+	return errors.Join(err, acceptErr)
 }

@@ -43,7 +43,6 @@ func (m *membership) announce() {
 		if err != nil || m.dropped {
 			return
 		}
-		m.recordRestoreDate(assignment.LastListNumber)
 		wasNeeded := m.needsCountersignature(m.network)
 		m.manager.acceptAssignment(assignment)
 		if wasNeeded && !m.needsCountersignature(m.network) {

@@ -25,9 +25,8 @@
 // against f. A member refuses writes for a limited time until it knows that a quorum has caught up,
 // so that the stores stay equal while a whole group restarts.
 //
-// A member with a copied store is no source and signs no promise until it has caught up. If more than
-// f members say that they were restored, a majority of unrestored sources suffices. The copy may
-// predate a slot, so the same holds in a new group, unless its candidate list is newer than the restore.
+// A peer with a copied store takes a new identity, because catching up would restore neither the acknowledgements
+// of writes in progress nor its signatures. Only [AcceptBackup] on a majority of a group brings the old ones back.
 //
 // # Merges
 //

@@ -142,7 +142,6 @@ func (g *Manager) join(v *view) *membership {
 			return nil
 		}
 	}
-	g.markStoreRestoredIfForgotten(v.config)
 	m := g.addMembership(v)
 	m.isFirstProcess = g.precedesConfig(v)
 	m.log("membership started")

@@ -89,6 +89,9 @@ func (m *membership) listRelatedViews() []*view {
 
 // advance takes the steps that a new statement or certificate can enable.
 func (m *membership) advance() {
+	if m.isAwaitingConfirmation() {
+		return
+	}
 	m.advanceHandoff()
 	m.advanceRecovery()
 	m.advanceAgreement(agreement.Input{})
@@ -130,6 +133,10 @@ func (m *membership) tick() {
 
 func (m *membership) runPeriodicChecks() {
 	m.detector.SendHeartbeats(m.config)
+	if m.isAwaitingConfirmation() {
+		m.findMovedMembers()
+		return
+	}
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
@@ -143,7 +150,6 @@ func (m *membership) runPeriodicChecks() {
 	m.notifyLateMembers()
 	m.fetchList()
 	m.contactSupervisor()
-	m.requestRestoreDate()
 	m.prepareMerge()
 	m.reviewPlan()
 	m.reviewStall()

@@ -6,8 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestConditionsOfPartialVotes(t *testing.T) {
@@ -17,14 +15,9 @@ func TestConditionsOfPartialVotes(t *testing.T) {
 		"frozen":           func(m *membership) { m.state = stateFrozen },
 		"promised":         func(m *membership) { m.state = statePromised },
 		"restarted":        func(m *membership) { m.isFirstProcess = false },
-		"restored": func(m *membership) {
-			m.store.MarkRestored()
-			m.resetRestoreDate()
-		},
+		"restored":         func(m *membership) { m.acceptance.isPending = true },
 	} {
-		memberStore, err := store.Open(store.NewMemoryDisk(virtual.New(1).AddHost("member", virtual.MakeAddress(0))))
-		require.NoError(t, err)
-		m := &membership{services: &services{store: memberStore}, view: &view{config: &ring.Config{Origin: ring.OriginRecovery}, proof: new(ring.Proof)}}
+		m := &membership{services: new(services), view: &view{config: &ring.Config{Origin: ring.OriginRecovery}, proof: new(ring.Proof)}}
 		m.isFirstProcess = true
 		require.True(t, m.votesPartially())
 		disqualify(m)

@@ -3,7 +3,6 @@ package group
 import (
 	"time"
 
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -51,15 +50,13 @@ func (g *Manager) SetWithdrawing(isWithdrawing bool) {
 	}
 }
 
-// addResignation makes a resigning member accuse itself in report. A member with a failed or restored disk does not ask
-// for a recovery: an order that counted on their promises would only stop the reads of the others.
+// addResignation makes a resigning member accuse itself in report. A member with a failed disk does not ask
+// for a recovery: an order that counted on its promise would only stop the reads of the others.
 func (m *membership) addResignation(report *ring.Report) {
-	// Restored members catch up only from a quorum of others, which the group may regain only by replacing them.
-	isCatchUpOverdue := !m.knowsOwnHistory() && m.env.Now()-m.createdAt > overload.ExtendTimeout(m.transport, m.timing.heartbeat, overload.Fallback)
-	if m.manager.IsResigning() || isCatchUpOverdue {
+	if m.manager.IsResigning() {
 		report.Suspects = report.Suspects.With(m.slot)
 	}
-	if m.manager.disk.hasFailed || !m.knowsOwnHistory() {
+	if m.manager.disk.hasFailed {
 		report.Stall = nil
 	}
 }

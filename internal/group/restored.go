@@ -1,76 +1,120 @@
 package group
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
+	"strings"
 
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
 )
 
-const (
-	// forgottenListStateName holds the highest list number of a configuration that a restore can have made the peer forget.
-	forgottenListStateName = "group/forgotten_list"
-	// unknownListNumber is its value until the supervisor has answered.
-	unknownListNumber = math.MaxUint64
-)
+// A restored store may lack acknowledgements and signatures of its identity, which others still hold and
+// which never expire. So that identity becomes dormant, and the peer takes a new one: to its groups, the
+// member has crashed. The key, the memberships and their records stay until the ranges serve without them.
 
-// knowsOwnHistory reports whether the member's store is free of any sign that it has lost a write
-// or a freeze in this configuration. Only then does the member count as a source.
-func (m *membership) knowsOwnHistory() bool {
-	return m.caughtUp || !m.store.IsRestored() || !m.mayPredateRestore(m.config)
+// dormantStatePrefix precedes the state names of the dormant identity.
+const dormantStatePrefix = "dormant/"
+
+// listIdentityStates returns the names after prefix of the member key and of everything that is bound to it.
+func listIdentityStates(s *store.Store, prefix string) (names []string) {
+	for _, name := range slices.Concat(s.StateNames(prefix+"node/"), s.StateNames(prefix+"group/")) {
+		names = append(names, strings.TrimPrefix(name, prefix))
+	}
+	return names
 }
 
-// mayPredateRestore reports whether the store was ever restored, and config may have existed then.
-func (s *services) mayPredateRestore(config *ring.Config) bool {
-	maxListNumber, byteCount := binary.Uvarint(s.store.State(forgottenListStateName))
-	return byteCount > 0 && config.ListNumber <= maxListNumber
-}
-
-// resetRestoreDate runs at the start of a process. A restored store may hold the date of an earlier restore.
-func (s *services) resetRestoreDate() {
-	if s.store.IsRestored() {
-		s.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, unknownListNumber))
+func deleteIdentity(s *store.Store, prefix string) {
+	for _, name := range listIdentityStates(s, prefix) {
+		s.SetState(prefix+name, nil)
 	}
 }
 
-// maySign excludes the claims that assert what the member has never done, unless it knows.
-func (m *membership) maySign(kind ring.ClaimKind) bool {
-	return m.knowsOwnHistory() || kind != ring.ClaimPromise && kind != ring.ClaimMergeRelease
+func moveIdentity(s *store.Store, sourcePrefix, targetPrefix string) {
+	deleteIdentity(s, targetPrefix)
+	for _, name := range listIdentityStates(s, sourcePrefix) {
+		s.SetState(targetPrefix+name, s.State(sourcePrefix+name))
+	}
+	deleteIdentity(s, sourcePrefix)
 }
 
-// markStoreOriginal ends the restored state of the store once the peer has caught up in all its known groups.
-func (g *Manager) markStoreOriginal() {
-	if !g.store.IsRestored() || len(g.memberships) > 0 && !slices.ContainsFunc(g.memberships, func(m *membership) bool { return !m.caughtUp }) {
-		g.store.MarkOriginal()
+// prefersDormantIdentity reports whether s has a dormant identity, and no slot under the current one.
+func prefersDormantIdentity(s *store.Store) bool {
+	return len(listIdentityStates(s, dormantStatePrefix)) > 0 && len(s.StateNames(membershipStatePrefix)) == 0
+}
+
+// RetireRestoredIdentity leaves a restored store without a member key. Call it before the store's first commit.
+func RetireRestoredIdentity(s *store.Store) {
+	if s.IsRestored() {
+		deleteAcceptance(s)
+		if prefersDormantIdentity(s) {
+			deleteIdentity(s, "")
+		} else {
+			moveIdentity(s, "", dormantStatePrefix)
+		}
+	}
+	s.MarkOriginal()
+}
+
+// loadDormantIdentity reads the ranges of the dormant memberships.
+func (g *Manager) loadDormantIdentity() error {
+	for _, name := range g.store.StateNames(dormantStatePrefix + membershipStatePrefix) {
+		var saved savedMembership
+		if err := g.readState(name, &saved); err != nil {
+			return err
+		}
+		g.dormantPrefixes = append(g.dormantPrefixes, saved.own.Config.Prefix)
+	}
+	if g.hasDormantIdentity = len(listIdentityStates(g.store, dormantStatePrefix)) > 0; g.hasDormantIdentity {
+		g.env.Logger().Warn("data directory is a copy or a restored backup: the peer has a new identity; "+
+			"to restore a whole network, stop its peers and run pollen network accept-backup for each", "former_slot_count", len(g.dormantPrefixes))
+	}
+	return nil
+}
+
+// listRetainedPrefixes adds the ranges of the dormant identity to listPrefixes.
+func (g *Manager) listRetainedPrefixes() []keyspace.Prefix {
+	return append(g.listPrefixes(), g.dormantPrefixes...)
+}
+
+// listRangeKeys returns a key in each of prefixes. Without any, it returns one that depends on id.
+func listRangeKeys(prefixes []keyspace.Prefix, id identity.ID) (keys []keyspace.Key) {
+	for _, prefix := range prefixes {
+		if !slices.Contains(keys, prefix.FirstKey()) {
+			keys = append(keys, prefix.FirstKey())
+		}
+	}
+	if len(keys) == 0 {
+		return []keyspace.Key{keyspace.Key(id)}
+	}
+	return keys
+}
+
+// collectDormantIdentity deletes the dormant identity once each of its ranges has been seen to serve.
+func (g *Manager) collectDormantIdentity() {
+	if !g.hasDormantIdentity {
+		return
+	}
+	keys := slices.DeleteFunc(listRangeKeys(g.dormantPrefixes, g.key.ID()), func(key keyspace.Key) bool { return slices.Contains(g.servedKeys, key) })
+	if len(keys) == 0 {
+		deleteIdentity(g.store, dormantStatePrefix)
+		g.dormancy = dormancy{}
+	}
+	for _, key := range keys {
+		g.router.Resolve(key, true, func(route *ring.Proof, err error) {
+			if err == nil {
+				retention.CheckServing(g.transport, route.Config(), func() { g.servedKeys = append(g.servedKeys, key) })
+			}
+		})
 	}
 }
 
-func (s *services) isRestoreUndated() bool {
-	maxListNumber, _ := binary.Uvarint(s.store.State(forgottenListStateName))
-	return maxListNumber == unknownListNumber
-}
-
-// requestRestoreDate asks the supervisor for its last list number. The lists of the peer's own groups
-// can be arbitrarily old, and its clock can be wrong.
-func (m *membership) requestRestoreDate() {
-	if m.isRestoreUndated() && m.tryStartInterval(&m.manager.restoreDateRequestedAt, m.timing.heartbeat) {
-		m.announce()
-	}
-}
-
-// recordRestoreDate takes lastListNumber from the supervisor's reply to this process, which started after the restore.
-func (s *services) recordRestoreDate(lastListNumber uint64) {
-	if s.isRestoreUndated() {
-		s.store.SetState(forgottenListStateName, binary.AppendUvarint(nil, lastListNumber))
-	}
-}
-
-// markStoreRestoredIfForgotten returns to the restored state if the peer, which now joins config, may have
-// been its member before the restore. A predecessor whose history the peer knows rules that out.
-func (g *Manager) markStoreRestoredIfForgotten(config *ring.Config) {
-	isKnownPredecessor := func(m *membership) bool { return slices.Contains(config.Predecessors, m.hash) && m.knowsOwnHistory() }
-	if g.mayPredateRestore(config) && !slices.ContainsFunc(g.memberships, isKnownPredecessor) {
-		g.store.MarkRestored()
-	}
+// dormancy is the state of a Manager whose store holds a dormant identity.
+type dormancy struct {
+	hasDormantIdentity bool
+	dormantPrefixes    []keyspace.Prefix
+	// servedKeys are those of listRangeKeys whose range has been seen to serve.
+	servedKeys []keyspace.Key
 }

@@ -28,7 +28,7 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 		g.requestDescription(successor, buildSenderContact(request))
 	}
 	m := g.findMembership(source)
-	if m == nil || !m.config.Prefix.Covers(prefix) {
+	if m == nil || !m.config.Prefix.Covers(prefix) || g.isAwaitingConfirmation() {
 		return statesync.SourceRefused
 	}
 	if isTakeover(scope) {
@@ -38,9 +38,6 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 		}
 	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {
 		return statesync.SourceRefused
-	}
-	if !m.knowsOwnHistory() {
-		return statesync.SourceRestored
 	}
 	if m.caughtUp {
 		return statesync.SourceRunning

@@ -55,7 +55,7 @@ type Assignment struct {
 	Proof *ring.Proof
 	// List may be nil.
 	List *ring.CandidateList
-	// LastListNumber, in a reply, is at least the number of every list issued so far.
+	// LastListNumber, in a reply, is at least the number of every list issued so far. Only peers of release 770dcd6 read it.
 	LastListNumber uint64
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/keyspace"
@@ -23,12 +24,13 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-const format1Directory = "../../testdata/disk-format-1"
+// fixtureReadTime is after the expiry of the records named "expired".
+var fixtureReadTime = time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
 
-// openFormat1Store starts a virtual host at address, with the store files of the fixture directory name.
-func openFormat1Store(t *testing.T, network *virtual.Network, name string, address netip.AddrPort) (*virtual.Host, *store.Store) {
+// openReleasedStore starts a virtual host at address, with the store files of the fixture directory name.
+func openReleasedStore(t *testing.T, network *virtual.Network, fixture, name string, address netip.AddrPort) (*virtual.Host, *store.Store) {
 	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(format1Directory, name, "store"))))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, name, "store"))))
 	files, err := store.OpenFileDisk(directory, nil)
 	require.NoError(t, err)
 	defer files.Close()
@@ -42,29 +44,39 @@ func openFormat1Store(t *testing.T, network *virtual.Network, name string, addre
 	disk.Commit(store.Commit{Data: log, Header: contents.Header}, func(err error) { require.NoError(t, err) })
 	loader.RunFor(time.Second)
 	host := network.AddHost(name, address)
+	host.SetClockOffset(fixtureReadTime.Sub(host.WallTime()))
 	disk.SetEnv(host)
 	opened, err := store.Open(disk)
 	require.NoError(t, err)
-	require.False(t, opened.IsNew() || opened.IsDamaged() || opened.IsRestored(), name)
+	require.False(t, opened.IsNew() || opened.IsDamaged(), name)
 	return host, opened
 }
 
-func loadFormat1Key(t *testing.T, name string) *identity.Key {
-	key, err := keyfile.Load(filepath.Join(format1Directory, name))
+func loadReleasedKey(t *testing.T, fixture, name string) *identity.Key {
+	key, err := keyfile.Load(filepath.Join(fixture, name))
 	require.NoError(t, err)
 	return key
 }
 
 func TestFormat1NetworkServesItsRecords(t *testing.T) {
-	file, err := netfile.Read(filepath.Join(format1Directory, "network.toml"))
+	testReleasedNetwork(t, "../../testdata/disk-format-1", 6)
+}
+
+func TestFormat2NetworkServesItsRecords(t *testing.T) {
+	testReleasedNetwork(t, "../../testdata/disk-format-2", 5)
+}
+
+// testReleasedNetwork expects storedCount records at each peer: five of the owner, and any readiness probe.
+func testReleasedNetwork(t *testing.T, fixture string, storedCount uint64) {
+	file, err := netfile.Read(filepath.Join(fixture, "network.toml"))
 	require.NoError(t, err)
 	resolved, err := file.Resolve()
 	require.NoError(t, err)
 	network, parameters := virtual.New(1), resolved.Network()
 
-	host, supervisorStore := openFormat1Store(t, network, "supervisor", parameters.Supervisor.Address)
+	host, supervisorStore := openReleasedStore(t, network, fixture, "supervisor", parameters.Supervisor.Address)
 	supervisor, err := coordinator.New(coordinator.Options{
-		Env: host, Network: parameters, Key: loadFormat1Key(t, "supervisor/supervisor.key"), Store: supervisorStore,
+		Env: host, Network: parameters, Key: loadReleasedKey(t, fixture, "supervisor/supervisor.key"), Store: supervisorStore,
 	})
 	require.NoError(t, err)
 	host.SetReceiver(supervisor.Receive)
@@ -74,15 +86,18 @@ func TestFormat1NetworkServesItsRecords(t *testing.T) {
 
 	var peer *node.Node
 	for index, contact := range parameters.Bootstrap {
-		host, peerStore := openFormat1Store(t, network, fmt.Sprint("peer-", index), contact.Address)
+		host, peerStore := openReleasedStore(t, network, fixture, fmt.Sprint("peer-", index), contact.Address)
 		require.Len(t, peerStore.StateNames("group/list/"), 1)
+		if peerStore.IsRestored() {
+			require.NoError(t, group.AcceptBackup(peerStore))
+		}
 		peer, err = node.New(node.Options{
 			Env: host, Network: parameters, Key: node.LoadKey(peerStore, host.Random()), Store: peerStore, PublicAddress: contact.Address,
 		})
 		require.NoError(t, err)
 		host.SetReceiver(peer.Receive)
 		status := peer.Status()
-		require.EqualValues(t, 6, status.RecordCount, "five records of the owner, and the readiness probe")
+		require.Equal(t, storedCount, status.RecordCount)
 		require.Len(t, status.Memberships, 1)
 		membership := status.Memberships[0]
 		require.Equal(t, groups[0].Ref, membership.Config.Ref)
@@ -91,7 +106,7 @@ func TestFormat1NetworkServesItsRecords(t *testing.T) {
 	}
 
 	network.RunFor(20 * time.Second)
-	owner := loadFormat1Key(t, "owner.key")
+	owner := loadReleasedKey(t, fixture, "owner.key")
 	getKey := func(key keyspace.Key) (result lookup.GetResult) {
 		peer.Client.Get(key, lookup.GetOptions{Timeout: 5 * time.Second}, func(r lookup.GetResult) { result = r })
 		network.RunFor(5 * time.Second)

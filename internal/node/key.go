@@ -3,6 +3,7 @@ package node
 import (
 	"math/rand/v2"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/store"
 )
@@ -10,9 +11,10 @@ import (
 const keyStateName = "node/key/v1"
 
 // LoadKey returns the member key in s, or creates one from random, which must be
-// cryptographically strong. The key lives with the data, so a peer whose disk is empty or
-// damaged has a new identity and cannot vote in the configurations of the old one.
+// cryptographically strong. The key lives with the data, so a peer whose disk is empty,
+// damaged or restored has a new identity and cannot vote in the configurations of the old one.
 func LoadKey(s *store.Store, random *rand.Rand) *identity.Key {
+	group.RetireRestoredIdentity(s)
 	if saved := s.State(keyStateName); len(saved) == len(identity.Seed{}) {
 		return identity.NewKey(identity.Seed(saved))
 	}

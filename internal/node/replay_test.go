@@ -198,6 +198,8 @@ func (r *recorder) exerciseMembership() {
 		r.RunFor(250 * time.Millisecond)
 	}
 	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
+	// Only a peer with an accepted backup sends this.
+	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RestoreRequest{Token: 1})
 	returning.Leave()
 	r.RunFor(virtual.DefaultDelay / 2)
 	r.restartPeer(returning)

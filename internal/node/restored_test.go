@@ -2,16 +2,20 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // backUpPeers returns a function that restores the present files of peers.
@@ -27,9 +31,30 @@ func backUpPeers(peers []*testPeer) (restoreFiles func()) {
 	}
 }
 
+// restartFromCopies restarts peers on copies of their present files.
+func (n *testNetwork) restartFromCopies(peers []*testPeer) {
+	crashPeers(peers)
+	backUpPeers(peers)()
+	n.restartPeers(peers)
+}
+
+// silenceSources makes silent answer no comparison, as colluders can.
+func (n *testNetwork) silenceSources(silent []*testPeer) {
+	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+		_, isSummary := m.(*message.SummaryRequest)
+		return isSummary && slices.ContainsFunc(silent, func(peer *testPeer) bool { return peer.key.ID() == to.ID })
+	}
+}
+
+// runWithAndWithoutAcceptance runs test with a restore of some members, and with the operator's command after it.
+func runWithAndWithoutAcceptance(t *testing.T, test func(t *testing.T, afterRestore func(*testNetwork, []*testPeer))) {
+	t.Run("restored", func(t *testing.T) { test(t, func(*testNetwork, []*testPeer) {}) })
+	t.Run("restored and accepted", func(t *testing.T) { test(t, (*testNetwork).acceptBackups) })
+}
+
 func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
 	n := startNetwork(t, 10, 10, 0)
-	n.supervisorHost.Kill()
+	n.supervisorHost.Suspend()
 	absent, restored, current := n.peers[:3], n.peers[3:7], n.peers[7:]
 	restoreFiles := backUpPeers(restored)
 	crashPeers(absent)
@@ -43,67 +68,124 @@ func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
 		require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
 	}
 	n.restartPeers(current)
-	n.waitUntilHealthy(time.Minute)
+	n.supervisorHost.Resume()
+	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 10 })
 	n.requireAllSaved()
 
-	// Having caught up, they count as sources again.
-	n.RunFor(2 * time.Minute)
+	// They count as sources under their new identities.
 	crashPeers(n.peers)
 	n.restartPeers(n.peers[:7])
 	n.RunFor(20 * time.Second)
 	n.requireAllSaved()
 }
 
-func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
-	n := startNetwork(t, 200, 16, 2, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
-	n.RunFor(time.Minute)
-	n.supervisorHost.Kill()
-	config := n.waitUntilHealthy(time.Second)[1]
-	members := n.listMembers(config)
-	crashPeers(members)
-	backUpPeers(members[6:8])()
-	n.isWithheld = func(peer *testPeer, m message.Message) bool {
-		if update, isUpdate := m.(*message.Update); isUpdate {
-			for _, statement := range update.Statements {
-				isOwnPromise := statement.Kind == ring.ClaimPromise && int(statement.Slot) == config.FindSlot(peer.key.ID())
-				require.False(t, isOwnPromise && slices.Contains(members[6:8], peer))
+// This is campaign seed 2299: a member acknowledges a write, is restored, and could catch up before any other holds the write.
+func TestWriteSurvivesTheRestoreOfAMemberThatHasAcknowledgedIt(t *testing.T) {
+	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
+		n := startNetwork(t, 7, 7, 0)
+		n.supervisorHost.Kill()
+		restored, colluders, honest := n.peers[:1], n.peers[1:3], n.peers[3:5]
+		restoreFiles, images := backUpPeers(restored), []store.Snapshot{colluders[0].disk.Snapshot(), colluders[1].disk.Snapshot()}
+		name, value, receivers := buildName(0), strings.Repeat("v", 900), restored
+		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+			if len(packet.Payload) < len(value) || slices.ContainsFunc(receivers, func(peer *testPeer) bool { return peer.host.Address() == packet.To }) {
+				n.Deliver(virtual.DefaultDelay, packet)
 			}
+		})
+		isSaved := false
+		n.client.Client.Put(ownerKey, record.Record{Name: name, Value: []byte(value)}, lookup.WriteOptions{Timeout: 2 * time.Minute},
+			func(_ *record.Record, err error) { isSaved = err == nil })
+		require.True(t, n.RunUntil(30*time.Second, func() bool {
+			entry, _ := restored[0].Groups.Store().Lookup(deriveKey(name))
+			return int(entry.Size) > len(value)
+		}))
+		n.RunFor(time.Second)
+
+		receivers = nil
+		crashPeers(restored)
+		restoreFiles()
+		afterRestore(n, restored)
+		n.restartPeers(restored)
+		n.RunFor(2 * time.Second)
+		receivers = slices.Concat(colluders, honest)
+		require.True(t, n.RunUntil(time.Minute, func() bool { return isSaved }))
+
+		// The colluders hide the write, while its honest holders are off.
+		crashPeers(receivers)
+		for index, peer := range colluders {
+			peer.disk.Restore(images[index])
 		}
-		return false
-	}
-	n.restartPeers(members[6:])
-	n.RunFor(time.Minute)
-	require.False(t, slices.ContainsFunc(members[8].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }), "eight members are no majority")
-	n.restartPeers(members[5:6])
-	n.waitUntilHealthy(3 * time.Minute)
-	n.requireAllSaved()
+		n.restartPeers(colluders)
+		n.RunFor(10 * time.Second)
+		require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+
+		receivers, n.saved[name] = n.peers, value
+		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) { n.Deliver(virtual.DefaultDelay, packet) })
+		n.restartPeers(honest)
+		n.RunFor(30 * time.Second)
+		n.requireAllSaved()
+	})
 }
 
-func TestWholeNetworkIsRestoredOnlyByTheOperator(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	n.RunFor(time.Second)
-	crashPeers(n.peers)
-	backUpPeers(n.peers)()
-	n.restartPeers(n.peers)
-	n.RunFor(20 * time.Minute)
-	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+// A colluder shows the ready statements of a successor to one member, and keeps its retirement.
+func TestRestoredMemberDoesNotVoteAfterItsRetirement(t *testing.T) {
+	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
+		n := startNetwork(t, 5, 4, 0, disableResizes)
+		n.RunFor(time.Minute)
+		old := n.waitUntilHealthy(time.Second)[0]
+		n.supervisorHost.Kill()
+		members := n.listMembers(old)
+		restored, colluder := members[:1], members[1]
+		restoreFiles, hasRetired := backUpPeers(restored), false
+		n.withholdReady(func(*testPeer) bool { return true })
+		n.isWithheld = func(peer *testPeer, m message.Message) bool {
+			isRetirement := peer == restored[0] && findStatement(m, ring.ClaimRetire) != nil
+			hasRetired = hasRetired || isRetirement
+			return isRetirement || carriesReady(m)
+		}
+		successors := toMembers(slices.Concat(members[:3], n.listSparePeers(old)))
+		next := n.sendDecision(old, func(next *ring.Config) { next.Members = successors })
+		n.RunFor(5 * time.Second)
+		ready := n.signAsMembers(next, ring.Claim{Kind: ring.ClaimReady, Subject: next.Hash()})
+		colluder.Transport.Send(restored[0].Status().Contact, &message.Update{Tag: message.NewTag(next.Hash()), Statements: ready})
+		require.True(t, n.RunUntil(time.Second, func() bool { return hasRetired }))
 
-	crashPeers(n.peers)
-	for _, peer := range n.peers {
-		peer.disk.SetEnv(n.supervisorHost)
-		stopped, err := store.Open(peer.disk)
-		require.NoError(t, err)
-		stopped.MarkOriginal()
-	}
-	n.RunFor(2 * time.Second)
-	crashPeers(n.peers)
-	n.restartPeers(n.peers)
-	n.waitUntilHealthy(time.Minute)
-	n.serveFor(time.Second)
+		crashPeers(restored)
+		restoreFiles()
+		afterRestore(n, restored)
+		n.restartPeers(restored)
+		require.False(t, n.RunUntil(time.Minute, func() bool {
+			membership, answers := restored[0].Groups.SelectMembership(deriveKey(buildName(0)), old.Ref)
+			return answers && membership.Config.Ref == old.Ref
+		}), "the member votes in %s, although its retirement can activate %s", old.Ref, next.Ref)
+	})
 }
 
-// The restored members are within the fault limit of 5, so they catch up only from a quorum of others.
-func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
+func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
+	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
+		n := startNetwork(t, 200, 16, 2, disableResizes)
+		n.RunFor(time.Minute)
+		n.supervisorHost.Kill()
+		members := n.listMembers(n.waitUntilHealthy(time.Second)[1])
+		restored := members[6:8]
+		crashPeers(members)
+		backUpPeers(restored)()
+		afterRestore(n, restored)
+		n.isWithheld = func(peer *testPeer, m message.Message) bool {
+			require.False(t, slices.Contains(restored, peer) && findStatement(m, ring.ClaimPromise) != nil)
+			return false
+		}
+		n.restartPeers(members[6:])
+		n.RunFor(time.Minute)
+		require.False(t, slices.ContainsFunc(members[8].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }), "eight members are no majority")
+		n.restartPeers(members[5:6])
+		n.restartRefusedPeers()
+		n.waitUntilHealthy(3 * time.Minute)
+		n.requireAllSaved()
+	})
+}
+
+func TestRestoredMembersAreReplaced(t *testing.T) {
 	for name, test := range map[string]struct{ peerCount, restoredCount, crashedCount, silentCount int }{
 		"no spare peer":     {16, 1, 5, 0},
 		"one crash":         {30, 5, 1, 0},
@@ -113,15 +195,12 @@ func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
 			n := startNetwork(t, test.peerCount, 16, 0, disableResizes)
 			n.RunFor(time.Minute)
 			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
-			restored, silent := members[:test.restoredCount], members[len(members)-test.silentCount:]
+			restored := members[:test.restoredCount]
 			restoreFiles := backUpPeers(restored)
 			n.writeAll()
 			crashPeers(members[:test.restoredCount+test.crashedCount])
 			restoreFiles()
-			n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
-				_, isSummary := m.(*message.SummaryRequest)
-				return isSummary && slices.ContainsFunc(silent, func(peer *testPeer) bool { return peer.key.ID() == to.ID })
-			}
+			n.silenceSources(members[len(members)-test.silentCount:])
 			n.restartPeers(restored)
 			n.waitUntilHealthy(time.Minute)
 			n.serveFor(time.Second)
@@ -129,91 +208,92 @@ func TestRestoredMembersThatCannotCatchUpAreReplaced(t *testing.T) {
 	}
 }
 
-// The backups are older than the peers' slots in the upper group, and the peers catch up in the lower group first.
+// The backups are older than the peers' slots in the upper group.
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
-	t.Run("current lists", func(t *testing.T) { testForgottenGroup(t, 0) })
-	t.Run("lower list ten hours older", func(t *testing.T) { testForgottenGroup(t, 10*time.Hour) })
-}
+	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
+		n := startNetwork(t, 24, 7, 1, disableResizes)
+		n.RunFor(time.Minute)
+		configs := n.waitUntilHealthy(time.Second)
+		restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:2]
+		others := n.listSparePeers(configs[0])[:5]
+		absent, current := others[:2], others[2:]
+		restoreFiles := backUpPeers(restored)
+		upper := n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(slices.Concat(restored, others)) })
+		n.RunFor(6 * time.Minute)
+		require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
 
-func testForgottenGroup(t *testing.T, listLag time.Duration) {
-	n := startNetwork(t, 24, 7, 1, disableResizes)
-	n.RunFor(time.Minute)
-	configs := n.waitUntilHealthy(time.Second)
-	isIn := func(config *ring.Config) func(*testPeer) bool {
-		return func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) >= 0 }
-	}
-	restored := slices.DeleteFunc(n.listMembers(configs[0]), isIn(configs[1]))[:2]
-	others := slices.DeleteFunc(slices.Clone(n.peers), isIn(configs[0]))[:5]
-	absent, current := others[:2], others[2:]
-	restoreFiles := backUpPeers(restored)
-	upper := n.sendDecision(configs[1], func(next *ring.Config) {
-		next.Members, next.ListNumber = toMembers(slices.Concat(restored, others)), next.ListNumber+uint64(listLag.Milliseconds())
-	})
-	if listLag != 0 {
-		// It would give the lower group a current list.
-		n.supervisorHost.Kill()
-	}
-	n.RunFor(6 * time.Minute)
-	require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
-
-	crashPeers(absent)
-	n.writeAll()
-	crashPeers(slices.Concat(restored, current))
-	restoreFiles()
-	n.restartPeers(restored)
-	n.RunFor(2 * time.Minute)
-	n.restartPeers(absent)
-	n.RunFor(5 * time.Minute)
-	for index := range recordCount {
-		if name := buildName(index); upper.Prefix.Contains(deriveKey(name)) {
-			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+		crashPeers(absent)
+		n.writeAll()
+		crashPeers(slices.Concat(restored, current))
+		restoreFiles()
+		afterRestore(n, restored)
+		n.restartPeers(restored)
+		n.RunFor(2 * time.Minute)
+		n.restartPeers(absent)
+		n.RunFor(5 * time.Minute)
+		for index := range recordCount {
+			if name := buildName(index); upper.Prefix.Contains(deriveKey(name)) {
+				require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+			}
 		}
-	}
-	for _, peer := range restored {
-		require.NotNil(t, peer.Groups.FindConfig(upper.Ref))
-		require.True(t, peer.Groups.Store().IsRestored(), "the peer would promise in a recovery")
-	}
-	n.restartPeers(current)
-	n.waitUntilHealthy(3 * time.Minute)
-	n.requireAllSaved()
-}
-
-func TestRestoredPeerTrustsItsHistoryInAGroupFromALaterList(t *testing.T) {
-	n := startNetwork(t, 24, 7, 1, disableResizes)
-	n.RunFor(time.Minute)
-	configs := n.waitUntilHealthy(time.Second)
-	restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:1]
-	crashPeers(restored)
-	backUpPeers(restored)()
-	n.restartPeers(restored)
-	n.RunFor(3 * time.Minute)
-	upper := n.sendDecision(n.waitUntilHealthy(time.Minute)[1], func(next *ring.Config) {
-		next.Members = append(slices.Clone(next.Members[1:]), ring.Member{ID: restored[0].key.ID(), Address: restored[0].host.Address()})
-		next.ListNumber = uint64(n.supervisorHost.WallTime().UnixMilli())
+		n.restartRefusedPeers()
+		n.restartPeers(current)
+		n.waitUntilHealthy(3 * time.Minute)
+		n.requireAllSaved()
 	})
-	require.True(t, n.RunUntil(time.Minute, func() bool { return restored[0].Groups.FindConfig(upper.Ref) != nil }))
-	require.False(t, restored[0].Groups.Store().IsRestored())
 }
 
-// With f silent sources, the restored peer catches up only if it counts itself.
-func TestRestoredPeerThatNeverCaughtUpIsASourceInAGroupFromALaterList(t *testing.T) {
-	n := startNetwork(t, 8, 7, 0, disableResizes)
+// This is campaign seed 7330: all peers run, and restored spare peers take half of the slots, from a list that predates the restore.
+func TestRestoredSparePeersCountInTheirFirstGroup(t *testing.T) {
+	n := startNetwork(t, 6, 4, 0, disableResizes)
 	n.RunFor(time.Minute)
 	config := n.waitUntilHealthy(time.Second)[0]
 	members, restored := n.listMembers(config), n.listSparePeers(config)
-	crashPeers(restored)
-	backUpPeers(restored)()
-	n.restartPeers(restored)
-	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
-		request, isSummary := m.(*message.SummaryRequest)
-		return isSummary && peer == restored[0] && request.Scope.Successor == [8]byte{} && (to.ID == members[0].key.ID() || to.ID == members[1].key.ID())
-	}
-	config = n.sendDecision(config, func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:6], restored)) })
-	n.RunFor(15 * time.Second)
-	require.Empty(t, n.listHealthyGroups(), "the list of this configuration predates the restore")
-
 	n.supervisorHost.Kill()
-	config = n.sendDecision(config, func(next *ring.Config) { next.ListNumber = uint64(n.WallTime().UnixMilli()) })
-	require.Equal(t, config.Ref, n.waitUntilHealthy(10 * time.Second)[0].Ref)
+	n.restartFromCopies(restored)
+	config = n.sendDecision(config, func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:2], restored)) })
+	n.RunFor(20 * time.Second)
+	require.Equal(t, config.Ref, n.waitUntilHealthy(time.Second)[0].Ref)
+	n.serveFor(time.Second)
+}
+
+// This is campaign seed 2006: a restored spare peer joins the upper half, which has f silent sources and then merges.
+func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
+	n, configs := startDisjointGroups(t, 1)
+	n.addPeers(1)
+	n.RunFor(2 * time.Second)
+	members, restored := n.listMembers(configs[1]), n.peers[len(n.peers)-1:]
+	n.restartFromCopies(restored)
+	n.silenceSources(members[:configs[1].FaultLimit()])
+	configs[1] = n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:6], restored)) })
+	n.RunFor(time.Minute)
+	n.orderMerges(configs)
+	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return len(configs) == 1 })
 	n.requireAllSaved()
+}
+
+// The members move to copies one at a time, and all restart soon after the last has caught up.
+func TestCopiesAreOriginalsAfterARestart(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0)
+	for _, peer := range n.peers[3:] {
+		n.restartFromCopies([]*testPeer{peer})
+		n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(peer.key.ID()) >= 0 })
+	}
+	crashPeers(n.peers)
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(10 * time.Second)
+	n.requireAllSaved()
+}
+
+func TestDormantIdentityIsErasedOnceItsRangeServes(t *testing.T) {
+	n := startNetwork(t, 8, 7, 0, disableResizes)
+	restored := n.listMembers(n.waitUntilHealthy(time.Second)[0])[0]
+	n.restartFromCopies([]*testPeer{restored})
+	restored.SetClientOnly(true)
+	restoredStore := restored.Groups.Store()
+	require.NotEmpty(t, restoredStore.StateNames("dormant/"))
+	n.RunFor(15 * time.Minute)
+	require.Empty(t, restoredStore.StateNames("dormant/"))
+	storedCount, _ := restoredStore.Usage(keyspace.Prefix{})
+	require.Zero(t, storedCount)
 }

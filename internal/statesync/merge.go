@@ -170,21 +170,12 @@ func (j *merge) advance() {
 		j.finish()
 		return
 	}
-	if merged.Count() >= j.computeThreshold() && j.cancelGraceTimer == nil {
+	if merged.Count() >= j.Threshold && j.cancelGraceTimer == nil {
 		j.cancelGraceTimer = overload.StartTimer(j.service.Env, j.service.Transport, j.Grace, overload.Reply, j.finish)
 	}
-	if j.IsUnlimited || j.compared != 0 && (j.compared|j.restored).Count() >= j.computeThreshold() {
+	if j.IsUnlimited || j.compared != 0 && (j.compared|j.restored).Count() >= j.Threshold {
 		j.startFetches(j.compared &^ merged &^ j.fetching)
 	}
-}
-
-// computeThreshold lowers Threshold to a majority, as in a recovery, if so many sources are restored
-// that the others cannot form a quorum.
-func (j *merge) computeThreshold() int {
-	if j.restored.Count() > j.Sources.FaultLimit() {
-		return min(j.Threshold, j.Sources.Majority())
-	}
-	return j.Threshold
 }
 
 // selectSources returns the compared sources whose missing records are worth fetching now.

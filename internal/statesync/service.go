@@ -41,7 +41,7 @@ var (
 // States of a source.
 const (
 	SourceRefused = iota
-	// SourceRestored is a member with a copied or restored store that has not caught up. Its records
+	// SourceRestored is a member of release 770dcd6 with a restored store that has not caught up. Its records
 	// are merged, but it does not count towards a threshold.
 	SourceRestored
 	// SourceRestarted is a member that has not caught up since it started.

@@ -25,10 +25,7 @@ type Contents struct {
 	Header []byte
 	// Start and End bound the log bytes that exist. Zeros may follow the last commit.
 	Start, End int64
-	// Fingerprint is equal in every Load of the same files, and differs for a copy of them.
-	Fingerprint []byte
-	// IsBackdated reports that another program may have overwritten the files since the last commit.
-	IsBackdated bool
+	Evidence
 }
 
 // Commit is one durable write. The Disk must not modify its slices, or retain Data after success.

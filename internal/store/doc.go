@@ -8,6 +8,7 @@
 //
 //	store.lock          empty; locked while the store is open
 //	store.header        "pollen store\n", version (1 byte), start and synced end of the log (8 each), CRC-32C
+//	store-N.marker      empty; renamed after each commit, so that N is the synced end of the log
 //	store-NNNNNNNN.log  the 2 MiB of the log from offset NNNNNNNN * 2 MiB
 //
 // The log is a sequence of frames, which may span files: CRC-32C seeded with the frame's offset
@@ -21,8 +22,9 @@
 // Compaction copies the live frames and removes the old files. It needs free space for one copy of
 // the live data. It also runs on a timer, so that replaced and deleted values leave the files.
 //
-// An inode number and change times reveal a directory that was copied file by file. Renaming keeps a
-// directory the original. A restored disk image cannot be detected.
+// The log records the marker's inode number and birth time, which reveal a directory that was copied file by
+// file. A marker beyond the end of the log reveals files that were overwritten with older contents. Renaming a
+// directory, or changing owners and modes, keeps it the original. A restored disk image cannot be detected.
 //
 // # Digests
 //

@@ -33,6 +33,7 @@ type FileDisk struct {
 	post    func(func())
 	lock    *flock.Flock
 	header  *trackedFile
+	marker  *marker
 	log     *segmentSet
 	commits sync.WaitGroup
 	// commitMutex is held while the files change.
@@ -77,6 +78,9 @@ func (d *FileDisk) openFiles(directory string) error {
 	if d.header, err = openTrackedFile(filepath.Join(directory, headerFileName)); err != nil {
 		return err
 	}
+	if d.marker, err = openMarker(directory); err != nil {
+		return err
+	}
 	return d.log.openExisting()
 }
 
@@ -86,7 +90,7 @@ func (d *FileDisk) Load() (contents Contents, err error) {
 		return Contents{}, err
 	}
 	contents.Start, contents.End = d.log.findBounds()
-	contents.Fingerprint, contents.IsBackdated, err = readFingerprint(d.header.File, d.lock.Path())
+	contents.Evidence, err = d.readEvidence()
 	return contents, errors.Join(err, d.log.syncAll(), d.header.Sync())
 }
 
@@ -123,7 +127,7 @@ func (d *FileDisk) writeCommit(commit Commit) error {
 		return err
 	}
 	d.log.eraseBefore(commit.Start)
-	return nil
+	return d.marker.setOffset(commit.Offset + int64(len(commit.Data)))
 }
 
 func (d *FileDisk) writeHeader(header []byte) error {

@@ -84,7 +84,7 @@ func TestGoldenFiles(t *testing.T) {
 		directory = t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
 		golden := openFileFixture(t, directory)
-		require.False(t, golden.IsDamaged() || golden.IsRestored())
+		require.False(t, golden.IsDamaged())
 		require.Equal(t, hashContents(t, written.Store), hashContents(t, golden.Store))
 	}
 }

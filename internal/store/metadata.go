@@ -9,28 +9,46 @@ import (
 	"pollen.example/pollen/internal/fileio"
 )
 
-// maxTimestampSkew is the most by which one write sets the two times of a file apart. FAT rounds to 2 s.
-const maxTimestampSkew = 2 * time.Second
+const (
+	// maxTimestampSkew is the most by which one write sets the two times of a file apart. FAT rounds to 2 s.
+	maxTimestampSkew = 2 * time.Second
+	// maxCopyDuration is the time from the creation of a small file until a copying tool has written it.
+	maxCopyDuration = 100 * time.Millisecond
+)
 
-// fileMetadata identifies a file. A copy can preserve modifiedAt, but neither inode nor changedAt.
+// fileMetadata identifies a file. A copy can preserve modifiedAt, but not inode, changedAt or createdAt.
 type fileMetadata struct {
-	inode                 uint64
-	modifiedAt, changedAt time.Time
+	inode uint64
+	// createdAt is zero if the file system does not record it.
+	createdAt, modifiedAt, changedAt time.Time
 }
 
-// readFingerprint implements the fields of Contents that reveal a copy. A tool that writes all
-// files changes the lock file, which the store never writes. One that skips equal files either
-// replaces the header file, or overwrites it and sets its modification time back.
-func readFingerprint(headerFile *os.File, lockPath string) (fingerprint []byte, isBackdated bool, err error) {
-	lockFile, err := os.Open(lockPath)
+func readPathMetadata(path string) (fileMetadata, error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return nil, false, err
+		return fileMetadata{}, err
 	}
-	defer lockFile.Close()
-	lock, lockErr := readMetadata(lockFile)
-	header, headerErr := readMetadata(headerFile)
-	fingerprint = fmt.Appendf(nil, "%d %d", header.inode, lock.changedAt.UnixNano())
-	return fingerprint, header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew, errors.Join(lockErr, headerErr)
+	defer file.Close()
+	return readMetadata(file)
+}
+
+// readEvidence pairs inode numbers, which are reused, with a time. The marker's birth time survives a change of
+// owner or mode. The change time of the lock file, which the store never writes, exists on every file system.
+func (d *FileDisk) readEvidence() (Evidence, error) {
+	lock, lockErr := readPathMetadata(d.lock.Path())
+	marker, markerErr := readPathMetadata(d.marker.getPath())
+	header, headerErr := readMetadata(d.header.File)
+	evidence := Evidence{
+		Fingerprints:      []string{fmt.Sprintf("%d changed %d", marker.inode, lock.changedAt.UnixNano())},
+		MarkerOffset:      d.marker.getOffset(),
+		HeaderFingerprint: fmt.Sprintf("%d %d", header.inode, lock.changedAt.UnixNano()),
+		IsBackdated:       header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
+		IsWrittenOnce:     header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
+	}
+	if !marker.createdAt.IsZero() {
+		evidence.Fingerprints = append(evidence.Fingerprints, fmt.Sprintf("%d created %d", marker.inode, marker.createdAt.UnixNano()))
+	}
+	return evidence, errors.Join(lockErr, markerErr, headerErr)
 }
 
 // trackedFile is an open file that can tell whether another program has removed its contents.

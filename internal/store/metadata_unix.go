@@ -12,5 +12,5 @@ import (
 func readMetadata(file *os.File) (fileMetadata, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &status)
-	return fileMetadata{status.Ino, time.Unix(status.Mtim.Unix()), time.Unix(status.Ctim.Unix())}, err
+	return fileMetadata{status.Ino, readBirthTime(file), time.Unix(status.Mtim.Unix()), time.Unix(status.Ctim.Unix())}, err
 }

@@ -11,9 +11,8 @@ import (
 
 // fileBasicInfo is FILE_BASIC_INFO of the Windows API.
 type fileBasicInfo struct {
-	_, _                  int64
-	modifiedAt, changedAt windows.Filetime
-	_                     uint64
+	createdAt, _, modifiedAt, changedAt windows.Filetime
+	_                                   uint64
 }
 
 func readMetadata(file *os.File) (fileMetadata, error) {
@@ -25,5 +24,5 @@ func readMetadata(file *os.File) (fileMetadata, error) {
 		windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&times)), uint32(unsafe.Sizeof(times))),
 	)
 	inode := uint64(identifiers.FileIndexHigh)<<32 | uint64(identifiers.FileIndexLow)
-	return fileMetadata{inode, time.Unix(0, times.modifiedAt.Nanoseconds()), time.Unix(0, times.changedAt.Nanoseconds())}, err
+	return fileMetadata{inode, time.Unix(0, times.createdAt.Nanoseconds()), time.Unix(0, times.modifiedAt.Nanoseconds()), time.Unix(0, times.changedAt.Nanoseconds())}, err
 }

@@ -25,7 +25,7 @@ func Open(disk Disk) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s.detectRestore(contents)
+	s.fingerprints = contents.Fingerprints
 	return s, nil
 }
 
@@ -56,6 +56,7 @@ func (s *Store) load(contents Contents) error {
 		// The header must cover the last commit before a Sync acknowledges it.
 		s.appendPending(frameCommit, nil)
 	}
+	s.isRestored = !s.isDamaged && s.detectRestore(contents.Evidence, h.synced)
 	s.scheduleErasure(startupErasureDelay)
 	return nil
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -24,48 +26,118 @@ func waitForNextTimestamp(t *testing.T) {
 	require.Eventually(t, func() bool { return readClock().After(start) }, time.Minute, time.Millisecond)
 }
 
-func TestRestoredFilesAreDetectedUntilMarkedOriginal(t *testing.T) {
-	changedNames := []string{headerFileName, "store-00000000.log"}
-	allNames := append([]string{lockFileName}, changedNames...)
-	for name, test := range map[string]struct {
-		fileNames []string
-		writeFile func(string, []byte, os.FileMode) error
-	}{
-		"all files replaced":     {allNames, fileio.Replace},
-		"all files overwritten":  {allNames, os.WriteFile},
-		"changed files replaced": {changedNames, fileio.Replace},
-		"changed files overwritten with their times": {changedNames, func(path string, data []byte, mode os.FileMode) error {
-			require.NoError(t, os.WriteFile(path, data, mode))
-			return os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			original, renamed := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "store")
-			f := openFileFixture(t, original)
-			f.SetState("key", []byte{1})
-			f.MarkOriginal()
-			f.waitUntilIdle()
-			require.NoError(t, f.files.Close())
-			require.NoError(t, os.Rename(original, renamed))
-			waitForNextTimestamp(t)
-			f = openFileFixture(t, renamed)
-			require.False(t, f.IsRestored(), "a renamed directory is the original")
-			require.NoError(t, f.files.Close())
+// runShell runs command in directory.
+func runShell(t *testing.T, directory, command string) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test uses GNU tools")
+	}
+	waitForNextTimestamp(t)
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", command)
+	shell.Dir = directory
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
 
-			for _, fileName := range test.fileNames {
-				data, err := os.ReadFile(filepath.Join(renamed, fileName))
-				require.NoError(t, err)
-				require.NoError(t, test.writeFile(filepath.Join(renamed, fileName), data, fileio.PrivateMode))
-			}
+// restoreCommands replace the directory store with the contents of the directory backup.
+var restoreCommands = map[string]string{
+	"copied":                           "rm -r store; cp -a backup store",
+	"copied without times":             "rm -r store; cp -r backup store",
+	"backup renamed":                   "rm -r store; mv backup store",
+	"unpacked over the files":          "tar -C backup -cf - . | tar -C store -xf -",
+	"overwritten":                      "cp -a backup/. store",
+	"overwritten, then mode changed":   "cp -r backup/. store; chmod -R g+r store",
+	"only changed files overwritten":   "cp backup/*.log backup/*.header store",
+	"overwritten, other files deleted": "rm store/*.marker; cp -a backup/. store",
+}
+
+// writeOriginal returns a closed store in directory/store, which has a backup that lacks its last commit.
+func writeOriginal(t *testing.T, directory string) *fileFixture {
+	f := openFileFixture(t, filepath.Join(directory, "store"))
+	f.SetState("key", []byte{1})
+	f.MarkOriginal()
+	f.waitUntilIdle()
+	runShell(t, directory, "cp -a store backup")
+	f.SetState("key", []byte{2})
+	f.waitUntilIdle()
+	require.NoError(t, f.files.Close())
+	return f
+}
+
+func TestRestoredFilesAreDetectedUntilMarkedOriginal(t *testing.T) {
+	for name, command := range restoreCommands {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			f := writeOriginal(t, directory)
+			runShell(t, directory, command)
 			for range 2 {
 				f = f.reopen(t)
 				require.True(t, f.IsRestored())
 				require.Equal(t, []byte{1}, f.State("key"))
-				f.waitUntilIdle()
 			}
 			f.MarkOriginal()
 			f.waitUntilIdle()
 			require.False(t, f.reopen(t).IsRestored())
 		})
+	}
+}
+
+func TestChangesOfMetadataKeepTheOriginal(t *testing.T) {
+	for name, command := range map[string]string{
+		"chown":        "chown -R $(id -u):$(id -g) store",
+		"chmod":        "chmod -R g+r store",
+		"touch":        "touch -d yesterday store/*",
+		"hard links":   "cp -al store linked",
+		"rename":       "mv store renamed; mv renamed store",
+		"lock deleted": "rm store/store.lock",
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			f := writeOriginal(t, directory)
+			if len(f.fingerprints) == 1 {
+				t.Skip("the file system records no birth time")
+			}
+			runShell(t, directory, command)
+			f = f.reopen(t)
+			require.False(t, f.IsRestored())
+			require.Equal(t, []byte{2}, f.State("key"))
+		})
+	}
+}
+
+// writeWithoutMarker leaves in directory/store what a release without markers wrote, and a copy in directory/backup.
+func writeWithoutMarker(t *testing.T, directory string, hasFingerprint bool) *fileFixture {
+	f := openFileFixture(t, filepath.Join(directory, "store"))
+	contents, err := f.files.Load()
+	require.NoError(t, err)
+	if f.SetState("key", []byte{1}); hasFingerprint {
+		f.SetState(fingerprintStateName, []byte(contents.HeaderFingerprint))
+	}
+	time.Sleep(2 * maxCopyDuration)
+	f.waitUntilIdle()
+	require.NoError(t, f.files.Close())
+	runShell(t, directory, "rm store/*.marker; cp -a store backup")
+	return f
+}
+
+func TestBackupFromBeforeTheUpgradeIsDetected(t *testing.T) {
+	for release, hasFingerprint := range map[string]bool{"d1df40b": false, "770dcd6": true} {
+		for name, command := range restoreCommands {
+			t.Run(release+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				directory := t.TempDir()
+				f := writeWithoutMarker(t, directory, hasFingerprint).reopen(t)
+				if len(f.fingerprints) == 1 {
+					t.Skip("the file system records no birth time")
+				}
+				require.False(t, f.IsRestored(), "the upgraded directory is the original")
+				f.MarkOriginal()
+				f.waitUntilIdle()
+				require.NoError(t, f.files.Close())
+				// A backup is older than this when it is restored.
+				time.Sleep(maxTimestampSkew + maxCopyDuration)
+				runShell(t, directory, command)
+				require.True(t, f.reopen(t).IsRestored())
+			})
+		}
 	}
 }

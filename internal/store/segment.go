@@ -41,16 +41,11 @@ func (s *segmentSet) buildPath(index int64) string {
 }
 
 func (s *segmentSet) openExisting() error {
-	entries, err := os.ReadDir(s.directory)
+	indexes, err := listFileNumbers(s.directory, segmentNameFormat)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		var index int64
-		_, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &index)
-		if err != nil || index < 0 || entry.Name() != fmt.Sprintf(segmentNameFormat, index) {
-			continue
-		}
+	for _, index := range indexes {
 		if _, err := s.openFile(index); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ type Store struct {
 	writer
 	compaction                   *compaction
 	erasure                      erasure
-	fingerprint                  []byte
+	fingerprints                 []string
 	isNew, isDamaged, isRestored bool
 	permanentErr                 error
 }

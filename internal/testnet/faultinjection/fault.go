@@ -148,7 +148,7 @@ func (r *run) isNeededForMajority(m *machine) bool {
 }
 
 // restoreFiles restarts a few peers from file-by-file backups, as far as every group keeps an honest
-// majority. A peer detects that, so it does not count against f.
+// majority. A peer detects that and takes a new identity, so it does not count against f.
 func (r *run) restoreFiles() (isInjected bool) {
 	r.monitor.Sweep()
 	for range 1 + r.random.IntN(r.groupSize/2) {
@@ -159,7 +159,7 @@ func (r *run) restoreFiles() (isInjected bool) {
 		r.log("files restored", "peer", m.index)
 		r.crashAndRestart(m)
 		m.disk.RestoreFiles(*m.oldImage)
-		r.restoredIDs[m.id], isInjected = true, true
+		r.erasedIDs[m.id], isInjected = true, true
 	}
 	return isInjected
 }

@@ -162,12 +162,5 @@ func (r *run) pickHonest() *machine {
 
 // countSurvivors returns the number of honest members of config that still have their disk.
 func (r *run) countSurvivors(config *ring.Config) int {
-	return invariant.CountMembers(config, func(id identity.ID) bool { return !r.erasedIDs[id] && !r.monitor.IsColluder(id) && !r.isRestored(id) })
-}
-
-// isRestored reports whether id runs from a backup, and has not caught up.
-func (r *run) isRestored(id identity.ID) bool {
-	return r.restoredIDs[id] && !slices.ContainsFunc(r.machines, func(m *machine) bool {
-		return m.id == id && m.peer != nil && !m.peer.Node.Groups.Store().IsRestored()
-	})
+	return invariant.CountMembers(config, func(id identity.ID) bool { return !r.erasedIDs[id] && !r.monitor.IsColluder(id) })
 }

@@ -63,8 +63,8 @@ type run struct {
 	product        *productSupervisor
 	supervisorHost *virtual.Host
 	machines       []*machine
-	// erasedIDs are the identities that never return, and restoredIDs those that have run from a backup.
-	erasedIDs, restoredIDs        map[identity.ID]bool
+	// erasedIDs are the identities that never return.
+	erasedIDs                     map[identity.ID]bool
 	oldDiskCount, wrongClockCount int
 	orderedConfigs                []*ring.Config
 
@@ -84,7 +84,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		parameters: drawParameters(network.Random()), random: network.Random(), network: network,
 		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(),
-		erasedIDs: map[identity.ID]bool{}, restoredIDs: map[identity.ID]bool{},
+		erasedIDs: map[identity.ID]bool{},
 	}
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}

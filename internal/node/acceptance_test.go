@@ -1,0 +1,139 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// acceptBackups is the operator's command for stopped peers. It takes no time in n.
+func (n *testNetwork) acceptBackups(peers []*testPeer) {
+	for _, peer := range peers {
+		offline := virtual.New(0)
+		peer.disk.SetEnv(offline.AddHost("operator", n.makeAddress(0)))
+		stopped, err := store.Open(peer.disk)
+		require.NoError(n.t, err)
+		require.NoError(n.t, group.AcceptBackup(stopped))
+		offline.RunFor(2 * time.Second)
+		peer.disk.Crash()
+	}
+}
+
+func isBackupRefused(peer *testPeer) bool { return peer.Groups.Store().IsRestored() }
+
+// restartRefusedPeers does what a service manager does after a daemon has stopped with group.ErrBackupRefused.
+func (n *testNetwork) restartRefusedPeers() {
+	n.RunFor(10 * time.Second)
+	refused := slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return !peer.host.IsRunning() || !isBackupRefused(peer) })
+	crashPeers(refused)
+	n.restartPeers(refused)
+}
+
+// restoreWholeNetwork leaves all peers stopped, with accepted backups.
+func (n *testNetwork) restoreWholeNetwork() {
+	n.RunFor(2 * time.Second)
+	crashPeers(n.peers)
+	backUpPeers(n.peers)()
+	n.acceptBackups(n.peers)
+}
+
+func TestWholeNetworkIsRestoredOnlyByTheOperator(t *testing.T) {
+	n := startNetwork(t, 12, 4, 1, disableResizes)
+	n.RunFor(time.Second)
+	identities := toMembers(n.peers)
+	// Neither a second copy nor the time under new identities loses the old ones or their records.
+	for range 2 {
+		n.restartFromCopies(n.peers)
+		n.RunFor(20 * time.Minute)
+		require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	}
+	crashPeers(n.peers)
+	n.acceptBackups(n.peers)
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(time.Minute)
+	n.serveFor(time.Minute)
+	require.Equal(t, identities, toMembers(n.peers))
+	require.False(t, slices.ContainsFunc(n.peers, isBackupRefused))
+}
+
+func TestRestoredNetworkStartsSlowlyAtNewAddresses(t *testing.T) {
+	n := startNetwork(t, 10, 7, 0, disableResizes)
+	n.restoreWholeNetwork()
+	for _, peer := range n.peers {
+		peer.index += 100
+		n.startPeer(peer)
+		n.RunFor(2 * time.Minute)
+		// The wait and the confirmations outlast a restart.
+		crashPeers([]*testPeer{peer})
+		n.startPeer(peer)
+	}
+	n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.serveFor(time.Second)
+	require.False(t, slices.ContainsFunc(n.peers, isBackupRefused))
+}
+
+// Half of a group was copied. The operator accepts the other half too, which needs no confirmation itself.
+func TestAcceptedOriginalsConfirmTheCopies(t *testing.T) {
+	n := startNetwork(t, 10, 10, 0)
+	n.RunFor(2 * time.Second)
+	crashPeers(n.peers)
+	backUpPeers(n.peers[:5])()
+	n.acceptBackups(n.peers)
+	n.restartPeers(n.peers)
+	require.Zero(t, n.waitUntilHealthy(20 * time.Second)[0].Generation)
+	n.requireAllSaved()
+}
+
+func TestBackupOfAMinorityIsRefused(t *testing.T) {
+	for name, prepare := range map[string]func(n *testNetwork) (restored []*testPeer){
+		"running network": func(n *testNetwork) []*testPeer { return n.peers[:3] },
+		"second restore of a member": func(n *testNetwork) []*testPeer {
+			n.restoreWholeNetwork()
+			n.restartPeers(n.peers)
+			return n.peers[:1]
+		},
+		"new peer, after the confirmations have ended": func(n *testNetwork) []*testPeer {
+			n.restoreWholeNetwork()
+			n.restartPeers(n.peers)
+			n.addPeers(1)
+			n.RunFor(80 * time.Minute)
+			return n.peers[7:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0)
+			restored := prepare(n)
+			n.waitUntilHealthy(time.Minute)
+			n.RunFor(10 * time.Second)
+			crashPeers(restored)
+			backUpPeers(restored)()
+			n.acceptBackups(restored)
+			n.isWithheld = func(peer *testPeer, m message.Message) bool {
+				update, isUpdate := m.(*message.Update)
+				require.False(t, isUpdate && len(update.Statements) > 0 && slices.Contains(restored, peer), "an unconfirmed identity has signed")
+				return false
+			}
+			n.restartPeers(restored)
+			n.RunFor(time.Minute)
+			previous := toMembers(restored)
+			for _, peer := range restored {
+				require.True(t, isBackupRefused(peer))
+				require.Empty(t, peer.Groups.ListReadableConfigs())
+			}
+			n.isWithheld = nil
+			n.restartRefusedPeers()
+			require.NotContains(t, previous, toMembers(restored)[0])
+			n.waitUntilHealthy(20 * time.Minute)
+			n.requireAllSaved()
+		})
+	}
+}

@@ -1,0 +1,10 @@
+//go:build unix && !linux && !darwin
+
+package store
+
+import (
+	"os"
+	"time"
+)
+
+func readBirthTime(*os.File) time.Time { return time.Time{} }
