@@ -3,7 +3,6 @@ package knownbug
 
 import (
 	"fmt"
-	"regexp"
 	"runtime"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +29,6 @@ func ExpectFailure(t require.TestingT, messagePattern string, check func(t requi
 	<-done
 	require.NotEmpty(t, r.failures, "the known bug did not show: remove ExpectFailure, and the entry in the README's known issues")
 	for _, failure := range r.failures {
-		require.Regexp(t, regexp.MustCompile(messagePattern), failure, "the check failed for another reason than the known bug")
+		require.Regexp(t, messagePattern, failure, "the check failed for another reason than the known bug")
 	}
 }
