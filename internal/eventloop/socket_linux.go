@@ -33,8 +33,16 @@ type rawSocket struct {
 
 	// sources holds the local address to which each remote peer has sent. Its NAT drops a reply from
 	// any other address of a multihomed host.
-	sources     *lru.Cache[netip.AddrPort, netip.Addr]
+	sources     *lru.Cache[netip.AddrPort, sourceEntry]
 	sourceMutex sync.Mutex
+}
+
+// sourceEntry is the local address of one remote peer.
+type sourceEntry struct {
+	address netip.Addr
+	// isDefault, which is valid once isChecked is set, says that the kernel chose address by itself at the first reply. It
+	// then keeps choosing, so that the source follows a new default route.
+	isChecked, isDefault bool
 }
 
 // socketCall is one recvmsg or sendmsg.
@@ -122,7 +130,7 @@ func NewSocket(connection *net.UDPConn) (Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: bound.To4() != nil, sources: lru.New[netip.AddrPort, netip.Addr](maxSourceCount)}
+	s := &rawSocket{UDPConn: connection, raw: raw, isIPv4: bound.To4() != nil, sources: lru.New[netip.AddrPort, sourceEntry](maxSourceCount)}
 	err = raw.Control(func(descriptor uintptr) {
 		// Without these options the receive delay is zero, and the kernel chooses the source address.
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
@@ -162,7 +170,9 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 	var local netip.Addr
 	if s.arrivedAt, local = s.read.parseControl(); local.IsValid() {
 		s.sourceMutex.Lock()
-		s.sources.Add(remote, local)
+		if entry, _ := s.sources.Get(remote); entry.address != local {
+			s.sources.Add(remote, sourceEntry{address: local})
+		}
 		s.sourceMutex.Unlock()
 	}
 	return size, remote, nil
@@ -188,10 +198,30 @@ func (s *rawSocket) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 		*(*[16]byte)(address[ipv6Offset:]) = ip.As16()
 	}
 	s.write.buffer, s.write.address, s.write.controlSize = datagram, address, 0
-	s.sourceMutex.Lock()
-	if source, isKnown := s.sources.Peek(to); isKnown {
+	if source, isFixed := s.findFixedSource(to); isFixed {
 		s.write.setSource(source)
 	}
-	s.sourceMutex.Unlock()
 	return s.write.getResult(s.raw.Control(s.send))
+}
+
+// findFixedSource returns the source address for to, unless the kernel may choose it.
+func (s *rawSocket) findFixedSource(to netip.AddrPort) (source netip.Addr, isFixed bool) {
+	s.sourceMutex.Lock()
+	defer s.sourceMutex.Unlock()
+	entry, isKnown := s.sources.Peek(to)
+	if isKnown && !entry.isChecked {
+		entry.isChecked, entry.isDefault = true, findDefaultSource(to) == entry.address
+		s.sources.Add(to, entry)
+	}
+	return entry.address, isKnown && !entry.isDefault
+}
+
+// findDefaultSource returns the source address of the kernel's route to remote, or zero. It sends nothing.
+func findDefaultSource(remote netip.AddrPort) netip.Addr {
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(remote))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer connection.Close()
+	return connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 }

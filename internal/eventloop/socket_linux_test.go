@@ -32,3 +32,25 @@ func TestReplyLeavesFromTheAddressOfItsRequest(t *testing.T) {
 		require.NoError(t, err, network)
 	}
 }
+
+// A source address that is fixed would outlast a change of the default route.
+func TestKernelChoosesTheSourceThatItWouldHaveChosen(t *testing.T) {
+	connection, err := net.ListenUDP("udp4", nil)
+	require.NoError(t, err)
+	socket, err := NewSocket(connection)
+	require.NoError(t, err)
+	defer socket.Close()
+	client, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: connection.LocalAddr().(*net.UDPAddr).Port})
+	require.NoError(t, err)
+	defer client.Close()
+	for range 2 {
+		buffer := []byte("datagram")
+		_, err = client.Write(buffer)
+		require.NoError(t, err)
+		_, from, err := socket.ReadFromUDPAddrPort(buffer)
+		require.NoError(t, err)
+		_, err = socket.WriteToUDPAddrPort(buffer, from)
+		require.NoError(t, err)
+		require.Zero(t, socket.(*rawSocket).write.controlSize)
+	}
+}
