@@ -7,12 +7,15 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
 	orderTimeout = time.Second
+	// orderSize is about the bytes of a DialOrder and a DialReply.
+	orderSize = 250
 	// dialBackCopyCount makes a loss unlikely, and keeps the bytes below three times the order's.
 	dialBackCopyCount = 2
 )
@@ -35,14 +38,15 @@ func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
 }
 
 func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRequest) {
-	if !request.Verified || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) {
+	if !request.Verified || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) ||
+		!request.Admit(overload.Work{Class: overload.ClassMembership, Bytes: orderSize}) {
 		request.Reply(&message.DialReply{})
 		return
 	}
 	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
 	target := netip.AddrPortFrom(request.Address.Addr(), cmp.Or(m.Port, request.Address.Port()))
 	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: target}}
-	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
+	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, OnBehalfOf: request, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
 		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
 	})
 }

@@ -3,6 +3,7 @@ package statesync
 import (
 	"errors"
 	"math/bits"
+	"net/netip"
 	"slices"
 
 	"pollen.example/pollen/internal/env"
@@ -10,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -23,7 +25,13 @@ const (
 	maxLeafEntries = 12
 	// entriesPerChild minimizes the bytes of one difference: its parent's children, and its own leaf.
 	entriesPerChild = 3
+	// A sketch costs as much as emptySketchCost entries besides its own.
+	emptySketchCost  = 50
+	maxSketchBudgets = 1024
 )
+
+// sketchRate counts the entries that one source can have hashed into new sketches, instead of bytes.
+var sketchRate = ratelimit.ByteRate{PerSecond: 200_000, Burst: 2_000_000}
 
 type publication struct {
 	index store.Index
@@ -65,7 +73,7 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 	published, sourceState := s.selectIndex(request, m)
 	// A busy source starts no further download of a root. Those that it serves finish sooner, and become sources.
 	startsDownload := m.Root != nil && m.SymbolEnd > 0 && m.SymbolStart == 0
-	if sourceState == SourceRefused || startsDownload && !request.Admit(overload.Work{Class: overload.ClassHandoff, Bytes: fullReplySize, Level: overload.MaxLevel}) {
+	if sourceState == SourceRefused || !s.admitSketch(request, published.index, m) || startsDownload && !request.Admit(overload.Work{Class: overload.ClassHandoff, Bytes: fullReplySize, Level: overload.MaxLevel}) {
 		request.Reply(&message.Summary{})
 		return
 	}
@@ -76,14 +84,29 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 	request.Reply(summary)
 }
 
+// admitSketch charges a sketch that is not cached to the source of request, which chooses the prefix.
+func (s *Service) admitSketch(request *rpc.Request, index store.Index, m *message.SummaryRequest) bool {
+	if m.SymbolEnd == 0 || s.summarizer.sketches.Contains(m.Prefix) {
+		return true
+	}
+	recordCount, _ := index.Usage(m.Prefix)
+	source := ratelimit.GetSource(request.Address)
+	budget, _ := s.summarizer.budgets.Get(source)
+	isAdmitted := budget.TakeBytes(s.Env.Now(), min(int(recordCount)+emptySketchCost, sketchRate.Burst), sketchRate)
+	s.summarizer.budgets.Add(source, budget)
+	return isAdmitted
+}
+
 // Summarizer answers summary requests. It updates the sketch of a prefix instead of computing it again.
 type Summarizer struct {
 	sketches *lru.Cache[keyspace.Prefix, cachedSketch]
+	// budgets holds the bucket of sketchRate for each source.
+	budgets *lru.Cache[netip.Prefix, ratelimit.Bucket]
 }
 
 // NewSummarizer returns a Summarizer without sketches.
 func NewSummarizer() *Summarizer {
-	return &Summarizer{lru.New[keyspace.Prefix, cachedSketch](maxCachedSketches)}
+	return &Summarizer{lru.New[keyspace.Prefix, cachedSketch](maxCachedSketches), lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets)}
 }
 
 // Summarize returns the answer to m of a running source that holds index.

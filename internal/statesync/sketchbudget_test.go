@@ -1,0 +1,41 @@
+package statesync_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/syncgroup"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func TestOneAddressCannotForceUnlimitedSketchComputations(t *testing.T) {
+	source := syncgroup.New(t, 1).AddPeer(syncgroup.SignRecords(t, 5000, 1, 0)...)
+	requestSketch := func(from netip.AddrPort, prefix keyspace.Prefix) (isServed bool) {
+		source.Mux.Dispatch(&rpc.Request{
+			Address: from, Message: &message.SummaryRequest{Prefix: prefix, SymbolEnd: 1},
+			Reply: func(reply message.Message) {
+				isServed = reply.(*message.Summary).SourceState != statesync.SourceRefused
+			},
+		})
+		return isServed
+	}
+	const cycleCount = 1000
+	servedCount := 0
+	for range cycleCount {
+		// These evict the sketch of the whole range.
+		for index := range uint64(8) {
+			requestSketch(virtual.MakeAddress(100), keyspace.Prefix{}.Extend(index, 8))
+		}
+		if requestSketch(virtual.MakeAddress(100), keyspace.Prefix{}) {
+			servedCount++
+		}
+	}
+	require.Less(t, servedCount, cycleCount/2)
+	require.True(t, requestSketch(virtual.MakeAddress(101), keyspace.Prefix{}))
+}
