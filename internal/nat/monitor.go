@@ -45,6 +45,8 @@ type Options struct {
 	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other
 	// address is published as translated.
 	IsLocalAddress func(address netip.Addr) bool
+	// WasRelayed says that the peer had no address before its restart. It then claims none without a dial-back.
+	WasRelayed bool
 	// OnChange, if set, runs after each check that changes the contact.
 	OnChange func(ring.Contact)
 }
@@ -62,7 +64,7 @@ type Monitor struct {
 	// confirmedAt is the time of the latest dial-backs that have settled the address.
 	confirmedAt time.Duration
 	mappedPort  uint16
-	// wasDialed is set once any check has had a dialer.
+	// wasDialed is set once any check has had a dialer, or from the start with Options.WasRelayed.
 	wasDialed, hasLostAddress bool
 	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
 	partners []observation
@@ -89,6 +91,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 		env: e, transport: t, options: options,
 		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
 		determined: options.PublicAddress.IsValid(),
+		wasDialed:  options.WasRelayed,
 	}
 	ServeDialBacks(e, t, mux)
 	rpc.Handle(mux, m.handleRelayRequest)

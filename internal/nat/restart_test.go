@@ -1,0 +1,31 @@
+package nat
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/link"
+)
+
+// A firewall leaves the address unchanged, and a member contacts all seed peers at its start, so none can dial it.
+func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
+	n := newTestNetwork(1, 4)
+	p := n.addEndpoint(link.PortRestricted)
+	for _, seedPeer := range n.seedPeers {
+		p.endpoint.Call(seedPeer, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+	}
+	n.RunFor(time.Second)
+	p.Monitor = New(p.host, p.endpoint, p.mux, Options{
+		FindSeedPeers:  func(int) []ring.Contact { return n.seedPeers },
+		IsLocalAddress: func(netip.Addr) bool { return true },
+		WasRelayed:     true,
+	})
+	require.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
+	require.True(t, n.pingFromNewClient(p))
+}
