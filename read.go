@@ -15,8 +15,9 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// maxBatchConcurrency limits the lookups of one GetBatch that are in progress.
-const maxBatchConcurrency = 256
+// maxBatchConcurrency limits the lookups of one GetBatch that are in progress, and so its memory. Most wait in the
+// window of their range, because those of an unavailable range would fill any small limit until the deadline.
+const maxBatchConcurrency = 16384
 
 // Result is the outcome of reading one address: Record and Err are those of [Client.Get].
 type Result struct {
