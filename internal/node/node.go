@@ -165,6 +165,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		PublicAddress:      options.PublicAddress,
 		IsLocalAddress:     options.IsLocalAddress,
 		IsBootstrapAddress: network.IsBootstrapAddress,
+		WasRelayed:         n.isListedWithoutAddress(),
 		NeedsRelays:        func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
 		FindSeedPeers: func(count int) []ring.Contact {
 			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))
@@ -183,6 +184,15 @@ func (n *Node) getContact() (ring.Contact, bool) {
 		return ring.Contact{ID: n.Transport.Self()}, false
 	}
 	return n.monitor.Contact()
+}
+
+// isListedWithoutAddress reports whether the peer has slots, and none of them has an address.
+func (n *Node) isListedWithoutAddress() bool {
+	proofs := n.Groups.Proofs()
+	return len(proofs) > 0 && !slices.ContainsFunc(proofs, func(proof *ring.Proof) bool {
+		config := proof.Config()
+		return config.Contact(config.FindSlot(n.Transport.Self())).IsReachable()
+	})
 }
 
 // listKnownProofs returns the proofs from which a restored supervisor relearns the ring.

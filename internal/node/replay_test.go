@@ -148,6 +148,14 @@ func (r *recorder) exerciseLookups() {
 	require.Equal(r.t, r.saved[name], watchedValue)
 }
 
+// exerciseWatchChecks watches so many keys that their leases outlast the interval of the checks.
+func (r *recorder) exerciseWatchChecks() {
+	for index := range 100 {
+		defer r.peers[0].Client.Watch(deriveKey(buildName(index)), func(result lookup.GetResult) { require.NoError(r.t, result.Err) })()
+	}
+	r.RunFor(time.Minute)
+}
+
 // exerciseBurst has a peer read all keys at once.
 func (r *recorder) exerciseBurst() {
 	for index := range recordCount {
@@ -243,6 +251,7 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	}))
 	r.exerciseLookups()
 	r.exerciseBurst()
+	r.exerciseWatchChecks()
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()
 	r.replayRequests(listRequestTypes(t, "../*/*.go"))

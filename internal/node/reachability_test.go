@@ -1,0 +1,26 @@
+package node_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+func TestRestartedRelayedMemberClaimsNoAddress(t *testing.T) {
+	r := startRecording(startNetwork(t, 12, 16, 0, func(timing *ring.Timing) { timing.ListInterval = 2 * time.Minute }))
+	r.firewalled[r.makeAddress(2+len(r.peers))] = true
+	r.addPeers(1)
+	firewalled := r.peers[len(r.peers)-1]
+	r.restartPeer(firewalled)
+	r.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool {
+		slot := configs[0].FindSlot(firewalled.key.ID())
+		return slot >= 0 && configs[0].Members[slot].Address == netip.AddrPort{}
+	})
+	r.restartPeer(firewalled)
+	require.False(t, r.RunUntil(2*time.Minute, func() bool { return firewalled.Status().Contact.IsReachable() }))
+	require.NotEmpty(t, firewalled.Status().Contact.Relays)
+}
