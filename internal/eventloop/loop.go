@@ -7,6 +7,7 @@ package eventloop
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,12 +67,19 @@ func (c systemClock) Now() time.Duration { return time.Since(c.origin) }
 func (systemClock) WallTime() time.Time  { return time.Now() }
 
 // systemSource reads each number from the operating system. A generator in the process would repeat
-// its exchange IDs and nonces after a memory snapshot is restored, and so accept replayed replies.
-type systemSource [8]byte
+// its exchange IDs and nonces after a memory snapshot is restored, and so accept replayed replies. A kernel
+// that does not reseed repeats itself too, so each number also depends on both clocks.
+type systemSource struct {
+	clock Clock
+	input [32]byte
+}
 
 func (s *systemSource) Uint64() uint64 {
-	_, _ = cryptorand.Read(s[:]) // It never returns an error.
-	return binary.LittleEndian.Uint64(s[:])
+	_, _ = cryptorand.Read(s.input[:16]) // It never returns an error.
+	binary.LittleEndian.PutUint64(s.input[16:], uint64(s.clock.Now()))
+	binary.LittleEndian.PutUint64(s.input[24:], uint64(s.clock.WallTime().UnixNano()))
+	digest := sha256.Sum256(s.input[:])
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // Options configure a Loop.
@@ -116,7 +124,7 @@ func New(socket Socket, options Options) *Loop {
 	if options.Clock == nil {
 		options.Clock = systemClock{origin: time.Now().Add(-time.Second)}
 	}
-	return &Loop{socket: socket, options: options, random: rand.New(new(systemSource)), turnRequests: make(chan struct{}, 1)}
+	return &Loop{socket: socket, options: options, random: rand.New(&systemSource{clock: options.Clock}), turnRequests: make(chan struct{}, 1)}
 }
 
 // Run passes datagrams to receive, which must not retain them, until ctx ends or the socket

@@ -1,0 +1,21 @@
+package eventloop
+
+import (
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A restored memory snapshot repeats the kernel's random bytes, unless the kernel reseeds.
+func TestEqualKernelBytesGiveDifferentNumbersAtDifferentTimes(t *testing.T) {
+	drawNumber := func(elapsed time.Duration) uint64 {
+		cryptotest.SetGlobalRandom(t, 1)
+		clock := new(steppedClock)
+		clock.elapsed.Store(int64(elapsed))
+		return New(nil, Options{Clock: clock}).Random().Uint64()
+	}
+	require.Equal(t, drawNumber(0), drawNumber(0))
+	require.NotEqual(t, drawNumber(0), drawNumber(time.Nanosecond))
+}
