@@ -106,7 +106,7 @@ func (s *Supervisor) isListDue(g *group) bool {
 // or lacks enough new peers to matter. Each list ends terms, so it costs an epoch and several copies.
 func (s *Supervisor) isShortListStale(g *group, age time.Duration) bool {
 	now := s.env.Now()
-	if g.prefix().Length == 0 && s.registry.CountEntries(now).PeerCount < int(g.list.Size) {
+	if s.registry.CountEntries(now).PeerCount < int(g.list.Size) {
 		return true
 	}
 	isFull := int(g.list.Size) == s.network.GroupSize
@@ -148,10 +148,7 @@ func (s *Supervisor) scheduleNextList(g *group, startedAt time.Duration) {
 }
 
 func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
-	size := s.network.GroupSize
-	if g.prefix().Length == 0 {
-		size = min(size, len(entries))
-	}
+	size := min(s.network.GroupSize, len(entries))
 	number := g.firstListNumber
 	if number == 0 || number != g.config().ListNumber {
 		number = s.allocateListNumber()

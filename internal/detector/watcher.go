@@ -59,6 +59,14 @@ func (w *Watcher) ProbeMembers(accused, confirmed ring.Slots) (nextDelay time.Du
 	return nextDelay
 }
 
+// RequireReplies probes the members in slots, which may receive nothing although they send. Only a reply ends their suspicion.
+func (w *Watcher) RequireReplies(slots ring.Slots) {
+	for slot := range (slots & w.detector.ListSuspects(w.config)).All() {
+		w.detector.peers[w.config.Members[slot].ID].needsReply = true
+	}
+	w.probeUnchecked(slots, ring.MaxGroupSize, w.detector.options.Heartbeat)
+}
+
 // HandleNotice probes the members that another member has found overdue.
 func (w *Watcher) HandleNotice(overdue ring.Slots) {
 	w.noticed, w.noticedAt = w.listNoticed()|overdue, w.detector.options.Env.Now()

@@ -113,6 +113,12 @@ func (m *membership) invite(index uint16, defersCopy bool) {
 	})
 }
 
+// countAnswered returns the number of candidates in indexes that have answered the member's latest invitation.
+func (m *membership) countAnswered(indexes []uint16) int {
+	answered := m.listCandidates((*candidateState).hasAnswered)
+	return len(slices.DeleteFunc(answered, func(index uint16) bool { return !slices.Contains(indexes, index) }))
+}
+
 func (s *candidateState) hasFailed() bool { return s.failed }
 
 func (s *candidateState) hasAnswered() bool { return s.answered }

@@ -22,7 +22,11 @@ func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
 // DeriveMembers returns the successor of current that a TransitionMembers proposal stands for.
 // It replaces so few members that the continuing ones can form the next quorum.
 func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal) *ring.Config {
-	return assignSlots(current, list, proposal, max(1, current.FaultLimit())).next
+	return assignEpochSlots(current, list, proposal).next
+}
+
+func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal) *assignment {
+	return assignSlots(current, list, proposal, max(1, current.FaultLimit()))
 }
 
 // assignment fills slots from a candidate list. It is a pure function of its inputs, so every
@@ -116,7 +120,7 @@ func (a *assignment) rotate(vacant ring.Slots, replacementLimit int) {
 }
 
 // resize moves the group towards the size in the list. A group at most doubles per epoch, and
-// only the single group of a small ring shrinks, by removing slots that nobody can fill.
+// shrinks only by slots that nobody can fill.
 func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 	for a.next.Size() < min(int(a.list.Size), 2*current.Size()) {
 		member, found := a.takeCandidate(a.next.Size())
@@ -125,11 +129,13 @@ func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 		}
 		a.next.Members = append(a.next.Members, member)
 	}
-	if current.Prefix.Length > 0 {
-		return
-	}
+	a.removeUnfilled(max(int(a.list.Size), current.Size()-replacementLimit))
+}
+
+// removeUnfilled deletes unfilled slots, the last first, until the group has minSize.
+func (a *assignment) removeUnfilled(minSize int) {
 	for _, slot := range slices.Backward(slices.Collect(a.unfilled.All())) {
-		if a.next.Size() > int(a.list.Size) && current.Size()-a.next.Size() < replacementLimit {
+		if a.next.Size() > minSize {
 			a.next.Members = slices.Delete(a.next.Members, slot, slot+1)
 			a.unfilled = a.unfilled.Without(slot)
 		}

@@ -62,15 +62,15 @@ func TestChangesAreCappedAndVacanciesComeFirst(t *testing.T) {
 	require.Zero(t, filled.next.RotationCursor, "the skipped rotation stays due")
 }
 
-func TestOnlyTheSingleGroupOfASmallRingShrinks(t *testing.T) {
+func TestGroupShrinksOnlyToTheSizeInItsList(t *testing.T) {
 	config, list := buildGroup(7), buildList(10, 6, 0)
 	for index := range list.Candidates {
 		list.Candidates[index].ID = config.Members[0].ID
 	}
 	proposal := &message.Proposal{Vacant: 0b110}
-	require.Equal(t, 7, assignSlots(config, list, proposal, 2).next.Size())
-	config.Prefix = keyspace.Prefix{}
 	require.Equal(t, 6, assignSlots(config, list, proposal, 2).next.Size())
+	list.Size = 7
+	require.Equal(t, 7, assignSlots(config, list, proposal, 2).next.Size())
 }
 
 func TestGroupAtMostDoubles(t *testing.T) {

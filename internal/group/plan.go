@@ -232,7 +232,15 @@ func (m *membership) IsJustified(proposal *message.Proposal) bool {
 		return m.allowsTransition(proposal.Transition)
 	}
 	supported := m.buildMemberProposal()
-	return proposal.Vacant&^supported.Vacant == 0 && isSubset(proposal.Skipped, supported.Skipped) && isSubset(proposal.Moves, supported.Moves)
+	isReported := proposal.Vacant&^supported.Vacant == 0 && isSubset(proposal.Skipped, supported.Skipped) && isSubset(proposal.Moves, supported.Moves)
+	return isReported && m.keepsRunningMajority(assignEpochSlots(m.config, m.findList(), proposal))
+}
+
+// keepsRunningMajority reports whether a majority of the successor in filled is known to run. Without one, it could neither
+// take over nor be recovered. A decision shows only that a quorum runs, and the members that leave may be part of that.
+func (m *membership) keepsRunningMajority(filled *assignment) bool {
+	leaving := listNewcomers(filled.next, m.config) &^ m.detector.ListSuspects(m.config)
+	return m.config.Quorum()-leaving.Count()+m.countAnswered(filled.chosen) >= filled.next.Majority()
 }
 
 func isSubset[T comparable](subset, superset []T) bool {

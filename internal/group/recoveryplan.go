@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -86,7 +87,7 @@ func (m *membership) findRepeatablePlan() *ring.Succession {
 }
 
 // buildRecoveryPlan derives the successor from the reports, so that the survivors converge on
-// one. It returns nil if the successor would have no quorum either.
+// one. It returns nil if the member must not sign it.
 //
 // Every later recovery needs a majority of an ordered successor too (spec/ordered_successor.pml). So the
 // plan keeps every member that is not vacant, and has a majority for as long as those are one.
@@ -94,7 +95,8 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if plan := m.findRepeatablePlan(); plan != nil {
 		return plan
 	}
-	filled := fillVacancies(m.config, m.findList(), m.buildMemberProposal(), ring.MaxGroupSize)
+	proposal := m.buildMemberProposal()
+	filled := fillVacancies(m.config, m.findList(), proposal, ring.MaxGroupSize)
 	next, chain, voidOrders := filled.next, m.listRecoveryPredecessors(), m.listVoidOrders()
 	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
 		voidOrders = append(voidOrders, m.ordered.hash)
@@ -103,14 +105,7 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	isIncomplete := func(v *view) bool {
 		return v.config.Origin == ring.OriginMerge && slices.Contains(m.successors, v) && !v.isComplete()
 	}
-	if m.config.Prefix.Length == 0 && filled.unfilled.Count() > next.FaultLimit() {
-		// The single group of a small ring need not wait for a list that lets it shrink.
-		for _, slot := range slices.Backward(slices.Collect(filled.unfilled.All())) {
-			next.Members = slices.Delete(next.Members, slot, slot+1)
-		}
-		filled.unfilled = 0
-	}
-	if filled.unfilled.Count() > next.FaultLimit() || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
+	if !m.settleMembers(filled, proposal.Vacant) || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
 		return nil
 	}
 	next.Origin, next.Predecessors = ring.OriginRecovery, nil
@@ -119,8 +114,7 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 		next.ListNumber = max(next.ListNumber, v.config.ListNumber)
 		next.InheritCommitWait(v.config)
 		if v.config.Prefix.Covers(next.Prefix) {
-			next.Prefix, next.MergePrepared, next.Order = v.config.Prefix, v.config.MergePrepared, v.config.Order
-			next.SplitEpochs = v.config.SplitEpochs
+			next.Prefix, next.MergePrepared, next.SplitEpochs = v.config.Prefix, v.config.MergePrepared, v.config.SplitEpochs
 		}
 	}
 	// The plan also outranks the merges and orders that it leaves out.
@@ -134,7 +128,39 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
 		widenToParent(next)
 	}
+	next.Order = findInheritedOrder(next.Prefix, chain)
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
+}
+
+// settleMembers shrinks the draft of a recovery if it may and must, and reports whether the member can sign it.
+// It signs no plan that evicts it unasked. Nor does it sign one whose successor may lack a running quorum: every later
+// recovery would need a majority of that too.
+func (m *membership) settleMembers(filled *assignment, vacant ring.Slots) bool {
+	next, list := filled.next, filled.list
+	// A single group need not wait for a list that lets it shrink.
+	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
+	survivorCount := m.config.Size() - vacant.Count()
+	if mayShrink && filled.unfilled.Count() > next.FaultLimit() {
+		filled.removeUnfilled(m.config.MinRecoverySize(survivorCount))
+	}
+	keepsMember := !vacant.Has(m.slot) || m.listResignedSlots().Has(m.slot)
+	return keepsMember && survivorCount+m.countAnswered(filled.chosen) >= next.Quorum()
+}
+
+// findInheritedOrder returns the Order of the newest configuration in chain, which is in ascending order, that is the
+// arbiter of the range before prefix. A recovery of predecessors in chain has only copied theirs, possibly before one
+// of them decided another.
+func findInheritedOrder(prefix keyspace.Prefix, chain []*view) (order *ring.Order) {
+	isUnknown := func(hash ring.Hash) bool {
+		return !slices.ContainsFunc(chain, func(v *view) bool { return v.hash == hash })
+	}
+	for _, v := range chain {
+		isCopy := v.config.Origin == ring.OriginRecovery && !slices.ContainsFunc(v.config.Predecessors, isUnknown)
+		if v.config.Prefix.Contains(prefix.FirstKey()) && !isCopy {
+			order = v.config.Order
+		}
+	}
+	return order
 }
 
 // inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may

@@ -23,9 +23,27 @@ func (m *membership) tallySuspects(reporters ring.Slots, threshold int) (accused
 	return accused
 }
 
+// listMassAccusers returns the other members whose reports accuse this one among more than FaultLimit.
+// They have no quorum and receive nothing from it, although their own datagrams may arrive.
+func (m *membership) listMassAccusers() ring.Slots {
+	return m.filterReporters(func(r *ring.Report) bool {
+		return r.Suspects.Has(m.slot) && r.Suspects.Count() > m.config.FaultLimit()
+	}).Without(m.slot)
+}
+
+// listCountedReporters returns the members whose reports choose vacancies and candidates. It omits those
+// that may be on another side of a partition: their reports can be relayed, and accuse all of this side.
+func (m *membership) listCountedReporters() ring.Slots {
+	reporters := m.config.AllSlots() &^ m.listMassAccusers()
+	if suspects := m.detector.ListSuspects(m.config); suspects.Count() > m.config.FaultLimit() {
+		reporters &^= suspects
+	}
+	return reporters
+}
+
 // listVacantSlots returns the members that enough reports accuse, or that have resigned.
 func (m *membership) listVacantSlots() ring.Slots {
-	return m.tallySuspects(m.config.AllSlots(), m.getReportThreshold()) | m.listResignedSlots()
+	return m.tallySuspects(m.listCountedReporters(), m.getReportThreshold()) | m.listResignedSlots()
 }
 
 // listFailedCandidates returns the candidates of list that enough reports name as failed.
@@ -43,9 +61,9 @@ func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []ui
 			}
 		}
 	}
-	threshold := m.getReportThreshold()
+	threshold, counted := m.getReportThreshold(), m.listCountedReporters()
 	for index, slots := range reporters {
-		if slots.Count() >= threshold {
+		if (slots & counted).Count() >= threshold {
 			failed = append(failed, uint16(index))
 		}
 	}

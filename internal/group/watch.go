@@ -10,6 +10,7 @@ import (
 
 // watchMembers passes the accusations in the reports to the failure detector.
 func (m *membership) watchMembers() {
+	m.watcher.RequireReplies(m.listMassAccusers())
 	monitors, accused := m.config.Monitors(), m.listAccused()
 	if 3*(monitors&m.detector.ListSuspects(m.config)).Count() > 2*monitors.Count() || monitors == 0 {
 		// Too few monitors may be left to notice silence.

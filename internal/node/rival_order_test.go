@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -65,11 +66,11 @@ func collectAddresses(peers []*testPeer) map[netip.AddrPort]bool {
 	return addresses
 }
 
-// hasRecovered reports whether a running peer among peers holds a proven configuration that follows a recovery of stalled.
+// hasRecovered reports whether a running peer among peers holds a configuration that follows a recovery of stalled.
 func hasRecovered(peers []*testPeer, stalled *ring.Config) bool {
 	return slices.ContainsFunc(peers, func(peer *testPeer) bool {
-		return peer.host.IsRunning() && slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool {
-			return proof.Config().Prefix.Overlaps(stalled.Prefix) && proof.Config().Generation > stalled.Generation
+		return peer.host.IsRunning() && slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool {
+			return status.Config.Prefix.Overlaps(stalled.Prefix) && status.Config.Generation > stalled.Generation
 		})
 	})
 }
@@ -142,7 +143,7 @@ func TestSupervisorDoesNotRecoverAMinorityWhoseMajorityTheArbiterHasRecovered(t 
 	require.True(t, hasRecovered(members[11:], stalled))
 	n.writeAll()
 	n.isCallDropped = nil
-	n.dropPackets(func(_, _ netip.AddrPort) bool { return false })
+	n.endPartition()
 	n.waitUntilHealthy(2 * time.Minute)
 	n.requireAllSaved()
 }

@@ -40,7 +40,7 @@ type CandidateList struct {
 	// Number orders the lists. It is no time, although the supervisor keeps it at or above its clock.
 	Number uint64
 	// Size is the number of slots that the group should have. It is below the network's group
-	// size only in a ring of one group with too few peers.
+	// size only in a network with too few peers.
 	Size uint8
 	// Resize applies only to the group whose prefix equals Prefix.
 	Resize Resize

@@ -26,6 +26,12 @@ type OrderProof struct {
 // promise tolerates one faulty member.
 func (c *Config) MinPromises() int { return c.FaultLimit() + 1 }
 
+// MinRecoverySize returns the fewest slots of a successor that survivorCount members of c may form. It
+// tolerates as many faulty members as their recovery does: 11 in the 34 slots of 33 survivors.
+func (c *Config) MinRecoverySize(survivorCount int) int {
+	return max(c.MinPromises(), 3*min(c.FaultLimit(), survivorCount-c.MinPromises())+1)
+}
+
 // SignOrder orders the recovery successor in place of an arbiter.
 func SignOrder(supervisorKey *identity.Key, successor *Config, thresholdOffset int) *OrderProof {
 	order := &OrderProof{ThresholdOffset: int8(thresholdOffset)}
