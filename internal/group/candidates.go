@@ -31,7 +31,8 @@ type candidateState struct {
 // the number of chosen candidates that have not copied the range, and whether all have answered.
 func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) (laggingCount int, haveAnswered bool) {
 	// With no candidate left, the failed ones get another chance after each batch interval.
-	if m.candidates.list != list || m.lacksCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
+	needsCandidates := m.lacksCandidates || list != nil && m.config.Size() < int(list.Size)
+	if m.candidates.list != list || needsCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
 		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
 	}
 	local := *proposal

@@ -42,7 +42,29 @@ func (m *membership) listRecoveryPredecessors() []*view {
 	slices.SortFunc(chain, func(a, b *view) int {
 		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
 	})
-	return slices.Compact(chain)
+	if chain = slices.Compact(chain); len(chain) > ring.MaxPredecessors && m.promised != nil && m.promised.holdsPredecessorState() {
+		chain = slices.DeleteFunc(chain, func(v *view) bool { return m.promised.succeeds(v) && m.isFailedRecovery(v) })
+	}
+	return chain
+}
+
+// isFailedRecovery reports whether v is an ordered successor of this configuration.
+func (m *membership) isFailedRecovery(v *view) bool {
+	return v.config.Origin == ring.OriginRecovery && v.succeeds(m.view)
+}
+
+// holdsPredecessorState reports whether the proven recovery v can stand for the earlier orders that it replaces.
+// Its proof has stopped them, and enough of its members for a takeover, the local one included, have their records.
+func (v *view) holdsPredecessorState() bool {
+	return v.proof != nil && (v.member == nil || v.member.ready) && v.pool.ListSigners(v.buildReadyClaim()).Count() >= v.order.Threshold(v.config)
+}
+
+// standsForOmitted reports whether successor relies on the proven recovery v for some of v's own predecessors. Only ready
+// members of v are its sources then. See spec/recovery_chain.pml.
+func (v *view) standsForOmitted(successor *view) bool {
+	isOmitted := func(hash ring.Hash) bool { return !slices.Contains(successor.config.Predecessors, hash) }
+	isUnfinished := v.config.Origin == ring.OriginRecovery && v.proof != nil && successor.sharesPredecessor(v)
+	return isUnfinished && slices.ContainsFunc(v.config.Predecessors, isOmitted)
 }
 
 // listViableSuccessors returns the decided successors that may yet serve the range. A yield never

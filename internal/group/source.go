@@ -33,7 +33,7 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	}
 	if isTakeover(scope) {
 		v := g.views[successor]
-		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v {
+		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || !m.ready && m.standsForOmitted(v) {
 			return statesync.SourceRefused
 		}
 	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {

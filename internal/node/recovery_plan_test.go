@@ -194,3 +194,26 @@ func TestGroupDecidesNoSuccessorWithoutARunningMajority(t *testing.T) {
 	n.RunFor(time.Minute)
 	n.serveFor(time.Second)
 }
+
+func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T) {
+	n := startNetwork(t, 48, 7, 0, disableResizes)
+	n.RunFor(time.Minute)
+	stalled := n.waitUntilHealthy(time.Second)[0]
+	members, failedCount := n.listMembers(stalled), 0
+	isSurvivor := collectAddresses(members[3:])
+	// Candidates answer their invitations, and are cut off whenever they have been given a slot.
+	isCutOff := map[netip.AddrPort]bool{}
+	n.dropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] || isCutOff[to] })
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		if request, isRequest := m.(*message.OrderRequest); isRequest && int(request.Config.Generation) > failedCount {
+			failedCount = int(request.Config.Generation)
+			for _, member := range request.Config.Members {
+				isCutOff[member.Address] = !isSurvivor[member.Address] && failedCount <= ring.MaxPredecessors+2
+			}
+		}
+		return false
+	}
+	crashPeers(members[:3])
+	require.Greater(t, int(n.waitUntilHealthy(time.Hour)[0].Generation), ring.MaxPredecessors+2)
+	n.serveFor(time.Second)
+}

@@ -152,7 +152,7 @@ func TestSingleGroupWithoutSparePeersShrinksInItsRecovery(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0)
 	n.RunFor(time.Minute)
 	crashPeers(n.peers[:7])
-	n.RunFor(time.Minute)
+	require.True(t, n.RunUntil(time.Minute, func() bool { return n.supervisor.Proofs()[0].Config().Generation > 0 }))
 	recovered := n.supervisor.Proofs()[0].Config()
 	require.Equal(t, 10, recovered.Size())
 	require.Equal(t, 3, recovered.FaultLimit(), "a recovery from 9 of 16 members tolerates 3 faulty ones")

@@ -202,6 +202,12 @@ func TestRestoredMembersAreReplaced(t *testing.T) {
 			restoreFiles()
 			n.silenceSources(members[len(members)-test.silentCount:])
 			n.restartPeers(restored)
+			if test.peerCount == len(members) {
+				// The group serves as soon, but keeps some vacant slots until the leases of their members have ended.
+				n.RunFor(time.Minute)
+				n.serveFor(time.Second)
+				n.RunFor(n.parameters.Timing.Lease)
+			}
 			n.waitUntilHealthy(time.Minute)
 			n.serveFor(time.Second)
 		})
