@@ -4,8 +4,9 @@
  * may acknowledge a write, and then promise to this order or to a rival from the arbiter.
  *
  * Checked for s from f + 1 to a majority: a proven order has an honest source for a saved write, and
- * leaves no quorum behind. Checked for RIVAL, where any number of members has answered the supervisor
- * and the others take no part: the order and its rival are never both proven.
+ * leaves no quorum behind, and its smallest successor tolerates the colluders. Checked for RIVAL, where any number of
+ * members has answered the supervisor and the others take no part: the order and its rival are never both proven.
+ * Checked for AUTOMATIC, without colluders: the same, whoever has answered.
  */
 #define SIZE 10
 #define QUORUM 7
@@ -16,6 +17,12 @@
 #define COLLUDER_COUNT(promises) ((promises) - FAULT_LIMIT)
 #else
 #define COLLUDER_COUNT(promises) ((promises) - FAULT_LIMIT - 1)
+#endif
+
+#ifdef WEAK_SHRINK_TO_SURVIVORS
+#define SUCCESSOR_SIZE(promises) (promises)
+#else
+#define SUCCESSOR_SIZE(promises) (3 * ((promises) - FAULT_LIMIT - 1) + 1)
 #endif
 
 byte threshold, colluder_count, answer_count = SIZE;
@@ -31,9 +38,16 @@ active proctype group() {
 #else
 	threshold = (answer_count - FAULT_LIMIT > MAJORITY -> answer_count - FAULT_LIMIT : MAJORITY);
 #endif
+#elif defined(WEAK_AUTOMATIC_MINORITY)
+	threshold = SIZE - MAJORITY;
+#elif defined(AUTOMATIC)
+	threshold = MAJORITY;
 #else
 	select (threshold : (FAULT_LIMIT + 1) .. MAJORITY);
 	colluder_count = COLLUDER_COUNT(threshold);
+#ifndef WEAK_EXTRA_COLLUDER
+	assert(SUCCESSOR_SIZE(threshold) - (2 * SUCCESSOR_SIZE(threshold) / 3 + 1) >= colluder_count);
+#endif
 #endif
 	open_count = answer_count - colluder_count;
 end:	do
@@ -45,7 +59,7 @@ end:	do
 		promise_count + colluder_count >= threshold ->
 		assert(promised_holder_count > 0 || open_holder_count + colluder_count < QUORUM);
 		assert(SIZE - promise_count < QUORUM);
-#ifdef RIVAL
+#if defined(RIVAL) || defined(AUTOMATIC)
 		assert(rival_count + colluder_count < MAJORITY)
 #endif
 	}
