@@ -37,7 +37,7 @@ func callAPI(ctx context.Context, endpoint httpapi.Endpoint, method, path string
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+endpoint.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := endpoint.NewClient().Do(request)
 	if err != nil {
 		return newDaemonError(err)
 	}

@@ -38,6 +38,10 @@ func readBody(r *http.Request, limit int) ([]byte, error) {
 	if r.Header.Get("Content-Range") != "" || !strings.EqualFold(cmp.Or(r.Header.Get("Content-Encoding"), "identity"), "identity") {
 		return nil, newBadRequest("the request has Content-Range or Content-Encoding, expected a complete and unencoded body")
 	}
+	// The server would take such a body for an empty one.
+	if !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "" {
+		return nil, newBadRequest("the request uses %s, which needs Content-Length", r.Proto)
+	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
 	if err != nil {
 		return nil, newBadRequest("read body: %v", err)

@@ -36,6 +36,14 @@ func (a *peerAPI) getLargeValue(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if !r.ProtoAtLeast(1, 1) {
+		// Without chunked encoding, a broken connection looks like the end of the body.
+		var value bytes.Buffer
+		if err := a.client.GetLargeValue(r.Context(), address, &value); err != nil {
+			return err
+		}
+		return WriteBody(w, "application/octet-stream", value.Bytes())
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &trackingWriter{destination: w}
 	if err = a.client.GetLargeValue(r.Context(), address, body); err != nil && body.hasWritten {

@@ -3,13 +3,16 @@ package httpapi
 import (
 	"context"
 	_ "embed" // For openapi.json.
+	"encoding/hex"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/daemon"
 )
 
 const (
@@ -29,6 +32,7 @@ type peerAPI struct {
 	key *pollen.Key
 	// watchSlots and batchSlots count the addresses of the requests in progress.
 	watchSlots, batchSlots *semaphore.Weighted
+	writeLocks             addressLocks
 }
 
 // PeerStatus is the body of a peer's /v1/status.
@@ -42,7 +46,7 @@ type PeerStatus struct {
 // NewPeerRoutes returns the API of a peer.
 func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 	a := &peerAPI{client: client, key: key, watchSlots: semaphore.NewWeighted(pollen.MaxWatches), batchSlots: semaphore.NewWeighted(maxRunningAddresses)}
-	return AddMetrics(a.collectMetrics, []Route{
+	routes := AddMetrics(a.collectMetrics, []Route{
 		newWriteRoute(http.MethodPut, "/v1/records/self/{name}", a.putOwnRecord, "wait", "expires_in", "expires_at"),
 		newWriteRoute(http.MethodDelete, "/v1/records/self/{name}", a.deleteOwnRecord, "wait"),
 		newWriteRoute(http.MethodPut, "/v1/revocations/self/{name}", a.revokeOwnRecord, "wait"),
@@ -63,6 +67,27 @@ func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 		NewHealthRoute("live", a.checkLiveness),
 		NewHealthRoute("ready", a.checkReadiness),
 	})
+	for index, route := range routes {
+		routes[index].Handler = func(w http.ResponseWriter, r *http.Request) error {
+			if err := a.checkIdentity(r); err != nil {
+				return err
+			}
+			return route.Handler(w, r)
+		}
+	}
+	return routes
+}
+
+// checkIdentity refuses a client that expects another network or owner, as after a restart on a new data directory.
+func (a *peerAPI) checkIdentity(r *http.Request) error {
+	for _, field := range []struct{ header, actual string }{
+		{"Pollen-Network", hex.EncodeToString((*daemon.Daemon)(a.client).Network().ID[:])}, {"Pollen-Owner", a.key.Owner().String()},
+	} {
+		if expected := r.Header.Get(field.header); expected != "" && !strings.EqualFold(expected, field.actual) {
+			return newBadRequest("%s is %.80q, but the peer has %s: connect again", field.header, expected, field.actual)
+		}
+	}
+	return nil
 }
 
 // NewHealthRoute returns GET /health/{name}, which answers 503 if check fails.

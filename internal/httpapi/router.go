@@ -6,12 +6,18 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
 
-// writeTimeout is the time after which a client that reads nothing of its response is disconnected.
-const writeTimeout = 5 * time.Second
+const (
+	// writeTimeout is the time after which a client that reads nothing of its response is disconnected.
+	writeTimeout = 5 * time.Second
+	// sendBufferSize limits the kernel's buffer of a connection, and one write. A blocked write continues only when
+	// much of that buffer is free, so a large one would hide the progress of a slow client.
+	sendBufferSize = 16 << 10
+)
 
 // Handler answers a request, or returns an error before it has written anything.
 type Handler func(w http.ResponseWriter, r *http.Request) error
@@ -40,9 +46,15 @@ type router struct {
 // timeoutWriter gives each write of a response writeTimeout.
 type timeoutWriter struct{ http.ResponseWriter }
 
-func (w timeoutWriter) Write(data []byte) (int, error) {
-	w.renewDeadline()
-	return w.ResponseWriter.Write(data)
+func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
+	for part := range slices.Chunk(data, sendBufferSize) {
+		w.renewDeadline()
+		size, err := w.ResponseWriter.Write(part)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
 }
 
 func (w timeoutWriter) renewDeadline() {
@@ -67,6 +79,7 @@ func (rt *router) dispatch(w http.ResponseWriter, r *http.Request) error {
 	if err := checkOrigin(r); err != nil {
 		return err
 	}
+	addProof(w, r, rt.token)
 	route, allowedMethods := rt.findRoute(r)
 	switch {
 	case (route == nil || !route.IsPublic) && !rt.isAuthorized(r):

@@ -80,7 +80,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	server := &http.Server{
 		Handler: &router{routes: routes, token: token}, BaseContext: func(net.Listener) context.Context { return requestContext },
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnState: limitSendBuffer, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	server.RegisterOnShutdown(cancelRequests)
 	go func() {
@@ -109,6 +109,12 @@ func FindEndpoint(dataDirectory string) (Endpoint, error) {
 	}
 	token, err := readLine(filepath.Join(dataDirectory, TokenFileName))
 	return Endpoint{url, token}, err
+}
+
+func limitSendBuffer(connection net.Conn, state http.ConnState) {
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP && state == http.StateNew {
+		_ = tcp.SetWriteBuffer(sendBufferSize) // The connection works with any buffer.
+	}
 }
 
 func listenTCP(address string) (net.Listener, net.Addr, error) {

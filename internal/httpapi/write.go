@@ -42,10 +42,20 @@ func runWrite(w http.ResponseWriter, r *http.Request, start func() *pollen.Pendi
 
 // writeRecord answers a request in which start writes to address.
 func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address pollen.Address, start func() *pollen.PendingWrite) error {
+	releaseLock, err := a.writeLocks.acquireLock(r.Context(), address)
+	if err != nil {
+		return err
+	}
+	defer releaseLock()
 	if err := a.checkPreconditions(r, address); err != nil {
 		return err
 	}
-	written, err := runWrite(w, r, start)
+	written, err := runWrite(w, r, func() *pollen.PendingWrite {
+		pending := start()
+		_, _ = pending.Stored() // runWrite gets the same result. The commit waits may overlap.
+		releaseLock()
+		return pending
+	})
 	if err != nil {
 		return err
 	}
@@ -53,8 +63,8 @@ func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address po
 	return WriteJSON(w, written.Receipt())
 }
 
-// checkPreconditions evaluates the conditional headers of a write with a quorum read. The read
-// and the write are not atomic.
+// checkPreconditions evaluates the conditional headers of a write with a quorum read. No write
+// through this API comes between the read and the write, but one of another device can.
 func (a *peerAPI) checkPreconditions(r *http.Request, address pollen.Address) error {
 	required, excluded := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
 	if len(required) == 0 && len(excluded) == 0 {

@@ -1,10 +1,11 @@
 import { randomUUID } from "node:crypto";
 
-import { type ApiRequest, type ApiResponse, Connection, type PeerLocation } from "./connection.js";
+import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, replaceErrorWithNull } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
+import { type ExpectedRecord, type Receipt, verifyReceipt } from "./receipt.js";
 import {
   REVOCATION_SEQUENCE,
   type SignedRecord,
@@ -60,14 +61,6 @@ export interface BlobAddress {
 
 export type BlobReadOptions = ReadOptions & Pick<BlobAddress, "expiresAt">;
 
-/** Identifies a saved version. */
-export interface Receipt {
-  owner: string;
-  name: string;
-  sequence: bigint;
-  hash: string;
-}
-
 /** Reads and writes records through a local `pollen peer`. An address is OWNER/NAME, and OWNER may be "self". */
 export class PollenClient {
   readonly networkId: string;
@@ -78,7 +71,7 @@ export class PollenClient {
 
   private constructor(connection: Connection, status: PeerStatus) {
     this.#connection = connection;
-    this.networkId = status.network_id;
+    this.networkId = connection.networkId = status.network_id;
     this.owner = status.owner;
   }
 
@@ -152,38 +145,39 @@ export class PollenClient {
 
   startPut(name: string, value: Uint8Array | string, options: PutOptions = {}): PendingWrite<Receipt> {
     return startWrite(options, (deadline) =>
-      this.#storeNamed(options.key, name, { method: "PUT", query: encodeExpiry(options), body: Buffer.from(value) }, deadline),
+      this.#storeNamed(options.key, { kind: "value", name, value: Buffer.from(value) }, encodeExpiry(options), deadline),
     );
   }
 
   startDelete(name: string, options: SignOptions = {}): PendingWrite<Receipt> {
-    return startWrite(options, (deadline) => this.#storeNamed(options.key, name, { method: "DELETE" }, deadline));
+    return startWrite(options, (deadline) =>
+      this.#storeNamed(options.key, { kind: "tombstone", name, value: Buffer.alloc(0) }, undefined, deadline),
+    );
   }
 
   startRevoke(name: string, { key, ...options }: SignOptions = {}): PendingWrite<Receipt> {
-    return startWrite(options, (deadline) => {
-      const request: ApiRequest = key
-        ? buildPublishRequest(key.sign(this.networkId, { kind: "revocation", name, sequence: REVOCATION_SEQUENCE }))
-        : { method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` };
-      return this.#store(request, deadline, decodeReceipt);
-    });
+    const draft = { kind: "revocation", name, value: Buffer.alloc(0), sequence: REVOCATION_SEQUENCE, expiresAt: 0 } as const;
+    return startWrite(options, (deadline) =>
+      key
+        ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
+        : this.#storeOwn({ method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` }, draft, deadline),
+    );
   }
 
   startPutBlob(value: Uint8Array | string, { key, ...options }: PutOptions = {}): PendingWrite<BlobAddress> {
     return startWrite(options, async (deadline) => {
       const body = Buffer.from(value);
       const expiry = await this.#resolveExpiry(options, deadline);
-      const request: ApiRequest = key
-        ? buildPublishRequest(
-            key.sign(this.networkId, { kind: "blob", sequence: 1n, value: body, expiresAt: encodeTime(expiry.expiresAt) }),
-          )
-        : { method: "POST", path: "/v1/blobs/self", query: encodeExpiry(expiry), body };
-      return this.#store(request, deadline, () => ({ owner: key?.owner ?? this.owner, valueHash: computeHash(body), ...expiry }));
+      const draft = { kind: "blob", name: "", value: body, sequence: 1n, expiresAt: encodeTime(expiry.expiresAt) } as const;
+      const { value: receipt, savedInMs } = await (key
+        ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
+        : this.#storeOwn({ method: "POST", path: "/v1/blobs/self", query: encodeExpiry(expiry) }, draft, deadline));
+      return { value: { owner: receipt.owner, valueHash: computeHash(body), ...expiry }, savedInMs };
     });
   }
 
   startPublish(record: SignedRecord, options?: RequestOptions): PendingWrite<void> {
-    return startWrite(options, (deadline) => this.#store(buildPublishRequest(record), deadline, () => {}));
+    return startWrite(options, async (deadline) => ({ ...(await this.#storeSigned(record, deadline)), value: undefined }));
   }
 
   /** Returns the sequence number that put would choose, for a record to be signed elsewhere. Each call returns a higher one. */
@@ -226,7 +220,7 @@ export class PollenClient {
   }
 
   async #readBlob(owner: string, valueHash: string, options?: BlobReadOptions): Promise<Buffer | null> {
-    const path = encodeBlobPath(owner, valueHash, encodeTime(options?.expiresAt));
+    const path = encodeBlobPath(this.#normalizeOwner(owner), valueHash, encodeTime(options?.expiresAt));
     const request: ApiRequest = { method: "GET", path, query: encodeReadQuery(options) };
     const response = await replaceErrorWithNull("not_found", this.#connection.call(request, new Deadline(options)));
     if (response && computeHash(response.body) !== valueHash.toLowerCase()) {
@@ -244,42 +238,43 @@ export class PollenClient {
     return { expiresAt: new Date(Number(expires_at) * 1000) };
   }
 
-  async #store<Value>(
-    request: ApiRequest,
-    deadline: Deadline,
-    decode: (response: ApiResponse) => Value,
-  ): Promise<StoredWrite<Value>> {
+  async #store(request: ApiRequest, expected: ExpectedRecord, deadline: Deadline): Promise<StoredWrite<Receipt>> {
     const response = await this.#connection.call({ ...request, query: { ...request.query, wait: "stored" } }, deadline);
-    return { value: decode(response), savedInMs: Number(response.headers["pollen-saved-in-ms"]) };
+    return verifyReceipt(response, expected);
+  }
+
+  #storeSigned(record: SignedRecord, deadline: Deadline, query?: ApiRequest["query"]): Promise<StoredWrite<Receipt>> {
+    return this.#store({ ...buildPublishRequest(record), query }, record, deadline);
+  }
+
+  /** Sends a request that makes the peer sign draft. */
+  #storeOwn(request: ApiRequest, draft: Omit<ExpectedRecord, "owner">, deadline: Deadline): Promise<StoredWrite<Receipt>> {
+    return this.#store({ ...request, body: draft.value, owner: this.owner }, { ...draft, owner: this.owner }, deadline);
   }
 
   /** Sends the put or deletion for the peer to sign, or with key, the equivalent signed record. */
   #storeNamed(
     key: OwnerKey | undefined,
-    name: string,
-    change: Omit<ApiRequest, "path">,
+    draft: Pick<SignedRecord, "kind" | "name" | "value">,
+    expiry: ApiRequest["query"],
     deadline: Deadline,
   ): Promise<StoredWrite<Receipt>> {
-    const path = `/v1/records/${encodePath("self", name)}`;
-    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${name}`, deadline, async () => {
-      if (!key) return this.#store({ ...change, path }, deadline, decodeReceipt);
-      const { expires_at, ...lifetime } = change.query ?? {};
-      const next = await this.#reserveSequence(key.owner, name, deadline, lifetime);
-      const record = key.sign(this.networkId, {
-        kind: change.method === "DELETE" ? "tombstone" : "value",
-        name,
-        value: change.body,
-        sequence: BigInt(next.sequence),
-        expiresAt: Number(next.expires_at ?? expires_at ?? 0),
-      });
+    const path = `/v1/records/${encodePath("self", draft.name)}`;
+    const { expires_at, ...lifetime } = expiry ?? {};
+    const expiresAt = lifetime.expires_in ? undefined : Number(expires_at ?? 0);
+    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${draft.name}`, deadline, async () => {
+      const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
+      if (!key) return this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline);
+      const next = await this.#reserveSequence(key.owner, draft.name, deadline, lifetime);
+      const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
       // That parameter also refuses an expired record, which a caller with an expiresAt in the past asks for.
       const query = Number(expires_at) * 1000 <= Date.now() ? undefined : { if_newer: "succeed" };
-      return this.#store({ ...buildPublishRequest(record), query }, deadline, decodeReceipt);
+      return this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
     });
   }
 
   #reserveSequence(owner: string, name: string, deadline: Deadline, query?: ApiRequest["query"]) {
-    const path = `/v1/next-sequence/${encodePath(owner, name)}`;
+    const path = `/v1/next-sequence/${encodePath(this.#normalizeOwner(owner), name)}`;
     return this.#connection.callJson<{ sequence: string; expires_at?: string }>({ method: "GET", path, query }, deadline);
   }
 
@@ -287,7 +282,11 @@ export class PollenClient {
     const [owner, ...segments] = address.split("/");
     const name = segments.join("/");
     validateName(name);
-    return `${owner.toLowerCase() === "self" ? this.owner : owner.toLowerCase()}/${name}`;
+    return `${this.#normalizeOwner(owner)}/${name}`;
+  }
+
+  #normalizeOwner(owner: string): string {
+    return owner.toLowerCase() === "self" ? this.owner : owner.toLowerCase();
   }
 
   /** Returns json, or the outcome "invalid" if its record is not an authentic one of address. */
@@ -337,11 +336,6 @@ function buildPublishRequest(record: SignedRecord): ApiRequest {
       ? encodeBlobPath(record.owner, record.valueHash, record.expiresAt)
       : `/v1/records/${encodePath(record.owner, record.name)}`;
   return { method: "PUT", path, body: JSON.stringify(encodeRecord(record)) };
-}
-
-function decodeReceipt({ headers, body }: ApiResponse): Receipt {
-  // The header keeps all 64 bits, unlike a JSON number.
-  return { ...JSON.parse(body.toString()), sequence: BigInt(String(headers["pollen-sequence"])) };
 }
 
 function encodePath(owner: string, name: string): string {

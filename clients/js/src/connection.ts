@@ -4,6 +4,7 @@ import { buffer } from "node:stream/consumers";
 
 import type { Deadline } from "./deadline.js";
 import { PollenError } from "./error.js";
+import { type VerifiedRequestOptions, VerifyingAgent } from "./proof.js";
 import { readLine } from "./text.js";
 
 export interface Endpoint {
@@ -20,6 +21,8 @@ export interface ApiRequest {
   path: string;
   query?: Record<string, string>;
   body?: Uint8Array | string;
+  /** Makes the request fail unless "self" stands for this owner. */
+  owner?: string;
 }
 
 export interface ApiResponse {
@@ -34,7 +37,10 @@ const MAX_STREAM_SILENCE_MS = 30_000;
 
 /** Sends requests to one peer. It uses node:http, because fetch would rewrite the names "." and "..". */
 export class Connection {
+  /** Once it is set, a peer of another network refuses every request. */
+  networkId?: string;
   readonly #location: PeerLocation;
+  readonly #agent = new VerifyingAgent();
   #endpointRead?: Promise<Endpoint>;
 
   constructor(location: PeerLocation) {
@@ -78,14 +84,25 @@ export class Connection {
     return (this.#endpointRead ??= readEndpoint(this.#location.dataDirectory).finally(() => (this.#endpointRead = undefined)));
   }
 
-  async #open({ method, path, query, body }: ApiRequest, timeout: number, signal?: AbortSignal): Promise<IncomingMessage> {
+  async #open({ method, path, query, body, owner }: ApiRequest, timeout: number, signal?: AbortSignal): Promise<IncomingMessage> {
     const { url, token } = await this.#findEndpoint();
-    const headers = { authorization: `Bearer ${token}` };
-    const options = { method, path: `${path}?${new URLSearchParams(query)}`, headers, signal, timeout };
+    const options: VerifiedRequestOptions = {
+      method,
+      path: `${path}?${new URLSearchParams(query)}`,
+      headers: { authorization: `Bearer ${token}`, "pollen-network": this.networkId ?? "", "pollen-owner": owner ?? "" },
+      signal,
+      timeout,
+      agent: this.#agent,
+      proof: { url, token, isDirect: "dataDirectory" in this.#location, timeoutMs: timeout, signal },
+    };
+    let timer: NodeJS.Timeout | undefined;
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const outgoing = request(url, options, resolve).on("error", reject);
-      outgoing.on("timeout", () => outgoing.destroy(new Error(`no data from ${url} for ${timeout} ms`))).end(body);
-    });
+      const fail = () => outgoing.destroy(new Error(`no data from ${url} for ${timeout} ms`));
+      // The socket's own timeout starts only after the proof.
+      timer = setTimeout(fail, timeout);
+      outgoing.on("timeout", fail).end(body);
+    }).finally(() => clearTimeout(timer));
     if (response.statusCode === 200) return response;
     const problem = JSON.parse((await buffer(response)).toString());
     throw new PollenError(problem.code, problem.detail, { outcomeUnknown: problem.outcome_unknown });
@@ -104,7 +121,7 @@ async function readEndpoint(dataDirectory: string): Promise<Endpoint> {
 function convertError(error: unknown, { query }: ApiRequest, signal?: AbortSignal): unknown {
   if (signal?.aborted) return signal.reason;
   if (error instanceof PollenError) return error;
-  const isWrite = query?.wait !== undefined;
-  const outcomeUnknown = isWrite && (error as NodeJS.ErrnoException).code !== "ECONNREFUSED";
+  // The agent reports a failure to connect itself, so the request may have been sent.
+  const outcomeUnknown = query?.wait !== undefined;
   return new PollenError("connection", `the peer does not answer: ${error}`, { cause: error, outcomeUnknown });
 }

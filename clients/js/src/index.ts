@@ -1,14 +1,5 @@
 export { PollenClient } from "./client.js";
-export type {
-  BlobAddress,
-  BlobReadOptions,
-  ConnectOptions,
-  PutOptions,
-  ReadOptions,
-  Receipt,
-  Settings,
-  SignOptions,
-} from "./client.js";
+export type { BlobAddress, BlobReadOptions, ConnectOptions, PutOptions, ReadOptions, Settings, SignOptions } from "./client.js";
 export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
@@ -25,6 +16,7 @@ export {
   verifyRecord,
 } from "./record.js";
 export type { Kind, RecordJson, SignedRecord } from "./record.js";
+export type { Receipt } from "./receipt.js";
 export type { Result } from "./result.js";
 export type { PeerStatus } from "./status.js";
 export type { PendingWrite } from "./write.js";

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
-import { randomBytes } from "node:crypto";
+import { createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -150,17 +150,84 @@ test("reports the cause of a failure", async () => {
 });
 
 /** @param {import("node:test").TestContext} t @param {import("node:http").RequestListener} respond */
-async function connectToFakePeer(t, respond) {
-  const server = createServer((request, response) =>
-    request.url?.startsWith("/v1/status")
-      ? response.end(JSON.stringify({ network_id: writer.networkId }))
-      : respond(request, response),
-  ).listen(0, "127.0.0.1");
+async function startServer(t, respond) {
+  const server = createServer(respond).listen(0, "127.0.0.1");
   t.after(() => server.close().closeAllConnections());
   await once(server, "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  return PollenClient.connect({ url: `http://127.0.0.1:${port}`, token: "unused" });
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }
+
+/** @param {import("node:test").TestContext} t @param {import("node:http").RequestListener} respond */
+async function connectToFakePeer(t, respond) {
+  const token = "token of the fake peer";
+  const url = await startServer(t, (request, response) => {
+    const challenge = request.headers["pollen-challenge"];
+    const mac = createHmac("sha256", token).update(`pollen api proof v1 1 ${challenge}`).digest("hex");
+    if (challenge) response.writeHead(401, { "pollen-proof": `1 ${mac}` }).end();
+    else if (request.url?.startsWith("/v1/status"))
+      response.end(JSON.stringify({ network_id: writer.networkId, owner: writer.owner }));
+    else respond(request, response);
+  });
+  return PollenClient.connect({ url, token });
+}
+
+/** Returns the receipt of the peer's put of "x" under "a", with sequence 1. */
+function buildReceipt() {
+  const record = new OwnerKey().sign(writer.networkId, { name: "a", sequence: 1n, value: "x" });
+  return JSON.stringify({ hash: hashRecord({ ...record, owner: writer.owner }) });
+}
+
+test("sends nothing to another program on the port of its peer", async (t) => {
+  const dataDirectory = mkdtempSync(join(directory, "stopped-"));
+  writeFileSync(join(dataDirectory, "api-token"), peers[0].api_token);
+  writeFileSync(join(dataDirectory, "api-url"), peers[0].api_url);
+  const client = await PollenClient.connect({ dataDirectory });
+  const relayProof = (/** @type {unknown} */ challenge) =>
+    fetch(peers[0].api_url, { headers: { "pollen-challenge": String(challenge) } }).then(({ headers }) =>
+      headers.get("pollen-proof"),
+    );
+  for (const mode of ["plain", "relay", "silent"]) {
+    const authorizations = new Set();
+    const url = await startServer(t, async ({ headers }, response) => {
+      authorizations.add(headers.authorization);
+      if (mode === "relay") response.setHeader("pollen-proof", String(await relayProof(headers["pollen-challenge"])));
+      if (mode !== "silent") response.end("{}");
+    });
+    writeFileSync(join(dataDirectory, "api-url"), url);
+    await assert.rejects(client.putBlob("x", { timeoutMs: 1000 }), { code: "connection", outcomeUnknown: false }, mode);
+    assert.deepEqual([...authorizations], [undefined], mode);
+  }
+  await assert.rejects(client.getStatus({ signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
+});
+
+test("refuses to write as another owner than the one that it reads", async () => {
+  const dataDirectory = mkdtempSync(join(directory, "replaced-"));
+  const selectPeer = (/** @type {number} */ index) => {
+    writeFileSync(join(dataDirectory, "api-token"), peers[index].api_token);
+    writeFileSync(join(dataDirectory, "api-url"), peers[index].api_url);
+  };
+  selectPeer(0);
+  const client = await PollenClient.connect({ dataDirectory });
+  await client.put("replaced", "v1");
+  selectPeer(1);
+  await assert.rejects(client.put("replaced", "v2"), { code: "invalid", outcomeUnknown: false });
+  assert.equal(String((await client.get("self/replaced"))?.value), "v1");
+  assert.equal(await reader.get("self/replaced"), null);
+});
+
+test("verifies each receipt", async (t) => {
+  const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "0" };
+  const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end(buildReceipt()));
+  const expected = { code: "invalid", outcomeUnknown: true };
+  await client.put("a", "x");
+  await assert.rejects(client.put("a", "y"), expected);
+  await assert.rejects(client.delete("a"), expected);
+  await assert.rejects(client.revoke("a"), expected);
+  await assert.rejects(client.putBlob("x"), expected);
+  await assert.rejects(client.publish(new OwnerKey().sign(writer.networkId, { name: "a", sequence: 1n, value: "x" })), expected);
+  headers["pollen-saved-in-ms"] = "";
+  await assert.rejects(client.put("a", "x"), expected);
+});
 
 test("fails only the address of a forged or substituted record", async (t) => {
   const key = new OwnerKey();
@@ -180,7 +247,7 @@ test("fails only the address of a forged or substituted record", async (t) => {
 
 test("reports a write as saved only after its commit wait", async (t) => {
   const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "300" };
-  const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end("{}"));
+  const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end(buildReceipt()));
   const startMs = performance.now();
   assert.equal((await client.put("a", "x")).sequence, 1n);
   assert.ok(performance.now() - startMs >= 300);
