@@ -56,12 +56,23 @@ byte saved_at = 255, reader_latest;
 #define HONEST_SIGNERS 2
 #endif
 
-/* The margin exceeds the faulty witnesses, so one with a running clock must confirm. */
+/*
+ * The witnesses are a group of four. Those that collude or have paused with the reader confirm whatever
+ * its own bounds accept, and the replies of the others are lost. Any further witness has a running clock.
+ */
 #ifdef WEAK_NO_WITNESSES
-#define CHECKED_TIME reader_latest
+#define CONFIRMATIONS 0
+#elif defined WEAK_FEW_WITNESSES
+#define CONFIRMATIONS 1
 #else
-#define CHECKED_TIME now
+#define CONFIRMATIONS 2
 #endif
+#ifdef WEAK_EXTRA_PAUSED_WITNESS
+#define WRONG_WITNESSES 2
+#else
+#define WRONG_WITNESSES 1
+#endif
+#define CHECKED_TIME (CONFIRMATIONS > WRONG_WITNESSES -> now : reader_latest)
 
 #define IS_VALID(epoch, peer) (signed_expiry[AT(epoch, peer)] > CHECKED_TIME)
 #define IS_ACCEPTED(epoch) (IS_VALID(epoch, 0) + IS_VALID(epoch, 1) + IS_VALID(epoch, 2) + IS_VALID(epoch, 3) >= HONEST_SIGNERS)
@@ -131,7 +142,7 @@ init {
 	}
 end:	do
 	:: d_step { now < END_OF_TIME -> now++; reader_latest++; collect_signatures() }
-#ifdef WEAK_NO_WITNESSES
+#if CONFIRMATIONS <= WRONG_WITNESSES
 	:: d_step { now < END_OF_TIME -> now++ }
 #endif
 	:: frozen = 7

@@ -19,9 +19,9 @@
 //  4. A reply holds the record, a Merkle path and the certificate. The certified range must contain
 //     the key, and the record must be no older than the path's leaf. The signers must number a quorum
 //     of the certified configuration, also under the header of a smaller one.
-//  5. E must exceed the reader's latest at the start of the call, and enough witnesses must confirm
-//     that for a new nonce. Witnesses hold secret slots, and are never redrawn after a failure, which
-//     would let an attacker force new draws.
+//  5. E must exceed the reader's latest at the start of the call, and more than f witnesses must confirm
+//     that for a new nonce, plus one for each objection. The witnesses are the members of any one proven
+//     configuration, and f is its fault limit. A member whose clocks have paused unnoticed counts against f.
 //  6. A client falls back to a quorum read if servers fail, unless they are overloaded. It also does
 //     if the answer is from another era, or below a version that it has seen and no longer holds.
 //     The read that chooses a sequence number always asks a quorum.

@@ -183,14 +183,21 @@ func (f *fixture) storeRecord(name string, sequence uint64, holders ...*process)
 	return signed
 }
 
-// readSequence returns the sequence number that a certified read of name gives, or zero for an absent key.
-func (f *fixture) readSequence(name string) (sequence uint64, err error) {
-	isDone := false
-	f.client.reader.Read(reader.Request{Key: record.DeriveKey(ownerKey.ID(), name), Timeout: lifetime}, func(answer reader.Answer, readErr error) {
-		if isDone, err = true, readErr; answer.Record != nil {
+// startRead passes the sequence number that a certified read of name gives to onDone, or zero for an absent key.
+func (p *process) startRead(name string, onDone func(sequence uint64, err error)) {
+	p.reader.Read(reader.Request{Key: record.DeriveKey(ownerKey.ID(), name), Timeout: lifetime}, func(answer reader.Answer, err error) {
+		var sequence uint64
+		if answer.Record != nil {
 			sequence = answer.Record.Sequence
 		}
+		onDone(sequence, err)
 	})
+}
+
+// readSequence waits for the result of startRead at the client.
+func (f *fixture) readSequence(name string) (sequence uint64, err error) {
+	isDone := false
+	f.client.startRead(name, func(readSequence uint64, readErr error) { isDone, sequence, err = true, readSequence, readErr })
 	require.True(f.t, f.RunUntil(time.Minute, func() bool { return isDone }))
 	return sequence, err
 }

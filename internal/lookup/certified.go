@@ -20,7 +20,7 @@ import (
 const (
 	// certifiedTimeout is how long a Get waits for a certified answer before it also makes a quorum read.
 	certifiedTimeout = 2500 * time.Millisecond
-	// certifiedRetryDelay precedes another certified read when the servers are busy or the fallback is over its rate.
+	// certifiedRetryDelay precedes another certified read when the servers are busy or have no certificate.
 	certifiedRetryDelay = 500 * time.Millisecond
 	// raceDelay is the time after which a quorum read races with a certified read, which may be waiting for
 	// a survey or for silent servers. A fallback after certifiedTimeout is too late for the promised 2 s.
@@ -30,16 +30,12 @@ const (
 	warmDuration = time.Minute
 	// quorumReadCost is the number of retry delays between two fallbacks of a client whose processor is busy.
 	quorumReadCost = 4
-	// overloadMemory is how long a client avoids quorum reads after it has met overloaded servers.
+	// overloadMemory is how long a client avoids quorum reads in a range after it has met overloaded servers there.
 	overloadMemory = 2 * time.Second
 	// A client diverts the reads of up to maxDivertedRanges for diversionDuration each; see divertRange.
 	diversionDuration = 20 * time.Second
 	maxDivertedRanges = 64
 )
-
-// fallbackRate limits the quorum reads that replace certified ones, which cost several times as much.
-// The burst covers one login.
-var fallbackRate = ratelimit.Rate{Interval: 20 * time.Millisecond, Burst: 256}
 
 // raceRate keeps a login from racing with all its reads, which would delay the survey that they wait for.
 var raceRate = ratelimit.Rate{Interval: time.Second, Burst: 4}
@@ -50,13 +46,14 @@ type CertifiedCounts struct{ Answered, FellBack uint64 }
 
 // certifiedState is the part of a Client that makes certified reads.
 type certifiedState struct {
-	reader         *reader.Reader
-	fallbackBucket ratelimit.Bucket
-	lapseBucket    ratelimit.Bucket
-	raceBucket     ratelimit.Bucket
-	counts         CertifiedCounts
-	// answeredAt and overloadedAt are when a read last had an answer, and when one met overloaded servers.
-	answeredAt, overloadedAt time.Duration
+	reader      *reader.Reader
+	lapseBucket ratelimit.Bucket
+	raceBucket  ratelimit.Bucket
+	counts      CertifiedCounts
+	// answeredAt is when a read last had an answer.
+	answeredAt time.Duration
+	// overloadTimes holds the time at which a read last met overloaded servers in each range.
+	overloadTimes *lru.Cache[keyspace.Prefix, time.Duration]
 	// diversionEnds holds the time until which each range gets only quorum reads.
 	diversionEnds *lru.Cache[keyspace.Prefix, time.Duration]
 }
@@ -64,6 +61,7 @@ type certifiedState struct {
 // UseCertifiedReads makes Get try r before a quorum read.
 func (c *Client) UseCertifiedReads(r *reader.Reader) {
 	c.certified.reader = r
+	c.certified.overloadTimes = lru.New[keyspace.Prefix, time.Duration](maxDivertedRanges)
 	c.certified.diversionEnds = lru.New[keyspace.Prefix, time.Duration](maxDivertedRanges)
 }
 
@@ -154,7 +152,7 @@ func (g *certifiedGet) askServers() {
 	g.cancelStep = c.certified.reader.Read(reader.Request{
 		Key: g.key, Known: c.cache.getRecord(g.key), Timeout: remaining, Trace: g.trace, OnRefusal: g.permits.ReportRefusals,
 		OnVerdictOverdue: g.handleTimeout,
-		OnOverload:       func(isKeyHot bool) { c.certified.overloadedAt, g.isKeyHot = c.env.Now(), g.isKeyHot || isKeyHot },
+		OnOverload:       g.recordOverload,
 	}, g.handleAnswer)
 }
 
@@ -226,28 +224,40 @@ func isTransient(reason error) bool {
 	return errors.Is(reason, reader.ErrBusy) || errors.Is(reason, reader.ErrNoAnswer) || errors.Is(reason, reader.ErrTimeout)
 }
 
-func (c *Client) isOverloaded() bool {
-	return env.IsRecent(c.certified.overloadedAt, c.env.Now(), overloadMemory)
+// findPrefix returns the range of the key, or the whole key space without a route.
+func (g *certifiedGet) findPrefix() (prefix keyspace.Prefix) {
+	if route := g.client.router.FindRoute(g.key); route != nil {
+		prefix = route.Config.Prefix
+	}
+	return prefix
+}
+
+func (g *certifiedGet) recordOverload(isKeyHot bool) {
+	g.isKeyHot = g.isKeyHot || isKeyHot
+	g.client.certified.overloadTimes.Add(g.findPrefix(), g.client.env.Now())
+}
+
+func (g *certifiedGet) isRangeOverloaded() bool {
+	overloadedAt, _ := g.client.certified.overloadTimes.Get(g.findPrefix())
+	return env.IsRecent(overloadedAt, g.client.env.Now(), overloadMemory)
 }
 
 // admitFallback reports whether a quorum read may start. Behind NAT it needs the same monitors and several times
 // their upload, so under overload it is only the last resort against servers that refuse falsely. The readers of
-// a hot key are too many even for that.
+// a hot key are too many even for that. Otherwise only the read windows limit it, like any quorum read.
 func (g *certifiedGet) admitFallback(reason error) bool {
 	s, now := &g.client.certified, g.client.env.Now()
 	isLate, retryDelay := now-g.startedAt >= g.deadline-now, g.client.transport.GetRetryDelay()
 	switch {
 	case g.cancelQuorumRead != nil:
 		return false
-	case errors.Is(reason, reader.ErrDisabled):
-		return true
 	case isTransient(reason) && retryDelay > 0:
 		// A quorum read would take the processor time that the next certificate needs.
 		return errors.Is(reason, reader.ErrNoAnswer) && isLate && s.lapseBucket.Take(now, ratelimit.Rate{Interval: quorumReadCost * retryDelay, Burst: 1})
-	case isTransient(reason) && g.client.isOverloaded():
+	case isTransient(reason) && g.isRangeOverloaded():
 		return !g.isKeyHot && (g.client.divertRange(g.key) || isLate && s.raceBucket.Take(now, raceRate))
 	}
-	return s.fallbackBucket.Take(now, fallbackRate)
+	return true
 }
 
 // divertRange sends the next reads in the range of key to a quorum, if that needs no forwarder, and reports

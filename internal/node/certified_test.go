@@ -66,11 +66,13 @@ func TestReadsFallBackToAQuorumUntilCertificatesReturn(t *testing.T) {
 	const readCount = 2000
 	doneCount := 0
 	for range readCount {
-		n.client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{}, func(lookup.GetResult) { doneCount++ })
+		n.client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{}, func(result lookup.GetResult) {
+			require.NoError(t, result.Err)
+			doneCount++
+		})
 	}
 	n.RunFor(lookup.DefaultTimeout)
 	require.Equal(t, readCount, doneCount)
-	require.Less(t, n.client.Client.GetCertifiedCounts().FellBack, uint64(readCount/2), "the fallback has no rate limit")
 
 	n.isCallDropped = nil
 	n.RunFor(2 * certificateLifetime)

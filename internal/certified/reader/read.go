@@ -329,6 +329,7 @@ func (d *read) learnFromReply(verified *message.CertifiedReply, known *knownSign
 func (d *read) checkTime(server identity.ID, answer Answer) {
 	r, statement := d.reader, answer.Statement
 	if d.isDone {
+		d.cancelVerdictTimer.Stop()
 		return
 	}
 	if d.request.isForCache {
@@ -345,9 +346,7 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	switch {
 	case bounds.Advance(-elapsed, -elapsed).Latest < statement.ExpiresAt:
 		d.hasLastingAnswer = d.hasLastingAnswer || bounds.Latest+statement.Lifetime/4 < statement.ExpiresAt
-		if d.cancelVerdictTimer == nil && d.request.OnVerdictOverdue != nil {
-			d.cancelVerdictTimer = overload.StartTimer(r.env, r.transport, verdictTimeout, overload.Fallback, d.request.OnVerdictOverdue)
-		}
+		d.startVerdictTimer()
 		d.check.AwaitVerdict(statement.Origin, statement.ExpiresAt, func(isConfirmed bool) {
 			d.cancelVerdictTimer.Stop()
 			if !isConfirmed {
@@ -358,6 +357,7 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 			}
 		})
 	case r.time.ObserveSurvey(func() { d.checkTime(server, answer) }):
+		d.startVerdictTimer()
 		if bounds.Latest >= timebound.Unbounded {
 			// No other server could give an answer that needs less.
 			d.cancelStep.Stop()
@@ -365,11 +365,30 @@ func (d *read) checkTime(server identity.ID, answer Answer) {
 	case bounds.Latest >= timebound.Unbounded:
 		d.finish(Answer{}, ErrNoBounds)
 	default:
+		d.cancelVerdictTimer.Stop()
 		if bounds.Latest-bounds.Earliest > statement.Lifetime/3 {
 			r.time.SuggestSurvey()
 		}
 		d.rejectServer(server, errExpired)
 	}
+}
+
+// startVerdictTimer limits the wait of the first answer for the witnesses. It outlives a read that a quorum
+// has answered, so that later reads do not wait for the same witnesses.
+func (d *read) startVerdictTimer() {
+	r := d.reader
+	if d.cancelVerdictTimer != nil {
+		return
+	}
+	d.cancelVerdictTimer = overload.StartTimer(r.env, r.transport, verdictTimeout, overload.Fallback, func() {
+		if r.time.ReplaceWitnesses(d.request.Key); d.isDone {
+			return
+		}
+		if d.request.OnVerdictOverdue != nil {
+			d.request.OnVerdictOverdue()
+		}
+		d.check.FollowWitnesses()
+	})
 }
 
 func (d *read) acceptAnswer(server identity.ID, answer Answer) {
@@ -430,7 +449,6 @@ func (d *read) stop() {
 	}
 	d.isDone = true
 	d.cancelTimeout.Stop()
-	d.cancelVerdictTimer.Stop()
 	d.cancelStep.Stop()
 	d.reader.runningCount--
 }

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
@@ -27,7 +28,9 @@ type Check struct {
 	service *Service
 	dueAt   time.Duration
 	// hasStarted is set before the nonce is drawn. No read may join after that.
-	hasStarted  bool
+	hasStarted bool
+	// witnessKey is that of the witnessSet which c asks.
+	witnessKey  keyspace.Key
 	request     *message.ClockRequest
 	margin      int
 	unasked     []*witness
@@ -61,13 +64,26 @@ func (s *Service) StartCheck() *Check {
 	if previous != nil && !previous.hasStarted {
 		return previous
 	}
-	c := &Check{service: s, dueAt: now, margin: maxMargin}
+	// Without witnesses, no balance reaches this margin.
+	c := &Check{service: s, dueAt: now, margin: 1}
 	if previous != nil {
 		c.dueAt = max(now, previous.dueAt+minCheckInterval)
 	}
 	s.latestCheck = c
-	s.env.After(c.dueAt-now, func() { s.resolveWitnesses(c.sendFirstQueries) })
+	s.env.After(c.dueAt-now, c.start)
 	return c
+}
+
+func (c *Check) start() {
+	c.service.resolveWitnesses(c.sendFirstQueries)
+	c.witnessKey = c.service.witnesses.key
+}
+
+// FollowWitnesses starts c again if ReplaceWitnesses has chosen another group since.
+func (c *Check) FollowWitnesses() {
+	if c.witnessKey != c.service.witnesses.key {
+		c.start()
+	}
 }
 
 // AwaitVerdict tells onDone, possibly at once, whether the witnesses confirm that origin was younger
@@ -80,9 +96,10 @@ func (c *Check) AwaitVerdict(origin timebound.OriginID, expiresAt time.Duration,
 func (c *Check) sendFirstQueries(isResolved bool) {
 	s := c.service
 	if c.hasStarted = true; isResolved {
-		c.request = &message.ClockRequest{Nonce: s.drawNonce()}
+		// The confirmations of two groups must not add up.
+		c.request, c.queries = &message.ClockRequest{Nonce: s.drawNonce()}, nil
 		c.margin, c.unasked = s.witnesses.getMargin(), s.witnesses.rankWitnesses()
-		if count := len(c.unasked); count > 0 && c.unasked[max(0, count-maxFailedWitnesses)].penalty > 0 {
+		if count := len(c.unasked); count > 0 && c.unasked[max(0, count-c.margin)].penalty > 0 {
 			s.refreshWitnessRoute()
 		}
 		// Unmeasured witnesses rank first, and are asked in addition.

@@ -60,10 +60,14 @@ func (s *Service) GetWallTime() time.Time {
 func (s *Service) SuggestSurvey() {
 	rate := ratelimit.Rate{Interval: s.network.Timing.Lease / surveysPerLease, Burst: surveyBurst}
 	if s.surveys.running == nil && s.surveys.bucket.Take(s.env.Now(), rate) {
-		v := &survey{service: s}
-		s.surveys.running = v
-		s.env.After(0, func() { s.resolveWitnesses(v.sendRequests) })
+		s.startSurvey()
 	}
+}
+
+func (s *Service) startSurvey() {
+	v := &survey{service: s}
+	s.surveys.running = v
+	s.env.After(0, func() { s.resolveWitnesses(v.sendRequests) })
 }
 
 // ObserveSurvey runs onProgress once, when the running survey has added bounds or has ended. It
@@ -133,7 +137,7 @@ func (v *survey) narrowBounds() {
 }
 
 func (v *survey) notifyObservers() {
-	if v.pendingCount == 0 {
+	if v.pendingCount == 0 && v.service.surveys.running == v {
 		v.service.surveys.running = nil
 	}
 	observers := v.observers

@@ -14,24 +14,17 @@ import (
 )
 
 const (
-	// witnessCount slots are drawn, of which maxMargin collude with probability 3e-5.
-	witnessCount = 16
-	maxMargin    = 7
-	// witnessTerm is the time between two draws. A draw after a failure would let colluders force
-	// draws until they hold enough slots.
+	// witnessTerm is the time between two draws of the witnesses' group.
 	witnessTerm = 30 * time.Minute
-	// routeRefreshInterval limits the searches for the successors of failed witnesses.
+	// routeRefreshInterval limits the searches for the successors of failed witnesses, and the replacements of their group.
 	routeRefreshInterval = time.Minute
-	// maxFailedWitnesses is the number of failed witnesses that starts such a search.
-	maxFailedWitnesses = 4
 )
 
-// witnessSet is a secret order of the slots in the group of a secret key.
+// witnessSet holds the members of the group of key. Any proven configuration is safe, so the choice needs no secrecy.
 type witnessSet struct {
-	key                  keyspace.Key
-	slots                []int
-	drawnAt, refreshedAt time.Duration
-	// config is the newest known configuration of key, or nil. members hold the first slots in it.
+	key                              keyspace.Key
+	drawnAt, refreshedAt, replacedAt time.Duration
+	// config is the newest known configuration of key, or nil. members are its members, except for the local peer.
 	config  *ring.Config
 	members []*witness
 }
@@ -48,8 +41,9 @@ func (w *witness) addReplyTime(sample time.Duration) {
 	w.replyTime = (cmp.Or(w.replyTime, sample) + sample) / 2
 }
 
-// getMargin returns the number by which confirmations must exceed objections.
-func (w *witnessSet) getMargin() int { return min(maxMargin, w.config.FaultLimit()+1) }
+// getMargin returns the number by which confirmations must exceed objections. One of them then comes
+// from an honest member whose clocks have not paused.
+func (w *witnessSet) getMargin() int { return w.config.FaultLimit() + 1 }
 
 func (w *witnessSet) findWitness(id identity.ID) *witness {
 	for _, member := range w.members {
@@ -60,16 +54,16 @@ func (w *witnessSet) findWitness(id identity.ID) *witness {
 	return nil
 }
 
-// followConfig makes the holders of the drawn slots in config the witnesses, except for self.
+// followConfig makes the members of config the witnesses, except for self.
 func (w *witnessSet) followConfig(config *ring.Config, self identity.ID) {
 	if w.config != nil && config.Compare(w.config.Ref) <= 0 {
 		return
 	}
 	var members []*witness
-	for _, slot := range w.slots {
-		if slot < config.Size() && len(members) < witnessCount && config.Members[slot].ID != self {
-			member := cmp.Or(w.findWitness(config.Members[slot].ID), new(witness))
-			member.contact = config.Contact(slot)
+	for slot := range config.Members {
+		if contact := config.Contact(slot); contact.ID != self {
+			member := cmp.Or(w.findWitness(contact.ID), new(witness))
+			member.contact = contact
 			members = append(members, member)
 		}
 	}
@@ -87,7 +81,7 @@ func (w *witnessSet) rankWitnesses() []*witness {
 func (s *Service) resolveWitnesses(onDone func(isResolved bool)) {
 	w, now := &s.witnesses, s.env.Now()
 	if !env.IsRecent(w.drawnAt, now, witnessTerm) {
-		*w = witnessSet{slots: s.env.Random().Perm(ring.MaxGroupSize), drawnAt: now}
+		*w = witnessSet{drawnAt: now}
 		binary.BigEndian.PutUint64(w.key[:], s.env.Random().Uint64())
 	}
 	// Most members of an expired route have left, and those that remain are more likely to collude.
@@ -105,6 +99,20 @@ func (s *Service) resolveWitnesses(onDone func(isResolved bool)) {
 		}
 		onDone(w.config != nil)
 	})
+}
+
+// ReplaceWitnesses makes the members of the group of key the witnesses, at a limited rate. The caller holds a
+// certificate of that group, and the present witnesses are overdue. A running survey restarts there.
+func (s *Service) ReplaceWitnesses(key keyspace.Key) {
+	w, now := &s.witnesses, s.env.Now()
+	if w.config != nil && w.config.Prefix.Contains(key) || env.IsRecent(w.replacedAt, now, routeRefreshInterval) {
+		return
+	}
+	*w = witnessSet{key: key, drawnAt: now, replacedAt: now}
+	if overdue := s.surveys.running; overdue != nil {
+		s.startSurvey()
+		s.surveys.running.observers, overdue.observers = overdue.observers, nil
+	}
 }
 
 // refreshWitnessRoute looks for a newer configuration of the witnesses' group, at a limited rate.

@@ -40,7 +40,7 @@ var certifiedMutations = []struct{ name, path, original, replacement, testName s
 	{"no_proof_of_possession", "certified/certificate/update.go", " && bls.VerifyPossession(d.Key, d.Possession)", "", "TestUpdateAdmitsOnlyKeysOfMembers"},
 	{"no_own_time_check", "certified/reader/read.go", ".Latest < statement.ExpiresAt:", ".Latest < timebound.Unbounded:", "TestOwnBoundsReject"},
 	{"no_witnesses", "certified/reader/read.go", "if !isConfirmed {", "if false {", "TestWitnessesProtectAReader"},
-	{"small_witness_margin", "certified/timesync/witness.go", "w.config.FaultLimit()+1", "w.config.FaultLimit()", "TestColludingWitnessesAlone"},
+	{"small_witness_margin", "certified/timesync/witness.go", "w.config.FaultLimit() + 1", "w.config.FaultLimit()", "TestColludingWitnessesAlone"},
 	{"objections_ignored", "certified/timesync/check.go", "balance--", "", "TestObjectionsOutweighConfirmations"},
 	{"nonce_ignored", "certified/timesync/check.go", " && reply.Nonce == c.request.Nonce", "", "TestReplayedWitnessReplies"},
 	{"minimum_version_ignored", "lookup/certified.go", "case version.Compare(cache.getMinVersion(g.key)) < 0:", "case false:", "TestCertifiedAnswersThatNeedAQuorum"},

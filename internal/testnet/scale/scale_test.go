@@ -33,11 +33,15 @@ func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 func TestCertifiedReadsNeedFewerDatagramsThanAQuorum(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	s.Pollen.CertificateLifetime = 4 * time.Second
-	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
-	require.NoError(t, err)
-	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
-	assert.Less(t, float64(result.Steady.Datagrams), float64(s.Pollen.GroupSize))
+	countDatagrams := func(certificateLifetime time.Duration) float64 {
+		s.Pollen.CertificateLifetime = certificateLifetime
+		result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
+		require.NoError(t, err)
+		assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
+		t.Logf("lifetime %s: %.0f datagrams for each lookup", certificateLifetime, result.Steady.Datagrams)
+		return float64(result.Steady.Datagrams)
+	}
+	assert.Less(t, countDatagrams(4*time.Second), countDatagrams(0)*4/5)
 }
 
 func TestPeerWithATokenSendsNoPadding(t *testing.T) {
