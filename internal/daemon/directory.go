@@ -47,15 +47,21 @@ func (h *host) lockDirectory(directory string) error {
 // openStore opens the store of a locked directory and binds it to one network.
 func (h *host) openStore(directory string, networkID [32]byte, post func(func())) error {
 	disk, err := store.OpenFileDisk(filepath.Join(directory, storeDirectoryName), post)
+	if errors.Is(err, store.ErrLocked) {
+		return fmt.Errorf("data directory %s: %w", directory, ErrLocked)
+	}
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
 	h.disk = disk
 	h.addRelease(disk.Close)
 	if h.store, err = store.Open(disk); err != nil {
-		return fmt.Errorf("open store in %s: %w", directory, err)
+		return fmt.Errorf("open store in %s: %w; if no newer release has written it, check the disk or remove %s/ to start without it", directory, err, storeDirectoryName)
 	}
 	if h.store.IsDamaged() {
+		if err := h.store.VerifyRecords(networkID); err != nil {
+			return fmt.Errorf("damaged data directory %s cannot serve network %x: %w; use another directory", directory, networkID, err)
+		}
 		h.logger.Warn("store was damaged; its state is discarded", "directory", directory)
 	}
 	switch saved := h.store.State(networkStateName); {
@@ -98,7 +104,5 @@ func AcceptBackup(directory string, networkID [32]byte) (err error) {
 	if err := h.lockDirectory(directory); err != nil {
 		return err
 	}
-	var acceptErr error
-	err = h.changeStore(directory, networkID, func(s *store.Store) { acceptErr = group.AcceptBackup(s) })
-	return errors.Join(err, acceptErr)
+	return h.changeStore(directory, networkID, group.AcceptBackup)
 }

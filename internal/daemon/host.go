@@ -97,5 +97,5 @@ func (h *host) StoreError() error {
 	if h.store == nil {
 		return nil
 	}
-	return h.store.Err()
+	return cmp.Or(h.store.Err(), h.disk.CheckProgress())
 }

@@ -73,7 +73,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	path, err := followLinks(path)
 	if err == nil {
-		err = replaceFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) })
+		err = writeFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) }, os.Rename)
 	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -87,13 +87,14 @@ func ReplaceCache(path string, data []byte) error {
 	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
 		return nil
 	}
-	return replaceFile(path, PrivateMode, func(file *os.File) error {
+	return writeFile(path, PrivateMode, func(file *os.File) error {
 		_, err := file.Write(data)
 		return errors.Join(err, file.Close())
-	})
+	}, os.Rename)
 }
 
-func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) error) error {
+// writeFile fills a temporary file, and has move give it the name path.
+func writeFile(path string, mode os.FileMode, fillAndClose func(*os.File) error, move func(source, target string) error) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
@@ -103,7 +104,7 @@ func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) erro
 		return err
 	}
 	if err = errors.Join(file.Chmod(mode), fillAndClose(file)); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = move(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
@@ -111,22 +112,40 @@ func replaceFile(path string, mode os.FileMode, fillAndClose func(*os.File) erro
 	return nil
 }
 
-// Create durably writes a new file, creating its directory if necessary. If path exists, the
+// Create atomically and durably writes a new file, creating its directory if necessary. If path exists, the
 // error matches fs.ErrExist and the file is unchanged.
 func Create(path string, data []byte, mode os.FileMode) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
 	}
-	file, err := createFile(path, mode)
-	if err != nil {
+	if err := checkAbsent(path); err != nil {
 		return err
 	}
-	if err := writeAndClose(file, data); err != nil {
-		return errors.Join(err, os.Remove(path))
+	if err := writeFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) }, moveIfAbsent); err != nil {
+		return err
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
 	return nil
+}
+
+func checkAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return &os.PathError{Op: "create", Path: path, Err: os.ErrExist}
+	}
+	return nil
+}
+
+// moveIfAbsent is os.Rename for a target that must not exist. On a file system without hard links,
+// such as FAT, it can replace a target that another process creates at the same moment.
+func moveIfAbsent(source, target string) error {
+	if os.Link(source, target) == nil {
+		return os.Remove(source)
+	}
+	if err := checkAbsent(target); err != nil {
+		return err
+	}
+	return os.Rename(source, target)
 }
 
 func createFile(path string, mode os.FileMode) (*os.File, error) {

@@ -16,7 +16,7 @@ import (
 )
 
 // AcceptBackup lets a restored identity return, which is safe only if its group is rolled back with it. So the
-// identity signs, supplies and votes for nothing until a majority of a group confirms that their backups were
+// identity signs, supplies and votes for nothing until a majority of a group confirms that they were restored and
 // accepted too. Each member confirms one token per identity, so a second restore of that peer is refused.
 
 const (
@@ -31,7 +31,7 @@ const (
 )
 
 // ErrBackupRefused means that the groups of a peer were not restored together with it.
-var ErrBackupRefused = errors.New("the backup was accepted for this peer, but not for a majority of its group")
+var ErrBackupRefused = errors.New("this peer's backup was accepted, but no majority of its group was restored with it")
 
 // acceptance is the state of a peer after AcceptBackup.
 type acceptance struct {
@@ -51,24 +51,18 @@ func (a *acceptance) Code(c *wire.Codec) {
 	wire.Uint(c, &a.remainingCount)
 }
 
-// AcceptBackup declares that the store of a stopped peer is part of a restore of its whole network. It
-// reinstates a dormant identity, unless the peer holds a slot under a newer one.
-func AcceptBackup(s *store.Store) error {
-	var accepted acceptance
-	if err := s.DecodeState(acceptanceStateName, stateFormatVersion, &accepted); err != nil {
-		return err
-	}
-	if s.IsRestored() || prefersDormantIdentity(s) {
-		accepted = acceptance{isPending: true}
-	}
+// AcceptBackup declares that the store of a stopped peer is part of a restore of its whole network. It reinstates a
+// dormant identity, unless the peer holds a slot under a newer one. It leaves an original as it is, because a member
+// that has not been rolled back must confirm no restore.
+func AcceptBackup(s *store.Store) {
 	if prefersDormantIdentity(s) {
 		moveIdentity(s, dormantStatePrefix, "")
+	} else if !s.IsRestored() {
+		return
 	}
 	deleteAcceptance(s)
-	accepted.remainingCount = acceptanceIntervalCount
-	s.EncodeState(acceptanceStateName, stateFormatVersion, &accepted)
+	s.EncodeState(acceptanceStateName, stateFormatVersion, &acceptance{isPending: true, remainingCount: acceptanceIntervalCount})
 	s.MarkOriginal()
-	return nil
 }
 
 func deleteAcceptance(s *store.Store) {

@@ -7,9 +7,6 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
-// syncTimeout is the time after which a disk that neither completes nor fails a commit counts as failed.
-const syncTimeout = time.Minute
-
 // diskMonitor notices that the store has stopped making changes durable. Such a peer answers probes
 // but acknowledges no write, so it resigns from its groups: it accuses itself in its reports.
 type diskMonitor struct {
@@ -23,7 +20,7 @@ type diskMonitor struct {
 func (d *diskMonitor) check(interval time.Duration) {
 	if d.isSyncing {
 		d.waitTime += interval
-		d.hasFailed = d.store.Err() != nil || d.waitTime >= syncTimeout
+		d.hasFailed = d.store.Err() != nil || d.waitTime >= store.CommitTimeout
 		return
 	}
 	d.isSyncing = true

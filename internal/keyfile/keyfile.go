@@ -34,6 +34,9 @@ func Parse(data []byte) (*identity.Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(text) == 0 {
+		return nil, errors.New("not a Pollen key: the file is empty; restore it from a backup, or delete it if it never held a key")
+	}
 	fields, hasPrefix := strings.CutPrefix(strings.ToLower(strings.TrimSpace(string(text))), formatPrefix)
 	id, seedText, _ := strings.Cut(fields, ":")
 	seed, err := hex.DecodeString(seedText)

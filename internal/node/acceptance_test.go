@@ -22,7 +22,7 @@ func (n *testNetwork) acceptBackups(peers []*testPeer) {
 		peer.disk.SetEnv(offline.AddHost("operator", n.makeAddress(0)))
 		stopped, err := store.Open(peer.disk)
 		require.NoError(n.t, err)
-		require.NoError(n.t, group.AcceptBackup(stopped))
+		group.AcceptBackup(stopped)
 		offline.RunFor(2 * time.Second)
 		peer.disk.Crash()
 	}
@@ -81,21 +81,35 @@ func TestRestoredNetworkStartsSlowlyAtNewAddresses(t *testing.T) {
 	require.False(t, slices.ContainsFunc(n.peers, isBackupRefused))
 }
 
-// Half of a group was copied. The operator accepts the other half too, which needs no confirmation itself.
-func TestAcceptedOriginalsConfirmTheCopies(t *testing.T) {
+func TestRefusedHalfOfAGroupResumesOnceTheOtherHalfIsCopiedToo(t *testing.T) {
 	n := startNetwork(t, 10, 10, 0)
 	n.RunFor(2 * time.Second)
+	identities := toMembers(n.peers)
 	crashPeers(n.peers)
 	backUpPeers(n.peers[:5])()
 	n.acceptBackups(n.peers)
 	n.restartPeers(n.peers)
-	require.Zero(t, n.waitUntilHealthy(20 * time.Second)[0].Generation)
+	n.restartRefusedPeers()
+	require.NotContains(t, identities, toMembers(n.peers)[0])
+	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+
+	n.restoreWholeNetwork()
+	n.restartPeers(n.peers)
+	n.waitUntilHealthy(time.Minute)
+	require.Equal(t, identities, toMembers(n.peers))
 	n.requireAllSaved()
 }
 
 func TestBackupOfAMinorityIsRefused(t *testing.T) {
 	for name, prepare := range map[string]func(n *testNetwork) (restored []*testPeer){
 		"running network": func(n *testNetwork) []*testPeer { return n.peers[:3] },
+		"originals accepted too": func(n *testNetwork) []*testPeer {
+			n.RunFor(2 * time.Second)
+			crashPeers(n.peers)
+			n.acceptBackups(n.peers)
+			n.restartPeers(n.peers)
+			return n.peers[:1]
+		},
 		"second restore of a member": func(n *testNetwork) []*testPeer {
 			n.restoreWholeNetwork()
 			n.restartPeers(n.peers)

@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -263,18 +264,24 @@ func TestRestoredSparePeersCountInTheirFirstGroup(t *testing.T) {
 	n.serveFor(time.Second)
 }
 
-// This is campaign seed 2006: a restored spare peer joins the upper half, which has f silent sources and then merges.
+// This is campaign seed 2006: a restored spare peer joins the upper half, which has f faulty members and then merges.
+// They take part until the decision, but supply no state.
 func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
 	n, configs := startDisjointGroups(t, 1)
 	n.addPeers(1)
-	n.RunFor(2 * time.Second)
+	n.RunFor(10 * time.Second)
 	members, restored := n.listMembers(configs[1]), n.peers[len(n.peers)-1:]
 	n.restartFromCopies(restored)
-	n.silenceSources(members[:configs[1].FaultLimit()])
+	silent := members[:configs[1].FaultLimit()]
+	n.silenceSources(silent)
 	configs[1] = n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:6], restored)) })
 	n.RunFor(time.Minute)
 	n.orderMerges(configs)
-	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return len(configs) == 1 })
+	isMerged := func(status group.Status) bool { return status.Config.Origin == ring.OriginMerge }
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return n.hasMembership(isMerged) }))
+	crashPeers(silent)
+	isActiveMerge := func(status group.Status) bool { return isMerged(status) && status.Active }
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return n.hasMembership(isActiveMerge) }), "the merge never becomes active")
 	n.requireAllSaved()
 }
 
@@ -302,4 +309,27 @@ func TestDormantIdentityIsErasedOnceItsRangeServes(t *testing.T) {
 	require.Empty(t, restoredStore.StateNames("dormant/"))
 	storedCount, _ := restoredStore.Usage(keyspace.Prefix{})
 	require.Zero(t, storedCount)
+}
+
+// A disk image is a state from which an honest peer can restart, so no rule can tell the two apart.
+func TestMembersRestoredFromDiskImagesFormNoStaleQuorum(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0)
+	n.supervisorHost.Kill()
+	absent, restored := n.peers[:2], n.peers[2:5]
+	var images []store.Snapshot
+	for _, peer := range restored {
+		images = append(images, peer.disk.Snapshot())
+	}
+	crashPeers(absent)
+	n.writeAll()
+	crashPeers(n.peers)
+	for index, peer := range restored {
+		peer.disk.Restore(images[index])
+	}
+	n.restartPeers(n.peers[:5])
+	n.RunFor(20 * time.Second)
+	result := n.get(buildName(0))
+	knownbug.ExpectFailure(t, "a saved write was rolled back", func(t require.TestingT) {
+		require.True(t, result.Err != nil || string(result.Record.Value) == n.saved[buildName(0)], "a saved write was rolled back")
+	})
 }

@@ -45,6 +45,9 @@ func New(options Options) *Pruner {
 func (p *Pruner) pruneStore() {
 	if prefixes := p.options.ListPrefixes(); len(prefixes) > 0 {
 		p.measureIfDue(prefixes[0].FirstKey())
+	} else if recordCount, _ := p.options.Store.Usage(keyspace.Prefix{}); recordCount > 0 {
+		// The range of the retained records may be unavailable, and any other has the time too.
+		p.measureIfDue(keyspace.Prefix{Bits: p.options.Env.Random().Uint64(), Length: keyspace.MaxPrefixLength}.FirstKey())
 	}
 	// The monotonic clock stops during a suspend, which only delays the erasure.
 	cutoff := p.networkTime.Add(p.options.Env.Now() - p.measuredAt - p.options.Interval/2)

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
@@ -117,11 +118,20 @@ func (c *Collector) listReleasedRanges(prefix keyspace.Prefix, held []keyspace.P
 // holdsEarlierEra reports whether the store has a record in prefix from before the reopening that began era.
 func (c *Collector) holdsEarlierEra(prefix keyspace.Prefix, era uint16) bool {
 	for entry := range c.store.Entries(prefix) {
-		if entry.Version.Era() < era {
+		if entry.Version.Era() < era && c.hasEra(entry) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasEra reports whether the version of entry shows when it was written. Blobs and revocations are the same in every era.
+func (c *Collector) hasEra(entry store.Entry) bool {
+	if entry.Version.Sequence != 1 {
+		return !entry.Version.IsRevocation()
+	}
+	r, _ := c.store.Get(entry.Key)
+	return r == nil || r.Kind != record.KindBlob
 }
 
 // CheckServing calls onServing if more than half of the monitors of config say that it serves.
@@ -141,9 +151,5 @@ func CheckServing(transport rpc.Transport, config *ring.Config, onServing func()
 
 // deleteRange deletes the records in prefix that are in no held prefix.
 func (c *Collector) deleteRange(prefix keyspace.Prefix) {
-	kept := c.options.ListHeldPrefixes()
-	for ; prefix.Length > 0; prefix = prefix.Parent() {
-		kept = append(kept, prefix.Sibling())
-	}
-	c.store.DeleteOutside(kept)
+	c.store.DeleteOutside(append(c.options.ListHeldPrefixes(), prefix.ListComplement()...))
 }

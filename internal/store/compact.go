@@ -15,6 +15,8 @@ const (
 	compactionStepSize = 128 << 10
 	// liveToGarbageRatio is the least number of live bytes per obsolete byte of the log.
 	liveToGarbageRatio = 2
+	// passDivisor limits one pass of a compaction to this fraction of the log, and so the free space that it needs.
+	passDivisor = 8
 	// MaxErasureDelay is the time from the replacement, pruning or deletion of a record until a
 	// compaction starts to remove its value from the disk.
 	MaxErasureDelay = 6 * time.Hour
@@ -22,11 +24,13 @@ const (
 	startupErasureDelay = 10 * time.Minute
 )
 
-// compaction copies the live frames before cutoff to the end of the log, a few with each
-// commit, and then moves the start of the log to cutoff. A copy changes nothing when it is
-// replayed, so a crash can interrupt a compaction at any point.
+// compaction moves the start of the log to end, in passes. A pass copies the live frames before cutoff
+// to the end of the log, a few with each commit, and then releases that part. A copy changes nothing
+// when it is replayed, so a crash can interrupt a compaction at any point.
 type compaction struct {
-	cutoff int64
+	end, cutoff int64
+	// nextStart is the offset of the first live frame from cutoff on, as far as the pass has seen.
+	nextStart int64
 	// remaining is a stack of the prefixes whose records have not been copied.
 	remaining []keyspace.Prefix
 }
@@ -57,8 +61,14 @@ func (s *Store) startCompactionIfNeeded() {
 	garbageSize := s.pendingOffset + int64(len(s.pending)) - s.logStart - liveSize
 	isDue := s.logStart < s.erasure.dueOffset || garbageSize > max(liveSize/liveToGarbageRatio, s.disk.GarbageAllowance())
 	if s.compaction == nil && isDue {
-		s.compaction = &compaction{cutoff: s.pendingOffset, remaining: []keyspace.Prefix{{}}}
+		s.startPass(s.pendingOffset)
 	}
+}
+
+// startPass releases all gaps at once, since the checksum that acknowledges them covers the frames before them.
+func (s *Store) startPass(end int64) {
+	size := max((s.pendingOffset-s.logStart)/passDivisor, s.disk.GarbageAllowance()/2)
+	s.compaction = &compaction{end: end, cutoff: min(max(s.logStart+size, s.gaps.end), end), nextStart: end, remaining: []keyspace.Prefix{{}}}
 }
 
 // continueCompaction adds one step of the running compaction, if any, to the pending frames.
@@ -72,7 +82,9 @@ func (s *Store) continueCompaction() error {
 		s.copyNextPrefix(c)
 	}
 	if len(c.remaining) == 0 && s.copyStates(c, sizeLimit) && s.permanentErr == nil {
-		s.logStart, s.compaction = c.cutoff, nil
+		if s.logStart, s.compaction = c.nextStart, nil; s.logStart < c.end {
+			s.startPass(c.end)
+		}
 	}
 	return s.permanentErr
 }
@@ -108,6 +120,7 @@ func (s *Store) copyStates(c *compaction, sizeLimit int) bool {
 // copyFrame returns a location of the frame that survives c, unless the Store has failed.
 func (s *Store) copyFrame(c *compaction, at location) location {
 	if at.offset >= c.cutoff {
+		c.nextStart = min(c.nextStart, at.offset)
 		return at
 	}
 	f, err := s.readFrame(at)

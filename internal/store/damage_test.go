@@ -72,7 +72,7 @@ func TestDamageBeyondAStaleHeaderIsDetected(t *testing.T) {
 		putRecords(t, f.Store, 2, sequence+1, 100)
 		f.waitForSync()
 	}
-	f.memory.durable.header = header{}.encode()
+	f.memory.durable.header = header{}.encodeVersion(oldestFormatVersion)
 	f.memory.durable.extents[1].data[50] ^= 1
 	f.restart()
 	require.True(t, f.IsDamaged())

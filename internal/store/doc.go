@@ -19,8 +19,8 @@
 // blobs, the peer's identity among them. One that finds damage while it runs acknowledges nothing
 // more. A commit that fails, as on a full disk, is retried while reads continue.
 //
-// Compaction copies the live frames and removes the old files. It needs free space for one copy of
-// the live data. It also runs on a timer, so that replaced and deleted values leave the files.
+// Compaction copies the live frames and removes the old files. It works on an eighth of the log at a
+// time, which bounds the free space that it needs. It also runs on a timer, so that replaced and deleted values leave the files.
 //
 // The log records the marker's inode number and birth time, which reveal a directory that was copied file by
 // file. A marker beyond the end of the log reveals files that were overwritten with older contents. Renaming a

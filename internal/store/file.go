@@ -8,7 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -24,20 +26,26 @@ const (
 	fileGarbageAllowance = 2 * segmentSize
 )
 
+// CommitTimeout is the time after which a disk that neither completes nor fails a commit counts as failed.
+const CommitTimeout = time.Minute
+
 // ErrLocked is wrapped by the error of OpenFileDisk for a directory that is in use.
 var ErrLocked = errors.New("in use by another process")
 
 // FileDisk is a Disk in a directory. Commits run on a background goroutine, and nothing reaches
 // the kernel before its commit, so killing the process loses unsynced changes.
 type FileDisk struct {
-	post    func(func())
-	lock    *flock.Flock
-	header  *trackedFile
-	marker  *marker
-	log     *segmentSet
-	commits sync.WaitGroup
+	post func(func())
+	// headerLock keeps a second process out after lock's file has been deleted.
+	lock, headerLock *flock.Flock
+	header           *trackedFile
+	marker           *marker
+	log              *segmentSet
+	commits          sync.WaitGroup
 	// commitMutex is held while the files change.
 	commitMutex sync.Mutex
+	// commitStartedAt is nil unless a commit is running.
+	commitStartedAt atomic.Pointer[time.Time]
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -53,9 +61,10 @@ func OpenFileDisk(directory string, post func(func())) (*FileDisk, error) {
 		return nil, err
 	}
 	d := &FileDisk{
-		post: post,
-		lock: flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileio.PrivateMode)),
-		log:  &segmentSet{directory: directory, files: map[int64]*trackedFile{}},
+		post:       post,
+		lock:       flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileio.PrivateMode)),
+		headerLock: flock.New(filepath.Join(directory, headerFileName), flock.SetFlag(os.O_RDWR)),
+		log:        &segmentSet{directory: directory, files: map[int64]*trackedFile{}},
 	}
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	if err := d.openFiles(directory); err != nil {
@@ -68,15 +77,18 @@ func (d *FileDisk) openFiles(directory string) error {
 	if err := createDirectory(directory); err != nil {
 		return err
 	}
-	isLocked, err := d.lock.TryLock()
+	err := acquireLock(d.lock)
 	if err != nil {
 		return err
 	}
-	if !isLocked {
-		return ErrLocked
-	}
 	if d.header, err = openTrackedFile(filepath.Join(directory, headerFileName)); err != nil {
 		return err
+	}
+	// On Windows, the lock would block the writes of d.header, and an open file cannot be deleted.
+	if runtime.GOOS != "windows" {
+		if err := acquireLock(d.headerLock); err != nil {
+			return err
+		}
 	}
 	if d.marker, err = openMarker(directory); err != nil {
 		return err
@@ -84,10 +96,22 @@ func (d *FileDisk) openFiles(directory string) error {
 	return d.log.openExisting()
 }
 
+func acquireLock(lock *flock.Flock) error {
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		return ErrLocked
+	}
+	return err
+}
+
 // Load implements Disk. It syncs the files, which a killed process may have left in the page cache.
 func (d *FileDisk) Load() (contents Contents, err error) {
 	if contents.Header, err = io.ReadAll(io.NewSectionReader(d.header, 0, maxHeaderFileSize)); err != nil {
-		return Contents{}, err
+		// An unreadable header is lost. Its block must be released before it can be written again.
+		if truncateErr := d.header.truncateDurably(0); truncateErr != nil {
+			return Contents{}, errors.Join(err, truncateErr)
+		}
+		contents.Header = nil
 	}
 	contents.Start, contents.End = d.log.findBounds()
 	contents.Evidence, err = d.readEvidence()
@@ -99,10 +123,20 @@ func (d *FileDisk) Read(buffer []byte, offset int64) error { return d.log.read(b
 
 // Commit implements Disk.
 func (d *FileDisk) Commit(commit Commit, onDone func(error)) {
+	d.commitStartedAt.Store(new(time.Now()))
 	d.commits.Go(func() {
 		err := d.writeCommit(commit)
+		d.commitStartedAt.Store(nil)
 		d.postUnlessClosed(func() { onDone(err) })
 	})
+}
+
+// CheckProgress returns an error if the running commit has taken longer than CommitTimeout.
+func (d *FileDisk) CheckProgress() error {
+	if startedAt := d.commitStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > CommitTimeout {
+		return fmt.Errorf("the disk has not completed a write in %s", time.Since(*startedAt).Round(time.Second))
+	}
+	return nil
 }
 
 // writeCommit syncs the header too. Otherwise damage to the last acknowledged commit could not be
@@ -190,7 +224,7 @@ func (d *FileDisk) Close() (err error) {
 	if d.header != nil {
 		err = d.header.Close()
 	}
-	return errors.Join(err, d.log.closeAll(), d.lock.Close())
+	return errors.Join(err, d.log.closeAll(), d.headerLock.Close(), d.lock.Close())
 }
 
 // createDirectory durably creates directory and its missing parents.

@@ -43,25 +43,23 @@ func (h header) encodeVersion(version byte) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
 }
 
-// decodeHeader returns an error that wraps ErrUnknownVersion or ErrCorrupt.
-func decodeHeader(data []byte) (header, error) {
+// decodeHeader returns the header and its format version, or an error that wraps ErrUnknownVersion or
+// ErrCorrupt. A newer format must change the size of the header, or keep its checksum.
+func decodeHeader(data []byte) (header, byte, error) {
 	body, hasMagic := bytes.CutPrefix(data, []byte(headerMagic))
 	if hasMagic && len(data) == headerSize {
 		h := header{int64(binary.BigEndian.Uint64(body[1:])), int64(binary.BigEndian.Uint64(body[9:]))}
-		for version := byte(oldestFormatVersion); version <= formatVersion; version++ {
-			expected := h.encodeVersion(version)
-			if bytes.Equal(expected, data) && h.start >= 0 && h.start <= h.synced {
-				return h, nil
-			}
-			if bytes.HasSuffix(data, expected[headerSize-checksumSize:]) {
-				return header{}, fmt.Errorf("%w: header of version %d is invalid", ErrCorrupt, version)
-			}
+		if !bytes.Equal(h.encodeVersion(body[0]), data) || body[0] < oldestFormatVersion {
+			return header{}, 0, fmt.Errorf("%w: header has an invalid checksum or version", ErrCorrupt)
+		}
+		if body[0] <= formatVersion && h.start >= 0 && h.start <= h.synced {
+			return h, body[0], nil
 		}
 	}
 	if hasMagic && len(body) > 0 && body[0] > formatVersion {
-		return header{}, fmt.Errorf("%w: found version %d, this program supports up to %d", ErrUnknownVersion, body[0], formatVersion)
+		return header{}, 0, fmt.Errorf("%w: found version %d, this program supports up to %d", ErrUnknownVersion, body[0], formatVersion)
 	}
-	return header{}, fmt.Errorf("%w: header of %d bytes is invalid", ErrCorrupt, len(data))
+	return header{}, 0, fmt.Errorf("%w: header of %d bytes is invalid", ErrCorrupt, len(data))
 }
 
 type frameKind uint8

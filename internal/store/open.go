@@ -11,11 +11,15 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// readAheadSize is the least number of bytes that Open reads at a time.
-const readAheadSize = 64 << 10
+const (
+	// readAheadSize is the least number of bytes that Open reads at a time.
+	readAheadSize = 64 << 10
+	// blockSize is the unit in which a disk becomes unreadable.
+	blockSize = 4 << 10
+)
 
-// Open replays the log on disk. It writes nothing. It fails for an unreadable disk and for data
-// of a newer release; for corrupt or missing data, see IsDamaged.
+// Open replays the log on disk. It writes nothing. It fails for a disk that cannot be loaded and for
+// data of a newer release; for corrupt, unreadable or missing data, see IsDamaged.
 func Open(disk Disk) (*Store, error) {
 	s := &Store{disk: disk, stateTable: stateTable{map[string]location{}, map[string][]byte{}}}
 	contents, err := disk.Load()
@@ -34,7 +38,7 @@ func (s *Store) load(contents Contents) error {
 		s.isNew, s.needsHeader = true, true
 		return nil
 	}
-	h, err := decodeHeader(contents.Header)
+	h, version, err := decodeHeader(contents.Header)
 	if errors.Is(err, ErrUnknownVersion) {
 		return err
 	}
@@ -42,17 +46,29 @@ func (s *Store) load(contents Contents) error {
 	if isHeaderLost {
 		h = header{contents.Start, contents.End}
 	}
-	log := &scanner{disk: s.disk, end: max(contents.End, h.synced)}
+	log := &scanner{disk: s.disk, end: max(contents.End, h.synced), isFormat1: version == oldestFormatVersion}
 	log.end = log.findCommittedEnd(h.synced)
 	s.logStart, s.pendingOffset = h.start, log.end
 	checksum, err := s.replay(log)
 	if err != nil {
 		return err
 	}
-	if s.isDamaged = s.isDamaged || isHeaderLost || contents.End < h.synced; s.isDamaged {
-		clear(s.loggedStates)
-		s.appendPending(frameReset, wire.Func(func(c *wire.Codec) { c.Fixed(checksum) }))
-	} else if log.end > h.synced {
+	s.isDamaged = s.isDamaged || isHeaderLost || contents.End < h.synced
+	switch {
+	case s.isDamaged:
+		if log.hasUnreadableBlock {
+			// The log continues in a new file, since a block that cannot be read cannot be appended to.
+			s.pendingOffset += segmentSize - s.pendingOffset%segmentSize
+			s.gaps.add(log.end, s.pendingOffset)
+		}
+		s.resetStates(checksum)
+	case log.isFormat1 && s.gaps.end > 0:
+		// Format 2 needs the checksum that the reset of format 1 lacks.
+		for _, name := range s.StateNames("") {
+			s.SetState(name, s.State(name))
+		}
+		s.resetStates(checksum)
+	case log.end > h.synced:
 		// The header must cover the last commit before a Sync acknowledges it.
 		s.appendPending(frameCommit, nil)
 	}
@@ -61,14 +77,21 @@ func (s *Store) load(contents Contents) error {
 	return nil
 }
 
+// resetStates discards the logged state blobs, and acknowledges the gaps between the frames that have checksum.
+func (s *Store) resetStates(checksum []byte) {
+	clear(s.loggedStates)
+	s.appendPending(frameReset, wire.Func(func(c *wire.Codec) { c.Fixed(checksum) }))
+}
+
 // replay applies every valid frame, and returns the checksum of those frames. All of the log was
 // committed, so a byte that belongs to no valid frame is damage.
 func (s *Store) replay(log *scanner) ([]byte, error) {
 	checksum := crc32.New(checksumTable)
-	for offset := s.logStart; offset < log.end && log.err == nil; {
+	for offset := s.logStart; offset < log.end; {
 		f := log.readFrame(offset)
 		if f == nil {
 			s.isDamaged = true
+			s.gaps.add(offset, offset+1)
 			offset++
 			continue
 		}
@@ -76,13 +99,13 @@ func (s *Store) replay(log *scanner) ([]byte, error) {
 		if err := s.applyFrame(f, offset); err != nil && !s.isDamaged {
 			return nil, fmt.Errorf("%w: frame at log offset %d: %w", ErrUnknownVersion, offset, err)
 		}
-		if f.kind() == frameReset && bytes.Equal(f.payload(), checksum.Sum(nil)) {
+		if f.kind() == frameReset && (bytes.Equal(f.payload(), checksum.Sum(nil)) || log.isFormat1 && len(f.payload()) == 0) {
 			s.isDamaged = false
 		}
 		checksum.Write(f[:frameHeaderSize])
 		offset += int64(len(f))
 	}
-	return checksum.Sum(nil), log.err
+	return checksum.Sum(nil), nil
 }
 
 func (s *Store) applyFrame(f frame, offset int64) (err error) {
@@ -114,18 +137,19 @@ func (s *Store) applyFrame(f frame, offset int64) (err error) {
 
 // scanner reads frames from the log before end, through a read-ahead buffer.
 type scanner struct {
-	disk         Disk
-	end          int64
-	buffer       []byte
-	bufferOffset int64
-	err          error
+	disk                          Disk
+	end                           int64
+	buffer                        []byte
+	bufferOffset                  int64
+	isFormat1, hasUnreadableBlock bool
 }
 
 // findCommittedEnd returns the end of the last commit after offset that is known to have been
-// durable: it has no gap, or a later commit was started. What follows it is a torn tail.
+// durable. What follows it is a torn tail, whose values may embed frames. Only format 1 acknowledged
+// commits beyond the header, so only there does a commit with a gap count if a later one was started.
 func (s *scanner) findCommittedEnd(offset int64) int64 {
 	committedEnd, hasGap := offset, false
-	for offset < s.end && s.err == nil {
+	for offset < s.end && (!hasGap || s.isFormat1) {
 		f := s.readFrame(offset)
 		if f == nil {
 			hasGap = true
@@ -139,7 +163,7 @@ func (s *scanner) findCommittedEnd(offset int64) int64 {
 
 // hasDataFrom reports whether the log has a byte other than zero from offset on.
 func (s *scanner) hasDataFrom(offset int64) bool {
-	for ; offset < s.end && s.err == nil; offset++ {
+	for ; offset < s.end; offset++ {
 		if s.read(offset, 1)[0] != 0 {
 			return true
 		}
@@ -161,12 +185,24 @@ func (s *scanner) readFrame(offset int64) frame {
 }
 
 func (s *scanner) read(offset, size int64) []byte {
-	if size > s.end-offset || s.err != nil {
+	if size > s.end-offset {
 		return nil
 	}
 	if offset < s.bufferOffset || offset+size > s.bufferOffset+int64(len(s.buffer)) {
 		s.buffer = append(s.buffer[:0], make([]byte, min(max(size, readAheadSize), s.end-offset))...)
-		s.bufferOffset, s.err = offset, s.disk.Read(s.buffer, offset)
+		if s.bufferOffset = offset; s.disk.Read(s.buffer, offset) != nil {
+			s.readBlocks()
+		}
 	}
 	return s.buffer[offset-s.bufferOffset:][:size]
+}
+
+// readBlocks fills the buffer block by block, with zeros for those that are unreadable.
+func (s *scanner) readBlocks() {
+	for offset, block := range splitAtMultiples(s.buffer, s.bufferOffset, blockSize) {
+		if s.disk.Read(block, offset) != nil {
+			s.hasUnreadableBlock = true
+			clear(block)
+		}
+	}
 }

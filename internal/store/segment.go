@@ -90,11 +90,11 @@ func (s *segmentSet) findBounds() (start, end int64) {
 	return start, end
 }
 
-// splitAtSegments yields the offset and the bytes of each part of data that is in one segment.
-func splitAtSegments(data []byte, offset int64) iter.Seq2[int64, []byte] {
+// splitAtMultiples yields the offset and the bytes of each part of data that lies between two multiples of unit.
+func splitAtMultiples(data []byte, offset, unit int64) iter.Seq2[int64, []byte] {
 	return func(yield func(int64, []byte) bool) {
 		for len(data) > 0 {
-			size := min(int64(len(data)), segmentSize-offset%segmentSize)
+			size := min(int64(len(data)), unit-offset%unit)
 			if !yield(offset, data[:size]) {
 				return
 			}
@@ -105,7 +105,7 @@ func splitAtSegments(data []byte, offset int64) iter.Seq2[int64, []byte] {
 
 func (s *segmentSet) read(buffer []byte, offset int64) error {
 	clear(buffer)
-	for partOffset, part := range splitAtSegments(buffer, offset) {
+	for partOffset, part := range splitAtMultiples(buffer, offset, segmentSize) {
 		if file := s.getFile(partOffset / segmentSize); file != nil {
 			if _, err := file.ReadAt(part, partOffset%segmentSize); err != nil && !errors.Is(err, io.EOF) {
 				return err
@@ -117,7 +117,7 @@ func (s *segmentSet) read(buffer []byte, offset int64) error {
 
 // write durably writes data at offset.
 func (s *segmentSet) write(data []byte, offset int64) error {
-	for partOffset, part := range splitAtSegments(data, offset) {
+	for partOffset, part := range splitAtMultiples(data, offset, segmentSize) {
 		file, err := s.openFile(partOffset / segmentSize)
 		if err != nil {
 			return err

@@ -29,6 +29,7 @@ type Store struct {
 	stateTable
 	writer
 	compaction                   *compaction
+	gaps                         gaps
 	erasure                      erasure
 	fingerprints                 []string
 	isNew, isDamaged, isRestored bool
@@ -55,7 +56,7 @@ func (e *Entry) location() location { return location{e.offset, e.Size} }
 func (s *Store) IsNew() bool { return s.isNew }
 
 // IsDamaged reports whether Open found that synced data was corrupt or missing. It then
-// discarded all state blobs and kept the records that were still valid.
+// discarded all state blobs and kept the records that were still valid; see VerifyRecords.
 func (s *Store) IsDamaged() bool { return s.isDamaged }
 
 // Err returns nil if the Store is healthy. An error that wraps ErrCorrupt is permanent: nothing
