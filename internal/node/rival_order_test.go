@@ -164,3 +164,10 @@ func TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup(t *t
 	n.waitUntilHealthy(5 * time.Minute)
 	n.requireAllSaved()
 }
+
+// hasPromised reports whether one of peers has given config up for a recovery.
+func hasPromised(peers []*testPeer, config *ring.Config) bool {
+	return slices.ContainsFunc(peers, func(peer *testPeer) bool {
+		return slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool { return status.Config.Ref == config.Ref && status.State == "promised" })
+	})
+}
