@@ -1,0 +1,14 @@
+# After eight failed recoveries a range never served again (U7)
+
+**Found by** a model tester of membership, on real processes.
+
+**Cause.** A group without candidates gives the failed ones another chance every minute, and signed a plan with them before they had failed again. Every such order is a predecessor of all later plans, and a plan can name eight.
+
+**Fix.** A member signs a plan only if the survivors and the candidates that have answered it are a quorum of the successor. Candidates can still fail afterwards. So at the limit, a plan leaves out
+the recoveries that the latest proven one replaces, once a majority is ready there. Its proof has stopped them, and its ready members hold their records. Only those members are then sources (`spec/recovery_chain.pml`).
+
+**Wrong guess.** We first relied on the ready majority alone. The successor merges any majority, which may share only colluders with it (`WEAK_UNREADY_SOURCE`).
+
+**Tests.** `TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered`, `TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName`.
+
+**Cost.** A plan waits for the candidates' answers, which are normally there before the stall is reported.

@@ -1,0 +1,12 @@
+# A recovery tolerates 11 colluders instead of 21 (K6)
+
+**Found by** the project's own analysis, and listed again by a model's review.
+
+**Fixed in part.** The limit of 7 is gone with [the automatic recovery from 29 members](minority-recovery.md). A recovered group [keeps its fault limit](shrinking-recovery.md), and colluders cannot
+[select its members](steered-candidates.md) with relayed reports, or get [two orders](rival-orders.md).
+
+**The limit of 11 has no fix at these sizes.** A saved write is on 43 of 64 members. 33 survivors can be the 21 that missed it and 12 colluders that deny it. Every honest survivor then has exactly the state of a run without that write,
+in which the brief requires a recovery. To tolerate c colluders among 33, a write would need 32 + c acknowledgements: 53 for 21, which 12 silent members would block. Requiring more survivors gives up the recovery of a bare majority.
+At 5% colluders, about one group in 1,100 has more than 11 (computed), and a loss also needs a write that every honest survivor has missed.
+
+**Test.** `TestKnownBugColludersHideASavedWriteInARecovery`: two colluders among four survivors of seven.

@@ -1,0 +1,32 @@
+# A range was recovered twice after a supervisor outage or restore (U4)
+
+**Found by** model testers of membership and of forks, on real processes.
+
+**Symptom.** One part of a group was recovered and saved a write. Its members went off, the other part returned and was recovered too, and reads rolled back.
+
+**Cause.** The supervisor checked only the orders in its own store, which a backup lacks. The arbiter checked only its own orders and a cached route. Each script also needed
+[an order from a minority](minority-recovery.md). Without that, two colluders would do, because two majorities of 64 share two members.
+
+| Option | Verdict |
+|---|---|
+| Only arbiters order | Every ring in which all groups stall would need the operator, and small rings always stall together |
+| Only the supervisor orders | Lookups would depend on it |
+| The supervisor reads `Order` in the arbiter's configuration | Needed, but its copy can be old, and the arbiter learns nothing |
+| The arbiter's recovery plan carries the supervisor's order | In a ring of two groups, each plan's hash would depend on the other's |
+| A majority of the arbiter's members reserves the order first | Chosen; `spec/reservation.pml` |
+
+**Fix.** The supervisor signs a reservation, and orders once 33 members of the arbiter have stored it and have voted for no rival. They vote for none afterwards, pass it on, and their group decides the same order as soon as it
+has a quorum. 33 and 43 share 12 members, so this tolerates the 11 colluders of any recovery. A serial number lets the supervisor replace a reservation that it has not ordered. Our first design had none, and stored the intent
+instead; a refused intent would have blocked the range for good.
+
+A supervisor that starts without its store, or from a copy, orders nothing by itself for a configuration that predates its first new list. It cannot know what it has signed, and a single group has no arbiter to remember it.
+The operator's command is reserved too. It proceeds without the arbiter, but refuses fewer promises than a majority if the arbiter has another order.
+
+**What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`).
+A fork then needs an even split with bridging colluders in two neighbouring groups, and both tests for a partition to pass. Closing that needs reservations along every stalled group up to one with a quorum, which we did not build.
+A supervisor that is restored from a disk image is not detected, like any peer.
+
+**Tests.** `TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup`, and all of `internal/node/reservation_test.go`.
+
+**Cost.** One more round trip and fsync before the supervisor's order, and one more epoch of the arbiter after it. A range whose arbiter has lost its majority waits for that group's repair, or for the operator.
+So does one whose arbiter mostly runs 770dcd6, which ignores reservations. After a restore, each group depends on its arbiter or the operator until its next list, 5 to 15 minutes.

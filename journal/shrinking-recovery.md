@@ -1,0 +1,18 @@
+# A partition shrank a group of 64 to its bridges or its spare peer (U2)
+
+**Found by** a model's review of the design (campaign seed 8963), and by a model tester of forks on real processes.
+
+**Symptom.** After a bridged partition, three peers held the whole ring. After a one-way partition it was one spare peer, whose exit lost the range.
+
+**Cause.** Three rules met. After a minute without a quorum, 22 reports make a slot vacant. Reports from the other side counted, so each side evicted the other, and members signed
+plans that evicted themselves. And the plan of a single group deleted any number of unfilled slots.
+
+**Fix.** A member ignores reports that accuse it among more than f others, and, once it suspects more than f itself, the reports of its suspects. It signs no plan that evicts it, unless it has resigned.
+A plan keeps enough slots to tolerate as many faulty members as its recovery, s − 22 among s survivors: 34 slots for 33, and 61 for 42 (`spec/threshold.pml`).
+
+**Rejected.** The review proposed to keep as many slots as the survivors are a quorum of, 49 for 33. One silent survivor would then keep the successor from ever serving. The smallest safe size leaves the most slack.
+A check of the signers in `RecoveryRequest.Verify` cannot see who has resigned, and would refuse legitimate plans even to the operator. Most signers are honest, so their own rule suffices.
+
+**Tests.** `TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges`, `TestOneWayPartitionLeavesTheRangeToTheMajority`, `TestSingleGroupWithoutSparePeersShrinksInItsRecovery`.
+
+**Cost.** A bridged even partition is unavailable until it ends. Without spare peers, a recovered group keeps vacant slots until their leases end, and has little slack meanwhile: 42 survivors need 41.

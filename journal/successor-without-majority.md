@@ -1,0 +1,14 @@
+# A majority stays unavailable if its successor has lost its own (K4)
+
+**Found by** the campaign, which was then changed to excuse it. A model's review replayed the 53 excused seeds of 10,000: in 50, the product had itself moved to a configuration whose members had already failed.
+
+**Cause.** Members voted for any successor that the reports justified. A proposer could name candidates that nobody had invited yet, and a rotation could replace a running member while a crashed one kept its slot.
+
+**Fix, in part.** A member prevotes only if the successor has a majority without relying on anyone silent: the bare quorum that a decision shows, less the members that leave, plus the candidates that have answered it.
+[A recovery plan needs a quorum](recovery-chain.md) in the same way. `TestGroupDecidesNoSuccessorWithoutARunningMajority` shows the first rule.
+
+**What remains has no fix.** Members can fail after they have answered. A decided successor answers reads once it is ready, and an ordered one saves writes from its proof on, possibly on members that are now all missing. The survivors see
+the same as in a run in which it never served, so any rule that leaves it out loses a write in one of the two runs (`spec/ordered_successor.pml`). The range stays unavailable until a majority of the successor returns, the operator
+accepts fewer promises, or reopens it. `TestKnownBugMajorityStaysUnavailableWithoutAMajorityOfItsOrderedSuccessor` shows that, and that nothing is lost when the members return.
+
+**Cost.** None in a full group with ordinary changes, where 43 − 4 members are a majority. Small and growing groups wait for the answers to their invitations.
