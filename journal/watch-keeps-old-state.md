@@ -37,3 +37,13 @@ the same figure in every run:
 
 The two messages are new kinds, and the reply to a subscription has an appended flag, so the change rolls out beside 770dcd6. Until its members are upgraded, a key is verified by a subscription instead, and
 they report neither expiry nor isolation.
+
+## Three more triggers
+
+A model tester of clients found these at 770dcd6, without knowing the fix. The age of a state covers each.
+
+| Trigger | Cause | Test |
+|---|---|---|
+| All three notifiers get a write by repair | Only a client's write notifies. That remains, so such an update waits for a check | `TestRosterFindsUpdatesThatArriveByRepair` |
+| The watcher is on the minority side of a partition | Any peer's answer counted as a connection | `TestWatchOnMinoritySideBecomesUnavailable` |
+| A peer starts offline with 1,000 addresses | Only 32 first reads failed in each 10 s | `TestRosterThatStartsOfflineReportsEveryKey` |

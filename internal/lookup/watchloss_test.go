@@ -75,6 +75,27 @@ func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 	}
 }
 
+// A member notifies nobody of a record that it gets by repair.
+func TestRosterFindsUpdatesThatArriveByRepair(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	latest, repaired := c.startRoster(c.addReader(c.startGroup("*", 1, members))), c.signRosterUpdates(1, 0)
+	for _, r := range repaired {
+		c.storeRecord(r, members)
+	}
+	c.RunFor(watchBound)
+	requireRosterStates(t, latest, repaired, false)
+}
+
+func TestRosterThatStartsOfflineReportsEveryKey(t *testing.T) {
+	c := newCluster(t)
+	watcher := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	c.lossShare = 1
+	for _, result := range c.startRoster(watcher) {
+		require.ErrorIs(t, result.Err, ErrUnavailable)
+	}
+}
+
 // The frontends of the watcher's route answer it, but the other members may be saving writes without them.
 func TestRosterDoesNotRelyOnIsolatedMembers(t *testing.T) {
 	c := newCluster(t)
