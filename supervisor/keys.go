@@ -13,6 +13,7 @@ import (
 
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
 )
@@ -85,19 +86,24 @@ func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string)
 }
 
 // PrepareKey is the first step of a key replacement. It generates the next key in DataDirectory
-// and makes the file accept its signatures.
+// and makes the file accept its signatures. It discards a key that was prepared earlier, which may be stolen too.
 func (e NetworkEditor) PrepareKey() error {
-	file, err := e.open()
+	file, pending, err := e.openReplacement()
 	if err != nil {
 		return err
 	}
-	next, err := keyfile.LoadOrCreate(filepath.Join(e.DataDirectory, nextKeyFileName))
-	if err != nil {
+	s, next := &file.Supervisor, keyfile.Generate()
+	if pending != nil {
+		s.PreviousKeys = removeKey(s.PreviousKeys, pending.ID().String())
+	}
+	s.PreviousKeys = append(s.PreviousKeys, next.ID().String())
+	if err := e.sign(file); err != nil {
 		return err
 	}
-	s, nextID := &file.Supervisor, next.ID().String()
-	s.PreviousKeys = append(removeKey(s.PreviousKeys, nextID), nextID)
-	return e.save(file)
+	if err := e.writeKey(nextKeyFileName, next); err != nil {
+		return err
+	}
+	return file.Write(e.NetworkFile)
 }
 
 // ActivateKey makes the prepared key the supervisor's key from its next start on. Signatures of
@@ -107,30 +113,62 @@ func (e NetworkEditor) ActivateKey() error {
 	if err != nil {
 		return err
 	}
-	nextPath := filepath.Join(e.DataDirectory, nextKeyFileName)
-	next, err := keyfile.Load(nextPath)
+	next, err := keyfile.Load(filepath.Join(e.DataDirectory, nextKeyFileName))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotPrepared, err)
 	}
 	s, nextID := &file.Supervisor, next.ID().String()
-	s.PreviousKeys, s.Key = removeKey(append(s.PreviousKeys, s.Key), nextID), nextID
+	keys := slices.Concat(s.PreviousKeys, []string{s.Key})
+	if !slices.ContainsFunc(keys, func(key string) bool { return strings.EqualFold(key, nextID) }) {
+		return fmt.Errorf("%w: %s does not list the key %s of %s", ErrNotPrepared, e.NetworkFile, nextID, nextKeyFileName)
+	}
+	s.PreviousKeys, s.Key = removeKey(keys, nextID), nextID
 	if err := e.save(file); err != nil {
 		return err
 	}
-	if err := fileio.Replace(filepath.Join(e.DataDirectory, daemon.SupervisorKeyFileName), keyfile.Format(next), fileio.PrivateMode); err != nil {
-		return err
-	}
-	return os.Remove(nextPath)
+	return e.installKey(next)
 }
 
-// RetireKeys is the last step of a key replacement. It revokes all keys but the current one.
+// RetireKeys is the last step of a key replacement. It revokes all keys but the current one. It fails while a
+// prepared key awaits ActivateKey, because the key to be replaced would stay in use.
 func (e NetworkEditor) RetireKeys() error {
-	file, err := e.open()
+	file, pending, err := e.openReplacement()
 	if err != nil {
 		return err
 	}
+	if pending != nil {
+		return fmt.Errorf("the prepared key %s is not active: activate it, or delete %s to keep the current key", pending.ID(), filepath.Join(e.DataDirectory, nextKeyFileName))
+	}
 	file.Supervisor.PreviousKeys = nil
 	return e.save(file)
+}
+
+// openReplacement is open, and also returns the key that awaits ActivateKey, or nil. It completes an ActivateKey
+// that was interrupted after it had written the network file.
+func (e *NetworkEditor) openReplacement() (file *netfile.File, pending *identity.Key, err error) {
+	if file, err = e.open(); err != nil {
+		return nil, nil, err
+	}
+	pending, err = keyfile.Load(filepath.Join(e.DataDirectory, nextKeyFileName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return file, nil, nil
+	case err == nil && strings.EqualFold(pending.ID().String(), file.Supervisor.Key):
+		return file, nil, e.installKey(pending)
+	}
+	return file, pending, err
+}
+
+// installKey makes the prepared key next the one with which the supervisor starts.
+func (e *NetworkEditor) installKey(next *identity.Key) error {
+	if err := e.writeKey(daemon.SupervisorKeyFileName, next); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(e.DataDirectory, nextKeyFileName))
+}
+
+func (e *NetworkEditor) writeKey(fileName string, key *identity.Key) error {
+	return fileio.Replace(filepath.Join(e.DataDirectory, fileName), keyfile.Format(key), fileio.PrivateMode)
 }
 
 // PrepareKey is [NetworkEditor.PrepareKey] with the default RootKeyFile.
@@ -166,19 +204,28 @@ func (e *NetworkEditor) open() (_ *netfile.File, err error) {
 	return netfile.Read(e.NetworkFile)
 }
 
-// save signs file if it has a root key, and writes it.
+// save signs file and writes it.
 func (e *NetworkEditor) save(file *netfile.File) error {
-	if file.Root != nil {
-		rootKey, err := keyfile.Load(e.RootKeyFile)
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w at %s", ErrNoRootKey, e.RootKeyFile)
-		}
-		if err == nil {
-			err = file.Sign(rootKey, time.Now())
-		}
-		if err != nil {
-			return fmt.Errorf("sign %s: %w", e.NetworkFile, err)
-		}
+	if err := e.sign(file); err != nil {
+		return err
 	}
 	return file.Write(e.NetworkFile)
+}
+
+// sign signs file if it has a root key.
+func (e *NetworkEditor) sign(file *netfile.File) error {
+	if file.Root == nil {
+		return nil
+	}
+	rootKey, err := keyfile.Load(e.RootKeyFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w at %s", ErrNoRootKey, e.RootKeyFile)
+	}
+	if err == nil {
+		err = file.Sign(rootKey, time.Now())
+	}
+	if err != nil {
+		return fmt.Errorf("sign %s: %w", e.NetworkFile, err)
+	}
+	return nil
 }

@@ -64,7 +64,7 @@ type replaceKeyCommand struct {
 func (c *replaceKeyCommand) Run() error {
 	switch c.Step {
 	case "prepare":
-		return c.editNetwork(supervisor.NetworkEditor.PrepareKey, `Back up supervisor.next.key, and run the step "activate".`)
+		return c.editNetwork(supervisor.NetworkEditor.PrepareKey, publishStep+` Run the step "activate" after 10 minutes, or at once if the key is stolen.`)
 	case "activate":
 		err := c.editNetwork(supervisor.NetworkEditor.ActivateKey, publishStep+` When it is ready, and "pollen ring status" does not warn of the old key, run the step "retire".`)
 		return addHint(err, supervisor.ErrNotPrepared, `run the step "prepare" first`)
