@@ -8,28 +8,29 @@ import (
 
 const (
 	// maxMinVersions is the number of most recently used keys for which reads are monotonic.
-	maxMinVersions   = 32 << 10
-	maxCachedRecords = 512
+	maxMinVersions = 32 << 10
+	maxCachedBlobs = 512
 )
 
 // minVersionEntry is the oldest state of a key that a read may return.
 type minVersionEntry struct {
 	version   record.Version
 	isExpired bool
-	// unconfirmed is the record of version if the group may lose it. No read could succeed without it then.
-	unconfirmed *record.Record
+	// record has that version. A group can lose it however many members have voted for it: before their
+	// fsync, or in a reopening. No read of the key could then succeed without it.
+	record *record.Record
 }
 
 // versionCache remembers the newest version of each key that the client has returned or saved.
 type versionCache struct {
 	minVersions *lru.Cache[keyspace.Key, minVersionEntry]
-	records     *lru.Cache[keyspace.Key, *record.Record]
+	blobs       *lru.Cache[keyspace.Key, *record.Record]
 }
 
 func newVersionCache() *versionCache {
 	minVersions := lru.New[keyspace.Key, minVersionEntry](maxMinVersions)
-	records := lru.New[keyspace.Key, *record.Record](maxCachedRecords)
-	return &versionCache{minVersions, records}
+	blobs := lru.New[keyspace.Key, *record.Record](maxCachedBlobs)
+	return &versionCache{minVersions, blobs}
 }
 
 // getMinVersion returns the oldest version of key that a read may return.
@@ -44,12 +45,12 @@ func (c *versionCache) hasExpired(key keyspace.Key, version record.Version) bool
 	return minVersion.isExpired && minVersion.version == version
 }
 
-// getRecord returns a record of key, or nil. It may be below the minimum version.
+// getRecord returns the record of the minimum version of key, a cached blob, or nil.
 func (c *versionCache) getRecord(key keyspace.Key) *record.Record {
-	if minVersion, _ := c.minVersions.Get(key); minVersion.unconfirmed != nil {
-		return minVersion.unconfirmed
+	if minVersion, _ := c.minVersions.Get(key); minVersion.record != nil {
+		return minVersion.record
 	}
-	cached, _ := c.records.Get(key)
+	cached, _ := c.blobs.Get(key)
 	return cached
 }
 
@@ -63,15 +64,10 @@ func (c *versionCache) remember(seen observation) {
 	if version.Compare(c.getMinVersion(key)) < 0 {
 		return
 	}
-	minVersion := minVersionEntry{version: version, isExpired: seen.Expired || c.hasExpired(key, version)}
-	if !seen.isConfirmed {
-		minVersion.unconfirmed = r
-	}
 	// A blob has one version, so it needs an entry only to stay expired.
-	if r.Kind != record.KindBlob || seen.Expired {
-		c.minVersions.Add(key, minVersion)
-	}
-	if !r.Pruned {
-		c.records.Add(key, r)
+	if isExpired := seen.Expired || c.hasExpired(key, version); r.Kind != record.KindBlob || isExpired {
+		c.minVersions.Add(key, minVersionEntry{version, isExpired, r})
+	} else {
+		c.blobs.Add(key, r)
 	}
 }

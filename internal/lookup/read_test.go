@@ -198,7 +198,7 @@ func TestGetIsMonotonic(t *testing.T) {
 	c.requireRecord(reader, unsaved)
 	c.requireRecord(c.addReader(proof), old)
 
-	reader.client.cache.records.Purge()
+	c.readOtherKeys(reader, members[2:])
 	c.requireRecord(reader, unsaved)
 }
 
