@@ -20,9 +20,11 @@ import (
 type hiddenMergeRelease struct {
 	upper *ring.Proof
 	// previous is the predecessor of upper.
-	previous   *ring.Proof
-	config     *ring.Config
+	previous *ring.Proof
+	config   *ring.Config
+	// precommits are those of round, the first in which a member precommits.
 	precommits map[int]*ring.Statement
+	round      uint64
 	isPromised bool
 }
 
@@ -43,7 +45,7 @@ func findStatement(m message.Message, kind ring.ClaimKind) *ring.Statement {
 
 func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 	if vote := findStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
-		if vote.Round == 1 {
+		if h.round = cmp.Or(h.round, vote.Round); vote.Round == h.round {
 			h.precommits[int(vote.Slot)] = vote
 		}
 		return true
@@ -66,7 +68,7 @@ func buildCertificate(statements []*ring.Statement) *ring.Certificate {
 	return certificate
 }
 
-// describeDecision returns the yield with the precommits of round 1.
+// describeDecision returns the yield with the collected precommits.
 func (h *hiddenMergeRelease) describeDecision() *message.Description {
 	certificate := buildCertificate(slices.Collect(maps.Values(h.precommits)))
 	return &message.Description{
