@@ -44,6 +44,22 @@ func TestDaemonOutlivesTheReaderOfItsLog(t *testing.T) {
 	require.NoError(t, command.Wait())
 }
 
+func TestDaemonOutlivesSIGHUP(t *testing.T) {
+	s := newShell(t)
+	s.initNetwork()
+	command := s.newCommand("supervisor")
+	log, err := command.StderrPipe()
+	require.NoError(t, err)
+	s.start(command)
+	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "started"); {
+		require.True(t, lines.Scan())
+	}
+	require.NoError(t, command.Process.Signal(syscall.SIGHUP))
+	s.run(0, "ring", "status")
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, command.Wait())
+}
+
 func TestKeyReplacementFollowsLinksInUnusualPaths(t *testing.T) {
 	s := newShell(t)
 	locate := func(name string) string { return filepath.Join(s.home, name) }

@@ -34,9 +34,9 @@ func (q *logQueue) Write(line []byte) (int, error) {
 }
 
 // openLog returns the logger of a daemon, and a function that flushes it. The daemon keeps running
-// if the reader of standard error stalls or exits.
+// if the reader of standard error stalls or exits, and after SIGHUP.
 func (f daemonFlags) openLog() (logger *slog.Logger, flush func()) {
-	signal.Ignore(syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	logger, flush = f.newQueuedLogger(os.Stderr)
 	slog.SetDefault(logger)
 	return logger, flush
