@@ -43,7 +43,7 @@ type Status struct {
 type Group struct {
 	Configuration
 
-	// Era is the number of reopenings of the range.
+	// Era is zero until the range is reopened, and increases with each reopening.
 	Era uint16 `json:"era"`
 	// Features are the optional features that the group has turned on, such as "certify".
 	Features []string `json:"features"`

@@ -70,7 +70,8 @@ func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) 
 		return nil, fmt.Errorf("start supervisor: %w", err)
 	}
 	resolved := (*netfile.Resolved)(network)
-	if options.ListenAddress == "" && !resolved.Network().Supervisor.IsReachable() {
+	// A machine may resolve its own public name to a loopback address, or not at all.
+	if options.ListenAddress == "" && resolved.HasSupervisorName() {
 		options.ListenAddress = fmt.Sprint(":", resolved.GetSupervisorPort())
 	}
 	d, err := daemon.StartSupervisor(daemon.SupervisorOptions{
@@ -132,18 +133,22 @@ func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configura
 // RecoverRangeFrom is RecoverRange from promiseCount members in place of a majority. In a group of 64,
 // promiseCount is at least 22, and no saved write is lost if at most promiseCount - 22 members lie.
 func (s *Supervisor) RecoverRangeFrom(ctx context.Context, prefix string, promiseCount int) (Configuration, error) {
-	return s.runAction(ctx, prefix, func(state *coordinator.Supervisor, parsed keyspace.Prefix, onDone func(ring.Ref, error)) {
+	return s.runAction(ctx, prefix, func(state *coordinator.Supervisor, parsed keyspace.Prefix, onDone func(ring.Ref, error)) env.Cancel {
 		state.Recover(parsed, promiseCount, onDone)
+		return nil
 	})
 }
 
 // ReopenRange restarts a range that cannot be recovered, with fresh members. It gives up the
 // records of the range: each is served again only after its owner has written it again.
+//
+// While enough members answer for a recovery (22 of 64), it fails with ErrRangeAlive, unless RecoverRangeFrom with that
+// number has recently had no effect. A call that has failed, or whose ctx has ended, takes no effect later.
 func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
 	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Reopen)
 }
 
-type action func(state *coordinator.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error))
+type action func(state *coordinator.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error)) env.Cancel
 
 func (s *Supervisor) runAction(ctx context.Context, prefixText string, start action) (Configuration, error) {
 	prefix, err := keyspace.ParsePrefix(prefixText)
@@ -151,8 +156,7 @@ func (s *Supervisor) runAction(ctx context.Context, prefixText string, start act
 		return Configuration{}, fmt.Errorf("%w: %w", ErrUnknownRange, err)
 	}
 	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *coordinator.Supervisor, finish func(ring.Ref, error)) env.Cancel {
-		start(state, prefix, finish)
-		return nil
+		return start(state, prefix, finish)
 	})
 	if err != nil {
 		return Configuration{}, err

@@ -24,8 +24,7 @@ type arbitration struct {
 	// found most of the members missing that the request replaces.
 	postponedAt, confirmedAt time.Duration
 
-	// The number of promises that the latest order needs, and its time.
-	orderedThreshold  int
+	// recoveryOrderedAt is the time of the latest order.
 	recoveryOrderedAt time.Duration
 }
 

@@ -10,6 +10,8 @@
 // because colluders would register first. A supervisor that a partition leaves with enough peers
 // resumes sampling from its side, which favours colluders that reach both sides.
 //
+// Nothing that it signs leaves it before the state behind it is durable, so it signs nothing new while its disk fails.
+//
 // A split keeps its members, so it also waits until rotation has separated them from their previous
 // sibling. docs/membership.md explains admission, resizing and recovery.
 package coordinator
@@ -23,8 +25,10 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -85,7 +89,14 @@ type Supervisor struct {
 	registryCounts admission.RegistryCounts
 	refill         refill
 
-	groups     table
+	groups table
+	// anchors have distinct prefixes.
+	anchors []*ring.Config
+	// reopenings holds the ranges for which Reopen runs.
+	reopenings map[keyspace.Prefix]bool
+	dismissals ratelimit.Bucket
+	// confirming holds, by sender, the configurations for which confirmByMembers runs.
+	confirming map[identity.ID]ring.Hash
 	genesis    genesis
 	deliveries *taskQueue
 	ringProbe  *probe
@@ -117,6 +128,7 @@ func New(options Options) (*Supervisor, error) {
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
 		offload: options.Offload, verifying: map[netip.AddrPort]bool{},
+		reopenings: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
 	}
 	if s.offload == nil {
 		s.offload = env.RunInline

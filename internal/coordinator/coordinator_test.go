@@ -199,7 +199,7 @@ func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	}
 	c.RunFor(3 * time.Minute)
 	require.Zero(t, c.getFirstConfig().Generation)
-	_, err = c.runAction(c.supervisor.Reopen, keyspace.Prefix{})
+	_, err = c.reopenRange(keyspace.Prefix{})
 	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
 	for promiseCount, expected := range []error{coordinator.ErrNotStalled, coordinator.ErrPromiseCount, coordinator.ErrPromiseCount} {
 		_, err = recoverFrom(keyspace.Prefix{}, promiseCount)
@@ -221,7 +221,7 @@ func TestOperatorReopensLostRange(t *testing.T) {
 		c.killPeer(c.findPeer(member.ID))
 	}
 	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
-	ref, err := c.runAction(c.supervisor.Reopen, lost.Prefix)
+	ref, err := c.reopenRange(lost.Prefix)
 	require.NoError(t, err)
 	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
 	assert.EqualValues(t, 1, c.getFirstConfig().Era)

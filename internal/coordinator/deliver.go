@@ -48,22 +48,41 @@ func (s *Supervisor) callMember(config *ring.Config, slot int, request message.M
 // callAllMembers sends request to every member of config, and collects the replies.
 func (s *Supervisor) callAllMembers(config *ring.Config, request message.Message, onDone func(replies []message.Message)) {
 	var replies []message.Message
+	s.filterMembers(config, request, func(reply message.Message) bool {
+		replies = append(replies, reply)
+		return true
+	}, func(ring.Slots) { onDone(replies) })
+}
+
+// filterMembers sends request to every member of config, and passes those whose reply satisfies condition to onDone.
+func (s *Supervisor) filterMembers(config *ring.Config, request message.Message, condition func(reply message.Message) bool, onDone func(ring.Slots)) {
+	var matching ring.Slots
 	pendingCount := config.Size()
 	for slot := range config.Members {
 		s.callMember(config, slot, request, func(reply message.Message, err error) {
-			if err == nil {
-				replies = append(replies, reply)
+			if err == nil && condition(reply) {
+				matching = matching.With(slot)
 			}
 			if pendingCount--; pendingCount == 0 {
-				onDone(replies)
+				onDone(matching)
 			}
 		})
 	}
 }
 
-// deliverList pushes the list of g to a few random members, reachable ones first.
+// deliverList pushes the list of g once its number is durable.
 func (s *Supervisor) deliverList(g *group) {
-	config, list, assignment := g.config(), g.list, &message.Assignment{Proof: g.proof, List: g.expandList()}
+	proof, list := g.proof, g.list
+	s.syncGroup(g, func() {
+		if g.list == list {
+			s.pushList(g, proof)
+		}
+	})
+}
+
+// pushList sends the list of g to a few random members of proof, reachable ones first.
+func (s *Supervisor) pushList(g *group, proof *ring.Proof) {
+	config, list, assignment := proof.Base, g.list, &message.Assignment{Proof: proof, List: g.expandList()}
 	var slots []int
 	for _, class := range []ring.Slots{config.Reachable(), config.AllSlots() &^ config.Reachable()} {
 		members := slices.Collect(class.All())

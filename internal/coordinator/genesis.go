@@ -89,6 +89,7 @@ func (s *Supervisor) publishConfig(config *ring.Config) {
 	if s.groups.isNew(config.Ref) {
 		g, _ := s.adopt(config)
 		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
+		g.health.isConfirmed = true
 		s.deliverToAll(g)
 	}
 }

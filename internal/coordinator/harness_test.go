@@ -81,6 +81,11 @@ func (c *cluster) restartSupervisor(snapshot store.Snapshot) {
 	c.host = c.AddHost("supervisor", c.network.Supervisor.Address)
 	c.disk = store.NewMemoryDisk(c.host)
 	c.disk.Restore(snapshot)
+	c.openSupervisor()
+}
+
+// openSupervisor starts a supervisor on c.host and c.disk.
+func (c *cluster) openSupervisor() {
 	s, err := store.Open(c.disk)
 	require.NoError(c.t, err)
 	c.supervisor, err = coordinator.New(coordinator.Options{Env: c.host, Network: c.network, Key: c.key, Store: s})

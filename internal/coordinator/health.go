@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"pollen.example/pollen/internal/env"
 )
 
 // The values of Diagnosis.Health.
@@ -30,6 +33,8 @@ func (d Diagnosis) isOutage() bool {
 	return d.Health == HealthUnavailable || d.Health == HealthReadOnly
 }
 
+func (d Diagnosis) isServing() bool { return d.Health == HealthOK || d.Health == HealthDegraded }
+
 // healthState holds the results of the probes of one group.
 type healthState struct {
 	isProbing             bool
@@ -41,6 +46,8 @@ type healthState struct {
 	needsFullProbe bool
 	// isConfirmed is set once a probe has shown that the supervisor knew the current configuration.
 	isConfirmed bool
+	// proofRejectedAt is when the proof of a newer configuration last failed verification.
+	proofRejectedAt time.Duration
 	// outageStartedAt and outageEndedAt bound the latest outage. Zero means not yet.
 	outageStartedAt, outageEndedAt time.Duration
 }
@@ -56,10 +63,12 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 	// Every handoff pauses writes briefly, so one probe does not show an outage.
 	refusesWrites := p.lacksWriteQuorum() && previous != nil && previous.config == config && previous.lacksWriteQuorum()
 	switch {
-	case p.lacksWriteQuorum() && p.newerCount > config.FaultLimit():
+	case p.hasUnknownSuccessor():
 		return Diagnosis{HealthUnknown, "The members are in a configuration that the supervisor has not learned.", "Wait for the next probe."}
 	case p.answerCount < config.Quorum():
 		return Diagnosis{HealthUnavailable, describeCount(p.answerCount, "answer"), suggestRepair(p)}
+	case p.readerCount < config.Quorum() && p.hasReadQuorum():
+		return Diagnosis{HealthDegraded, describeCount(p.readerCount, "have copied the recovered range"), "Wait for the other copies. The range serves meanwhile."}
 	case p.readerCount < config.Quorum():
 		return Diagnosis{HealthUnavailable, describeCount(p.readerCount, "have current records"),
 			"Wait for the others to catch up. If they were restored from backups, stop each and run: pollen network accept-backup"}
@@ -78,7 +87,8 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 
 // suggestRepair follows the table in docs/operations.md.
 func suggestRepair(p *healthProbe) string {
-	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their disks are gone, read the risk in docs/operations.md and run: "
+	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, stop all peers and run for each: pollen network accept-backup. " +
+		"If their disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():
 		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)
@@ -103,19 +113,23 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		return
 	}
 	h.isConfirmed = h.isConfirmed || diagnosis.Health == HealthOK && p.newerCount == 0 || p.readerCount-p.newerCount > p.config.FaultLimit()
-	if diagnosis.isOutage() && !h.isConfirmed && now < s.ringLearnedAt {
+	mayBeOutdated := diagnosis.isOutage() && !h.isConfirmed
+	if (mayBeOutdated || p.hasUnknownSuccessor()) && env.IsRecent(h.proofRejectedAt, now, s.network.Timing.Lease) {
+		diagnosis = Diagnosis{HealthUnavailable, diagnosis.Cause + " A newer configuration has a proof that the supervisor cannot verify.",
+			"After a key was retired, wait a minute for the members to confirm it. If it lasts, follow \"If the key is stolen\" in docs/operations.md."}
+	} else if mayBeOutdated && now < s.ringLearnedAt {
 		diagnosis = Diagnosis{HealthUnknown, diagnosis.Cause + " The group may have replaced them while the supervisor was down.", "Wait until the peers have registered again."}
 	}
 	switch {
 	case diagnosis.isOutage() && !h.isInOutage():
 		h.outageStartedAt, h.outageEndedAt = now, 0
 		s.env.Logger().Warn("range outage", "config", p.config.Ref, "health", diagnosis.Health, "cause", diagnosis.Cause)
-	case h.isInOutage() && p.isFull() && !p.lacksWriteQuorum():
+	case h.isInOutage() && p.isFull() && diagnosis.isServing():
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
 	}
 	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum()
-	if p.lacksWriteQuorum() {
+	if p.lacksWriteQuorum() || p.hasUnknownSuccessor() {
 		h.nextProbeAt = min(h.nextProbeAt, now+s.network.Timing.Heartbeat/2)
 		s.crawlRange(g.prefix())
 	}
@@ -123,6 +137,9 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 
 func (s *Supervisor) getDiagnosis(g *group) Diagnosis {
 	switch {
+	case s.network.Supervisor.ID != s.key.ID() && !slices.Contains(s.network.PreviousSupervisorKeys, s.key.ID()):
+		return Diagnosis{HealthUnavailable, "A newer revision of the network file has revoked the supervisor's key.",
+			"Restart the supervisor with that file and its key. Without them, run the three steps of: pollen network replace-key"}
 	case g.health.lastProbe == nil:
 		return Diagnosis{HealthUnknown, "The range has not been probed yet.", "Wait for the first probe."}
 	case s.env.Now()-g.health.probedAt > healthLifetimeHeartbeats*s.network.Timing.Heartbeat+3*probeTimeout:

@@ -31,9 +31,11 @@ type healthProber struct {
 type healthProbe struct {
 	config *ring.Config
 	// slots is a random permutation, of which the first askedCount were asked.
-	slots                               []int
-	askedCount, answerCount             int
-	readerCount, writerCount            int
+	slots                    []int
+	askedCount, answerCount  int
+	readerCount, writerCount int
+	// partialCount is the number of members that give only partial votes.
+	partialCount                        int
 	newerCount, stalledCount, passCount int
 }
 
@@ -46,9 +48,10 @@ func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
 	p.answerCount++
 	increment(&p.readerCount, reply.CanRead)
 	increment(&p.writerCount, reply.CanWrite)
+	increment(&p.partialCount, reply.VotesPartially && !reply.CanRead)
 	increment(&p.newerCount, reply.HasNewerConfig)
 	increment(&p.stalledCount, reply.IsStalled)
-	increment(&p.passCount, reply.CanWrite && !reply.IsStalled && !isMarginLow(p.config, int(reply.SuspectCount)))
+	increment(&p.passCount, reply.CanWrite && !reply.HasNewerConfig && !reply.IsStalled && !isMarginLow(p.config, int(reply.SuspectCount)))
 }
 
 func (p *healthProbe) isFull() bool { return p.askedCount == p.config.Size() }
@@ -56,6 +59,14 @@ func (p *healthProbe) isFull() bool { return p.askedCount == p.config.Size() }
 func (p *healthProbe) hasPassed() bool { return 4*p.passCount >= 3*p.askedCount }
 
 func (p *healthProbe) lacksWriteQuorum() bool { return p.isFull() && p.writerCount < p.config.Quorum() }
+
+// hasReadQuorum follows quorum.Tally: partial votes count beside more than FaultLimit complete ones.
+func (p *healthProbe) hasReadQuorum() bool {
+	return p.readerCount+p.partialCount >= p.config.Quorum() && p.readerCount > p.config.FaultLimit()
+}
+
+// hasUnknownSuccessor reports whether an honest member votes in a configuration after that of p.
+func (p *healthProbe) hasUnknownSuccessor() bool { return p.newerCount > p.config.FaultLimit() }
 
 // isMarginLow reports whether failedCount is more than half of the failures that config tolerates.
 func isMarginLow(config *ring.Config, failedCount int) bool {

@@ -136,3 +136,17 @@ func TestRestartedSupervisorShowsTheOutageOfAConfirmedConfiguration(t *testing.T
 	r.failSlots(2, 64, nil)
 	require.Equal(t, map[string]int{HealthUnavailable: 2}, r.countHealthsAfter(time.Minute))
 }
+
+func TestRangeWhoseMembersVoteInAnUnknownConfigurationIsNotOK(t *testing.T) {
+	r := startProbedRing(t, 0)
+	r.failSlots(1, 64, &message.VoteProbeReply{CanRead: true, CanWrite: true, HasNewerConfig: true})
+	require.Equal(t, map[string]int{HealthUnknown: 1}, r.countHealthsAfter(time.Minute))
+}
+
+func TestRecoveredRangeThatServesWithPartialVotesIsDegraded(t *testing.T) {
+	r := startProbedRing(t, 0)
+	r.failSlots(1, 42, &message.VoteProbeReply{VotesPartially: true})
+	require.Equal(t, map[string]int{HealthDegraded: 1}, r.countHealthsAfter(time.Minute))
+	r.failSlots(1, 43, &message.VoteProbeReply{VotesPartially: true})
+	require.Equal(t, map[string]int{HealthUnavailable: 1}, r.countHealthsAfter(time.Minute))
+}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -24,8 +25,9 @@ const (
 )
 
 // learn countersigns the configuration of a verified proof, if it is the newest of its range.
-func (s *Supervisor) learn(proof *ring.Proof) {
-	config := proof.Config()
+func (s *Supervisor) learn(proof *ring.Proof) { s.learnConfig(proof.Config()) }
+
+func (s *Supervisor) learnConfig(config *ring.Config) {
 	// A yield is a decision of the upper half, but never a configuration that serves.
 	if config.Origin == ring.OriginMergeRelease || !s.groups.isNew(config.Ref) {
 		return
@@ -37,17 +39,29 @@ func (s *Supervisor) learn(proof *ring.Proof) {
 		sibling.inheritLoad(displaced)
 	}
 	g.inheritLoad(displaced)
+	if config.Origin == ring.OriginReopening {
+		// The supervisor may have stopped before it had told all members.
+		s.syncGroup(g, func() {
+			if g.config() == config {
+				s.deliverToAll(g)
+			}
+		})
+	}
 }
 
-// adopt countersigns config, and saves it as the newest of its range.
+// adopt countersigns config, and saves it as the newest of its range. The countersignature leaves only once
+// config is durable: members replace their proof by it, and after a revocation nothing else would prove config.
 func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
-	g, displaced = s.storeProof(ring.Countersign(s.key, config))
+	proof := ring.Countersign(s.key, config)
+	g, displaced = s.storeProof(proof)
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)
 	for _, old := range displaced {
 		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
+		s.addAnchor(old.config())
 	}
+	s.removeAnchors(s.groups.isCovered)
 	s.counters.Countersignatures++
-	s.router.Add(g.proof)
+	s.syncGroup(g, func() { s.router.Add(proof) })
 	return g, displaced
 }
 
@@ -65,15 +79,24 @@ func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, p
 		return
 	}
 	// An update may change s.network meanwhile.
-	network, trimmed, err := *s.network, s.trimKnownSteps(proof), error(nil)
+	network, trimmed := *s.network, s.trimKnownSteps(proof)
+	var err error
+	var certified *ring.Config
+	verify := func() {
+		if err = cmp.Or(trimmed, proof).Verify(&network); err != nil && trimmed != nil {
+			certified = trimmed.FindLastCertified(&network)
+		}
+	}
 	finish := func() {
 		delete(s.verifying, sender)
 		onDone()
 	}
 	s.verifying[sender] = true
-	isAccepted := offload(func() { err = trimmed.Verify(&network) }, func() {
+	isAccepted := offload(verify, func() {
 		if s.recordVerification(sender, err) {
 			s.learn(proof)
+		} else {
+			s.confirmByMembers(request.From, config, certified)
 		}
 		finish()
 	})
@@ -102,16 +125,15 @@ func (s *Supervisor) recordVerification(sender netip.AddrPort, err error) (isVal
 	return err == nil
 }
 
-// trimKnownSteps returns proof from its last configuration that is already countersigned. That
-// saves verifying old steps, and accepts a proof whose base has the signature of a replaced key.
+// trimKnownSteps returns proof from its last earlier configuration that the supervisor knows, or nil if there
+// is none. That saves verifying old steps, and accepts a proof whose base has the signature of a revoked key.
 func (s *Supervisor) trimKnownSteps(proof *ring.Proof) *ring.Proof {
 	for stepCount := len(proof.Steps) - 1; stepCount >= 0; stepCount-- {
-		config := proof.Truncate(stepCount).Config()
-		if g := s.groups.find(config.Prefix); g != nil && g.config().Ref == config.Ref && g.config().Hash() == config.Hash() {
-			return &ring.Proof{Base: g.proof.Base, Signature: g.proof.Signature, Steps: proof.Steps[stepCount:]}
+		if known := s.findKnownProof(proof.Truncate(stepCount).Config()); known != nil {
+			return &ring.Proof{Base: known.Base, Signature: known.Signature, Steps: proof.Steps[stepCount:]}
 		}
 	}
-	return proof
+	return nil
 }
 
 func (s *Supervisor) handleAnnouncement(request *rpc.Request, announcement *message.Announcement) {
@@ -138,7 +160,7 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 			assignment.List = g.expandList()
 		}
 	}
-	request.Reply(assignment)
+	s.sendWhenDurable(g, func() { request.Reply(assignment) })
 }
 
 func (s *Supervisor) isSilent(g *group) bool {

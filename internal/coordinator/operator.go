@@ -36,9 +36,10 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		s.env.After(0, func() { fail(err) })
 		return
 	}
-	s.pollMembers(config, func(_ int, request *ring.RecoveryRequest) {
+	s.pollMembers(config, func(answerCount int, request *ring.RecoveryRequest) {
 		switch {
 		case request == nil:
+			s.noteRecoveryAttempt(config, threshold, answerCount, false)
 			fail(ErrNotStalled)
 		case request.Reports.Signers.Count() < min(threshold, config.Majority()):
 			signerCount := request.Reports.Signers.Count()
@@ -46,6 +47,9 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
 			s.orderRecovery(g, request, threshold, func(successor ring.Ref, err error) {
+				if !errors.Is(err, errSlowDisk) {
+					s.noteRecoveryAttempt(config, threshold, answerCount, true)
+				}
 				if err != nil {
 					fail(err)
 					return

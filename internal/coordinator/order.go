@@ -1,14 +1,18 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
+
+var errSlowDisk = errors.New("the supervisor's disk is too slow")
 
 // findStalledGroup returns the group that request comes from. It returns nil for the replay of a
 // request whose configurations have been replaced.
@@ -47,9 +51,15 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 		return
 	}
 	stalled, successor := request.Stalled.Config(), plan.Config
-	g.orderedThreshold, g.recoveryOrderedAt = threshold, s.env.Now()
+	startedAt := s.env.Now()
+	g.recoveryOrderedAt = startedAt
 	s.writeState(orderStatePrefix+successor.Prefix.String(), plan)
 	s.store.Sync(func() {
+		if delay := s.env.Now() - startedAt; delay > s.getOrderTimeout() {
+			// The probes, or the operator's knowledge of the missing members, are outdated.
+			onDone(ring.Ref{}, fmt.Errorf("%w: saving the order for %s took %s", errSlowDisk, successor.Ref, delay.Round(time.Second)))
+			return
+		}
 		s.env.Logger().Warn("recovery ordered", "successor", successor.Ref, "promise_count", threshold, "group_size", stalled.Size())
 		order := &message.Description{Succession: *plan, Order: ring.SignOrder(s.key, successor, threshold-stalled.Majority())}
 		s.callAllMembers(stalled, order, func(replies []message.Message) {

@@ -22,6 +22,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 		reply.Missing = &puzzleRequest.Known[index]
 	}
 	request.Reply(reply)
+	s.dismissRegistrant(request, puzzleRequest.Known)
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

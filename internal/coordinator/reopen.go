@@ -1,9 +1,14 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
@@ -12,37 +17,89 @@ const (
 	// reopeningGenerationStep puts a reopening above every recovery that the supervisor may have missed.
 	reopeningGenerationStep = 1 << 16
 	maxEra                  = 1<<(64-record.EraShift) - 1
+	// eraPeriod is the unit of an era that follows the clock.
+	eraPeriod = 7 * 24 * time.Hour
+	// requestHeartbeats is the time in which MinPromises members notice an outage and sign a request.
+	requestHeartbeats = 6
+	// failedRecoveryLifetime is how long a failed recovery permits a reopening.
+	failedRecoveryLifetime = 15 * time.Minute
 )
 
-// Reopen gives up the records of a range that cannot be recovered, and starts it again in a
-// new era with fresh members. prefix is the prefix of a group, or a gap in Status. onDone runs
-// once, with the new configuration after it is durable.
-func (s *Supervisor) Reopen(prefix keyspace.Prefix, onDone func(ring.Ref, error)) {
-	fail := func(err error) { onDone(ring.Ref{}, fmt.Errorf("reopen %s: %w", prefix, err)) }
-	lost, err := s.findLostConfig(prefix)
-	if err != nil {
-		s.env.After(0, func() { fail(err) })
+// reopeningClockStart is the time zero of the generations and eras that follow the clock.
+var reopeningClockStart = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+var errReopeningInProgress = errors.New("another reopening of this range is in progress")
+
+// recoveryAttempts are the operator's recoveries of one configuration from MinPromises, under unchanged conditions.
+type recoveryAttempts struct {
+	ref ring.Ref
+	// answerCount is the number of members that answered, and hadRequest reports whether they requested a recovery.
+	answerCount     int
+	hadRequest      bool
+	firstAt, lastAt time.Duration
+}
+
+// covers reports whether a recovery of config would have no better chance than the attempts had.
+func (a *recoveryAttempts) covers(config *ring.Config, answerCount int, hasRequest bool, now time.Duration) bool {
+	return a.ref == config.Ref && answerCount <= a.answerCount && (a.hadRequest || !hasRequest) && env.IsRecent(a.lastAt, now, failedRecoveryLifetime)
+}
+
+// noteRecoveryAttempt records the end of an operator's recovery of config from threshold promises.
+func (s *Supervisor) noteRecoveryAttempt(config *ring.Config, threshold, answerCount int, hadRequest bool) {
+	g, now := s.groups.find(config.Prefix), s.env.Now()
+	if g == nil || threshold != config.MinPromises() || g.health.diagnosis.isServing() {
 		return
 	}
-	s.checkRangeLost(lost, func(err error) {
-		if err != nil {
-			fail(err)
-			return
+	if !g.attempts.covers(config, answerCount, hadRequest, now) {
+		g.attempts = recoveryAttempts{ref: config.Ref, answerCount: answerCount, hadRequest: hadRequest, firstAt: now}
+	}
+	g.attempts.lastAt = now
+}
+
+// reopening is one run of Reopen.
+type reopening struct {
+	*Supervisor
+
+	prefix keyspace.Prefix
+	// lost is the configuration that ends, and draft its replacement or nil.
+	lost, draft *ring.Config
+	// onDone is nil once the reopening has ended.
+	onDone func(ring.Ref, error)
+}
+
+// Reopen gives up the records of a range that cannot be recovered, and starts it again in a
+// new era with fresh members. prefix is the prefix of a group, or a gap in Status. onDone runs once,
+// at the moment when the reopening takes effect or fails. A cancelled or failed one has no effect.
+func (s *Supervisor) Reopen(prefix keyspace.Prefix, onDone func(ring.Ref, error)) env.Cancel {
+	if s.reopenings[prefix] {
+		return s.env.After(0, func() { onDone(ring.Ref{}, fmt.Errorf("reopen %s: %w", prefix, errReopeningInProgress)) })
+	}
+	s.reopenings[prefix] = true
+	r := &reopening{Supervisor: s, prefix: prefix, onDone: onDone}
+	s.env.After(0, func() {
+		var err error
+		if r.lost, err = s.findLostConfig(prefix); r.mayContinue(err) {
+			r.checkRangeLost(r.drawMembers)
 		}
-		s.sampler.drawSample(s.network.GroupSize, func(drawn sample) {
-			config, err := s.draftReopening(lost, drawn)
-			if err != nil {
-				fail(err)
-				return
-			}
-			s.writeState(groupStatePrefix+prefix.String(), config)
-			s.store.Sync(func() {
-				s.env.Logger().Warn("operator reopened a range", "config", config.Ref, "era", config.Era)
-				s.publishConfig(config)
-				onDone(config.Ref, nil)
-			})
-		})
 	})
+	return r.stop
+}
+
+func (r *reopening) stop() {
+	if r.onDone != nil {
+		r.onDone = nil
+		delete(r.reopenings, r.prefix)
+		r.removeAnchors(func(anchor *ring.Config) bool { return anchor == r.draft })
+	}
+}
+
+// mayContinue reports whether the reopening is still running, after it has failed it with a non-nil err.
+func (r *reopening) mayContinue(err error) bool {
+	if onDone := r.onDone; onDone != nil && err != nil {
+		r.stop()
+		onDone(ring.Ref{}, fmt.Errorf("reopen %s: %w", r.prefix, err))
+	}
+	return r.onDone != nil
 }
 
 // findLostConfig returns the configuration of prefix. For a gap, it returns one without members
@@ -58,45 +115,138 @@ func (s *Supervisor) findLostConfig(prefix keyspace.Prefix) (*ring.Config, error
 		return nil, ErrUnknownRange
 	}
 	lost := &ring.Config{Ref: ring.Ref{Prefix: prefix}}
-	for _, g := range s.groups {
-		lost.Era, lost.Generation = max(lost.Era, g.config().Era), max(lost.Generation, g.config().Generation)
+	for _, known := range s.listKnownConfigs(keyspace.Prefix{}) {
+		lost.Era, lost.Generation = max(lost.Era, known.Era), max(lost.Generation, known.Generation)
 	}
 	return lost, nil
 }
 
-func (s *Supervisor) checkRangeLost(config *ring.Config, onDone func(error)) {
-	if config.Size() == 0 {
-		onDone(nil)
+// checkRangeLost runs onLost unless the range has a successor, serves, or may be recovered.
+func (r *reopening) checkRangeLost(onLost func()) {
+	finish := func(err error) {
+		if overlapping, _ := r.groups.findOverlapping(r.prefix); len(overlapping) > 0 && overlapping[0].config() != r.lost {
+			err = fmt.Errorf("%w: it has moved on to %s", ErrRangeAlive, overlapping[0].ref)
+		}
+		if r.mayContinue(err) {
+			onLost()
+		}
+	}
+	if r.lost.Size() == 0 {
+		finish(nil)
 		return
 	}
-	s.pollMembers(config, func(answerCount int, request *ring.RecoveryRequest) {
-		switch g := s.groups.find(config.Prefix); {
-		case answerCount >= config.Majority():
-			onDone(fmt.Errorf("%w: a majority of the group answers (%d of %d members)", ErrRangeAlive, answerCount, config.Size()))
-		// Members that sign a request and then withhold their promises must not prevent a reopening.
-		case request != nil && g != nil && g.orderedThreshold != config.MinPromises():
-			onDone(fmt.Errorf("%w: %d of %d members request a recovery, which is possible from %d promises",
-				ErrRangeAlive, request.Reports.Signers.Count(), config.Size(), config.MinPromises()))
-		default:
-			onDone(nil)
+	r.pollMembers(r.lost, func(answerCount int, request *ring.RecoveryRequest) {
+		if answerCount < r.lost.MinPromises() {
+			finish(nil)
+		} else if err := r.checkRecoveryFailed(answerCount, request != nil); err != nil {
+			finish(err)
+		} else {
+			r.checkNotServing(finish)
 		}
 	})
 }
 
-func (s *Supervisor) draftReopening(lost *ring.Config, drawn sample) (*ring.Config, error) {
-	if len(drawn.entries) == 0 || lost.Prefix.Length > 0 && len(drawn.entries) < s.network.GroupSize {
-		return nil, fmt.Errorf("%w: %d answered, group size is %d", ErrTooFewPeers, len(drawn.entries), s.network.GroupSize)
+// checkRecoveryFailed returns nil if a recovery from the fewest promises has had its time. Members that answer
+// and then withhold their signatures or promises must not prevent a reopening.
+func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error {
+	g, now := r.groups.find(r.prefix), r.env.Now()
+	err := fmt.Errorf("%w: %d of %d members answer", ErrRangeAlive, answerCount, r.lost.Size())
+	if answerCount >= r.lost.Majority() {
+		err = fmt.Errorf("%w: a majority of the group answers (%d of %d members)", ErrRangeAlive, answerCount, r.lost.Size())
 	}
-	if lost.Era >= maxEra {
-		return nil, fmt.Errorf("era is %d, limit is %d", lost.Era, maxEra)
+	if g == nil || g.health.diagnosis.isServing() {
+		return err
 	}
-	if overlapping, _ := s.groups.findOverlapping(lost.Prefix); len(overlapping) > 0 && overlapping[0].config() != lost {
-		return nil, fmt.Errorf("%w: it has moved on to %s", ErrRangeAlive, overlapping[0].config().Ref)
+	if !g.attempts.covers(r.lost, answerCount, hasRequest, now) {
+		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, r.lost.MinPromises())
 	}
-	config := s.draftConfig(lost.Prefix, drawn.entries)
-	config.Origin, config.Era = ring.OriginReopening, lost.Era+1
-	config.Generation, config.Epoch = lost.Generation+reopeningGenerationStep, lost.Epoch+1
-	config.SplitEpochs, config.Order = lost.SplitEpochs, lost.Order
-	config.InheritCommitWait(lost)
-	return config, nil
+	if remaining := g.attempts.firstAt + requestHeartbeats*r.network.Timing.Heartbeat + 2*r.getOrderTimeout() - now; remaining > 0 {
+		return fmt.Errorf("%w, and the recovery may still succeed within %.0f s", err, math.Ceil(remaining.Seconds()))
+	}
+	return nil
+}
+
+func (r *reopening) checkNotServing(onDone func(error)) {
+	r.callAllMembers(r.lost, &message.VoteProbe{Ref: r.lost.Ref}, func(replies []message.Message) {
+		p := &healthProbe{config: r.lost}
+		for _, reply := range replies {
+			if probeReply, isProbeReply := reply.(*message.VoteProbeReply); isProbeReply {
+				p.addReply(probeReply)
+			}
+		}
+		if p.hasReadQuorum() || p.hasUnknownSuccessor() {
+			onDone(fmt.Errorf("%w: %d of %d members vote", ErrRangeAlive, p.readerCount+p.partialCount, r.lost.Size()))
+			return
+		}
+		onDone(nil)
+	})
+}
+
+// drawMembers saves the draft as an anchor, which a restarted supervisor does not send. The disk may take
+// any time, so the checks follow.
+func (r *reopening) drawMembers() {
+	r.sampler.drawSample(r.network.GroupSize, func(drawn sample) {
+		if !r.mayContinue(nil) || !r.mayContinue(r.draftReopening(drawn)) {
+			return
+		}
+		r.addAnchor(r.draft)
+		r.store.Sync(r.checkDraft)
+	})
+}
+
+func (r *reopening) checkDraft() {
+	r.pollMembers(r.draft, func(answerCount int, _ *ring.RecoveryRequest) {
+		var err error
+		if answerCount < r.draft.Quorum() {
+			err = fmt.Errorf("%w: %d of the %d sampled peers still answer", ErrTooFewPeers, answerCount, r.draft.Size())
+		}
+		if r.mayContinue(err) {
+			r.checkRangeLost(r.publishDraft)
+		}
+	})
+}
+
+func (r *reopening) publishDraft() {
+	onDone := r.onDone
+	r.env.Logger().Warn("operator reopened a range", "config", r.draft.Ref, "era", r.draft.Era)
+	r.publishConfig(r.draft)
+	r.dismissMembers(r.lost)
+	r.stop()
+	onDone(r.draft.Ref, nil)
+}
+
+func (r *reopening) draftReopening(drawn sample) error {
+	lost := r.lost
+	if len(drawn.entries) == 0 || lost.Prefix.Length > 0 && len(drawn.entries) < r.network.GroupSize {
+		return fmt.Errorf("%w: %d answered, group size is %d", ErrTooFewPeers, len(drawn.entries), r.network.GroupSize)
+	}
+	generation, era := r.chooseGenerationAndEra()
+	if era > maxEra {
+		return fmt.Errorf("era is %d, limit is %d", era-1, maxEra)
+	}
+	r.draft = r.draftConfig(lost.Prefix, drawn.entries)
+	r.draft.Origin, r.draft.Era = ring.OriginReopening, era
+	r.draft.Generation, r.draft.Epoch = generation, lost.Epoch+1
+	r.draft.SplitEpochs, r.draft.Order = lost.SplitEpochs, lost.Order
+	r.draft.InheritCommitWait(lost)
+	return nil
+}
+
+// chooseGenerationAndEra outranks the known configurations of the range. A restored supervisor can lack earlier
+// reopenings, so the generation is at least the clock in seconds. Eras are scarce, and follow the clock only
+// if the supervisor has not seen the range serve. A clock that is far ahead leaves half of both unused.
+func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
+	for _, known := range append(r.listKnownConfigs(r.prefix), r.lost) {
+		generation, era = max(generation, known.Generation), max(era, known.Era)
+	}
+	elapsed := max(0, r.env.WallTime().Sub(reopeningClockStart))
+	if seconds := uint32(min(elapsed/time.Second, math.MaxInt32)); seconds > max(generation, reopeningGenerationStep) {
+		generation = seconds
+	} else {
+		generation += reopeningGenerationStep
+	}
+	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed {
+		era = max(era, uint16(min(elapsed/eraPeriod, maxEra/2)))
+	}
+	return generation, era + 1
 }

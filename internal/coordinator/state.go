@@ -14,9 +14,42 @@ const (
 	listNumberStateName = "supervisor/list-number"
 	groupStatePrefix    = "supervisor/group/"
 	orderStatePrefix    = "supervisor/order/"
+	anchorStatePrefix   = "supervisor/anchor/"
 
 	stateFormatVersion = 1
 )
+
+// maxWaitingReplies limits the replies that wait for the state of one group, which lasts as long as the disk fails.
+const maxWaitingReplies = 4
+
+// durability holds back the proof and the list of a group until the store has what they depend on.
+type durability struct {
+	pendingSyncCount int
+	waitingReplies   []func()
+}
+
+// syncGroup runs onDurable once the present state of g is durable.
+func (s *Supervisor) syncGroup(g *group, onDurable func()) {
+	g.pendingSyncCount++
+	s.store.Sync(func() {
+		g.pendingSyncCount--
+		if onDurable(); g.pendingSyncCount == 0 {
+			for _, reply := range g.waitingReplies {
+				reply()
+			}
+			g.waitingReplies = nil
+		}
+	})
+}
+
+// sendWhenDurable runs reply once the state of g is durable, or never if too many replies wait.
+func (s *Supervisor) sendWhenDurable(g *group, reply func()) {
+	if g.pendingSyncCount == 0 {
+		reply()
+	} else if len(g.waitingReplies) < maxWaitingReplies {
+		g.waitingReplies = append(g.waitingReplies, reply)
+	}
+}
 
 // AllowGenesis marks the store of a brand-new network. Only a supervisor that finds the mark
 // creates a ring, and it removes the mark as soon as a ring exists.
@@ -40,10 +73,18 @@ func (s *Supervisor) restore() error {
 		for _, name := range names {
 			s.store.SetState(name, nil)
 		}
+		s.store.MarkOriginal()
 		return nil
 	}
 	s.startRefill("restart")
-	s.ringLearnedAt = s.env.Now() + s.network.Timing.Lease/2
+	// A group announces a configuration without a countersignature several times per heartbeat. One that
+	// a copied directory lacks has a countersignature, and shows only when a member registers.
+	learningTime := s.network.Timing.Lease / 2
+	if len(names) > 0 && !s.store.IsRestored() {
+		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
+	}
+	s.ringLearnedAt = s.env.Now() + learningTime
+	s.env.After(learningTime, s.store.MarkOriginal)
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}
@@ -51,6 +92,13 @@ func (s *Supervisor) restore() error {
 		if err := s.restoreGroup(name); err != nil {
 			return err
 		}
+	}
+	for _, name := range s.store.StateNames(anchorStatePrefix) {
+		anchor := new(ring.Config)
+		if err := s.readState(name, anchor); err != nil {
+			return err
+		}
+		s.anchors = append(s.anchors, anchor)
 	}
 	return nil
 }

@@ -25,10 +25,12 @@ type group struct {
 	announcedAt, crawledAt time.Duration
 	summary                summary
 	health                 healthState
+	attempts               recoveryAttempts
 
 	listing
 	load
 	arbitration
+	durability
 }
 
 func (g *group) config() *ring.Config    { return g.proof.Base }

@@ -81,7 +81,11 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 		return err
 	}
 	if key.ID() != contact.ID {
-		return fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s at revision %d", keyPath, key.ID(), contact.ID, network.Revision)
+		err := fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s at revision %d", keyPath, key.ID(), contact.ID, network.Revision)
+		if network.Revision > options.Network.Revision {
+			return fmt.Errorf("%w, which peers have spread; start with that key, or run the three steps of \"pollen network replace-key\"", err)
+		}
+		return err
 	}
 	if err := s.lockDirectory(options.DataDirectory); err != nil {
 		return err

@@ -20,6 +20,7 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 			reply.SuspectCount = uint8(g.detector.ListSuspects(m.config).Count())
 		}
 	}
+	reply.VotesPartially = found && selected.IsPartial && selected.Config.Ref == probe.Ref
 	request.Reply(reply)
 }
 

@@ -200,10 +200,14 @@ func (g *Manager) mayDescribe(tag message.Tag, from identity.ID) bool {
 	return pendingCount < maxDescribesPerPeer
 }
 
+// verifyDescription removes an invalid order beside a proof: a countersigned recovery outlives the key of its order.
 func (g *Manager) verifyDescription(description *message.Description) error {
 	if description.Order != nil {
 		if err := description.Order.Verify(g.network, description.Config); err != nil {
-			return err
+			if description.Proof == nil {
+				return err
+			}
+			description.Order = nil
 		}
 	}
 	if description.Proof == nil {

@@ -140,6 +140,7 @@ func (m *membership) runPeriodicChecks() {
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
+	m.announceOldSignature()
 	if !m.isActive() {
 		return
 	}

@@ -16,9 +16,11 @@ type signatureCheck struct {
 
 // needsCountersignature reports whether the proof of v has steps, or the signature of a replaced key.
 func (v *view) needsCountersignature(network *ring.Network) bool {
-	if len(v.proof.Steps) > 0 {
-		return true
-	}
+	return len(v.proof.Steps) > 0 || v.hasOldSignature(network)
+}
+
+// hasOldSignature reports whether the proof of v depends on a replaced supervisor key.
+func (v *view) hasOldSignature(network *ring.Network) bool {
 	if check := &v.signatureCheck; check.proof != v.proof || check.supervisorKey != network.Supervisor.ID {
 		*check = signatureCheck{v.proof, network.Supervisor.ID, v.proof.HasCurrentSignature(network)}
 	}
@@ -30,7 +32,16 @@ func (v *view) isBetterProof(proof *ring.Proof, network *ring.Network) bool {
 	if v.proof == nil || len(proof.Steps) < len(v.proof.Steps) {
 		return true
 	}
-	return proof.Signature != v.proof.Signature && !v.proof.HasCurrentSignature(network) && proof.HasCurrentSignature(network)
+	return proof.Signature != v.proof.Signature && v.hasOldSignature(network) && proof.HasCurrentSignature(network)
+}
+
+// announceOldSignature announces a configuration that contactSupervisor leaves out, because it is not active or is
+// frozen. If its proof is revoked, the new members cannot verify it, and the handoff needs the new countersignature.
+func (m *membership) announceOldSignature() {
+	if (!m.isActive() || len(m.successors) > 0) && m.hasOldSignature(m.network) &&
+		m.tryStartInterval(&m.announcedAt, m.timing.tick*3/4) && m.env.Random().IntN(m.config.Size()) == 0 {
+		m.announce()
+	}
 }
 
 // DropRevokedLists removes the candidate lists of a supervisor key that is no longer accepted.

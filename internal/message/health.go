@@ -18,7 +18,7 @@ type VoteProbe struct {
 // Code implements wire.Value.
 func (m *VoteProbe) Code(c *wire.Codec) { m.Ref.Code(c) }
 
-// VoteProbeReply answers VoteProbe. Only monitoring depends on it.
+// VoteProbeReply answers VoteProbe. No lookup depends on it.
 type VoteProbeReply struct {
 	// CanRead and CanWrite report whether the member would vote now.
 	CanRead, CanWrite bool
@@ -30,6 +30,8 @@ type VoteProbeReply struct {
 	SuspectCount uint8
 	// UnixMilliseconds is its clock.
 	UnixMilliseconds uint64
+	// VotesPartially reports that it would give partial votes, while it copies a recovered range.
+	VotesPartially bool
 }
 
 // Code implements wire.Value.
@@ -37,4 +39,7 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
+	if c.HasMore() {
+		c.Flags(&m.VotesPartially)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,12 @@ func (r *Resolved) Network() *ring.Network { return r.network }
 
 // GetSupervisorPort returns the port of the supervisor, also if its name did not resolve.
 func (r *Resolved) GetSupervisorPort() uint16 { return r.endpoints[0].port }
+
+// HasSupervisorName reports whether the file gives the supervisor by a host name other than localhost.
+func (r *Resolved) HasSupervisorName() bool {
+	_, err := netip.ParseAddr(r.endpoints[0].host)
+	return err != nil && !strings.EqualFold(r.endpoints[0].host, "localhost")
+}
 
 // Resolve returns the network of f. A host name that does not resolve is logged to the default
 // logger and left out: a daemon tries it again, and cached routes or the other hosts may be enough.

@@ -42,6 +42,8 @@ type cluster struct {
 type process struct {
 	*node.Node
 	network *ring.Network
+	host    *virtual.Host
+	key     *identity.Key
 }
 
 func startCluster(t *testing.T) *cluster {
@@ -97,14 +99,19 @@ func (c *cluster) startProcess(network ring.Network, isPeer bool) process {
 	started, err := node.New(options)
 	require.NoError(c.t, err)
 	host.SetReceiver(started.Receive)
-	return process{started, &network}
+	return process{started, &network, host, options.Key}
+}
+
+// signUpdate returns the next revision of the network file.
+func (c *cluster) signUpdate(key *identity.Key, previousKeys ...identity.ID) *ring.NetworkUpdate {
+	update := &ring.NetworkUpdate{Revision: c.published.Revision + 1, RootKey: rootKey.ID(), SupervisorKey: key.ID(), PreviousSupervisorKeys: previousKeys}
+	update.Sign(c.published.ID, rootKey)
+	return update
 }
 
 // publishKeys restarts the supervisor with the next revision of the network file.
 func (c *cluster) publishKeys(key *identity.Key, previousKeys ...identity.ID) {
-	update := &ring.NetworkUpdate{Revision: c.published.Revision + 1, RootKey: rootKey.ID(), SupervisorKey: key.ID(), PreviousSupervisorKeys: previousKeys}
-	update.Sign(c.published.ID, rootKey)
-	require.True(c.t, c.published.ApplyUpdate(update))
+	require.True(c.t, c.published.ApplyUpdate(c.signUpdate(key, previousKeys...)))
 	c.startSupervisor(key)
 }
 

@@ -2,12 +2,16 @@
 // revisions, and the newer one sends its update.
 //
 // An update is complete, so a process needs only the newest. It compares revisions with peers that it
-// calls anyway, and a client sometimes with a bootstrap peer, in case all its routes are a thief's.
+// calls anyway: periodically, and after a supervisor signature has failed, which may be that of a new key.
+// All its routes may be a thief's, so it also asks the bootstrap peers in turn, a client first as it starts.
 // No lookup waits for that, so one that began before a revocation arrived may use a revoked route.
+//
+// A client passes no update on. It is in no backup, so its update may name a key that a restored network lacks.
 package netupdate
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -22,9 +26,10 @@ import (
 const (
 	// checkSize is the number of peers that a check asks. All of them must collude to hide an update.
 	checkSize = 3
-	// A client adds a bootstrap peer to one in bootstrapCheckPeriod checks: with routes that a stolen
-	// key has signed, it would otherwise ask only the thief's peers.
-	bootstrapCheckPeriod = 8
+	// minCheckInterval limits the checks that invalid signatures cause.
+	minCheckInterval = time.Second
+	// bootstrapCheckLeases separates two answered checks of a bootstrap peer.
+	bootstrapCheckLeases = 4
 	// pushFanout is the number of peers to which a peer offers an update that it has just learned.
 	pushFanout  = 8
 	callTimeout = 2 * time.Second
@@ -51,21 +56,40 @@ type Service struct {
 	options Options
 	// checkedPeers have answered in the current check, or still may.
 	checkedPeers []identity.ID
-	nextCheckAt  time.Duration
+	// checkedAt is when that check began, or zero.
+	checkedAt time.Duration
+	// hasRejectedSignature is set by any thread that has verified a signature since then.
+	hasRejectedSignature atomic.Bool
+	// bootstrapCursor selects the bootstrap peer to ask at nextBootstrapCheckAt.
+	bootstrapCursor      int
+	nextBootstrapCheckAt time.Duration
 }
 
 // New registers a Service in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Service {
 	s := &Service{Transport: t, env: e, network: network, options: options}
+	s.bootstrapCursor = int(t.Self()[0])
+	if !s.isClient() {
+		// All peers lose a stopped supervisor at once.
+		s.nextBootstrapCheckAt = e.Now() + s.getBootstrapCheckInterval()*time.Duration(t.Self()[1])/256
+	}
+	network.OnInvalidSignature = func() { s.hasRejectedSignature.Store(true) }
 	rpc.Handle(mux, s.handleRevision)
 	return s
 }
 
 // Call implements rpc.Transport.
 func (s *Service) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	if now := s.env.Now(); now >= s.nextCheckAt {
-		s.checkedPeers, s.nextCheckAt = nil, now+s.network.Timing.Lease/2
-		s.checkBootstrapPeer()
+	interval := s.network.Timing.Lease / 2
+	if s.hasRejectedSignature.Load() {
+		interval = min(interval, minCheckInterval)
+	}
+	if now := s.env.Now(); !env.IsRecent(s.checkedAt, now, interval) {
+		s.checkedPeers, s.checkedAt = nil, max(now, 1)
+		s.hasRejectedSignature.Store(false)
+		if s.isClient() {
+			s.checkBootstrapPeer()
+		}
 	}
 	if len(s.checkedPeers) < checkSize && !options.IsNamedByRequester {
 		s.extendCheck(to)
@@ -73,19 +97,29 @@ func (s *Service) Call(to ring.Contact, m message.Message, options rpc.CallOptio
 	return s.Transport.Call(to, m, options, onReply)
 }
 
+func (s *Service) isClient() bool { return s.options.SampleContacts == nil }
+
+func (s *Service) getBootstrapCheckInterval() time.Duration {
+	return bootstrapCheckLeases * s.network.Timing.Lease
+}
+
+// checkBootstrapPeer asks the next bootstrap peer if that is due, or the supervisor in a network without any.
 func (s *Service) checkBootstrapPeer() {
-	if random := s.env.Random(); s.options.SampleContacts == nil && random.IntN(bootstrapCheckPeriod) == 0 {
-		peer := s.network.Supervisor
-		if bootstrap := s.network.Bootstrap; len(bootstrap) > 0 {
-			peer = ring.Contact{Address: bootstrap[random.IntN(len(bootstrap))].Address}
-		}
-		s.compareRevisions(peer, func() {})
+	if s.env.Now() < s.nextBootstrapCheckAt {
+		return
 	}
+	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
+	peer := s.network.Supervisor
+	if bootstrap := s.network.Bootstrap; len(bootstrap) > 0 {
+		s.bootstrapCursor++
+		peer = ring.Contact{Address: bootstrap[s.bootstrapCursor%len(bootstrap)].Address}
+	}
+	s.compareRevisions(peer, func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 })
 }
 
 func (s *Service) extendCheck(peer ring.Contact) {
 	// Peers spare the supervisor, whose load would grow with the network.
-	isSpared := s.options.SampleContacts != nil && peer.ID == s.network.Supervisor.ID
+	isSpared := !s.isClient() && peer.ID == s.network.Supervisor.ID
 	if isSpared || peer.ID == s.Self() || slices.Contains(s.checkedPeers, peer.ID) {
 		return
 	}
@@ -98,8 +132,14 @@ func (s *Service) extendCheck(peer ring.Contact) {
 // CheckRandomPeers compares revisions with a few peers now.
 func (s *Service) CheckRandomPeers() { s.compareWithSample(checkSize) }
 
+// SearchForSupervisor compares revisions because the supervisor does not answer: it may have a new key or address.
+func (s *Service) SearchForSupervisor() {
+	s.CheckRandomPeers()
+	s.checkBootstrapPeer()
+}
+
 func (s *Service) compareWithSample(count int) {
-	if s.options.SampleContacts != nil {
+	if !s.isClient() {
 		for _, peer := range s.options.SampleContacts(count) {
 			s.compareRevisions(peer, func() {})
 		}
@@ -146,7 +186,7 @@ func (s *Service) handleRevision(request *rpc.Request, m *message.NetworkRevisio
 // buildMessage returns the message for a process that has remoteRevision.
 func (s *Service) buildMessage(remoteRevision uint64) *message.NetworkRevision {
 	m := &message.NetworkRevision{Revision: s.network.Revision}
-	if m.Revision > remoteRevision {
+	if m.Revision > remoteRevision && !s.isClient() {
 		m.Update = s.network.Update
 	}
 	return m

@@ -72,7 +72,7 @@ func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
 	client.Router.Add(forgedProof)
 
 	c.publishKeys(secondKey)
-	for deadline := c.Now() + 5*time.Hour; client.network.Revision == 0; c.RunFor(time.Second) {
+	for deadline := c.Now() + 45*time.Minute; client.network.Revision == 0; c.RunFor(time.Second) {
 		require.Less(t, c.Now(), deadline)
 		c.RunFor(c.original.Timing.Lease / 2)
 		client.Router.Fetch(forged.Contact(0), keyspace.Key{}, nil, func(*routing.Route, error) {})

@@ -158,7 +158,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
-		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.checkNetworkUpdates,
+		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
 		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network)},
 	})
 	monitorOptions := nat.Options{

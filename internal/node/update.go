@@ -32,6 +32,6 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 		}
 	}
 	updates := netupdate.New(options.Env, messenger, mux, options.Network, updateOptions)
-	n.checkNetworkUpdates = updates.CheckRandomPeers
+	n.checkNetworkUpdates = updates.SearchForSupervisor
 	return updates
 }

@@ -36,6 +36,8 @@ type Network struct {
 	Revision uint64
 	// Update is the signed form of Revision. It is nil if the network file has no valid signature.
 	Update *NetworkUpdate
+	// OnInvalidSignature, if set, runs on the verifying thread when no accepted supervisor key has made a signature.
+	OnInvalidSignature func()
 	// GroupSize is the number of slots in a full group, at most MaxGroupSize.
 	GroupSize int
 	// GenesisPeers is the number of registered peers at which the supervisor creates the ring.
@@ -87,7 +89,11 @@ func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.
 // VerifySupervisorSignature reports whether the current or a previous supervisor key signed message.
 func (n *Network) VerifySupervisorSignature(message []byte, signature identity.Signature) bool {
 	isSigner := func(key identity.ID) bool { return key.Verify(message, signature) }
-	return isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
+	isValid := isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
+	if !isValid && n.OnInvalidSignature != nil {
+		n.OnInvalidSignature()
+	}
+	return isValid
 }
 
 func signHash(key *identity.Key, domain string, hash Hash) identity.Signature {

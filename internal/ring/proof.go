@@ -84,6 +84,23 @@ func (p *Proof) Verify(network *Network) error {
 	return nil
 }
 
+// FindLastCertified returns the last configuration of p whose members are as trustworthy as those of its base, without
+// regard to supervisor signatures. An honest member promises only to an order that it has verified, so MinPromises
+// promises show that a recovery was ordered, though not that it took effect.
+func (p *Proof) FindLastCertified(network *Network) *Config {
+	previous := p.Base
+	for _, step := range p.Steps {
+		isPromised := func(promises Promises) bool {
+			return promises.Certificate.Verify(previous, ClaimPromise, step.Config.Hash(), previous.MinPromises()) == nil
+		}
+		if step.verify(network, previous) != nil && (step.Recovery == nil || !slices.ContainsFunc(step.Recovery.Promises, isPromised)) {
+			break
+		}
+		previous = step.Config
+	}
+	return previous
+}
+
 func (s *Step) verify(network *Network, previous *Config) error {
 	switch {
 	case s.Config.NetworkID != network.ID || !s.Config.Supersedes(previous.Ref):

@@ -3,6 +3,7 @@ package ring
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/wire"
@@ -74,9 +75,21 @@ func (n *Network) ApplyUpdate(update *NetworkUpdate) bool {
 	return true
 }
 
-// HasCurrentSignature reports whether the supervisor's current key has countersigned the base of p.
+// HasCurrentSignature reports whether the supervisor's current key has signed the base of p and every order in it.
 func (p *Proof) HasCurrentSignature(network *Network) bool {
-	return network.Supervisor.ID.Verify(buildSignedMessage(countersignDomain, p.Base.Hash()), p.Signature)
+	isSigned := func(domain string, config *Config, signature identity.Signature) bool {
+		return network.Supervisor.ID.Verify(buildSignedMessage(domain, config.Hash()), signature)
+	}
+	return isSigned(countersignDomain, p.Base, p.Signature) && !slices.ContainsFunc(p.Steps, func(step Step) bool {
+		if step.Recovery == nil {
+			return false
+		}
+		order := &step.Recovery.Order
+		if order.Arbiter != nil {
+			return !order.Arbiter.HasCurrentSignature(network)
+		}
+		return !isSigned(order.buildDomain(), step.Config, order.SupervisorSignature)
+	})
 }
 
 func (u *NetworkUpdate) computeHash(networkID [32]byte) Hash {

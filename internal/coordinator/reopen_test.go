@@ -1,0 +1,254 @@
+package coordinator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func (c *cluster) reopenRange(prefix keyspace.Prefix) (ring.Ref, error) {
+	return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Reopen(prefix, onDone) }, prefix)
+}
+
+// recoverFromFewest recovers the only range of a ring with groups of 8.
+func (c *cluster) recoverFromFewest() error {
+	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
+	return err
+}
+
+func (c *cluster) requireReopeningRefused() {
+	c.t.Helper()
+	_, err := c.reopenRange(keyspace.Prefix{})
+	require.ErrorIs(c.t, err, coordinator.ErrRangeAlive)
+	require.Zero(c.t, c.getFirstConfig().Era)
+}
+
+func (c *cluster) listFirstMembers() (members []*peer) {
+	for _, member := range c.getFirstConfig().Members {
+		members = append(members, c.findPeer(member.ID))
+	}
+	return members
+}
+
+// startSettledRing returns one healthy group of 8, which does not split, among 24 peers.
+func startSettledRing(t *testing.T) *cluster {
+	c := newCluster(t, 24, 0)
+	c.network.Timing.ResizeDelay, c.network.Timing.ListInterval = 24*time.Hour, time.Hour
+	c.addPeers(24)
+	c.waitForRing(10*time.Second, 1, 8)
+	c.waitForHealth(coordinator.HealthOK)
+	return c
+}
+
+// loseMembers kills count members of the first group, and waits until the outage shows.
+func (c *cluster) loseMembers(count int) {
+	for _, member := range c.listFirstMembers()[:count] {
+		c.killPeer(member)
+	}
+	c.waitForHealth(coordinator.HealthUnavailable)
+}
+
+// isolatePeers separates peers from all other hosts, until the returned function is called.
+func (c *cluster) isolatePeers(peers []*peer) (reconnect func()) {
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		isSenderIsolated := slices.ContainsFunc(peers, func(p *peer) bool { return p.host == sender })
+		if isSenderIsolated == slices.ContainsFunc(peers, func(p *peer) bool { return p.host.Address() == packet.To }) {
+			c.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	return func() { c.isolatePeers(nil) }
+}
+
+func TestReopenRefusesBeforeTheSurvivorsRequestARecovery(t *testing.T) {
+	c := startSettledRing(t)
+	for _, member := range c.listFirstMembers()[:5] {
+		c.killPeer(member)
+	}
+	c.requireReopeningRefused()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.recoverFromFewest())
+	c.waitForRing(time.Minute, 1, 8)
+}
+
+func TestReopenRefusesAfterAnEarlierRecoveryFromTheFewestPromises(t *testing.T) {
+	c := startSettledRing(t)
+	c.loseMembers(5)
+	c.RunFor(time.Minute)
+	require.NoError(t, c.recoverFromFewest())
+	c.waitForRing(time.Minute, 1, 8)
+	c.waitForHealth(coordinator.HealthOK)
+	c.loseMembers(5)
+	c.RunFor(2 * time.Minute)
+	c.requireReopeningRefused()
+}
+
+func TestRecoveryThatFailsTooEarlyPermitsNoReopening(t *testing.T) {
+	c := startSettledRing(t)
+	c.loseMembers(5)
+	require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
+	c.requireReopeningRefused()
+	c.RunFor(2 * time.Minute)
+	c.requireReopeningRefused()
+	require.NoError(t, c.recoverFromFewest())
+}
+
+func TestFailedRecoveryOfAServingRangePermitsNoReopening(t *testing.T) {
+	c := startSettledRing(t)
+	require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
+	c.RunFor(2 * time.Minute)
+	c.requireReopeningRefused()
+}
+
+func TestMembersThatOnlyAnswerPreventNoReopening(t *testing.T) {
+	for name, answerCount := range map[string]int{"fewest promises": 3, "all": 8} {
+		t.Run(name, func(t *testing.T) {
+			c := startSettledRing(t)
+			for _, member := range c.listFirstMembers()[8-answerCount:] {
+				member.SetClientOnly(true)
+				member.Transport.SetHandler(func(request *rpc.Request) {
+					if _, isPoll := request.Message.(*message.RecoveryStatusRequest); isPoll {
+						request.Reply(&message.RecoveryStatus{})
+					}
+				})
+			}
+			c.loseMembers(8 - answerCount)
+			c.RunFor(2 * time.Minute)
+			c.requireReopeningRefused()
+			require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
+			c.requireReopeningRefused()
+
+			c.RunFor(16 * time.Minute)
+			c.requireReopeningRefused()
+			require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
+			c.RunFor(time.Minute)
+			_, err := c.reopenRange(keyspace.Prefix{})
+			require.NoError(t, err)
+			c.waitForRing(time.Minute, 1, 8)
+		})
+	}
+}
+
+func TestReopeningThatWaitsForTheDiskTakesNoEffectLater(t *testing.T) {
+	for _, ending := range []string{"cancelled", "supervisor restarts", "members return"} {
+		t.Run(ending, func(t *testing.T) {
+			c := startSettledRing(t)
+			reconnect := c.isolatePeers(c.listFirstMembers())
+			c.RunFor(2 * time.Minute)
+			c.disk.Capacity = 1
+			var results []error
+			cancel := c.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { results = append(results, err) })
+			c.RunFor(time.Minute)
+			require.Empty(t, results)
+
+			switch ending {
+			case "cancelled":
+				cancel()
+			case "members return":
+				reconnect()
+				c.RunFor(10 * time.Second)
+			}
+			c.disk.Capacity = 0
+			if size := c.disk.Size(); ending == "supervisor restarts" {
+				c.RunFor(2 * time.Second)
+				require.Greater(t, c.disk.Size(), size)
+				c.restartSupervisor(c.disk.Snapshot())
+			}
+			c.RunFor(2 * time.Minute)
+			require.Zero(t, c.getFirstConfig().Era)
+			if ending == "members return" {
+				require.Len(t, results, 1)
+				require.ErrorIs(t, results[0], coordinator.ErrRangeAlive)
+				return
+			}
+			require.Empty(t, results)
+			_, err := c.reopenRange(keyspace.Prefix{})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
+	c := startSettledRing(t)
+	c.loseMembers(5)
+	c.RunFor(time.Minute)
+	c.disk.Capacity = 1
+	var result error
+	c.supervisor.Recover(keyspace.Prefix{}, 3, func(_ ring.Ref, err error) { result = err })
+	c.RunFor(time.Minute)
+	c.disk.Capacity = 0
+	c.RunFor(2 * time.Minute)
+	require.ErrorContains(t, result, "disk is too slow")
+	require.Zero(t, c.getFirstConfig().Generation)
+	c.requireReopeningRefused()
+	require.NoError(t, c.recoverFromFewest())
+	c.waitForRing(time.Minute, 1, 8)
+}
+
+func countActiveMembers(config *ring.Config, peers []*peer) (count int) {
+	for _, p := range peers {
+		if p.Groups.FindConfig(config.Ref) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartsSupervisor bool
+		timeout            time.Duration
+	}{"running supervisor": {false, 5 * time.Second}, "restarted supervisor": {true, 30 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			c := startSettledRing(t)
+			lost, members := c.getFirstConfig(), c.listFirstMembers()
+			reconnect := c.isolatePeers(members)
+			c.RunFor(2 * time.Minute)
+			_, err := c.reopenRange(keyspace.Prefix{})
+			require.NoError(t, err)
+			c.RunFor(time.Minute)
+			if test.restartsSupervisor {
+				c.restartSupervisor(c.disk.Snapshot())
+			}
+			require.Equal(t, 8, countActiveMembers(lost, members))
+			reconnect()
+			c.RunFor(test.timeout)
+			require.Zero(t, countActiveMembers(lost, members))
+		})
+	}
+}
+
+func TestReopeningOutranksOneThatTheSupervisorHasForgotten(t *testing.T) {
+	for _, directory := range []string{"key alone", "old copy"} {
+		t.Run(directory, func(t *testing.T) {
+			c := startSettledRing(t)
+			snapshots := map[string]store.Snapshot{"old copy": c.disk.Snapshot()}
+			c.loseMembers(8)
+			c.RunFor(time.Minute)
+			_, err := c.reopenRange(keyspace.Prefix{})
+			require.NoError(t, err)
+			c.waitForRing(time.Minute, 1, 8)
+			forgotten := c.getFirstConfig()
+
+			c.killOldestPeers(len(c.peers))
+			// A supervisor that knows no group waits for 48 lists.
+			c.network.Timing.ListInterval = 5 * time.Second
+			c.restartSupervisor(snapshots[directory])
+			c.addPeers(8)
+			c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+			_, err = c.reopenRange(keyspace.Prefix{})
+			require.NoError(t, err)
+			require.Greater(t, c.getFirstConfig().Generation, forgotten.Generation)
+			require.Greater(t, c.getFirstConfig().Era, forgotten.Era)
+		})
+	}
+}

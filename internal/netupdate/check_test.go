@@ -1,0 +1,106 @@
+package netupdate_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func TestRunningClientReadsRoutesOfANewKey(t *testing.T) {
+	c := startCluster(t)
+	client := c.startProcess(c.original, false)
+	c.readRecord(client, 0)
+	// These calls complete the client's first check.
+	for slot := range c.original.GroupSize {
+		client.Router.Fetch(client.Router.Routes()[0].Base.Contact(slot), client.Router.Routes()[0].Base.Prefix.FirstKey(), nil, func(*routing.Route, error) {})
+	}
+	c.RunFor(5 * time.Second)
+	require.Len(t, client.Router.Routes(), 1)
+
+	c.publishKeys(secondKey, firstKey.ID())
+	c.RunFor(time.Minute)
+	// Other peers keep the routes of the old key until the next epoch.
+	for _, proof := range c.supervisor.Proofs() {
+		for _, p := range c.peers {
+			p.Router.Add(proof)
+		}
+	}
+	require.Zero(t, client.network.Revision)
+	for index := range recordCount {
+		c.readRecord(client, index)
+	}
+}
+
+// startThief returns the forged proof of a group that holds every key, and whose only member hides updates.
+func (c *cluster) startThief() *ring.Proof {
+	thief := c.startProcess(c.original, false)
+	thief.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
+	member := ring.Member{ID: thief.Transport.Self(), Address: virtual.MakeAddress(c.hostCount)}
+	return ring.Countersign(firstKey, &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{member}})
+}
+
+func TestClientsOnAForgedRouteLearnTheRevocationWithinABound(t *testing.T) {
+	c := startCluster(t)
+	forged := c.startThief()
+	var clients []process
+	startClients := func() {
+		for range 16 {
+			client := c.startProcess(c.original, false)
+			client.Router.Add(forged)
+			clients = append(clients, client)
+		}
+	}
+	useRoutesFor := func(duration time.Duration) {
+		for deadline := c.Now() + duration; c.Now() < deadline; c.RunFor(10 * time.Second) {
+			for _, client := range clients {
+				client.Router.Fetch(forged.Base.Contact(0), keyspace.Key{}, nil, func(*routing.Route, error) {})
+			}
+		}
+	}
+	hasOldRevision := func(client process) bool { return client.network.Revision == 0 }
+	startClients()
+	useRoutesFor(time.Second)
+	c.publishKeys(secondKey)
+	useRoutesFor(46 * time.Minute)
+	require.False(t, slices.ContainsFunc(clients, hasOldRevision), "running clients")
+
+	startClients()
+	useRoutesFor(time.Second)
+	require.False(t, slices.ContainsFunc(clients, hasOldRevision), "new clients")
+}
+
+func TestClientPassesNoUpdateToARestoredNetwork(t *testing.T) {
+	c := startCluster(t)
+	replaced := c.original
+	require.True(t, replaced.ApplyUpdate(c.signUpdate(secondKey)))
+	client := c.startProcess(replaced, false)
+	client.Router.Resolve(keyspace.Key{}, false, func(*ring.Proof, error) {})
+	c.RunFor(time.Minute)
+	require.Zero(t, c.supervisor.Status().NetworkRevision)
+	c.readAllRecords()
+}
+
+func TestRevokedSupervisorReportsAnOutageUntilItsKeyIsReplaced(t *testing.T) {
+	c := startCluster(t)
+	replaced := c.original
+	require.True(t, replaced.ApplyUpdate(c.signUpdate(secondKey)))
+	c.startProcess(replaced, true)
+	c.RunFor(time.Minute)
+	group := c.supervisor.Status().Groups[0]
+	require.Equal(t, coordinator.HealthUnavailable, group.Health)
+	require.Contains(t, group.NextStep, "replace-key")
+
+	c.published = replaced
+	c.publishKeys(makeKey(5))
+	c.requireRingServes()
+}

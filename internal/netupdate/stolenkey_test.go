@@ -1,0 +1,298 @@
+package netupdate_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// listMembers returns the running members of config, those with the fewest slots first and the bootstrap peer last.
+func (c *cluster) listMembers(config *ring.Config) []process {
+	members := slices.DeleteFunc(slices.Clone(c.peers), func(p process) bool { return config.FindSlot(p.key.ID()) < 0 || !p.host.IsRunning() })
+	countSlots := func(p process) int {
+		if p.host.Address() == c.original.Bootstrap[0].Address {
+			return peerCount
+		}
+		return len(p.Groups.Proofs())
+	}
+	slices.SortStableFunc(members, func(a, b process) int { return countSlots(a) - countSlots(b) })
+	return members
+}
+
+func (c *cluster) killMembers(config *ring.Config, count int) {
+	for _, member := range c.listMembers(config)[:count] {
+		member.host.Kill()
+	}
+}
+
+// findActiveProof returns the newest proof of the first range that a running member holds.
+func (c *cluster) findActiveProof() (newest *ring.Proof) {
+	for _, p := range c.peers {
+		for _, proof := range p.Groups.Proofs() {
+			if config := proof.Config(); p.host.IsRunning() && config.Prefix.Contains(keyspace.Key{}) && (newest == nil || config.Compare(newest.Config().Ref) > 0) {
+				newest = proof
+			}
+		}
+	}
+	return newest
+}
+
+func (c *cluster) waitUntil(timeout time.Duration, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.Now() + timeout; !condition(); c.RunFor(100 * time.Millisecond) {
+		require.Less(c.t, c.Now(), deadline, "status: %+v", c.supervisor.Status().Groups)
+	}
+}
+
+// replaceMembers kills count members of the first group, and waits for its next active configuration.
+func (c *cluster) replaceMembers(count int) {
+	c.t.Helper()
+	previous := c.findActiveProof().Config()
+	c.killMembers(previous, count)
+	c.waitUntil(5*time.Minute, func() bool { return c.findActiveProof().Config().Supersedes(previous.Ref) })
+}
+
+// replaceKnownMembers replaces the members of known in the first group, until too few are left to confirm a successor.
+func (c *cluster) replaceKnownMembers(known *ring.Config) {
+	for len(c.listMembers(known)) > known.FaultLimit() {
+		c.RunFor(2 * time.Minute)
+		c.killMembers(known, 1)
+		c.waitUntil(20*time.Minute, func() bool {
+			current := c.findActiveProof().Config()
+			return len(c.listMembers(current)) == current.Size()
+		})
+	}
+}
+
+// revokeKeyWithDirectory starts the supervisor from snapshot, with the first key revoked.
+func (c *cluster) revokeKeyWithDirectory(snapshot store.Snapshot) {
+	c.supervisorDisk.Restore(snapshot)
+	c.publishKeys(secondKey)
+}
+
+// requireRingServes checks that, a minute later, a client that accepts only the second key reads every record.
+func (c *cluster) requireRingServes() {
+	c.t.Helper()
+	c.RunFor(time.Minute)
+	client := c.startProcess(c.published, false)
+	for index := range recordCount {
+		c.readRecord(client, index)
+	}
+	c.waitUntil(time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthOK })
+}
+
+func TestSignaturesWaitForTheSupervisorsDisk(t *testing.T) {
+	c := startCluster(t)
+	c.supervisorDisk.Capacity = 1
+	durable := c.supervisor.Proofs()[0].Base
+	c.replaceMembers(2)
+	c.RunFor(2 * c.original.Timing.ListInterval)
+	require.Equal(t, durable.Ref, c.findActiveProof().Base.Ref)
+	require.Equal(t, durable.ListNumber, c.findActiveProof().Config().ListNumber)
+
+	c.supervisorDisk.Capacity = 0
+	c.waitUntil(time.Minute, func() bool { return len(c.findActiveProof().Steps) == 0 })
+}
+
+func TestRangeReturnsAfterRevocation(t *testing.T) {
+	for name, changeGroup := range map[string]func(c *cluster) store.Snapshot{
+		"crash after a countersignature": func(c *cluster) store.Snapshot {
+			c.replaceMembers(2)
+			c.waitUntil(time.Minute, func() bool { return len(c.findActiveProof().Steps) == 0 })
+			return c.supervisorDisk.Snapshot()
+		},
+		"old copy of the directory": func(c *cluster) store.Snapshot {
+			snapshot := c.supervisorDisk.Snapshot()
+			c.replaceMembers(2)
+			c.RunFor(2 * time.Minute)
+			c.replaceMembers(1)
+			c.RunFor(time.Minute)
+			return snapshot
+		},
+		"recovery by the arbiter": func(c *cluster) store.Snapshot {
+			c.supervisorHost.Kill()
+			c.replaceMembers(3)
+			require.NotNil(c.t, c.findActiveProof().Steps[0].Recovery.Order.Arbiter)
+			return c.supervisorDisk.Snapshot()
+		},
+		"recovery, and then other members": func(c *cluster) store.Snapshot {
+			c.supervisorHost.Kill()
+			known := c.findActiveProof().Config()
+			c.replaceMembers(3)
+			c.replaceKnownMembers(known)
+			return c.supervisorDisk.Snapshot()
+		},
+		"recovery in progress": func(c *cluster) store.Snapshot {
+			c.supervisorHost.Kill()
+			known := c.findActiveProof().Config()
+			c.killMembers(known, 3)
+			survivors, revoked := c.listMembers(known), c.signUpdate(secondKey)
+			waitForSurvivors := func(condition func(process) bool) {
+				require.True(c.t, c.RunUntil(5*time.Minute, func() bool { return !slices.ContainsFunc(survivors, func(p process) bool { return !condition(p) }) }))
+			}
+			waitForSurvivors(func(p process) bool {
+				return slices.ContainsFunc(p.Groups.Statuses(), func(status group.Status) bool { return status.State == "promised" })
+			})
+			// The new members have the update before they have the proof.
+			for _, p := range c.peers {
+				if known.FindSlot(p.key.ID()) < 0 {
+					p.network.ApplyUpdate(revoked)
+				}
+			}
+			waitForSurvivors(func(p process) bool { return p.Router.Find(keyspace.Key{}).Config().Origin == ring.OriginRecovery })
+			c.RunFor(5 * time.Second)
+			require.Equal(c.t, known.Ref, c.findActiveProof().Config().Ref)
+			return c.supervisorDisk.Snapshot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.revokeKeyWithDirectory(changeGroup(c))
+			c.requireRingServes()
+		})
+	}
+}
+
+func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
+	c := startCluster(t)
+	c.replaceMembers(3)
+	c.RunFor(time.Minute)
+	recovered := c.findActiveProof().Config()
+	require.Equal(t, ring.OriginRecovery, recovered.Origin)
+	c.publishKeys(secondKey)
+	c.requireRingServes()
+
+	outsider := c.peers[slices.IndexFunc(c.peers, func(p process) bool { return p.host.IsRunning() && recovered.FindSlot(p.key.ID()) < 0 })]
+	description, isDescription := c.callPeer(outsider, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
+	require.True(t, isDescription)
+	require.Error(t, description.Order.Verify(outsider.network, recovered))
+	require.NotNil(t, c.callPeer(outsider, recovered.Contact(1), description), "the description was rejected")
+}
+
+// callPeer returns the reply to request, or nil.
+func (c *cluster) callPeer(from process, to ring.Contact, request message.Message) (reply message.Message) {
+	from.Transport.Call(to, request, rpc.CallOptions{Timeout: 2 * time.Second}, func(received message.Message, _ error) { reply = received })
+	c.RunFor(3 * time.Second)
+	return reply
+}
+
+func TestBothHalvesOfASplitReturnAfterRevocation(t *testing.T) {
+	c := startCluster(t)
+	parent := c.findActiveProof().Config()
+	snapshot := c.supervisorDisk.Snapshot()
+	// Each half is known only by a countersignature of a later epoch.
+	for half := range uint64(2) {
+		config := *parent
+		config.Prefix, config.Epoch, config.Origin = parent.Prefix.Extend(half, 1), parent.Epoch+2, ring.OriginChange
+		for _, member := range c.listMembers(parent) {
+			member.Groups.Learn(ring.Countersign(firstKey, &config))
+		}
+	}
+	c.revokeKeyWithDirectory(snapshot)
+	c.waitUntil(time.Minute, func() bool { return c.supervisor.Proofs()[0].Base.Prefix.Length > parent.Prefix.Length })
+	c.RunFor(time.Second)
+	c.startSupervisor(secondKey)
+	c.waitUntil(time.Minute, func() bool { return len(c.supervisor.Proofs()) == 5 })
+}
+
+// buildRival returns a recovery of known into the hands of members.
+func buildRival(known *ring.Config, members []process) *ring.Config {
+	rival := &ring.Config{Ref: known.Ref, NetworkID: known.NetworkID, Origin: ring.OriginRecovery, Predecessors: []ring.Hash{known.Hash()}}
+	rival.Generation, rival.Epoch = 1000, known.Epoch+1
+	for _, member := range members {
+		rival.Members = append(rival.Members, ring.Member{ID: member.key.ID(), Address: member.host.Address()})
+	}
+	return rival
+}
+
+// vouchFor makes colluders describe proof and deny that they vote.
+func vouchFor(proof *ring.Proof, colluders []process) {
+	for _, colluder := range colluders {
+		colluder.Transport.SetHandler(func(request *rpc.Request) {
+			switch request.Message.(type) {
+			case *message.Describe:
+				request.Reply(&message.Description{Succession: ring.Succession{Config: proof.Config()}, Proof: proof})
+			case *message.VoteProbe:
+				request.Reply(&message.VoteProbeReply{HasNewerConfig: true})
+			}
+		})
+	}
+}
+
+func TestRevokedSignatureProvesNoRival(t *testing.T) {
+	signRival := func(_ *ring.Proof, rival *ring.Config, _ []process) *ring.Proof {
+		return ring.Countersign(firstKey, rival)
+	}
+	orderRival := func(known *ring.Proof, rival *ring.Config, colluders []process) *ring.Proof {
+		promises := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPromise, Subject: rival.Hash()}}
+		for slot, member := range known.Base.Members {
+			if index := slices.IndexFunc(colluders, func(p process) bool { return p.key.ID() == member.ID }); index >= 0 {
+				signature := ring.SignStatement(colluders[index].key, known.Base.Hash(), slot, promises.Claim).Signature
+				promises.Signers, promises.Signatures = promises.Signers.With(slot), append(promises.Signatures, signature)
+			}
+		}
+		order := ring.SignOrder(firstKey, rival, known.Base.MinPromises()-known.Base.Majority())
+		return known.Extend(ring.Step{Config: rival, Recovery: &ring.RecoveryProof{Order: *order, Promises: []ring.Promises{{Config: known.Base, Certificate: promises}}}})
+	}
+	// The group has 8 members, and tolerates 2 faulty ones. A third stands for one that the thief has deceived before the revocation.
+	for name, test := range map[string]struct {
+		forgeProof                 func(*ring.Proof, *ring.Config, []process) *ring.Proof
+		supporterCount, otherCount int
+	}{
+		"countersignature":                        {signRival, 2, 6},
+		"countersignature, other members are off": {signRival, 2, 0},
+		"countersignature, one deceived member":   {signRival, 3, 5},
+		"order, other members are off":            {orderRival, 2, 0},
+		"order, one deceived member":              {orderRival, 3, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			known := c.supervisor.Proofs()[0]
+			members := c.listMembers(known.Base)
+			supporters := members[:test.supporterCount]
+			proof := test.forgeProof(known, buildRival(known.Base, supporters), supporters)
+			vouchFor(proof, supporters)
+			for _, member := range members[test.supporterCount+test.otherCount:] {
+				member.host.Kill()
+			}
+			c.publishKeys(secondKey)
+			for range 10 {
+				for _, supporter := range supporters {
+					supporter.Transport.Call(c.published.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
+				}
+				c.RunFor(15 * time.Second)
+				require.Less(t, c.supervisor.Proofs()[0].Base.Generation, proof.Config().Generation)
+			}
+			require.Positive(t, c.supervisor.Status().Counters.InvalidProofs)
+		})
+	}
+}
+
+func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
+	c := startCluster(t)
+	known, snapshot := c.findActiveProof().Config(), c.supervisorDisk.Snapshot()
+	c.replaceKnownMembers(known)
+	c.RunFor(2 * time.Minute)
+	c.revokeKeyWithDirectory(snapshot)
+	c.RunFor(time.Minute)
+	status := c.supervisor.Status().Groups[0]
+	require.Equal(t, coordinator.HealthUnavailable, status.Health)
+	require.Contains(t, status.NextStep, "If the key is stolen")
+
+	c.publishKeys(secondKey, firstKey.ID())
+	c.waitUntil(2*time.Minute, func() bool {
+		return !slices.ContainsFunc(c.supervisor.Status().Groups, func(g coordinator.GroupStatus) bool { return g.MayUseOldKey || g.Health != coordinator.HealthOK })
+	})
+	c.publishKeys(secondKey)
+	c.requireRingServes()
+}
