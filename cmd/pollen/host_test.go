@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -29,7 +30,7 @@ func TestStalledLogReaderBlocksNoCaller(t *testing.T) {
 	flush()
 }
 
-func TestDaemonOutlivesTheReaderOfItsLog(t *testing.T) {
+func startSupervisorWithLog(t *testing.T) (*shell, *exec.Cmd, io.Closer) {
 	s := newShell(t)
 	s.initNetwork()
 	command := s.newCommand("supervisor")
@@ -39,21 +40,18 @@ func TestDaemonOutlivesTheReaderOfItsLog(t *testing.T) {
 	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "started"); {
 		require.True(t, lines.Scan())
 	}
+	return s, command, log
+}
+
+func TestDaemonOutlivesTheReaderOfItsLog(t *testing.T) {
+	_, command, log := startSupervisorWithLog(t)
 	require.NoError(t, log.Close())
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, command.Wait())
 }
 
 func TestDaemonOutlivesSIGHUP(t *testing.T) {
-	s := newShell(t)
-	s.initNetwork()
-	command := s.newCommand("supervisor")
-	log, err := command.StderrPipe()
-	require.NoError(t, err)
-	s.start(command)
-	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "started"); {
-		require.True(t, lines.Scan())
-	}
+	s, command, _ := startSupervisorWithLog(t)
 	require.NoError(t, command.Process.Signal(syscall.SIGHUP))
 	s.run(0, "ring", "status")
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
