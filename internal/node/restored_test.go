@@ -275,7 +275,7 @@ func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
 	silent := members[:configs[1].FaultLimit()]
 	n.silenceSources(silent)
 	configs[1] = n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(slices.Concat(members[:6], restored)) })
-	n.RunFor(time.Minute)
+	n.RunFor(time.Second)
 	n.orderMerges(configs)
 	isMerged := func(status group.Status) bool { return status.Config.Origin == ring.OriginMerge }
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return n.hasMembership(isMerged) }))
