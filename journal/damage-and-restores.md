@@ -52,3 +52,7 @@ production write rate compacts about every 4 hours anyway, so a deadline of 6 ho
 
 Former members kept deleted values for as long as their range was stalled or reopened. An age limit would discard last copies, as the
 size limit did. They now fetch newer versions of the keys that they hold, and refuse new slots above the size limit.
+
+## Later
+
+A restored peer now [takes a new identity](restored-member-identity.md), and [a marker file](restore-detection-marker.md) detects the restore.

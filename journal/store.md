@@ -40,4 +40,4 @@ our code, and that every start reads the whole log.
   price is space for a second copy of the live data.
 - **Accepted risk.** After damage, recovery searches byte by byte for the next valid frame, which could be one that
   an owner embedded in a value. The checksum covers the frame's offset, state blobs are discarded in that case, and
-  every receiver verifies records, so the worst outcome is one faulty member.
+  every receiver verifies records, so the worst outcome is one faulty member. [Later work](embedded-frames.md) closed that.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
 )
 
 // ErrForeignRecords means that no record of a damaged Store is signed for the expected network.
@@ -34,7 +35,7 @@ func (s *Store) VerifyRecords(networkID [32]byte) error {
 		isSigned := r.Verify(networkID) == nil && !r.Owner.HasSmallOrder()
 		hasSignedRecord = hasSignedRecord || isSigned
 		// A signature shows neither that a value has expired nor that an era has begun.
-		mayBeEmbedded := s.gaps.start < entry.offset && entry.offset < s.gaps.end
+		mayBeEmbedded := s.gaps.start < entry.offset && entry.offset < s.gaps.end+record.MaxValueSize
 		if !isSigned || mayBeEmbedded && (r.Pruned || r.Era() > 0) {
 			rejected = append(rejected, entry.Key)
 		}

@@ -29,16 +29,19 @@ func (f *fixture) putDurably(r *record.Record) {
 	f.waitForSync()
 }
 
-// putEmbeddedFrames stores a record whose value holds a valid frame of each of payloads, and then a commit frame.
-func (f *fixture) putEmbeddedFrames(t *testing.T, kinds []frameKind, payloads ...wire.Value) {
+// putEmbeddedFrames stores a record whose value ends with a valid frame of each of payloads, a commit frame and paddingSize other bytes.
+func (f *fixture) putEmbeddedFrames(t *testing.T, paddingSize int, kinds []frameKind, payloads ...wire.Value) {
+	encodeFrames := func(offset int64) (frames []byte) {
+		for index, payload := range payloads {
+			frames, _ = appendFrame(frames, offset, kinds[index], payload)
+		}
+		frames, _ = appendFrame(frames, offset, frameCommit, nil)
+		return frames
+	}
 	draft := record.Record{Name: "attack", Sequence: 1, Value: bytes.Repeat([]byte{0xee}, 2000)}
 	valueOffset := f.pendingOffset + frameHeaderSize + int64(bytes.Index(wire.Encode(signRecord(t, draft)), draft.Value))
-	var frames []byte
-	for index, payload := range payloads {
-		frames, _ = appendFrame(frames, valueOffset, kinds[index], payload)
-	}
-	frames, _ = appendFrame(frames, valueOffset, frameCommit, nil)
-	copy(draft.Value, frames)
+	start := len(draft.Value) - paddingSize - len(encodeFrames(0))
+	copy(draft.Value[start:], encodeFrames(valueOffset+int64(start)))
 	f.putDurably(signRecord(t, draft))
 }
 
@@ -46,7 +49,7 @@ func TestFramesEmbeddedInADamagedValueHaveNoEffect(t *testing.T) {
 	f := newFixture(t, 1)
 	kept, live := signRecord(t, record.Record{Name: "kept", Sequence: 1}), signRecord(t, record.Record{Name: "live", Sequence: 1, ExpiresAt: 1 << 32, Value: []byte{1}})
 	f.putDurably(kept)
-	f.putEmbeddedFrames(t, []frameKind{frameReset, frameState, frameRecord, frameRecord, frameRecord},
+	f.putEmbeddedFrames(t, 0, []frameKind{frameReset, frameState, frameRecord, frameRecord, frameRecord},
 		nil, &stateChange{"key", []byte{1}}, makeRecord(0, 9, 1), live.Prune(), signRecord(t, record.Record{Name: "later era", Sequence: 1 << record.EraShift}))
 	f.memory.durable.extents[1].data[0] ^= 1
 	f.restart()
@@ -69,7 +72,7 @@ func TestCommitFrameEmbeddedInATornValueIsNoDamage(t *testing.T) {
 	f.SetState("key", []byte{1})
 	f.waitForSync()
 	expected, syncedHeader := hashContents(t, f.Store), f.memory.durable.header
-	f.putEmbeddedFrames(t, nil)
+	f.putEmbeddedFrames(t, 1500, nil)
 	f.memory.durable.header = syncedHeader
 	f.memory.Truncate(f.pendingOffset - 1000)
 	f.restart()
