@@ -47,6 +47,10 @@ func (s *Store) load(contents Contents) error {
 		h = header{contents.Start, contents.End}
 	}
 	log := &scanner{disk: s.disk, end: max(contents.End, h.synced), isFormat1: version == oldestFormatVersion}
+	if contents.MarkerOffset > h.synced {
+		// A backup has overwritten the files. Any that follow its end are from after it.
+		log.end = h.synced
+	}
 	log.end = log.findCommittedEnd(h.synced)
 	s.logStart, s.pendingOffset = h.start, log.end
 	checksum, err := s.replay(log)

@@ -141,3 +141,25 @@ func TestBackupFromBeforeTheUpgradeIsDetected(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupUnpackedOverALongerLogOpensWhole(t *testing.T) {
+	for version := byte(oldestFormatVersion); version <= formatVersion; version++ {
+		directory := t.TempDir()
+		f := openFileFixture(t, filepath.Join(directory, "store"))
+		f.SetState("key", []byte{1})
+		putRecords(t, f.Store, 10, 1, 4000)
+		f.waitUntilIdle()
+		expected := hashContents(t, f.Store)
+		require.NoError(t, f.files.writeHeader(header{synced: f.pendingOffset}.encodeVersion(version)))
+		runShell(t, directory, "cp -a store backup")
+		for sequence := range uint64(3) {
+			putRecords(t, f.Store, 300, sequence+2, 4000)
+			f.waitUntilIdle()
+		}
+		require.NoError(t, f.files.Close())
+		runShell(t, directory, restoreCommands["unpacked over the files"])
+		f = f.reopen(t)
+		require.True(t, f.IsRestored(), "format %d", version)
+		require.Equal(t, expected, hashContents(t, f.Store))
+	}
+}
