@@ -97,7 +97,8 @@ func (c *Client) startWrite(ctx context.Context, operation string, subject any, 
 	w := &PendingWrite{stored: make(chan struct{}), finished: make(chan struct{})}
 	ctx, timeout, cancel := limitContext(ctx)
 	running := daemon.Begin(ctx, c.getDaemon(), func(n *node.Node, finish func(hasFinished bool, err error)) env.Cancel {
-		return start(n.Client, lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, OnStored: w.markStored}, func(err error) { finish(true, err) })
+		options := lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, OnStored: w.markStored, CheckCancelled: func() error { return daemon.CheckCancelled(ctx) }}
+		return start(n.Client, options, func(err error) { finish(true, err) })
 	})
 	go func() {
 		defer close(w.finished)

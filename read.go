@@ -69,7 +69,7 @@ func (r Result) MarshalJSON() ([]byte, error) {
 type quorumContextKey struct{}
 
 // WithQuorum returns a context whose reads ask a quorum of members. They cost more, but rely on no
-// clock, and also find writes that are stored and not yet saved. Use it for read-modify-write.
+// clock, and also find writes that are stored and not yet saved. A read and a later put are not atomic.
 func WithQuorum(ctx context.Context) context.Context {
 	return context.WithValue(ctx, quorumContextKey{}, true)
 }

@@ -17,7 +17,26 @@ different residues never tie (`TestContendingDevicesChooseDifferentSequences`).
 
 I rejected one high-water mark for all names. It needs fewer syncs, but one write with a fast clock would move every name ahead.
 
+A model tester of the core later showed the missing sync with a real power loss of an ext4 image. Its script passes with this fix.
+
+## Names that are ahead
+
+One write of a device with a fast clock also took a name ahead, for as long as the clock was fast. So a writer limits its clock to 4 s around the network time. It skips that
+query for 10 minutes after its clock has fitted. Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
+agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotReorderAFailedPutAndALaterOne`.
+
+**Open:** a name that is ahead because the application chose its number, or 770dcd6 wrote it (`TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead`).
+No choice of numbers fixes that. Let the stored sequence K be L seconds ahead. The second device cannot see the failed write, so each writer's number depends only on K and the time, and each
+second needs its own range of numbers. A second after the clock has passed K, a write must follow the clock and outrank them all, so L ranges share 256,000 numbers. For an hour that leaves
+71 numbers for each second, and for three days less than one. Two writers in the same second then tie, which fails a put. Options, on paper:
+
+| Option | Why not |
+|---|---|
+| Step to the next number that equals the clock modulo 12 days | Still wrong when the clock passes K, and each write of a slower clock costs 12 days of the era |
+| Write twice, the second time above every possible failed write | A concurrent put can land between the two, so one put takes effect twice |
+| Store the chosen number under a second, reserved name before sending the record | Correct, and the one left to build. It reserves names in every owner's namespace, needs a second range and a second signature from external signers, and adds a permanent key |
+
 ## Cost
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
-is read-only, full or hung fails those writes.
+is read-only, full or hung fails those writes. A client's first put in 10 minutes also queries the time, beside its read; with a wrong clock, every put does.

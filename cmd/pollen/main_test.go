@@ -154,6 +154,18 @@ func TestRecordCommands(t *testing.T) {
 	require.Contains(t, s.run(0, "status", "--json").stdout, `"available":true`)
 }
 
+func TestCacheDirectoryIsAPathLikeTheOthers(t *testing.T) {
+	s := newShell(t)
+	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{PeerCount: 1}).File)
+	s.run(0, "keygen")
+	for setting, expected := range map[string]string{"cache": "conf/cache", "~/other": "other"} {
+		s.writeFile("conf/config.toml", "cache_dir = '"+setting+"'\n")
+		s.run(0, "put", "--config=conf/config.toml", "a")
+		require.DirExists(t, filepath.Join(s.home, expected))
+	}
+	s.run(0, "put", "--cache-dir=", "a")
+}
+
 func TestDaemonsFormANetworkWithDefaults(t *testing.T) {
 	s := newShell(t)
 	s.initNetwork()

@@ -80,7 +80,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	server := &http.Server{
 		Handler: &router{routes: routes, token: token}, BaseContext: func(net.Listener) context.Context { return requestContext },
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ConnState: limitSendBuffer, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnState: limitSendBuffer, ConnContext: addDisconnectCheck, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	server.RegisterOnShutdown(cancelRequests)
 	go func() {

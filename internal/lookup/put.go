@@ -114,6 +114,9 @@ func (p *put) finishQuery(err error) {
 
 func (p *put) signAndWrite() {
 	signed, err := record.Sign(p.draft, p.client.network.ID, p.owner)
+	if err == nil && p.options.CheckCancelled != nil {
+		err = p.options.CheckCancelled()
+	}
 	if err != nil {
 		p.finish(nil, err)
 		return

@@ -20,6 +20,8 @@ const (
 	maxClockSequence = 1 << (record.EraShift - 1)
 	// maxSequenceLead, 750 ms, limits how far the random steps take a sequence ahead of the clock.
 	maxSequenceLead = 750 << clockShift
+	// maxClockError limits how far a wrong local clock takes a sequence from the network time.
+	maxClockError = 4 * time.Second
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
 	maxStepWhileAhead = 1 << 14
@@ -48,33 +50,78 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	return c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
-		if seen.Err != nil && !errors.Is(seen.Err, ErrReopened) {
-			onDone(0, seen.Err)
-			return
+	r := &reservation{client: c, key: key, onDone: onDone, queryCount: 1}
+	r.cancelRead = c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
+		if r.seen = seen; errors.Is(seen.Err, ErrReopened) {
+			seen.Err = nil
 		}
-		reserved, _ := c.reservations.Get(keyInEra{key, seen.era})
-		known := max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(key).Sequence, reserved, c.sent.highest[keyInEra{key, seen.era}])
-		if known == record.RevocationSequence {
-			onDone(0, errWriteRevoked)
-			return
-		}
-		sequence := c.chooseSequence(known, seen.era, c.deriveResidue(key))
-		if sequence == known {
-			onDone(0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known))
-			return
-		}
-		c.markReserved(key, sequence)
-		onDone(sequence, nil)
+		r.finishQuery(seen.Err)
 	})
+	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
+		r.queryCount++
+		r.cancelSample = c.sampleNetworkTime(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
+			if r.networkTime = sample.time.Truncate(time.Second); err == nil && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
+				c.latestTimeSample = sample
+			}
+			r.finishQuery(err)
+		})
+	}
+	return r.stop
 }
 
-// chooseSequence returns a number above known, if its era has one. It follows the clock, so that it
+// reservation is one ReserveSequence.
+type reservation struct {
+	client *Client
+	key    keyspace.Key
+	onDone func(uint64, error)
+
+	queryCount               int
+	cancelRead, cancelSample env.Cancel
+	seen                     observation
+	// networkTime is zero if a recent measurement has shown that the local clock is correct.
+	networkTime time.Time
+}
+
+func (r *reservation) stop() {
+	r.cancelRead.Stop()
+	r.cancelSample.Stop()
+}
+
+func (r *reservation) finishQuery(err error) {
+	if r.queryCount--; err != nil {
+		r.stop()
+		r.onDone(0, err)
+	} else if r.queryCount == 0 {
+		r.onDone(r.reserveNext())
+	}
+}
+
+func (r *reservation) reserveNext() (uint64, error) {
+	c, slot := r.client, keyInEra{r.key, r.seen.era}
+	reserved, _ := c.reservations.Get(slot)
+	known := max(getVersion(r.seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence, reserved, c.sent.highest[slot])
+	if known == record.RevocationSequence {
+		return 0, errWriteRevoked
+	}
+	// Limiting the local clock, unlike replacing it, keeps the exact order of two clocks that agree.
+	clock := convertToSequence(c.env.WallTime())
+	if !r.networkTime.IsZero() {
+		clock = min(max(clock, convertToSequence(r.networkTime.Add(-maxClockError))), convertToSequence(r.networkTime.Add(maxClockError)))
+	}
+	sequence := c.chooseSequence(known, r.seen.era, clock, c.deriveResidue(r.key))
+	if sequence == known {
+		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
+	}
+	c.markReserved(r.key, sequence)
+	return sequence, nil
+}
+
+// chooseSequence returns a number above known, if its era has one. It follows clock, so that it
 // also outranks the failed writes of other clients, which the quorum may not know. The random step and
 // residue keep two clients from choosing the same number.
-func (c *Client) chooseSequence(known uint64, era uint16, residue uint64) uint64 {
+func (c *Client) chooseSequence(known uint64, era uint16, clock, residue uint64) uint64 {
 	eraStart := max(uint64(era), known>>record.EraShift) << record.EraShift
-	now := eraStart + convertToSequence(c.env.WallTime())
+	now := eraStart + clock
 	base, limit := max(known, now), now+maxSequenceLead
 	var maxStep uint64
 	if base < limit {

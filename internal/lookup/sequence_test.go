@@ -80,6 +80,39 @@ func TestOtherDeviceOutranksAFailedPutAfterABurst(t *testing.T) {
 	}
 }
 
+func TestWrongClocksDoNotReorderAFailedPutAndALaterOne(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	offsets := []time.Duration{-48 * time.Hour, -4500 * time.Millisecond, 0, 1500 * time.Millisecond, 3500 * time.Millisecond, 48 * time.Hour}
+	for index := range len(offsets) * len(offsets) * 3 {
+		name, earlier, laptop, phone := fmt.Sprint("pointer", index), c.addReader(proof), c.addReader(proof), c.addReader(proof)
+		earlier.SetClockOffset(72 * time.Hour)
+		c.put(earlier, record.Record{Name: name})
+		c.RunFor(10 * time.Second)
+		laptopOffset, phoneOffset := offsets[index%len(offsets)], offsets[index/len(offsets)%len(offsets)]
+		laptop.SetClockOffset(laptopOffset)
+		phone.SetClockOffset(phoneOffset)
+		failed := c.failPut(laptop, members, name)
+		if c.RunFor(500 * time.Millisecond); laptopOffset != phoneOffset {
+			c.RunFor(9 * time.Second)
+		}
+		require.Greater(t, c.put(phone, record.Record{Name: name}).Sequence, failed.Sequence, "offsets %s and %s", laptopOffset, phoneOffset)
+	}
+}
+
+func TestPutIsNotSentOnceItsCallerHasGivenUp(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	var cancellation error
+	outcome := c.startPut(writer, c.owner, record.Record{Name: "pointer"}, WriteOptions{CheckCancelled: func() error { return cancellation }})
+	c.RunFor(10 * time.Millisecond)
+	cancellation = errors.New("the caller has gone")
+	c.awaitPuts(outcome)
+	require.Equal(t, cancellation, outcome.err)
+	require.Empty(t, outcome.attempts)
+}
+
 func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
@@ -173,9 +206,11 @@ func TestRefusedFutureEraDoesNotHideAFailedPut(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	writer := c.addReader(c.startGroup("*", 1, members))
-	writer.SetClockOffset(time.Hour)
-	failed := c.failPut(writer, members, "pointer")
-	writer.SetClockOffset(0)
+	failed := c.signValue("pointer", maxClockSequence)
+	dropWrites(members, true)
+	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
+	c.RunFor(time.Second)
+	dropWrites(members, false)
 	require.ErrorIs(t, c.write(writer, c.signValue("pointer", 1<<60)), record.ErrInvalid)
 	require.Greater(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
 }

@@ -24,6 +24,9 @@ type WriteOptions struct {
 	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
 	// instead of being sent after its expiry. Lifetime implies it.
 	RequiresLive bool
+	// CheckCancelled, if set, returns an error once the caller may have given up. A Put calls it after it has
+	// chosen its sequence: one from after the failure could outrank the caller's later writes.
+	CheckCancelled func() error
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
 	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,

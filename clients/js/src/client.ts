@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
-import { PollenError, replaceErrorWithNull } from "./error.js";
+import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
 import { type ExpectedRecord, type Receipt, verifyReceipt } from "./receipt.js";
@@ -107,15 +107,13 @@ export class PollenClient {
   /** Returns one result for each address, in order. Each succeeds or fails by itself. */
   async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
     const deadline = new Deadline(options);
-    const results: Result[] = [];
-    for (let start = 0; start < addresses.length; start += MAX_BATCH_SIZE) {
-      const batch = addresses.slice(start, start + MAX_BATCH_SIZE).map((address) => this.#normalizeAddress(address));
-      const body = JSON.stringify({ addresses: batch });
-      const request: ApiRequest = { method: "POST", path: "/v1/lookup", query: encodeReadQuery(options), body };
-      const response = await this.#connection.callJson<{ results: ResultJson[] }>(request, deadline);
-      results.push(...batch.map((address, index) => this.#verifyResult(address, response.results[index])));
+    const normalized = addresses.map((address) => this.#normalizeAddress(address));
+    // The requests run concurrently, because one unavailable address makes its request last until the deadline.
+    const lookups: Promise<Result[]>[] = [];
+    for (let start = 0; start < normalized.length; start += MAX_BATCH_SIZE) {
+      lookups.push(this.#lookUp(normalized.slice(start, start + MAX_BATCH_SIZE), options, deadline));
     }
-    return results;
+    return (await Promise.all(lookups)).flat();
   }
 
   /** Saves value under name. It takes effect at most once, and outranks the earlier calls of this client, even failed ones. */
@@ -158,9 +156,11 @@ export class PollenClient {
   startRevoke(name: string, { key, ...options }: SignOptions = {}): PendingWrite<Receipt> {
     const draft = { kind: "revocation", name, value: Buffer.alloc(0), sequence: REVOCATION_SEQUENCE, expiresAt: 0 } as const;
     return startWrite(options, (deadline) =>
-      key
-        ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
-        : this.#storeOwn({ method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` }, draft, deadline),
+      this.#enqueueWrite(key, name, deadline, async () =>
+        key
+          ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
+          : this.#storeOwn({ method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` }, draft, deadline),
+      ),
     );
   }
 
@@ -262,7 +262,7 @@ export class PollenClient {
     const path = `/v1/records/${encodePath("self", draft.name)}`;
     const { expires_at, ...lifetime } = expiry ?? {};
     const expiresAt = lifetime.expires_in ? undefined : Number(expires_at ?? 0);
-    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${draft.name}`, deadline, async () => {
+    return this.#enqueueWrite(key, draft.name, deadline, async () => {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
       if (!key) return this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline);
       const next = await this.#reserveSequence(key.owner, draft.name, deadline, lifetime);
@@ -271,6 +271,23 @@ export class PollenClient {
       const query = Number(expires_at) * 1000 <= Date.now() ? undefined : { if_newer: "succeed" };
       return this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
     });
+  }
+
+  #enqueueWrite<Value>(key: OwnerKey | undefined, name: string, deadline: Deadline, write: () => Promise<Value>): Promise<Value> {
+    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${name}`, deadline, write);
+  }
+
+  /** Makes one request. If the peer has no time left for it, each of its addresses is unavailable. */
+  async #lookUp(addresses: string[], options: ReadOptions | undefined, deadline: Deadline): Promise<Result[]> {
+    const body = JSON.stringify({ addresses });
+    const request: ApiRequest = { method: "POST", path: "/v1/lookup", query: encodeReadQuery(options), body };
+    try {
+      const { results } = await this.#connection.callJson<{ results: ResultJson[] }>(request, deadline);
+      return addresses.map((address, index) => this.#verifyResult(address, results[index]));
+    } catch (error) {
+      if (!hasCode(error, "unavailable")) throw error;
+      return addresses.map((address) => ({ address, outcome: "unavailable", detail: (error as Error).message }));
+    }
   }
 
   #reserveSequence(owner: string, name: string, deadline: Deadline, query?: ApiRequest["query"]) {

@@ -94,6 +94,16 @@ for (const key of [undefined, new OwnerKey()]) {
     await assert.rejects(writer.put("stolen", "x", { key }), { code: "revoked", outcomeUnknown: false });
   });
 
+  test(`revokes a name in the order of the calls with ${signer}`, async () => {
+    const before = [1, 2, 3].map((value) => writer.put("ordered revocation", `${value}`, { key }));
+    const revocation = writer.revoke("ordered revocation", { key });
+    await Promise.all([
+      ...before,
+      revocation,
+      assert.rejects(writer.put("ordered revocation", "4", { key }), { code: "revoked" }),
+    ]);
+  });
+
   test(`makes the expiry part of a blob's address with ${signer}`, async () => {
     const value = "x".repeat(5000);
     const live = await writer.putLargeValue(value, { key, lifetimeMs: 3_600_000 });
@@ -213,6 +223,18 @@ test("refuses to write as another owner than the one that it reads", async () =>
   await assert.rejects(client.put("replaced", "v2"), { code: "invalid", outcomeUnknown: false });
   assert.equal(String((await client.get("self/replaced"))?.value), "v1");
   assert.equal(await reader.get("self/replaced"), null);
+});
+
+test("reads the rest of a batch while one of its requests waits", async (t) => {
+  const client = await connectToFakePeer(t, async (request, response) => {
+    const { addresses } = JSON.parse(String(await buffer(request)));
+    const timeoutMs = parseInt(String(new URL(String(request.url), "http://peer").searchParams.get("timeout")));
+    if (addresses.length === 1 && timeoutMs > 10) return response.end(JSON.stringify({ results: [{ outcome: "not_found" }] }));
+    await sleep(timeoutMs);
+    response.writeHead(503).end(JSON.stringify({ code: "unavailable", detail: "timeout" }));
+  });
+  const results = await client.getBatch(Array(1001).fill("self/a"), { timeoutMs: 1000 });
+  assert.deepEqual([results[0].outcome, results[1000].outcome], ["unavailable", "not_found"]);
 });
 
 test("verifies each receipt", async (t) => {
