@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup/collection"
+	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
@@ -43,6 +44,8 @@ type batch struct {
 	hasNewerVersion bool
 	// isLogging is set while the batch waits for the SequenceLog.
 	isLogging bool
+	// expectedLatency is Client.writeLatency at the creation of the batch.
+	expectedLatency time.Duration
 
 	releaseWindow func(succeeded bool)
 	cancelRead    env.Cancel
@@ -50,7 +53,7 @@ type batch struct {
 
 func (j *writeJob) startBatch(entries []entry) {
 	c := j.client
-	b := &batch{client: c, job: j, entries: entries, releaseWindow: func(bool) {}}
+	b := &batch{client: c, job: j, entries: entries, expectedLatency: c.writeLatency, releaseWindow: func(bool) {}}
 	b.call = c.collector.NewCall(b, entries[0].key, j.deadline, nil)
 	j.batches = append(j.batches, b)
 	b.call.FailAtDeadline(b.fail)
@@ -221,7 +224,7 @@ func (b *batch) handleQuorum(t *collection.Tally, outcome quorum.WriteOutcome) {
 	for _, e := range b.entries {
 		b.client.markCovered(e)
 	}
-	b.client.writeLatency += (b.call.GetDuration() - b.client.writeLatency) / 4
+	b.client.writeLatency = writequeue.UpdateDuration(b.client.writeLatency, b.expectedLatency, b.call.GetDuration())
 	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+t.Config().CommitWait())
 	// The watchers of a bulk write make a quorum read instead.
 	if first := b.entries[0].record; outcome == quorum.WriteSaved && len(b.entries) == 1 && first.Kind != record.KindBlob {

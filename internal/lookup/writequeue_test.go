@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
 
 func buildLargeDraft(index int) record.Record {
@@ -50,6 +53,48 @@ func TestBulkWritesDelayNeitherOtherOwnersNorLaterWrites(t *testing.T) {
 		require.NoError(t, outcome.err)
 		require.Less(t, outcome.storedAt, 2*time.Second)
 	}
+}
+
+func TestPutsThatWaitOutAnOutageAreSaved(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(10)))
+	c.lossShare = 1
+	var outcomes []*putOutcome
+	for index := range 100 {
+		outcomes = append(outcomes, c.startPut(writer, c.owner, record.Record{Name: fmt.Sprint(index), Value: make([]byte, 1000)}, WriteOptions{Timeout: 2 * time.Minute}))
+	}
+	c.RunFor(55 * time.Second)
+	c.lossShare = 0
+	c.awaitPuts(outcomes...)
+	for _, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+	}
+}
+
+func TestWritesOfAnUnavailableRangeCostNoRouteLookupForEachOtherWrite(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(8)
+	lower, upper := c.startGroup("0", 1, members[:4]), c.startGroup("1", 1, members[4:])
+	killPeers(members[:4])
+	writer, lookupCount := c.addReader(lower, upper), 0
+	writer.client.writes = writequeue.New(writer, writer.endpoint, func(key keyspace.Key) *ring.Proof {
+		lookupCount++
+		return writer.router.Find(key)
+	})
+	const putCount = 1200
+	var healthy []*putOutcome
+	for index := range putCount {
+		draft := record.Record{Name: fmt.Sprint(index), Value: make([]byte, 1000)}
+		if outcome := c.startPut(writer, c.owner, draft, WriteOptions{Timeout: time.Minute}); upper.Config().Prefix.Contains(record.DeriveKey(c.owner.ID(), draft.Name)) {
+			healthy = append(healthy, outcome)
+		}
+	}
+	startedAt := c.Now()
+	c.awaitPuts(healthy...)
+	for _, outcome := range healthy {
+		require.NoError(t, outcome.err)
+	}
+	require.Less(t, lookupCount, putCount*(2+int((c.Now()-startedAt)/time.Second)), "each write looks its route up at most once a second")
 }
 
 func TestUnavailableRangeDoesNotBlockWritesToOthers(t *testing.T) {

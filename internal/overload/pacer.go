@@ -95,6 +95,12 @@ func (p *Pacer) IncreaseRate(now time.Duration) {
 // delay that no decrease has removed, and that has therefore driven the rate far below the available one.
 func (p *Pacer) StartSearch() { p.isSearching = true }
 
+// RaiseRate returns to an earlier rate, as far as the limit allows.
+func (p *Pacer) RaiseRate(bytesPerSecond int) {
+	p.rate.PerSecond = min(bytesPerSecond, p.limit)
+	p.ConfirmRate()
+}
+
 // ConfirmRate makes the decreases so far final.
 func (p *Pacer) ConfirmRate() { p.confirmedRate = p.rate.PerSecond }
 

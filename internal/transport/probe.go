@@ -25,6 +25,9 @@ const (
 	maxRandomLosses = 4
 	// maxDelayGrowth is the growth of a round trip that counts as congestion.
 	maxDelayGrowth = 35 * time.Millisecond
+	// minOutageLosses is the number of lost pings, without any incoming datagram, that shows an outage. The
+	// rate is at its minimum before the last of them, so a congested uplink would have delivered one.
+	minOutageLosses = 10
 )
 
 // probeState detects a queue in the local access link. Replies get no acknowledgement, so a busy peer
@@ -50,6 +53,23 @@ type probeState struct {
 	// sentBytes and bulkBytes count the upload and the bulk download since the start of the latest round.
 	sentBytes, bulkBytes int
 	startedAt            time.Duration
+	// rateAtReception is the rate at the latest authentic datagram. silentLossCount counts the lost pings since.
+	rateAtReception, silentLossCount int
+}
+
+// noteReception reverts the decreases during an outage that has just ended: the upload did not cause its losses.
+func (t *Endpoint) noteReception() {
+	p, pacer := &t.probe, &t.uplink.pacer
+	switch {
+	case pacer.GetRate() >= p.rateAtReception:
+	case p.silentLossCount >= minOutageLosses:
+		pacer.RaiseRate(p.rateAtReception)
+		p.losses, p.round = 0, nil
+	case p.silentLossCount >= referenceCount:
+		// It was a short outage, or congestion, whose next decrease ends the search.
+		pacer.StartSearch()
+	}
+	p.rateAtReception, p.silentLossCount = pacer.GetRate(), 0
 }
 
 // probeRound holds the growth of the round trips of one round.
@@ -105,6 +125,7 @@ func (t *Endpoint) handlePingResult(round *probeRound, r *reference, rtt time.Du
 	p := &t.probe
 	if p.losses <<= 1; !isAnswered {
 		p.losses |= 1
+		p.silentLossCount++
 		t.uplink.pacer.ConfirmRate()
 		p.replaceReference(t.env.Now(), r)
 	} else if p.losses == 0 && r.isDelayConstant(rtt) {

@@ -35,3 +35,22 @@ func TestLocalBacklogDoesNotKeepTheRateLow(t *testing.T) {
 	n.RunFor(90 * time.Second)
 	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
 }
+
+func TestOutageDoesNotKeepTheRateLow(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	source := n.addPeer(0)
+	for range 10 {
+		member := n.addPeer(1).getContact()
+		n.runCall(source, member, &message.Ping{}, rpc.CallOptions{})
+		env.Repeat(source.host, 100*time.Millisecond, func() {
+			source.Call(member, newPayload(1000), rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		})
+	}
+	n.RunFor(5 * time.Second)
+	n.lossShare = 1
+	n.RunFor(30 * time.Second)
+	require.Less(t, source.uplink.pacer.GetRate(), DefaultUploadLimit/8)
+	n.lossShare = 0
+	n.RunFor(3 * time.Second)
+	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
+}

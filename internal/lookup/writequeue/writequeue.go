@@ -2,6 +2,7 @@
 package writequeue
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,8 +45,16 @@ type queuedWrite struct {
 	commitWait time.Duration
 
 	queuedAt, startedAt, deadline time.Duration
+	// expectedDuration is Queue.duration at startedAt.
+	expectedDuration time.Duration
 	// onStart is nil once the write has started or was withdrawn.
 	onStart func(error)
+}
+
+// blockedRange holds writes of one range, sorted by virtualEnd.
+type blockedRange struct {
+	prefix keyspace.Prefix
+	writes []*queuedWrite
 }
 
 // Queue starts the writes of a client by self-clocked fair queueing. It fails a write, unsent,
@@ -57,6 +66,12 @@ type Queue struct {
 
 	// waiting is sorted by virtualEnd.
 	waiting, running []*queuedWrite
+	// blocked holds the writes that have left waiting because their range had no space, so that a
+	// range without a quorum costs no time for each of its writes. They return to waiting at unblockAt.
+	blocked   []*blockedRange
+	unblockAt time.Duration
+	// waitingCount counts the writes of waiting and blocked that are not withdrawn.
+	waitingCount int
 	// virtualTime is the highest virtualEnd that has started, and flowEnds holds those that are queued.
 	virtualTime int64
 	flowEnds    map[flow]int64
@@ -71,12 +86,12 @@ func New(e env.Env, t rpc.Transport, findRoute func(keyspace.Key) *ring.Proof) *
 }
 
 // Count returns the number of writes that run or wait.
-func (q *Queue) Count() int { return len(q.running) + len(q.waiting) }
+func (q *Queue) Count() int { return len(q.running) + q.waitingCount }
 
 // Enqueue passes nil to onStart when a write of size bytes, which begins with first at key, may run. The
 // returned function withdraws or ends the write.
 func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadline time.Duration, onStart func(error)) (release func(succeeded bool)) {
-	if len(q.waiting) >= maxWaitingWrites {
+	if q.waitingCount >= maxWaitingWrites {
 		cancel := q.env.After(0, func() {
 			onStart(fmt.Errorf("%w: %d writes are already waiting", routing.ErrUnavailable, maxWaitingWrites))
 		})
@@ -88,18 +103,31 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 		queuedAt: q.env.Now(), deadline: deadline, onStart: onStart,
 	}
 	q.flowEnds[source] = w.virtualEnd
-	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].virtualEnd > w.virtualEnd })
-	q.waiting = slices.Insert(q.waiting, index, w)
+	q.waiting = insertSorted(q.waiting, w)
+	q.waitingCount++
 	q.scheduleReview(0)
 	return func(succeeded bool) { q.release(w, succeeded) }
 }
 
+func insertSorted(writes []*queuedWrite, w *queuedWrite) []*queuedWrite {
+	return slices.Insert(writes, sort.Search(len(writes), func(index int) bool { return writes[index].virtualEnd > w.virtualEnd }), w)
+}
+
+// UpdateDuration returns the smoothed duration of a write after one that took sample, and at whose start
+// it was expected. It limits the sample, because an outage says nothing about the writes after it.
+func UpdateDuration(smoothed, expected, sample time.Duration) time.Duration {
+	return smoothed + (min(sample, 2*(expected+stallTimeout))-smoothed)/4
+}
+
 func (q *Queue) release(w *queuedWrite, succeeded bool) {
-	w.onStart = nil
+	if w.onStart != nil {
+		w.onStart = nil
+		q.waitingCount--
+	}
 	if index := slices.Index(q.running, w); index >= 0 {
 		q.running = slices.Delete(q.running, index, index+1)
 		if succeeded {
-			q.duration += (q.env.Now() - w.startedAt - q.duration) / 4
+			q.duration = UpdateDuration(q.duration, w.expectedDuration, q.env.Now()-w.startedAt)
 		}
 		q.scheduleReview(0)
 	}
@@ -107,24 +135,28 @@ func (q *Queue) release(w *queuedWrite, succeeded bool) {
 
 func (q *Queue) scheduleReview(delay time.Duration) {
 	q.cancelReview.Stop()
-	if len(q.waiting) > 0 {
+	if len(q.waiting)+len(q.blocked) > 0 {
 		q.cancelReview = q.env.After(delay, q.startWrites)
 	}
 }
 
 func (q *Queue) startWrites() {
-	for w := q.findNext(); w != nil; w = q.findNext() {
+	if q.env.Now() >= q.unblockAt {
+		q.unblockWrites()
+	}
+	for w := q.takeNext(); w != nil; w = q.takeNext() {
+		q.waitingCount--
 		now, onStart := q.env.Now(), w.onStart
 		w.onStart, q.virtualTime = nil, max(q.virtualTime, w.virtualEnd)
 		if q.isTooLate(w) {
 			onStart(fmt.Errorf("%w: key %.8s: too little time is left after %s behind other writes", routing.ErrUnavailable, w.key, (now - w.queuedAt).Round(time.Millisecond)))
 			continue
 		}
-		w.startedAt, q.running = now, append(q.running, w)
+		w.startedAt, w.expectedDuration, q.running = now, q.duration, append(q.running, w)
 		onStart(nil)
 	}
-	if len(q.flowEnds) > 2*len(q.waiting) {
-		maps.DeleteFunc(q.flowEnds, func(_ flow, end int64) bool { return end <= q.virtualTime || len(q.waiting) == 0 })
+	if len(q.flowEnds) > 2*q.waitingCount {
+		maps.DeleteFunc(q.flowEnds, func(_ flow, end int64) bool { return end <= q.virtualTime || q.waitingCount == 0 })
 	}
 	q.scheduleReview(stallTimeout / 8)
 }
@@ -139,18 +171,32 @@ func (q *Queue) isTooLate(w *queuedWrite) bool {
 	return w.deadline-q.env.Now() < min(needed, timeout-timeout/8)
 }
 
-// findNext returns the first waiting write whose range has space, or nil if the window is full.
-func (q *Queue) findNext() *queuedWrite {
-	for len(q.waiting) > 0 && q.waiting[0].onStart == nil {
-		q.waiting = q.waiting[1:]
+// unblockWrites makes the blocked writes look up their routes again, which may have become known or changed.
+func (q *Queue) unblockWrites() {
+	if q.unblockAt = q.env.Now() + stallTimeout; len(q.blocked) == 0 {
+		return
 	}
+	for _, blocked := range q.blocked {
+		q.waiting = append(q.waiting, blocked.writes...)
+	}
+	q.blocked = nil
+	slices.SortStableFunc(q.waiting, func(a, b *queuedWrite) int { return cmp.Compare(a.virtualEnd, b.virtualEnd) })
+}
+
+// takeNext removes the first write whose range has space, and returns it, or nil if the window is full.
+func (q *Queue) takeNext() *queuedWrite {
 	activeBytes, rangeBytes := q.countRunningBytes()
-	for _, w := range q.waiting {
-		if w.onStart == nil {
-			continue
+	for {
+		source := q.selectSource(rangeBytes)
+		if len(*source) == 0 {
+			return nil
 		}
-		if activeBytes+w.size > writeWindow {
-			break
+		w := (*source)[0]
+		if w.onStart != nil && activeBytes+w.size > writeWindow {
+			return nil
+		}
+		if *source = (*source)[1:]; w.onStart == nil {
+			continue
 		}
 		if route := q.findRoute(w.key); route != nil {
 			w.prefix, w.commitWait = route.Config().Prefix, route.Config().CommitWait()
@@ -158,8 +204,30 @@ func (q *Queue) findNext() *queuedWrite {
 		if rangeBytes[w.prefix]+w.size <= writeWindow {
 			return w
 		}
+		q.blockWrite(w)
 	}
-	return nil
+}
+
+// selectSource returns waiting, or the writes of a blocked range that has space again if they come first.
+func (q *Queue) selectSource(rangeBytes map[keyspace.Prefix]int) *[]*queuedWrite {
+	source := &q.waiting
+	for _, blocked := range q.blocked {
+		if len(blocked.writes) == 0 || rangeBytes[blocked.prefix]+blocked.writes[0].size > writeWindow {
+			continue
+		}
+		if len(*source) == 0 || blocked.writes[0].virtualEnd <= (*source)[0].virtualEnd {
+			source = &blocked.writes
+		}
+	}
+	return source
+}
+
+func (q *Queue) blockWrite(w *queuedWrite) {
+	index := slices.IndexFunc(q.blocked, func(blocked *blockedRange) bool { return blocked.prefix == w.prefix })
+	if index < 0 {
+		index, q.blocked = len(q.blocked), append(q.blocked, &blockedRange{prefix: w.prefix})
+	}
+	q.blocked[index].writes = insertSorted(q.blocked[index].writes, w)
 }
 
 // countRunningBytes returns the size of the running writes that are not stalled, and of all by range.
