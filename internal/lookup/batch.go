@@ -169,8 +169,7 @@ func (b *batch) AddRecord(_ identity.ID, stored *record.Record) {
 	case index < 0 || stored.Verify(b.client.network.ID) != nil:
 	case stored.Sequence == b.entries[index].record.Sequence:
 		// At most one record of a sequence is saved, although the other may win by its hash.
-		b.client.residueSalt = 0
-		b.dropEntry(index, fmt.Errorf("%w: record %q has another version with sequence %d", ErrSuperseded, stored.Name, stored.Sequence))
+		b.dropEntry(index, b.noteTie(stored))
 	case len(b.entries) == 1:
 		b.hasNewerVersion = true
 	default:
@@ -194,6 +193,8 @@ func (b *batch) Evaluate() bool {
 		b.fail(fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.Config().Prefix))
 	case quorum.WriteInvalid:
 		b.fail(fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.Config().Ref, t.Config().Era))
+	case quorum.WriteContested:
+		b.handleContest()
 	default:
 		if b.reviewLifetime() {
 			return true
@@ -202,6 +203,21 @@ func (b *batch) Evaluate() bool {
 		b.reviewWork()
 	}
 	return false
+}
+
+// handleContest fails a record whose rival the members have replaced by it, and so cannot attach.
+func (b *batch) handleContest() {
+	if half := len(b.entries) / 2; half > 0 {
+		b.job.replaceBatch(b, nil, b.entries[:half], b.entries[half:])
+	} else {
+		b.fail(b.noteTie(b.entries[0].record))
+	}
+}
+
+// noteTie returns the error of a record whose sequence another one has too, and avoids further ties.
+func (b *batch) noteTie(sent *record.Record) error {
+	b.client.residueSalt = 0
+	return fmt.Errorf("%w: record %q has another version with sequence %d", ErrSuperseded, sent.Name, sent.Sequence)
 }
 
 func (b *batch) ListUseful(t *collection.Tally) ring.Slots {

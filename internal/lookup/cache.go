@@ -64,10 +64,11 @@ func (c *versionCache) remember(seen observation) {
 	if version.Compare(c.getMinVersion(key)) < 0 {
 		return
 	}
-	// A blob has one version, so it needs an entry only to stay expired.
-	if isExpired := seen.Expired || c.hasExpired(key, version); r.Kind != record.KindBlob || isExpired {
-		c.minVersions.Add(key, minVersionEntry{version, isExpired, r})
-	} else {
+	entry := minVersionEntry{version, seen.Expired || c.hasExpired(key, version), r}
+	if r.Kind == record.KindBlob && !entry.isExpired {
+		// Large values would fill the memory. A blob that its group has lost is unavailable once it leaves blobs.
+		entry.record = nil
 		c.blobs.Add(key, r)
 	}
+	c.minVersions.Add(key, entry)
 }

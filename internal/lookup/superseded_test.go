@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // A recovery from the four members that lack the newer version would make the refused record the latest one.
@@ -54,4 +56,37 @@ func TestReservedWriteFailsOnlyBesideARevocation(t *testing.T) {
 		require.ErrorIs(t, err, ErrRevoked)
 		require.NotErrorIs(t, err, ErrOutcomeUnknown)
 	}
+}
+
+// saveAndReplaceRival saves one of two records with the same sequence, and returns the other, which repair has
+// then spread because of its higher hash.
+func (c *cluster) saveAndReplaceRival(writer *testPeer, members []*testPeer) *record.Record {
+	rivals := []*record.Record{c.signValue("pointer", 7), c.sign(record.Record{Name: "pointer", Sequence: 7})}
+	slices.SortFunc(rivals, compareVersions)
+	require.NoError(c.t, c.write(writer, rivals[0]))
+	c.storeRecord(rivals[1], members)
+	return rivals[1]
+}
+
+func TestRivalOfASavedRecordIsNotReportedAsSaved(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	rival, other := c.saveAndReplaceRival(writer, members), c.signValue("other", 1)
+	err := c.write(writer, rival, other)
+	require.ErrorIs(t, err, ErrSuperseded)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	c.requireRecord(c.addReader(writer.router.Find(other.Key())), other)
+	require.NoError(t, c.write(writer, c.signValue("pointer", 8)))
+}
+
+func TestRivalOfASavedRecordIsNotReportedAsSavedByNewMembers(t *testing.T) {
+	c := newCluster(t)
+	members, successors := c.addMembers(4), c.addMembers(4)
+	rival := c.saveAndReplaceRival(c.addReader(c.startGroup("*", 1, members)), members)
+	c.storeRecord(rival, successors)
+	err := c.write(c.addReader(c.startGroup("*", 2, successors)), rival)
+	knownbug.ExpectFailure(t, "two records with one sequence were saved", func(t require.TestingT) {
+		require.Error(t, err, "two records with one sequence were saved")
+	})
 }

@@ -20,6 +20,8 @@ const (
 	WriteFull
 	// WriteInvalid says that an honest member rejects a record.
 	WriteInvalid
+	// WriteContested says that an honest member has held another record with the sequence of one of the write.
+	WriteContested
 )
 
 // DecideWrite applies the write rule.
@@ -33,6 +35,8 @@ func (t *Tally) DecideWrite() WriteOutcome {
 		return WriteFull
 	case t.IncludesHonestMember(t.FilterStatus(message.VoteInvalid)):
 		return WriteInvalid
+	case t.IncludesHonestMember(t.FilterStatus(message.VoteConflict)):
+		return WriteContested
 	}
 	return WriteUndecided
 }

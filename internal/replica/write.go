@@ -152,7 +152,7 @@ type change struct {
 }
 
 // planChange returns the records that are new, or else the first record whose sequence number
-// is not above that of a different stored record.
+// is not above that of a different stored record. The member may have acknowledged the rival of a contested one.
 func (v *Replica) planChange(records []*record.Record) (planned change, conflicting *record.Record) {
 	for _, r := range records {
 		entry, exists := v.store.Lookup(r.Key())
@@ -163,7 +163,7 @@ func (v *Replica) planChange(records []*record.Record) (planned change, conflict
 				planned.newKeyCount++
 			}
 			planned.growth += computeGrowth(r, entry)
-		case r.Version() != entry.Version:
+		case r.Version() != entry.Version || entry.IsContested:
 			return change{}, r
 		}
 	}

@@ -46,6 +46,9 @@ type Entry struct {
 	// Size is the length of the record's encoding.
 	Size   uint32
 	Pruned bool
+	// IsContested says that the record has replaced another one with the same sequence. Only the log
+	// shows that, so it is lost at a restart after a compaction, and not copied to other stores.
+	IsContested bool
 	// isHeader marks a record that only prevents a replay: a tombstone, a revocation or a pruned record.
 	isHeader bool
 }
@@ -94,6 +97,9 @@ func describeRecord(r *record.Record) Entry {
 
 func (s *Store) indexRecord(entry Entry, at location) {
 	entry.offset, entry.Size = at.offset, at.payloadSize
+	if previous := s.index.find(entry.Key); previous != nil && previous.Version.Sequence == entry.Version.Sequence {
+		entry.IsContested = previous.IsContested || previous.Version != entry.Version
+	}
 	s.index.insert(&entry, 0)
 	if entry.ExpiresAt != 0 && !entry.Pruned {
 		s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
