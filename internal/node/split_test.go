@@ -68,8 +68,9 @@ func (n *testNetwork) sendOrder(plan ring.Succession) {
 func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) {
 	n := startNetwork(t, 20, 7, 1, shortenLists)
 	request, halves := n.splitRange()
-	n.sendToRange(request.Config.Prefix.NextKey(), request)
 	n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool {
+		// An arbiter in a handoff ignores a request, so a group repeats it.
+		n.sendToRange(request.Config.Prefix.NextKey(), request)
 		return slices.ContainsFunc(configs, func(config *ring.Config) bool { return config.Order != nil })
 	})
 	crashPeers(n.listMembers(halves[0])[:3])
