@@ -62,6 +62,17 @@ func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
 	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
 }
 
+func TestClockQueryIsNotShedWithAHotKey(t *testing.T) {
+	f, _ := newHotFixture(t)
+	for range 1000 {
+		f.send(&message.Read{})
+	}
+	require.Empty(t, *f.send(&message.Read{Key: keyspace.Key{0: 1}}), "a key with the same last byte is served")
+	replies := *f.send(&message.Read{Key: keyspace.Key{0: 1}, Deadline: 1})
+	require.Len(t, replies, 1, "the clock query has no reply")
+	require.IsType(t, &message.VoteReply{}, replies[0])
+}
+
 func TestHintsNameTheFirstTierThatCanServeTheRate(t *testing.T) {
 	for rate, expected := range map[int]message.Tier{25: message.TierRoot, 200: message.TierInnerLeaf, 1000: message.TierLeaf} {
 		var meter readMeter

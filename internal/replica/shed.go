@@ -93,11 +93,12 @@ func (m *readMeter) chooseTier(weight int, now time.Duration) (chosen message.Ti
 }
 
 // shedHotRead reports whether to leave read unserved, and then points its sender to the
-// aggregators. A member serves every read that a forwarder passes on, and those that cost no upload.
+// aggregators. A member serves every read that a forwarder passes on, those that cost no upload, and
+// questions about its clock, which no aggregator answers.
 func (v *Replica) shedHotRead(request *rpc.Request, read *message.Read) bool {
 	m, now := &v.reads, v.env.Now()
 	isLocal := request.From == v.transport.Self() && read.Forward == 0
-	if !m.countRead(read.Key, now) || read.IsForwarded() || isLocal || m.buildHint == nil {
+	if read.Deadline != 0 || !m.countRead(read.Key, now) || read.IsForwarded() || isLocal || m.buildHint == nil {
 		return false
 	}
 	if v.transport.GetQueueDelay() <= minShedDelay && (read.IsFallback || m.admitRead(read, now)) {
