@@ -75,10 +75,16 @@ func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.P
 	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.Usage(prefix)), burstShare))
 }
 
-// chargeKeys accounts for the keys that a write has added to prefix.
+// chargeKeys accounts for the keys that a write has added to prefix. Below the cap no key is refused, so
+// they use up at most the burst. A larger backlog would be due at the cap, as a refusal of all new keys.
 func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Prefix, keyCount int) {
-	if q.limits.ComputeFill(s.Usage(prefix)) > freeFill {
-		q.addDelay(now, rateAccount{prefix: prefix, countsKeys: true}, time.Duration(keyCount)*q.limits.KeyRate.Interval)
+	account, rate, fill := rateAccount{prefix: prefix, countsKeys: true}, q.limits.KeyRate, q.limits.ComputeFill(s.Usage(prefix))
+	delay, bucket := time.Duration(keyCount)*rate.Interval, q.getBucket(account)
+	if fill < 1 {
+		delay = min(delay, time.Duration(rate.Burst)*rate.Interval-bucket.GetBacklog(now))
+	}
+	if fill > freeFill && delay > 0 {
+		q.addDelay(now, account, delay)
 	}
 }
 

@@ -10,7 +10,30 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
+
+func TestFloodOfTombstonesLeavesOneNewKeyInEachInterval(t *testing.T) {
+	f, limits := newFixture(t), DefaultLimits()
+	limits.MaxRecordCount, limits.KeyRate.Burst = 256, 16
+	f.voter.SetLimits(limits)
+	// The flood has paid its work, so it bypasses the check.
+	addKey := func(name string) {
+		tombstone := f.sign(record.Record{Name: name, Sequence: 1, Kind: record.KindTombstone})
+		planned := change{records: []*record.Record{tombstone}, newKeyCount: 1}
+		require.Equal(t, message.VoteSaved, f.voter.applyChange(Membership{Config: new(ring.Config)}, planned))
+	}
+	for index := range limits.MaxRecordCount {
+		addKey(fmt.Sprint("flood", index))
+	}
+	for index := range 3 {
+		draft := record.Record{Name: fmt.Sprint("later", index), Sequence: 1}
+		require.Equal(t, message.VoteFull, f.voteOnOtherOwner(draft))
+		f.RunFor(limits.KeyRate.Interval + time.Millisecond)
+		require.Equal(t, message.VoteNeedsWork, f.voteOnOtherOwner(draft), "interval %d", index)
+		addKey(draft.Name + " by another client")
+	}
+}
 
 func TestHeadersLimitTheRateOfNewKeysButNeverFillARange(t *testing.T) {
 	f, limits := newFixture(t), DefaultLimits()
