@@ -47,8 +47,8 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 
 // AcceptRecord implements statesync.Host. A source may prune a value only after its
 // expiry, and may not supply records of a future era.
-func (g *Manager) AcceptRecord(r *record.Record) bool {
-	return (!r.Pruned || g.mayBePruned(r.Key(), r.ExpiresAt)) && r.Era() <= g.findHighestEra(r.Key())
+func (g *Manager) AcceptRecord(r *record.Record, sources *ring.Config, slot int) bool {
+	return (!r.Pruned || g.mayBePruned(r.Key(), r.ExpiresAt, sources, slot)) && r.Era() <= g.findHighestEra(r.Key())
 }
 
 // ListSuspects implements statesync.Host.

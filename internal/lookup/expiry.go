@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -15,31 +16,39 @@ import (
 	"pollen.example/pollen/internal/tracing"
 )
 
+// lateVoteTimeout is how long a clockQuery waits for the other members if the clocks of a quorum disagree.
+const lateVoteTimeout = 600 * time.Millisecond
+
 // clockQuery is the operation that asks members whether their clocks have reached deadline, or with
 // message.DeadlineNow for their time.
 type clockQuery struct {
+	client     *Client
 	call       *collection.Call
 	deadline   uint64
 	isDecisive func(*collection.Tally) bool
-	// decisive is the tally that ended the query, or nil.
-	decisive *collection.Tally
-	onDone   func()
+	// isAwaitingLateVotes is set once a quorum has voted without a decision.
+	isAwaitingLateVotes bool
+	// result is the tally that ended the query, or nil. It is decisive, or has a quorum. Clocks advance, so
+	// the caller then starts another query.
+	result *collection.Tally
+	onDone func()
 }
 
-// findKnownExpiry returns the state of held by the cache or the latest clockQuery.
+// findKnownExpiry returns the state of held by the cache or the latest clockQuery. A write needs only the
+// version, so it waits neither for the clocks nor for a value that was erased.
 func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 	switch {
-	case r.client.cache.hasExpired(r.call.Key, held.Version):
+	case r.isForWrite || r.client.cache.hasExpired(r.call.Key, held.Version):
 		return quorum.ExpiryPassed
-	case r.check != nil && r.check.decisive != nil:
-		return r.check.decisive.DecideExpiry(held)
+	case r.check != nil && r.check.result != nil:
+		return r.check.result.DecideExpiry(held)
 	}
 	return quorum.ExpiryUnknown
 }
 
 func (r *read) isCheckingExpiry() bool { return r.check != nil && !r.check.call.IsDone() }
 
-// startExpiryCheck asks about the expiry of held, which too few voters hold.
+// startExpiryCheck asks about the expiry of held, which too few voters hold or agree on.
 func (r *read) startExpiryCheck(held quorum.Candidate) {
 	r.call.Trace.Emit(tracing.Query, identity.ID{}, "ask whether the expiry time of sequence %d has passed", held.Version.Sequence)
 	isDecisive := func(votes *collection.Tally) bool { return votes.DecideExpiry(held) != quorum.ExpiryUnknown }
@@ -51,9 +60,9 @@ func (r *read) startExpiryCheck(held quorum.Candidate) {
 // ask starts the query in the group of key. It runs under the permit of its read or write, because
 // waiting for another one could deadlock.
 func (x *clockQuery) ask(c *Client, key keyspace.Key, callDeadline time.Duration, trace tracing.Tracer) {
-	// An adjacent key has the same members and no record, so it is not hot.
+	// An adjacent key has the same members and no record, so their votes differ only by their clocks.
 	key[len(key)-1] ^= byte(1 + c.env.Random().IntN(255))
-	x.call = c.collector.NewCall(x, key, callDeadline, trace)
+	x.client, x.call = c, c.collector.NewCall(x, key, callDeadline, trace)
 	// The votes differ, so the query names the members: a forwarder would look for equal ones.
 	x.call.StartNamed()
 }
@@ -66,13 +75,24 @@ func (x *clockQuery) BuildQuery(header message.QueryHeader, _ bool) message.Quer
 
 func (*clockQuery) AddRecord(identity.ID, *record.Record) {}
 
-func (x *clockQuery) Evaluate() bool {
-	if index := slices.IndexFunc(x.call.ListTallies(), x.isDecisive); index >= 0 {
-		x.decisive = x.call.ListTallies()[index]
-		x.call.Succeed(x.decisive)
-		x.onDone()
+func (x *clockQuery) Evaluate() (isSuspended bool) {
+	tallies := x.call.ListTallies()
+	if index := slices.IndexFunc(tallies, x.isDecisive); index >= 0 {
+		x.finish(tallies[index])
+	} else if index := slices.IndexFunc(tallies, x.hasQuorum); index >= 0 && !x.isAwaitingLateVotes {
+		x.isAwaitingLateVotes = true
+		x.call.AddCleanup(overload.StartTimer(x.client.env, x.client.transport, lateVoteTimeout, overload.Reply, func() { x.finish(tallies[index]) }))
+		x.call.AskRemaining(tallies[index])
 	}
-	return false
+	return x.isAwaitingLateVotes
+}
+
+func (x *clockQuery) hasQuorum(t *collection.Tally) bool { return t.IsQuorum(x.ListUseful(t)) }
+
+func (x *clockQuery) finish(t *collection.Tally) {
+	x.result = t
+	x.call.Succeed(t)
+	x.onDone()
 }
 
 func (x *clockQuery) ListUseful(t *collection.Tally) ring.Slots {

@@ -91,7 +91,8 @@ func TestHoldersDecideExpiryWithoutCheck(t *testing.T) {
 			return false
 		}
 	}
-	c.requireTimelyExpiry(saved, members[:5], proof)
+	// Nine of any eleven votes are a majority.
+	c.requireTimelyExpiry(saved, members[:2], proof)
 }
 
 func TestExpiredVersionStaysExpired(t *testing.T) {

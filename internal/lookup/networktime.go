@@ -52,7 +52,7 @@ func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
 	return c.latestTimeSample.time.Add(wallAge), age <= maxEstimateAge && (wallAge-age).Abs() <= maxClockStep
 }
 
-// GetNetworkTime passes the median time of a quorum of the group of key to onDone, to within about a
+// GetNetworkTime passes the median time of the group of key to onDone, to within about a
 // second. It repeats a query that took too long for that.
 func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
 	var cancel env.Cancel
@@ -72,24 +72,32 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 	return func() { cancel() }
 }
 
-// sampleNetworkTime makes one query. The result is never much later than the true time, but earlier by
-// up to the duration of the query.
+// sampleNetworkTime queries the group until a majority of its clocks support their median. The result is
+// never much later than the true time, but earlier by up to the duration of the last query.
 func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
 	startedAt := c.readClocks()
-	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) }}
+	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && t.FindMedianTime().IsExact() }}
+	var cancelRepetition env.Cancel
 	query.onDone = func() {
+		earliest := query.result.FindMedianTime()
+		if !earliest.IsUsable() {
+			cancelRepetition = c.sampleNetworkTime(key, deadline, onDone)
+			return
+		}
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
 		endedAt := c.readClocks()
-		earliest := time.Unix(int64(min(query.decisive.FindMedianTime(), record.MaxExpiresAt)), 0)
 		width, now := time.Second+min(endedAt.since(startedAt), maxTimeVoteAge), endedAt.wall
-		if now.Before(earliest) || now.After(earliest.Add(width)) {
+		if now.Before(earliest.Time) || now.After(earliest.Add(width)) {
 			now = earliest.Add(width / 2)
 		}
 		onDone(timeSample{now, startedAt, endedAt}, nil)
 	}
 	query.ask(c, key, deadline, nil)
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
-	return query.call.Stop
+	return func() {
+		query.call.Stop()
+		cancelRepetition.Stop()
+	}
 }
 
 // isLiveAt reports whether r has an expiry time, and that is after now.

@@ -1,5 +1,5 @@
-// Package pruning erases expired values by the network time, the median of a quorum's clocks. No
-// single clock can erase a value or keep it: neither the peer's own nor the supervisor's.
+// Package pruning erases expired values by the network time, the median of a group's clocks. No
+// minority of them can erase a value, and neither can the supervisor's.
 package pruning
 
 import (
@@ -7,11 +7,19 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
 
-// ticksPerInterval is the number of prunings, and of attempts to measure the time, in Options.Interval.
-const ticksPerInterval = 8
+const (
+	// ticksPerInterval is the number of prunings, and of attempts to measure the time, in Options.Interval.
+	ticksPerInterval = 8
+	// failureMemory exceeds the time between two attempts of a transfer.
+	failureMemory = 15 * time.Second
+	// measurementTimeout is short, because a transfer may be waiting.
+	measurementTimeout = 4 * time.Second
+)
 
 // Options configure a Pruner.
 type Options struct {
@@ -32,12 +40,15 @@ type Pruner struct {
 	// networkTime is the latest measurement, or zero. It was made at measuredAt, and at localTime by the wall clock.
 	networkTime, localTime time.Time
 	measuredAt             time.Duration
-	isMeasuring            bool
+	// failedAt is when the latest measurement failed, or zero if it succeeded.
+	failedAt    time.Duration
+	isMeasuring bool
+	claims      *lru.Cache[ring.Ref, sourceClaims]
 }
 
 // New starts a Pruner.
 func New(options Options) *Pruner {
-	p := &Pruner{options: options}
+	p := &Pruner{options: options, claims: lru.New[ring.Ref, sourceClaims](maxSourceConfigs)}
 	env.Repeat(options.Env, options.Interval/ticksPerInterval, p.pruneStore)
 	return p
 }
@@ -49,31 +60,30 @@ func (p *Pruner) pruneStore() {
 		// The range of the retained records may be unavailable, and any other has the time too.
 		p.measureIfDue(keyspace.Prefix{Bits: p.options.Env.Random().Uint64(), Length: keyspace.MaxPrefixLength}.FirstKey())
 	}
-	// The monotonic clock stops during a suspend, which only delays the erasure.
-	cutoff := p.networkTime.Add(p.options.Env.Now() - p.measuredAt - p.options.Interval/2)
-	p.options.Store.PruneExpired(uint64(max(cutoff.Unix(), 0)))
+	if !p.hasClockStepped() {
+		cutoff := p.networkTime.Add(p.options.Env.Now() - p.measuredAt - p.options.Interval/2)
+		p.options.Store.PruneExpired(uint64(max(cutoff.Unix(), 0)))
+	}
 }
 
-// MayBePruned reports whether another peer may have erased the value of key that expires at
-// expiresAt. Until its first measurement, a peer has only its own clock for that.
-func (p *Pruner) MayBePruned(key keyspace.Key, expiresAt uint64) bool {
-	p.measureIfDue(key)
-	now := p.options.Env.WallTime()
-	if !p.networkTime.IsZero() {
-		now = p.networkTime.Add(max(p.options.Env.Now()-p.measuredAt, now.Sub(p.localTime)))
-	}
-	return int64(expiresAt) <= now.Unix()
+// computeClockStep returns how far the wall clock has moved beyond the monotonic one since the latest measurement.
+func (p *Pruner) computeClockStep() time.Duration {
+	return p.options.Env.WallTime().Sub(p.localTime.Add(p.options.Env.Now() - p.measuredAt))
 }
+
+// hasClockStepped reports whether the latest measurement is outdated by a suspend, or by a correction that
+// the clocks of the other members may share. The delay of the erasure covers a smaller step.
+func (p *Pruner) hasClockStepped() bool { return p.computeClockStep().Abs() >= p.options.Interval/4 }
 
 func (p *Pruner) measureIfDue(key keyspace.Key) {
 	e := p.options.Env
-	if p.isMeasuring || env.IsRecent(p.measuredAt, e.Now(), p.options.Interval) {
+	if p.isMeasuring || env.IsRecent(p.measuredAt, e.Now(), p.options.Interval) && !p.hasClockStepped() {
 		return
 	}
 	p.isMeasuring = true
-	p.options.GetNetworkTime(key, 0, func(now time.Time, err error) {
-		if p.isMeasuring = false; err == nil {
-			p.networkTime, p.localTime, p.measuredAt = now, e.WallTime(), e.Now()
+	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
+		if p.isMeasuring, p.failedAt = false, e.Now(); err == nil {
+			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
 		}
 	})
 }

@@ -1,8 +1,6 @@
 package quorum
 
 import (
-	"slices"
-
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -29,9 +27,8 @@ func classifyVote(vote *message.Vote, held Candidate) Expiry {
 	return ExpiryUnknown
 }
 
-// DecideExpiry returns the state of held that most votes imply, if an honest member is among those.
-// A quorum has at least 2f+1 members, so the state is known once all of them hold the record or
-// were asked about its expiry time.
+// DecideExpiry returns the state of held that the votes of a majority of the configuration imply. So
+// colluders and members with wrong clocks decide nothing while they are a minority together.
 func (t *Tally) DecideExpiry(held Candidate) Expiry {
 	if held.Record == nil || held.Record.ExpiresAt == 0 {
 		return ExpiryLive
@@ -41,23 +38,10 @@ func (t *Tally) DecideExpiry(held Candidate) Expiry {
 		state := classifyVote(&t.votes[slot], held)
 		voters[state] = voters[state].With(slot)
 	}
-	state := ExpiryLive
-	if voters[ExpiryPassed].Count() > voters[ExpiryLive].Count() {
-		state = ExpiryPassed
+	for _, state := range []Expiry{ExpiryLive, ExpiryPassed} {
+		if voters[state].Count() >= t.config.Majority() {
+			return state
+		}
 	}
-	if !t.IncludesHonestMember(voters[state]) {
-		return ExpiryUnknown
-	}
-	return state
-}
-
-// FindMedianTime returns the median of the answers to message.DeadlineNow, in Unix seconds. If a
-// quorum has voted, it lies between the clocks of two honest members.
-func (t *Tally) FindMedianTime() uint64 {
-	var times []uint64
-	for slot := range t.voted.All() {
-		times = append(times, t.votes[slot].Deadline)
-	}
-	slices.Sort(times)
-	return times[(len(times)-1)/2]
+	return ExpiryUnknown
 }

@@ -163,14 +163,14 @@ func TestExpiryRule(t *testing.T) {
 		script   []step
 		expected Expiry
 	}{
-		{"22 holders prove a live record", []step{{0, 22, voteFor(held)}}, ExpiryLive},
-		{"22 holders prove an expiry", []step{{0, 22, voteExpired(held)}}, ExpiryPassed},
-		{"21 holders prove nothing", []step{{0, 21, voteFor(held)}, {21, 21, voteExpired(held)}}, ExpiryUnknown},
-		{"the larger side wins", []step{{0, 22, voteFor(held)}, {22, 23, voteExpired(held)}}, ExpiryPassed},
-		{"a tie is live", []step{{0, 32, voteFor(held)}, {32, 32, voteExpired(held)}}, ExpiryLive},
+		{"33 holders prove a live record", []step{{0, 33, voteFor(held)}, {33, 31, voteExpired(held)}}, ExpiryLive},
+		{"33 holders prove an expiry", []step{{0, 33, voteExpired(held)}, {33, 31, voteFor(held)}}, ExpiryPassed},
+		{"32 holders prove no live record", []step{{0, 32, voteFor(held)}}, ExpiryUnknown},
+		{"the larger side of a quorum proves nothing", []step{{0, 11, voteFor(held)}, {11, 32, voteExpired(held)}}, ExpiryUnknown},
+		{"a tie proves nothing", []step{{0, 32, voteFor(held)}, {32, 32, voteExpired(held)}}, ExpiryUnknown},
 		{"another version proves nothing", []step{{0, 32, voteFor(other)}, {32, 32, voteExpired(other)}}, ExpiryUnknown},
-		{"an equal deadline that has passed", []step{{0, 22, voteOnDeadline(expiresAt, true)}}, ExpiryPassed},
-		{"an equal deadline that has not passed", []step{{0, 22, voteOnDeadline(expiresAt, false)}}, ExpiryLive},
+		{"an equal deadline that has passed", []step{{0, 33, voteOnDeadline(expiresAt, true)}}, ExpiryPassed},
+		{"an equal deadline that has not passed", []step{{0, 33, voteOnDeadline(expiresAt, false)}}, ExpiryLive},
 		{"an earlier deadline that has passed", []step{{0, 64, voteOnDeadline(expiresAt-1, true)}}, ExpiryUnknown},
 		{"a later deadline that has not passed", []step{{0, 64, voteOnDeadline(expiresAt+1, false)}}, ExpiryUnknown},
 	} {

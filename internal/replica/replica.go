@@ -116,7 +116,7 @@ func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) 
 	}
 	entry, _ := v.store.Lookup(read.Key)
 	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version, IsPartial: membership.IsPartial}
-	vote.Expired = entry.Pruned || v.hasPassed(entry.ExpiresAt)
+	vote.Expired = v.hasPassed(entry.ExpiresAt)
 	if vote.Deadline = read.Deadline; read.Deadline == message.DeadlineNow {
 		vote.Deadline = uint64(max(v.env.WallTime().Unix(), 0))
 	}

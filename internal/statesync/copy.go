@@ -16,7 +16,7 @@ const (
 	// copyPassCount is the number of times that all parts are copied. The second pass fetches what
 	// was withheld or written during the first.
 	copyPassCount = 2
-	// maxCopyFailures is the number of failures after which unconfirmed records end the copy of a part.
+	// maxCopyFailures is the number of failures after which unconfirmed or rejected records end the copy of a part.
 	maxCopyFailures = 3
 )
 
@@ -119,7 +119,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 			if isUnconfirmed {
 				picker.MarkFailed(lister)
 			}
-			if listErr == nil && (err == nil || isUnconfirmed && failureCount >= maxCopyFailures) {
+			if listErr == nil && (err == nil || (isUnconfirmed || errors.Is(err, ErrRejected)) && failureCount >= maxCopyFailures) {
 				c.isRetrying[index] = false
 				c.finishPart()
 			} else {

@@ -156,7 +156,7 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
 		answeredCount := len(batch)
 		if err == nil {
-			answeredCount, err = f.service.storeBatch(batch, reply)
+			answeredCount, err = f.storeBatch(batch, slot, reply)
 		}
 		if err != nil {
 			f.picker.MarkFailed(slot)
@@ -212,8 +212,8 @@ func (f *fetch) handleResult(worker, missCount int, missing []Entry, err error) 
 	}
 }
 
-// storeBatch stores the records of reply, and returns the number of requested entries that it covers.
-func (s *Service) storeBatch(requested []Entry, reply message.Message) (answeredCount int, err error) {
+// storeBatch stores the records of the reply of slot, and returns the number of requested entries that it covers.
+func (f *fetch) storeBatch(requested []Entry, slot int, reply message.Message) (answeredCount int, err error) {
 	if bulk, isBulk := reply.(*message.BulkRecordBatch); isBulk {
 		reply = &bulk.RecordBatch
 	}
@@ -228,29 +228,29 @@ func (s *Service) storeBatch(requested []Entry, reply message.Message) (answered
 		if offset < 0 {
 			return len(requested), fmt.Errorf("%w: key %s is out of order or was not requested", ErrInvalidReply, supplied.Key)
 		}
-		if answeredCount += offset + 1; supplied.Version.Compare(requested[answeredCount-1].Version) >= 0 && compareVersion(supplied, s.Store) > 0 {
+		if answeredCount += offset + 1; supplied.Version.Compare(requested[answeredCount-1].Version) >= 0 && compareVersion(supplied, f.service.Store) > 0 {
 			newer = append(newer, r)
 		}
 	}
 	if !isFull(*batch) {
 		answeredCount = len(requested)
 	}
-	return answeredCount, s.storeRecords(newer)
+	return answeredCount, f.service.storeRecords(newer, f.picker.Config, slot)
 }
 
-func (s *Service) storeRecords(records []*record.Record) error {
+// storeRecords offers each of records to the host, also after a rejection.
+func (s *Service) storeRecords(records []*record.Record, sources *ring.Config, slot int) (rejection error) {
 	if err := record.VerifyAll(records, s.NetworkID); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidReply, err)
 	}
 	for _, r := range records {
-		if !s.Host.AcceptRecord(r) {
-			return fmt.Errorf("%w: key %s", ErrRejected, r.Key())
-		}
-		if _, err := s.Store.Put(r); err != nil {
+		if !s.Host.AcceptRecord(r, sources, slot) {
+			rejection = fmt.Errorf("%w: key %s", ErrRejected, r.Key())
+		} else if _, err := s.Store.Put(r); err != nil {
 			return err
 		}
 	}
-	return nil
+	return rejection
 }
 
 func (f *fetch) finish(err error) {

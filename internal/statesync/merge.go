@@ -213,7 +213,8 @@ func (j *merge) selectSources() (selected ring.Slots) {
 
 func (j *merge) startFetches(idle ring.Slots) {
 	selected := j.selectSources()
-	for slot := range (idle & selected).All() {
+	// The first source gets the request for a record, and must not be the one that has just failed to supply it.
+	for _, slot := range slices.SortedStableFunc((idle & selected).All(), func(a, b int) int { return j.sources[a].failureCount - j.sources[b].failureCount }) {
 		j.fetchSource(slot)
 	}
 	if idle&^selected != 0 && j.cancelAllowanceTimer == nil {

@@ -66,8 +66,8 @@ type (
 type Host interface {
 	// GetSourceState rates the local store as a source of scope for prefix. request is nil if nobody has asked.
 	GetSourceState(request *rpc.Request, scope Scope, prefix keyspace.Prefix) uint8
-	// AcceptRecord is called after signature verification.
-	AcceptRecord(r *record.Record) bool
+	// AcceptRecord is called after signature verification. slot in sources has supplied r.
+	AcceptRecord(r *record.Record, sources *ring.Config, slot int) bool
 	// ListSuspects returns the members of config that probably do not answer.
 	ListSuspects(config *ring.Config) ring.Slots
 }

@@ -1,12 +1,12 @@
 package timesync
 
 import (
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/certified/timebound"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -46,8 +46,8 @@ type timedReply struct {
 	arrivedAt time.Duration
 }
 
-// GetWallTime returns the median wall clock of the latest survey, which lies between the clocks of two
-// honest peers, or else the local one. A fifth of all home clocks are too wrong for a certificate.
+// GetWallTime returns the median wall clock of the latest survey, which no minority of that group
+// can choose, or else the local one. A fifth of all home clocks are too wrong for a certificate.
 func (s *Service) GetWallTime() time.Time {
 	now, surveyedAt := s.env.Now(), s.surveys.wallTimeAt
 	if !env.IsRecent(surveyedAt, now, maxWallTimeAge) || s.Clock.HasPausedSince(surveyedAt) {
@@ -130,9 +130,8 @@ func (v *survey) narrowBounds() {
 			s.Clock.Narrow(bounds, now)
 		}
 	}
-	if len(wallTimes) >= v.config.Quorum() {
-		slices.SortFunc(wallTimes, time.Time.Compare)
-		s.surveys.wallTime, s.surveys.wallTimeAt = wallTimes[len(wallTimes)/2], now
+	if median := quorum.ComputeMedianTime(wallTimes, v.config); median.IsExact() || median.IsUsable() && v.pendingCount == 0 {
+		s.surveys.wallTime, s.surveys.wallTimeAt = median.Time, now
 	}
 }
 

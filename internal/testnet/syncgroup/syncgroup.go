@@ -103,8 +103,8 @@ type peerHost struct{ peer *Peer }
 func (h peerHost) GetSourceState(*rpc.Request, statesync.Scope, keyspace.Prefix) uint8 {
 	return h.peer.SourceState
 }
-func (h peerHost) AcceptRecord(*record.Record) bool   { return !h.peer.RejectsRecords }
-func (peerHost) ListSuspects(*ring.Config) ring.Slots { return 0 }
+func (h peerHost) AcceptRecord(*record.Record, *ring.Config, int) bool { return !h.peer.RejectsRecords }
+func (peerHost) ListSuspects(*ring.Config) ring.Slots                  { return 0 }
 
 func (p *Peer) handleRequest(request *rpc.Request) {
 	p.RequestCount++

@@ -1,0 +1,9 @@
+package collection
+
+// AskRemaining asks all members of t that have not answered, once. It serves an operation that needs
+// more votes than a quorum, and that suspends c from then on.
+func (c *Call) AskRemaining(t *Tally) {
+	c.setState(callDispatching)
+	c.setTarget(t)
+	c.askMembers(t.listUnanswered(), t.Voted())
+}

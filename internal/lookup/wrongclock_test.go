@@ -1,0 +1,73 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// measureClockError returns the network time that a new reader obtains, minus the true time.
+func (c *cluster) measureClockError(key keyspace.Key, proof *ring.Proof) (offset time.Duration, err error) {
+	isDone := false
+	c.addReader(proof).client.GetNetworkTime(key, 0, func(now time.Time, timeErr error) { isDone, offset, err = true, now.Sub(c.WallTime()), timeErr })
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return isDone }))
+	return offset, err
+}
+
+func TestMinorityOfWrongClocksDecidesNoExpiry(t *testing.T) {
+	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
+		for index, wrongCount := range []int{22, 31} {
+			saved := c.signExpiring(uint64(1+index), testLifetime)
+			c.storeRecord(saved, members)
+			c.requireTimelyExpiry(saved, members[:wrongCount], proof)
+		}
+	})
+}
+
+func TestMinorityOfWrongClocksCannotMoveTheNetworkTime(t *testing.T) {
+	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
+		for _, offset := range []time.Duration{clockError, -clockError, 8 * time.Second, -8 * time.Second} {
+			falsifyTime(members[:31], offset)
+			measured, err := c.measureClockError(keyspace.Key{}, proof)
+			require.NoError(t, err)
+			require.LessOrEqual(t, measured.Abs(), time.Second, "31 clocks are wrong by %s", offset)
+		}
+	})
+}
+
+func TestExpiryAndTimeAreUnavailableWithoutAMajorityOfEqualClocks(t *testing.T) {
+	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
+		saved := c.signExpiring(1, time.Hour)
+		c.storeRecord(saved, members)
+		falsifyTime(members[:22], clockError)
+		killPeers(members[43:])
+		require.ErrorIs(t, c.get(c.addReader(proof), saved.Key()).Err, ErrUnavailable)
+		_, err := c.measureClockError(saved.Key(), proof)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+func TestReadAtTheExpiryTimeWaitsUntilAMajorityAgrees(t *testing.T) {
+	c := newCluster(t)
+	members, saved := c.addMembers(4), c.signExpiring(1, 3*time.Second)
+	reader := c.addReader(c.startGroup("*", 1, members))
+	c.storeRecord(saved, members)
+	falsifyTime(members[:2], 5*time.Second)
+	require.Equal(t, GetResult{Record: saved, Expired: true}, c.get(reader, saved.Key()))
+	require.GreaterOrEqual(t, uint64(c.WallTime().Unix()), saved.ExpiresAt)
+}
+
+func TestMajorityOfWrongClocksDecidesNoExpiry(t *testing.T) {
+	c := newCluster(t)
+	members, saved := c.addMembers(64), c.signExpiring(1, time.Hour)
+	reader := c.addReader(c.startGroup("*", 1, members))
+	c.storeRecord(saved, members)
+	falsifyTime(members[:33], clockError)
+	result := c.get(reader, saved.Key())
+	knownbug.ExpectFailure(t, "a live value is hidden", func(t require.TestingT) { require.False(t, result.Expired, "a live value is hidden") })
+}
