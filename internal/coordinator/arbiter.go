@@ -26,6 +26,8 @@ type arbitration struct {
 
 	// recoveryOrderedAt is the time of the latest order.
 	recoveryOrderedAt time.Duration
+	// latestReservation is the last one that was sent to this group as an arbiter, or nil.
+	latestReservation *ring.Reservation
 }
 
 // getOrderTimeout returns the time that an arbiter gets to order a recovery, and that an order gets
@@ -43,7 +45,7 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 	s.learnFromPeer(call, request.Stalled)
 	g := s.findStalledGroup(request)
 	switch {
-	case g == nil, s.refill.isActive, stalled.FindSlot(call.From) < 0, !request.HasMajority():
+	case g == nil, !s.knowsEveryOrder(stalled), stalled.FindSlot(call.From) < 0, !request.HasMajority():
 		return
 	case env.IsRecent(g.recoveryOrderedAt, now, s.getOrderTimeout()), g.pendingRequest != nil && request.Compare(g.pendingRequest) <= 0:
 		return
@@ -57,15 +59,23 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 	if g.pendingRequest, g.lastRequestAt = request, now; isProbing {
 		return
 	}
-	members, arbiter, slots := s.probeMembers(stalled), s.probeMembers(s.findArbiter(request)), s.probeRing()
+	members, arbiter, slots := s.probeMembers(stalled), s.probeMembers(s.findArbiterConfig(request)), s.probeRing()
 	s.env.After(probeTimeout, func() { s.arbitrate(g, members, arbiter, slots) })
 }
 
-// findArbiter returns the configuration that would order request, or nil if there is none.
-func (s *Supervisor) findArbiter(request *ring.RecoveryRequest) *ring.Config {
+// findArbiter returns the group that would order request, or nil if there is none.
+func (s *Supervisor) findArbiter(request *ring.RecoveryRequest) *group {
 	prefix := request.Config.Prefix
 	if next, _ := s.groups.findOverlapping(prefix.NextKey().Prefix(ring.MaxDepth)); prefix.Length > 0 && len(next) > 0 {
-		return next[0].config()
+		return next[0]
+	}
+	return nil
+}
+
+// findArbiterConfig returns the configuration of findArbiter, or nil.
+func (s *Supervisor) findArbiterConfig(request *ring.RecoveryRequest) *ring.Config {
+	if arbiter := s.findArbiter(request); arbiter != nil {
+		return arbiter.config()
 	}
 	return nil
 }
@@ -75,7 +85,7 @@ func (s *Supervisor) findArbiter(request *ring.RecoveryRequest) *ring.Config {
 func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) {
 	request := g.pendingRequest
 	g.pendingRequest = nil
-	stalled, arbiter := request.Stalled.Config(), s.findArbiter(request)
+	stalled, arbiter := request.Stalled.Config(), s.findArbiterConfig(request)
 	if !hasQuorumReturned(request, members) {
 		g.confirmedAt = s.env.Now()
 	} else if s.env.Now()-max(g.confirmedAt, g.firstRequestAt) < 2*s.getOrderTimeout() {
@@ -92,15 +102,15 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 		g.postponedAt = s.env.Now()
 		return
 	}
-	if env.IsRecent(g.postponedAt, s.env.Now(), 3*probeTimeout) {
-		// The partition may have ended during the probes.
+	if env.IsRecent(g.postponedAt, s.env.Now(), s.getOrderTimeout()) {
+		// The partition may have ended during the probes. Requests, and so probes, can be many seconds apart.
 		return
 	}
 	if stalled.Prefix.Length > 0 {
-		// The members that can promise must not suffice for a rival order of the arbiter too. See spec/threshold.pml.
+		// If the reservation fails to exclude a rival order, the members that can promise do not suffice for both. See spec/threshold.pml.
 		threshold = max(threshold, members.promiserCount-stalled.FaultLimit())
 	}
-	s.orderRecovery(g, request, threshold, func(_ ring.Ref, err error) {
+	s.orderRecovery(g, request, threshold, func(error) bool { return false }, func(_ ring.Ref, err error) {
 		if err != nil {
 			s.env.Logger().Warn("recovery order failed", "config", stalled.Ref, "error", err)
 		}

@@ -99,6 +99,15 @@ func suggestRepair(p *healthProbe) string {
 	}
 }
 
+// suggestRepairAfterRestore is suggestRepair for a group whose earlier orders the supervisor may have lost.
+func suggestRepairAfterRestore(p *healthProbe) string {
+	const warning = "The supervisor was restored, and may have ordered a recovery of this group before. "
+	if p.answerCount < p.config.Majority() {
+		return warning + suggestRepair(p)
+	}
+	return fmt.Sprintf(warning+"It orders none by itself. Restart the missing peers, or rule out that and a partition and run: pollen ring recover '%s'", p.config.Prefix)
+}
+
 func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
 	cause := fmt.Sprintf("%d of %d sampled members vote, and too many ranges are failing to ask all members.", p.readerCount, p.askedCount)
 	return Diagnosis{HealthUnknown, cause, "Check the supervisor's connectivity, and look for a network-wide outage."}
@@ -119,6 +128,10 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 			"After a key was retired, wait a minute for the members to confirm it. If it lasts, follow \"If the key is stolen\" in docs/operations.md."}
 	} else if mayBeOutdated && now < s.ringLearnedAt {
 		diagnosis = Diagnosis{HealthUnknown, diagnosis.Cause + " The group may have replaced them while the supervisor was down.", "Wait until the peers have registered again."}
+	}
+	if needsRecovery := p.answerCount < p.config.Quorum() || p.stalledCount > p.config.FaultLimit(); needsRecovery && p.isFull() &&
+		diagnosis.Health != HealthUnknown && !s.knowsEveryOrder(p.config) {
+		diagnosis.NextStep = suggestRepairAfterRestore(p)
 	}
 	switch {
 	case diagnosis.isOutage() && !h.isInOutage():

@@ -102,7 +102,7 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 		rpc.Call(s.Transport, s.findContact(p.config, slot), request, options, func(reply *message.VoteProbeReply, err error) {
 			if s.prober.callCount--; err == nil {
 				p.addReply(reply)
-				s.refill.noteResponse(p.config.Members[slot].ID, s.env.Now())
+				s.refill.noteResponse(p.config.Members[slot].ID, reply, s.env.Now())
 				s.peerClocks.addSample(reply.UnixMilliseconds, s.env.Now())
 			}
 			if pendingCount--; pendingCount == 0 {

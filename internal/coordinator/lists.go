@@ -151,7 +151,9 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	size := min(s.network.GroupSize, len(entries))
 	number := g.firstListNumber
 	if number == 0 || number != g.config().ListNumber {
-		number = s.allocateListNumber()
+		if number = s.allocateListNumber(); s.getHistoryStart() == pendingHistoryStart {
+			s.setHistoryStart(number)
+		}
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.chooseCertificateLifetime(g.config())}
 	g.candidates = admission.ArrangeCandidates(entries, size)

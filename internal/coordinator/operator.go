@@ -46,8 +46,12 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
 				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
-			s.orderRecovery(g, request, threshold, func(successor ring.Ref, err error) {
-				if !errors.Is(err, errSlowDisk) {
+			// The operator can repair a range whose arbiter is down. A majority of promises also excludes a rival by itself, unless members collude.
+			isTolerated := func(err error) bool {
+				return errors.Is(err, errNotReserved) || errors.Is(err, ErrRivalOrder) && threshold >= config.Majority()
+			}
+			s.orderRecovery(g, request, threshold, isTolerated, func(successor ring.Ref, err error) {
+				if !errors.Is(err, errSlowDisk) && !errors.Is(err, errReplaced) {
 					s.noteRecoveryAttempt(config, threshold, answerCount, true)
 				}
 				if err != nil {

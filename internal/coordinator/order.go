@@ -42,15 +42,34 @@ func (s *Supervisor) chooseRecovery(request *ring.RecoveryRequest) (*ring.Succes
 	return &request.Succession, nil
 }
 
-// orderRecovery saves an order for the verified request of g that needs threshold promises, and then
-// sends it to the members.
-func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, threshold int, onDone func(ring.Ref, error)) {
-	plan, err := s.chooseRecovery(request)
-	if err != nil {
+// orderRecovery orders the verified request of g, with threshold promises, after the arbiter has reserved that order.
+// isTolerated selects the errors of the reservation that do not prevent the order.
+func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, threshold int, isTolerated func(error) bool, onDone func(ring.Ref, error)) {
+	stalled := request.Stalled.Config()
+	switch plan, err := s.chooseRecovery(request); {
+	case err != nil:
 		onDone(ring.Ref{}, err)
-		return
+	case plan != &request.Succession:
+		s.sendOrder(g, stalled, plan, threshold, onDone)
+	default:
+		g.recoveryOrderedAt = s.env.Now()
+		s.reserveOrder(request, threshold >= stalled.StrictMajority() && threshold > stalled.Majority(), func(err error) {
+			if err == nil || isTolerated(err) {
+				// Another order may have been saved meanwhile.
+				plan, err = s.chooseRecovery(request)
+			}
+			if err != nil {
+				onDone(ring.Ref{}, err)
+				return
+			}
+			s.sendOrder(g, stalled, plan, threshold, onDone)
+		})
 	}
-	stalled, successor := request.Stalled.Config(), plan.Config
+}
+
+// sendOrder saves the order for plan, and then sends it to the members of stalled.
+func (s *Supervisor) sendOrder(g *group, stalled *ring.Config, plan *ring.Succession, threshold int, onDone func(ring.Ref, error)) {
+	successor := plan.Config
 	startedAt := s.env.Now()
 	g.recoveryOrderedAt = startedAt
 	s.writeState(orderStatePrefix+successor.Prefix.String(), plan)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 )
 
 // maxResponses is the size of the sample in a large ring.
@@ -17,8 +18,9 @@ type probeResponse struct {
 	at     time.Duration
 }
 
-func (r *refill) noteResponse(member identity.ID, now time.Duration) {
-	if r.isActive {
+// noteResponse ignores a member that resigns, which does not try to register.
+func (r *refill) noteResponse(member identity.ID, reply *message.VoteProbeReply, now time.Duration) {
+	if r.isActive && !reply.IsResigning {
 		r.responses = append(r.responses[max(0, len(r.responses)+1-maxResponses):], probeResponse{member, now})
 	}
 }

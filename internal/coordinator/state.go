@@ -77,6 +77,9 @@ func (s *Supervisor) restore() error {
 		return nil
 	}
 	s.startRefill("restart")
+	if len(names) == 0 || s.store.IsRestored() {
+		s.setHistoryStart(pendingHistoryStart)
+	}
 	// A group announces a configuration without a countersignature several times per heartbeat. One that
 	// a copied directory lacks has a countersignature, and shows only when a member registers.
 	learningTime := s.network.Timing.Lease / 2

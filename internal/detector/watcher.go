@@ -29,6 +29,8 @@ type Watcher struct {
 
 	// accused and noticed are the members that reports and notices claim to have failed.
 	accused, noticed ring.Slots
+	// replyRequired are the members that RequireReplies has ever named.
+	replyRequired ring.Slots
 	// budget is the number of probes that those claims may still cause until a heartbeat after refilledAt.
 	budget                                                 int
 	refilledAt, noticedAt                                  time.Duration
@@ -64,7 +66,10 @@ func (w *Watcher) RequireReplies(slots ring.Slots) {
 	for slot := range (slots & w.detector.ListSuspects(w.config)).All() {
 		w.detector.peers[w.config.Members[slot].ID].needsReply = true
 	}
+	// Another datagram may just have ended the suspicion of a member that is new in slots.
+	w.probeUnchecked(slots&^w.replyRequired, ring.MaxGroupSize, 0)
 	w.probeUnchecked(slots, ring.MaxGroupSize, w.detector.options.Heartbeat)
+	w.replyRequired |= slots
 }
 
 // HandleNotice probes the members that another member has found overdue.

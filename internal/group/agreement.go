@@ -28,6 +28,9 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 		m.startRoundTimer(effects.TimerRound)
 	}
 	for _, claim := range effects.Claims {
+		if claim.Kind == ring.ClaimPrevote {
+			m.recordOrderVote(claim)
+		}
 		m.publish(claim)
 	}
 }

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/recovery"
 	"pollen.example/pollen/internal/ring"
@@ -18,7 +19,7 @@ func (m *membership) newArbiter() *recovery.Arbiter {
 func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message.OrderRequest) {
 	reply, prefix := &message.OrderReply{}, orderRequest.Config.Prefix
 	for _, m := range g.memberships {
-		if m.proof == nil || m.isReplaced() || !m.config.Prefix.Contains(prefix.NextKey()) || m.config.Prefix.Overlaps(prefix) {
+		if !m.isArbiterOf(prefix) {
 			continue
 		}
 		if orderRequest.CanFollow(m.config.Order) {
@@ -32,8 +33,21 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 	request.Reply(reply)
 }
 
+// allowsOrder reports whether the member may vote for the result of deriveOrder.
+func (m *membership) allowsOrder(isStrict bool) bool {
+	if reservation := m.findReservation(); reservation != nil {
+		return isStrict == reservation.Strict
+	}
+	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
+	return !env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch) && m.arbiter.AllowsOrder(isStrict)
+}
+
 func (m *membership) deriveOrder(isStrict bool) *ring.Config {
 	order := m.arbiter.BuildOrder(isStrict)
+	if reservation := m.findReservation(); reservation != nil {
+		order = reservation.BuildOrder()
+		order.Strict = isStrict
+	}
 	if order == nil {
 		return nil
 	}

@@ -41,7 +41,8 @@
 // A plan replaces the stalled configuration and every later one that its signer knows: decided
 // successors, the other half of a merge, and earlier orders. A member promises only to an order that
 // replaces all of those. Survivors cannot tell whether the missing members of an ordered successor
-// have saved writes there, so every later recovery needs its promises and state too.
+// have saved writes there, so every later recovery needs its promises and state too. When a plan cannot
+// name them all, the latest proven one stands for those that it replaces.
 //
 // An order can arrive after the handoff that it was to replace. It binds every configuration that it
 // names until it is void: one of them has handed its range to a configuration that the order leaves

@@ -11,7 +11,7 @@ import (
 // handleVoteProbe answers with SelectMembership, which also decides on real reads and writes. Partial
 // votes do not count, because a quorum of them decides nothing.
 func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe) {
-	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
+	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli())), IsResigning: g.IsResigning()}
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
 		if found && !selected.IsPartial && m.config == selected.Config {

@@ -27,6 +27,7 @@ type membership struct {
 	resumption
 	planning
 	recoveryState
+	arbitration
 
 	arbiter   *recovery.Arbiter
 	agreement *agreement.Machine
@@ -74,6 +75,9 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 	}
 	m.manager.markDropped(dropped)
 	m.store.SetState(m.buildStateName(), nil)
+	if len(m.votedOrders) > 0 {
+		m.store.SetState(m.buildOrderVotesStateName(), nil)
+	}
 	m.log("membership dropped")
 }
 
@@ -140,6 +144,7 @@ func (m *membership) runPeriodicChecks() {
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
+	m.shareReservation()
 	m.announceOldSignature()
 	if !m.isActive() {
 		return

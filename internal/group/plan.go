@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
@@ -57,7 +56,8 @@ func (m *membership) reviewPlan() {
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
+	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.findReservation() == nil &&
+		m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -201,8 +201,7 @@ func (m *membership) chooseTransition() message.Transition {
 
 func (m *membership) allowsTransition(transition message.Transition) bool {
 	if transition == message.TransitionOrder || transition == message.TransitionStrictOrder {
-		// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
-		return !env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch) && m.arbiter.AllowsOrder(transition == message.TransitionStrictOrder)
+		return m.allowsOrder(transition == message.TransitionStrictOrder)
 	}
 	return m.allowsResize(transition)
 }

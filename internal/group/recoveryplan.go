@@ -161,12 +161,12 @@ func (m *membership) settleMembers(filled *assignment, vacant ring.Slots) bool {
 	next, list := filled.next, filled.list
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
-	survivorCount := m.config.Size() - vacant.Count()
 	if mayShrink && filled.unfilled.Count() > next.FaultLimit() {
-		filled.removeUnfilled(m.config.MinRecoverySize(survivorCount))
+		filled.removeUnfilled(m.config.MinRecoverySize(m.config.Size() - vacant.Count()))
 	}
 	keepsMember := !vacant.Has(m.slot) || m.listResignedSlots().Has(m.slot)
-	return keepsMember && survivorCount+m.countAnswered(filled.chosen) >= next.Quorum()
+	runningCount := m.config.Size() - (vacant | m.detector.ListSuspects(m.config)).Count()
+	return keepsMember && runningCount+m.countAnswered(filled.chosen) >= next.Quorum()
 }
 
 // findInheritedOrder returns the Order of the newest configuration in chain, which is in ascending order, that is the

@@ -79,7 +79,7 @@ func (m *membership) save() {
 	m.writeState(m.buildStateName(), &saved)
 }
 
-// restore loads the floors, lists and memberships.
+// restore loads the floors, lists, memberships and reservations.
 func (g *Manager) restore() error {
 	if err := g.readState(droppedConfigsStateName, wire.Func(g.codeDroppedConfigs)); err != nil {
 		return err
@@ -102,7 +102,7 @@ func (g *Manager) restore() error {
 		}
 		g.restoreMembership(&saved)
 	}
-	return nil
+	return g.restoreReservations()
 }
 
 func (g *Manager) restoreMembership(saved *savedMembership) {

@@ -32,6 +32,8 @@ type VoteProbeReply struct {
 	UnixMilliseconds uint64
 	// VotesPartially reports that it would give partial votes, while it copies a recovered range.
 	VotesPartially bool
+	// IsResigning reports that the peer asks to be replaced, and holds no lease.
+	IsResigning bool
 }
 
 // Code implements wire.Value.
@@ -40,6 +42,6 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
 	if c.HasMore() {
-		c.Flags(&m.VotesPartially)
+		c.Flags(&m.VotesPartially, &m.IsResigning)
 	}
 }

@@ -18,6 +18,8 @@ func init() {
 	register[AddressReply](88, "address_reply", PriorityMembership)
 	register[HealthRequest](89, "health_request", PriorityMembership)
 	register[HealthReply](90, "health_reply", PriorityMembership)
+	register[ReservationRequest](94, "reservation_request", PriorityMembership)
+	register[ReservationReply](95, "reservation_reply", PriorityMembership)
 }
 
 // FailureNotice tells the other members of a configuration, one-way, that many may have failed at once.
@@ -52,6 +54,29 @@ type OrderReply struct {
 
 // Code implements wire.Value.
 func (m *OrderReply) Code(c *wire.Codec) { wire.Optional(c, &m.Order) }
+
+// ReservationRequest delivers the supervisor's reservation to a member of the arbiter Tag. Members pass it on, one-way.
+type ReservationRequest struct {
+	Tag         Tag
+	Reservation *ring.Reservation
+}
+
+// Code implements wire.Value.
+func (m *ReservationRequest) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	wire.Ref(c, &m.Reservation)
+}
+
+// ReservationReply answers ReservationRequest.
+type ReservationReply struct {
+	// IsReserved promises that the member has voted for no rival order, and will not.
+	IsReserved bool
+	// HasRival says that it has voted for one, or that its group has decided one.
+	HasRival bool
+}
+
+// Code implements wire.Value.
+func (m *ReservationReply) Code(c *wire.Codec) { c.Flags(&m.IsReserved, &m.HasRival) }
 
 // RecoveryStatusRequest asks a member, for the operator, whether its group is stalled.
 type RecoveryStatusRequest struct {

@@ -208,6 +208,12 @@ func (r *recorder) exerciseMembership() {
 	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
 	// Only a peer with an accepted backup sends this.
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RestoreRequest{Token: 1})
+	// The arbiter may have ordered the recovery before the operator could reserve it.
+	arbiter, request := r.waitUntilHealthy(time.Minute)[2], r.signRequest(stalled, buildRecovery(stalled))
+	reservation := ring.SignReservation(supervisorKey, &request.RecoveryRequest, 1, false)
+	for slot := range arbiter.Members {
+		returning.Transport.Send(arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(arbiter.Hash()), Reservation: reservation})
+	}
 	returning.Leave()
 	r.RunFor(virtual.DefaultDelay / 2)
 	r.restartPeer(returning)

@@ -2,12 +2,18 @@ package faultinjection
 
 import (
 	"fmt"
+	"strings"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
+
+// operatorInterval is the time between two looks of the operator at the status.
+const operatorInterval = 10 * heartbeat
 
 // productSupervisor is the durable state of the product's supervisor. It samples fairly, so a run
 // with it has no more colluders in all than one group tolerates.
@@ -38,6 +44,16 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}
 	r.supervisorHost.SetReceiver(started.Receive)
+	env.Repeat(r.supervisorHost, operatorInterval, func() { recoverAfterRestore(started) })
+}
+
+// recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself.
+func recoverAfterRestore(supervisor *coordinator.Supervisor) {
+	for _, group := range supervisor.Status().Groups {
+		if strings.Contains(group.NextStep, "The supervisor was restored") {
+			supervisor.Recover(group.Ref.Prefix, 0, func(ring.Ref, error) {})
+		}
+	}
 }
 
 // crashSupervisor restarts the product's supervisor from its disk, or from its key alone.

@@ -1,0 +1,194 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
+type rivalRequests struct {
+	*testNetwork
+	stalled, arbiter *ring.Config
+	first, second    *message.OrderRequest
+}
+
+// startRivalRequests returns two disjoint groups of seven, which the supervisor knows.
+func startRivalRequests(t *testing.T) *rivalRequests {
+	n, configs := startDisjointGroups(t, 1)
+	n.restartSupervisor()
+	n.RunFor(30 * time.Second)
+	r := &rivalRequests{testNetwork: n, stalled: configs[0], arbiter: configs[1]}
+	require.Equal(t, r.arbiter.Ref, n.supervisor.Proofs()[1].Config().Ref)
+	secondPlan := buildRecovery(r.stalled)
+	secondPlan.Config.RotationCursor++
+	r.first, r.second = n.signRequest(r.stalled, buildRecovery(r.stalled)), n.signRequest(r.stalled, secondPlan)
+	return r
+}
+
+// requestFromSupervisor repeats request until the result is called.
+func (r *rivalRequests) requestFromSupervisor(request *message.OrderRequest) env.Cancel {
+	requester := r.listMembers(r.stalled)[0]
+	return env.Repeat(requester.host, time.Second, func() { requester.Transport.Send(r.parameters.Supervisor, request) })
+}
+
+// withholdStatements keeps every peer from sending and pulling statements of kind, except for a proposal.
+func (n *testNetwork) withholdStatements(kind ring.ClaimKind) {
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		return findStatement(m, kind) != nil && m.(*message.Update).Proposal == nil
+	}
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+		pull, isPull := m.(*message.Pull)
+		return isPull && slices.ContainsFunc(pull.Inventories, func(i message.Inventory) bool { return i.Kind == kind })
+	}
+}
+
+func (r *rivalRequests) hasPromised() bool {
+	return hasPromised(r.listMembers(r.stalled), r.stalled)
+}
+
+func TestSupervisorOrdersNoRivalToAnOrderOfTheArbiter(t *testing.T) {
+	for name, isAnnounced := range map[string]bool{"known to the supervisor": true, "decided without its knowledge": false} {
+		t.Run(name, func(t *testing.T) {
+			r := startRivalRequests(t)
+			if !isAnnounced {
+				r.withholdStatements(ring.ClaimReady)
+			}
+			r.sendDecision(r.arbiter, func(next *ring.Config) { next.Order = r.first.BuildOrder() })
+			r.RunFor(time.Second)
+			r.requestFromSupervisor(r.second)
+			require.False(t, r.RunUntil(35*time.Second, r.hasPromised), "the supervisor has ordered a rival")
+		})
+	}
+}
+
+func TestOperatorCannotRecoverAMinorityThatAnOrderOfTheArbiterReplaces(t *testing.T) {
+	r := startRivalRequests(t)
+	r.addPeers(4)
+	r.RunFor(10 * time.Minute)
+	configs := r.waitUntilHealthy(time.Minute)
+	r.sendDecision(configs[1], func(next *ring.Config) {
+		plan := buildRecovery(configs[0])
+		next.Order = plan.BuildOrder()
+	})
+	r.RunFor(10 * time.Second)
+	crashPeers(r.listMembers(configs[0])[:4])
+	r.RunFor(2 * time.Minute)
+	require.ErrorIs(t, r.recoverRange(configs[0].Prefix, 3), coordinator.ErrRivalOrder)
+	r.requireNoRecovery(time.Minute, r.peers, configs[0])
+}
+
+func TestArbiterDecidesTheOrderOfTheSupervisorAlthoughBothRestart(t *testing.T) {
+	r := startRivalRequests(t)
+	arbiterMembers := r.listMembers(r.arbiter)
+	crashPeers(arbiterMembers[:3])
+	// Without a proof of the successor, no route tells the arbiter of it.
+	r.withholdStatements(ring.ClaimPromise)
+	stopRequests := r.requestFromSupervisor(r.first)
+	require.True(t, r.RunUntil(time.Minute, r.hasPromised))
+	stopRequests()
+	r.supervisorHost.Kill()
+	crashPeers(slices.Concat(arbiterMembers[3:], r.listMembers(r.stalled)))
+	r.restartPeers(arbiterMembers)
+
+	env.Repeat(r.AddHost("requester", r.makeAddress(9999)), time.Second, func() { r.sendToRange(r.arbiter.Prefix.FirstKey(), r.second) })
+	var order *ring.Order
+	require.True(t, r.RunUntil(3*time.Minute, func() bool {
+		order = arbiterMembers[0].Groups.Proofs()[0].Config().Order
+		return order != nil
+	}))
+	require.Equal(t, r.first.Config.Hash(), order.SuccessorHash)
+}
+
+func TestArbiterMemberThatHasVotedForARivalReservesNothing(t *testing.T) {
+	r := startRivalRequests(t)
+	r.supervisorHost.Kill()
+	r.withholdStatements(ring.ClaimPrevote)
+	r.sendToRange(r.arbiter.Prefix.FirstKey(), r.first)
+	r.RunFor(10 * time.Second)
+	arbiterMembers := r.listMembers(r.arbiter)
+	crashPeers(arbiterMembers)
+	r.restartPeers(arbiterMembers)
+	countReserved := func(request *message.OrderRequest, serial uint64) (reservedCount int) {
+		reservation := &message.ReservationRequest{Tag: message.NewTag(r.arbiter.Hash()), Reservation: ring.SignReservation(supervisorKey, &request.RecoveryRequest, serial, false)}
+		for slot := range r.arbiter.Members {
+			rpc.Call(r.client.Transport, r.arbiter.Contact(slot), reservation, rpc.CallOptions{Timeout: time.Second}, func(reply *message.ReservationReply, err error) {
+				require.NoError(t, err)
+				if reply.IsReserved {
+					reservedCount++
+				}
+			})
+		}
+		r.RunFor(200 * time.Millisecond)
+		return reservedCount
+	}
+	require.Equal(t, r.arbiter.Size(), countReserved(r.first, 2))
+	require.Zero(t, countReserved(r.first, 1), "an earlier reservation")
+	require.Zero(t, countReserved(r.second, 3), "a rival")
+}
+
+func TestRestoredSupervisorRecoversOlderConfigurationsOnlyForTheOperator(t *testing.T) {
+	for name, restore := range map[string]func(*testNetwork){
+		"from its key": (*testNetwork).restoreSupervisorFromKey,
+		"from a copy of its files": func(n *testNetwork) {
+			n.supervisorHost.Kill()
+			n.supervisorDisk.Crash()
+			n.supervisorDisk.RestoreFiles(n.supervisorDisk.Snapshot())
+			n.restartSupervisor()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 20, 7, 0, disableResizes)
+			n.RunFor(time.Minute)
+			stalled := n.waitUntilHealthy(time.Second)[0]
+			restore(n)
+			crashPeers(n.listMembers(stalled)[:3])
+			n.requireNoRecovery(8*time.Minute, n.peers, stalled)
+			n.restartSupervisor()
+			n.requireNoRecovery(8*time.Minute, n.peers, stalled)
+			require.Contains(t, n.supervisor.Status().Groups[0].NextStep, "restored")
+			require.NoError(t, n.recoverRange(stalled.Prefix, 0))
+			renewed := n.waitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > stalled.ListNumber })[0]
+
+			crashPeers(n.listMembers(renewed)[:3])
+			n.waitUntilHealthy(time.Minute)
+			n.serveFor(time.Second)
+		})
+	}
+}
+
+func TestRestartedSupervisorOrdersARecoveryBeforeItsRegistryHasRefilled(t *testing.T) {
+	n := startNetwork(t, 24, 16, 0, disableResizes)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	n.restartSupervisor()
+	n.RunFor(10 * time.Second)
+	crashPeers(members[:6])
+	n.waitUntilHealthy(time.Minute)
+	require.Equal(t, coordinator.StateRefilling, n.supervisor.Status().State)
+	n.serveFor(time.Second)
+}
+
+func TestMembersInTheClientRoleDoNotKeepARestartedSupervisorFromSigningLists(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, shortenLeases)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	clients := n.peers[:3]
+	for _, peer := range clients {
+		peer.SetClientOnly(true)
+	}
+	n.RunFor(time.Second)
+	n.restartSupervisor()
+	n.addPeers(3)
+	require.True(t, n.RunUntil(3*time.Minute, func() bool { return n.supervisor.Status().State == coordinator.StateRunning }))
+	n.waitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool { return countMembers(configs[0], clients) == 0 })
+	n.serveFor(time.Second)
+}
