@@ -39,10 +39,12 @@ func listFileNames(t *testing.T, directory string) (names []string) {
 
 func TestRunToleratesColluders(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--dir", directory)
-	assert.Equal(t, []string{"history.jsonl", "processes.log", "report.json"}, listFileNames(t, directory))
-	runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
+	for _, certificateLifetime := range []string{"0", "3.5s"} {
+		directory := t.TempDir()
+		runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--certificate-lifetime", certificateLifetime, "--dir", directory)
+		assert.Equal(t, []string{"history.jsonl", "processes.log", "report.json"}, listFileNames(t, directory))
+		runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
+	}
 }
 
 // buildMutant returns a pollen-testnet with one replacement in the file at path, below the module root.
@@ -57,7 +59,9 @@ func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	historyPath := filepath.Join(directory, "history.jsonl")
-	runAndExpect(t, exitFailure, buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1"), "run", colluderScenario, "--dir", directory)
+	mutant := buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1")
+	// The mutation does not reach the threshold of certificates.
+	runAndExpect(t, exitFailure, mutant, "run", colluderScenario, "--certificate-lifetime", "0", "--dir", directory)
 	runAndExpect(t, exitFailure, testnetPath, "check", historyPath)
 	result, err := check.File(historyPath)
 	require.NoError(t, err)
