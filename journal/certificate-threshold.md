@@ -26,4 +26,6 @@ than a quorum. 11 to 15 is the smallest growth that shows the bug.
 header, so its reads may use quorums for those seconds. A reader of 770dcd6 still accepts the lower threshold, but upgraded collectors do not produce it.
 
 **What remains.** Colluders who have left the group still count under a header that holds them. So a recovery's limit on colluders applies to the
-recent configurations too, as [the guarantees](../docs/guarantees.md#certified-reads) state.
+recent configurations too, as [the guarantees](../docs/guarantees.md#certified-reads) state: a stale answer needs 12 colluders in one header, and a recovery beside a partition.
+`TestFormerMembersDoNotCountAsSigners` is an expected failure. A fix must bind each signature to the header's continuing members, which changes the signed statement. Demanding 32 honest signers instead,
+so 53 in all, would leave too little slack for a supervisor outage, in which up to 7 members leave a header before it is renewed.
