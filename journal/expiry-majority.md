@@ -16,6 +16,7 @@ Newcomers with correct clocks then rejected the erased records, and never finish
 - A peer accepts a record without its value by a measured time, or once a majority of the sources has supplied erased records that expire no earlier. Just after a measurement has failed,
   f + 1 sources or its own wall clock suffice, because a group has no quorum to measure with until its members have caught up.
 - After a step of its wall clock, a peer erases nothing until it has measured again. Corrected clocks would otherwise have erased new values for another 15 minutes.
+- A watch repeats a failed time query. It had kept its timers on the local clock, and delivered no expiry (`TestWatchDeliversTheExpiryAfterAFailedTimeQuery`).
 - A member votes on expiry by its clock alone, so a value that was erased too early is unavailable, not expired. The read of a put ignores expiry, so the owner can write it again.
 
 **Wrong first design.** Counting the suppliers of each record would have fetched every erased record 33 times. An erased record is a claim about the time, so one number for each source suffices.

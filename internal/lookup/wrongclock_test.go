@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -60,6 +62,27 @@ func TestReadAtTheExpiryTimeWaitsUntilAMajorityAgrees(t *testing.T) {
 	falsifyTime(members[:2], 5*time.Second)
 	require.Equal(t, GetResult{Record: saved, Expired: true}, c.get(reader, saved.Key()))
 	require.GreaterOrEqual(t, uint64(c.WallTime().Unix()), saved.ExpiresAt)
+}
+
+func TestWatchDeliversTheExpiryAfterAFailedTimeQuery(t *testing.T) {
+	for _, offset := range []time.Duration{clockError, -clockError} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c := newCluster(t)
+			members, saved := c.addMembers(4), c.signExpiring(1, testLifetime)
+			watcher, answersAt := c.addReader(c.startGroup("*", 1, members)), c.Now()+DefaultTimeout+time.Second
+			watcher.SetClockOffset(offset)
+			c.storeRecord(saved, members)
+			for _, p := range members {
+				p.intercept = func(request *rpc.Request) bool {
+					read, isRead := request.Message.(*message.Read)
+					return isRead && read.Deadline == message.DeadlineNow && c.Now() < answersAt
+				}
+			}
+			results := c.startWatch(watcher)
+			c.RunFor(testLifetime)
+			require.Equal(t, []GetResult{{Record: saved}, {Record: saved, Expired: true}}, *results)
+		})
+	}
 }
 
 func TestMajorityOfWrongClocksDecidesNoExpiry(t *testing.T) {

@@ -165,10 +165,11 @@ func (s *Set) getNetworkTime(key keyspace.Key) (now time.Time, isRecent bool) {
 	if now, isRecent = s.reader.EstimateNetworkTime(); !isRecent && !s.isMeasuringTime {
 		s.isMeasuringTime = true
 		s.reader.GetNetworkTime(key, 0, func(time.Time, error) {
-			for _, w := range s.watches {
-				w.scheduleExpiry()
-			}
+			// After a timeout, a random watch that needs the time measures again, so probably in another range.
 			s.isMeasuringTime = false
+			for _, index := range s.env.Random().Perm(len(s.watches)) {
+				s.watches[index].scheduleExpiry()
+			}
 		})
 	}
 	return now, isRecent
