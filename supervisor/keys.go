@@ -109,7 +109,7 @@ func (e NetworkEditor) PrepareKey() error {
 // ActivateKey makes the prepared key the supervisor's key from its next start on. Signatures of
 // the old key stay valid.
 func (e NetworkEditor) ActivateKey() error {
-	file, err := e.open()
+	file, err := e.openWithKeys()
 	if err != nil {
 		return err
 	}
@@ -118,11 +118,10 @@ func (e NetworkEditor) ActivateKey() error {
 		return fmt.Errorf("%w: %w", ErrNotPrepared, err)
 	}
 	s, nextID := &file.Supervisor, next.ID().String()
-	keys := slices.Concat(s.PreviousKeys, []string{s.Key})
-	if !slices.ContainsFunc(keys, func(key string) bool { return strings.EqualFold(key, nextID) }) {
+	if !isKeyListed(file, next) {
 		return fmt.Errorf("%w: %s does not list the key %s of %s", ErrNotPrepared, e.NetworkFile, nextID, nextKeyFileName)
 	}
-	s.PreviousKeys, s.Key = removeKey(keys, nextID), nextID
+	s.PreviousKeys, s.Key = removeKey(append(s.PreviousKeys, s.Key), nextID), nextID
 	if err := e.save(file); err != nil {
 		return err
 	}
@@ -143,10 +142,32 @@ func (e NetworkEditor) RetireKeys() error {
 	return e.save(file)
 }
 
-// openReplacement is open, and also returns the key that awaits ActivateKey, or nil. It completes an ActivateKey
+func isKeyListed(file *netfile.File, key *identity.Key) bool {
+	isSame := func(listed string) bool { return strings.EqualFold(listed, key.ID().String()) }
+	return isSame(file.Supervisor.Key) || slices.ContainsFunc(file.Supervisor.PreviousKeys, isSame)
+}
+
+// openWithKeys is open for a step that overwrites keys in DataDirectory, which must not be those of another network.
+// A missing key can be replaced.
+func (e *NetworkEditor) openWithKeys() (*netfile.File, error) {
+	file, err := e.open()
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(e.DataDirectory, daemon.SupervisorKeyFileName)
+	switch current, err := keyfile.Load(path); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case err == nil && !isKeyListed(file, current):
+		return nil, fmt.Errorf("%s holds key %s, which %s does not list: name the data directory of that network, or move an obsolete key away", path, current.ID(), e.NetworkFile)
+	}
+	return file, nil
+}
+
+// openReplacement is openWithKeys, and also returns the key that awaits ActivateKey, or nil. It completes an ActivateKey
 // that was interrupted after it had written the network file.
 func (e *NetworkEditor) openReplacement() (file *netfile.File, pending *identity.Key, err error) {
-	if file, err = e.open(); err != nil {
+	if file, err = e.openWithKeys(); err != nil {
 		return nil, nil, err
 	}
 	pending, err = keyfile.Load(filepath.Join(e.DataDirectory, nextKeyFileName))

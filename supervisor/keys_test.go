@@ -104,3 +104,22 @@ func TestActivateRefusesAKeyThatTheFileDoesNotList(t *testing.T) {
 	f.writeKey("supervisor.next.key", keyfile.Format(keyfile.Generate()))
 	require.ErrorIs(t, f.ActivateKey(), supervisor.ErrNotPrepared)
 }
+
+func TestReplacementLeavesTheKeysOfAnotherNetwork(t *testing.T) {
+	f, other := createKeyFiles(t), createKeyFiles(t)
+	require.NoError(t, other.PrepareKey())
+	expected := other.readKeys()
+	mistaken := supervisor.NetworkEditor{NetworkFile: f.NetworkFile, DataDirectory: other.DataDirectory, RootKeyFile: filepath.Join(f.DataDirectory, supervisor.RootKeyFileName)}
+	require.ErrorContains(t, mistaken.PrepareKey(), "does not list")
+	require.ErrorContains(t, mistaken.ActivateKey(), "does not list")
+	require.Equal(t, expected, other.readKeys())
+}
+
+func TestLostKeyCanBeReplaced(t *testing.T) {
+	f := createKeyFiles(t)
+	require.NoError(t, os.Remove(filepath.Join(f.DataDirectory, "supervisor.key")))
+	require.NoError(t, f.PrepareKey())
+	require.NoError(t, f.ActivateKey())
+	require.NoError(t, f.RetireKeys())
+	f.requireOnlyKeyAccepted()
+}

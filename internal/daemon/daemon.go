@@ -122,7 +122,11 @@ func (d *Daemon) start(options Options) (err error) {
 	if options.DataDirectory != "" {
 		d.openSequenceLog(options.DataDirectory)
 	}
+	savedRevision, savedSupervisor := d.network.Revision, d.network.Supervisor.Address
 	d.run(d.node.Receive)
+	if savedRevision > options.Network.Revision {
+		d.addShippedHosts(options.Resolver, options.Network, savedSupervisor)
+	}
 	d.followHostNames(options.Resolver, hostsChanged)
 	if options.DataDirectory != "" {
 		updates.maintain(d.host, d.network)

@@ -21,6 +21,8 @@ const (
 	maxResolveRetryDelay   = 15 * time.Second
 	// addressTrialTime is the time that one of several addresses of the supervisor has to answer.
 	addressTrialTime = 2 * time.Second
+	// shippedHostsDelay is the time for which a start uses only the hosts of a saved update.
+	shippedHostsDelay = time.Second
 )
 
 // Resolver resolves the host names of a network file. *netfile.Resolved implements it.
@@ -73,6 +75,27 @@ func (d *Daemon) followHostNames(resolver Resolver, updated signal) {
 			if !updated.wait(ctx, delay) {
 				return
 			}
+		}
+	})
+}
+
+// addShippedHosts lets searches also start at the hosts of the network file. Those of a saved update may be gone,
+// because the operator keeps only a shipped one running.
+func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, savedSupervisor netip.AddrPort) {
+	d.runInBackground(func(ctx context.Context) {
+		for failureCount, delay := 0, shippedHostsDelay; waitFor(ctx, delay); failureCount++ {
+			hosts, err := resolveHosts(ctx, resolver, nil)
+			contacts := slices.Concat(shipped.Bootstrap, hosts.Bootstrap)
+			for _, address := range append(hosts.Supervisor, shipped.Supervisor.Address) {
+				if address != savedSupervisor {
+					contacts = append(contacts, ring.Contact{Address: address})
+				}
+			}
+			contacts = slices.DeleteFunc(contacts, func(contact ring.Contact) bool { return !contact.IsReachable() })
+			if d.Do(func(n *node.Node) { n.Router.AddBootstrapPeers(contacts) }); err == nil {
+				return
+			}
+			delay = ratelimit.ComputeBackoff(firstResolveRetryDelay, shipped.Timing.Lease, failureCount)
 		}
 	})
 }

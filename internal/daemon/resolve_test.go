@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"testing"
@@ -11,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
 )
 
 // lateResolver fails once, and then returns hosts.
@@ -57,4 +60,33 @@ func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
 		return isRegistered
 	}, time.Minute, 10*time.Millisecond)
 	require.False(t, network.Supervisor.IsReachable(), "the caller's network is not modified")
+}
+
+func TestClientWithASavedUpdateFallsBackToTheShippedHosts(t *testing.T) {
+	gone, goneAddress, err := listenUDP("127.0.0.1:0")
+	require.NoError(t, err)
+	defer gone.Close()
+	shipped, shippedAddress, err := listenUDP("127.0.0.1:0")
+	require.NoError(t, err)
+	defer shipped.Close()
+	rootKey, directory := keyfile.Generate(), t.TempDir()
+	bootstrap := ring.Contact{ID: keyfile.Generate().ID(), Address: shippedAddress.(*net.UDPAddr).AddrPort()}
+	network := &ring.Network{
+		Supervisor: ring.Contact{ID: keyfile.Generate().ID(), Address: goneAddress.(*net.UDPAddr).AddrPort()},
+		Bootstrap:  []ring.Contact{bootstrap}, RootKey: rootKey.ID(), GroupSize: 4, Timing: netfile.LocalTiming(),
+	}
+	update := &ring.NetworkUpdate{
+		Revision: 1, RootKey: rootKey.ID(), SupervisorKey: network.Supervisor.ID, SupervisorAddress: goneAddress.String(), Bootstrap: []string{goneAddress.String()},
+	}
+	update.Sign(network.ID, rootKey)
+	require.NoError(t, newUpdateFile(directory, network, slog.Default()).save(update))
+
+	client, err := Start(Options{Network: network, DataDirectory: directory, ClientOnly: true})
+	require.NoError(t, err)
+	defer client.Close()
+	client.Do(func(n *node.Node) { n.Router.Await(keyspace.Key{}, routing.SearchOptions{}, func(*routing.Route) {}) })
+	require.Eventually(t, func() (isAsked bool) {
+		client.Do(func(n *node.Node) { isAsked = n.Transport.GetLink(bootstrap.ID).LastSent > 0 })
+		return isAsked
+	}, 30*time.Second, 10*time.Millisecond)
 }
