@@ -71,7 +71,8 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 		return Diagnosis{HealthDegraded, describeCount(p.readerCount, "have copied the recovered range"), "Wait for the other copies. The range serves meanwhile."}
 	case p.readerCount < config.Quorum():
 		return Diagnosis{HealthUnavailable, describeCount(p.readerCount, "have current records"),
-			"Wait for the others to catch up. If they were restored from backups, stop each and run: pollen network accept-backup"}
+			"Wait for the others to catch up, and restart any missing peer. If it lasts, follow \"Repair a range\" in docs/operations.md. " +
+				"If they were restored from backups, stop each and run: pollen network accept-backup"}
 	case p.lacksWriteQuorum() && config.IsListExhausted():
 		return Diagnosis{HealthReadOnly, "The group has exhausted its candidate list.", "Check that peers register and that the supervisor's state is running."}
 	case refusesWrites:
