@@ -83,3 +83,11 @@ func TestLargeValueExpiresWithAllOfItsBlobs(t *testing.T) {
 		require.ErrorIs(t, err, pollen.ErrInvalid, suffix)
 	}
 }
+
+func TestLargeValueThatOutlastsItsLifetimeFails(t *testing.T) {
+	source := bytes.NewReader(make([]byte, 2*pollen.MaxValueSize))
+	delayUpload := func(int, int) { time.Sleep(1500 * time.Millisecond) }
+	_, err := sharedNetwork().NewClient().PutLargeValue(t.Context(), pollen.GenerateKey(), source, delayUpload, pollen.WithLifetime(time.Second))
+	require.ErrorIs(t, err, pollen.ErrUnavailable)
+	require.ErrorContains(t, err, "lifetime")
+}

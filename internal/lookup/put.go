@@ -87,8 +87,9 @@ func (p *put) completeDraft(queueErr error) {
 func (p *put) startTimeQuery() {
 	p.queryCount++
 	p.cancels = append(p.cancels, p.client.sampleNetworkTime(p.key, p.deadline, func(sample timeSample, err error) {
-		if p.timeSample = sample; err == nil && p.options.Lifetime <= 0 {
-			err = p.client.checkExpiry(&p.draft, sample.time, p.options.RequiresLive)
+		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
+		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
+			err = p.client.checkExpiry(&p.draft, sample.time, false)
 		}
 		p.finishQuery(err)
 	}))

@@ -195,7 +195,13 @@ export class PollenClient {
     const getOptions = shareTimeout(options);
     const body = Buffer.from(value);
     const expiry = await this.#resolveExpiry({ lifetimeMs, expiresAt }, new Deadline(options));
-    const valueHash = await writeTree(body, (chunk) => this.startPutBlob(chunk, { ...getOptions(), ...expiry }));
+    const startMs = performance.now();
+    const valueHash = await writeTree(body, (chunk) => {
+      if (performance.now() - startMs >= (lifetimeMs ?? Infinity)) {
+        throw new PollenError("unavailable", `the lifetime of ${lifetimeMs} ms ended before the value was stored`);
+      }
+      return this.startPutBlob(chunk, { ...getOptions(), ...expiry });
+    });
     return { owner: options.key?.owner ?? this.owner, valueHash, ...expiry };
   }
 

@@ -49,10 +49,11 @@ export class Connection {
 
   /** Returns a successful response. */
   async call(apiRequest: ApiRequest, deadline: Deadline): Promise<ApiResponse> {
-    const timeoutMs = deadline.getRemainingMs();
     try {
+      const endpoint = await deadline.waitFor(this.#findEndpoint(), "the files of the data directory");
+      const timeoutMs = deadline.getRemainingMs();
       const query = { ...apiRequest.query, timeout: `${timeoutMs}ms` };
-      const response = await this.#open({ ...apiRequest, query }, timeoutMs + RESPONSE_MARGIN_MS, deadline.signal);
+      const response = await this.#open(endpoint, { ...apiRequest, query }, timeoutMs + RESPONSE_MARGIN_MS, deadline.signal);
       return { headers: response.headers, body: await buffer(response) };
     } catch (error) {
       throw convertError(error, apiRequest, deadline.signal);
@@ -68,7 +69,8 @@ export class Connection {
   async *streamEvents<Data>(apiRequest: ApiRequest, signal?: AbortSignal): AsyncGenerator<Data> {
     try {
       let pending = "";
-      for await (const chunk of (await this.#open(apiRequest, MAX_STREAM_SILENCE_MS, signal)).setEncoding("utf8")) {
+      const response = await this.#open(await this.#findEndpoint(), apiRequest, MAX_STREAM_SILENCE_MS, signal);
+      for await (const chunk of response.setEncoding("utf8")) {
         const lines = (pending + chunk).split("\n");
         pending = lines.pop() ?? "";
         for (const line of lines) if (line.startsWith("data:")) yield JSON.parse(line.slice("data:".length));
@@ -84,8 +86,12 @@ export class Connection {
     return (this.#endpointRead ??= readEndpoint(this.#location.dataDirectory).finally(() => (this.#endpointRead = undefined)));
   }
 
-  async #open({ method, path, query, body, owner }: ApiRequest, timeout: number, signal?: AbortSignal): Promise<IncomingMessage> {
-    const { url, token } = await this.#findEndpoint();
+  async #open(
+    { url, token }: Endpoint,
+    { method, path, query, body, owner }: ApiRequest,
+    timeout: number,
+    signal?: AbortSignal,
+  ): Promise<IncomingMessage> {
     const options: VerifiedRequestOptions = {
       method,
       path: `${path}?${new URLSearchParams(query)}`,

@@ -31,15 +31,18 @@ export class Deadline {
   }
 
   /** Waits for step, unless the deadline passes or the signal aborts first. */
-  async waitFor(step: Promise<unknown>, description: string, outcomeUnknown = false): Promise<void> {
+  async waitFor<Value>(step: Promise<Value>, description: string, outcomeUnknown = false): Promise<Value> {
     const finished = new AbortController();
     const abort = () => finished.abort();
-    this.signal?.throwIfAborted();
     this.signal?.addEventListener("abort", abort);
+    if (this.signal?.aborted) abort();
     const timer = sleep(this.getRemainingMs(), false, { signal: finished.signal }).catch(() => false);
-    const isInTime = await Promise.race([step.then(() => true), timer]).finally(abort);
-    this.signal?.removeEventListener("abort", abort);
+    const isInTime = await Promise.race([step.then(() => true), timer]).finally(() => {
+      abort();
+      this.signal?.removeEventListener("abort", abort);
+    });
     this.signal?.throwIfAborted();
     if (!isInTime) throw new PollenError("unavailable", `timeout while waiting for ${description}`, { outcomeUnknown });
+    return step;
   }
 }

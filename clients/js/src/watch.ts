@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { ApiRequest, Connection } from "./connection.js";
-import { hasCode } from "./error.js";
+import { PollenError, hasCode } from "./error.js";
 import { hashRecord } from "./record.js";
 import type { Result, ResultJson } from "./result.js";
 
@@ -23,9 +23,10 @@ export async function* streamResults(
         disconnectedAtMs = undefined;
         yield json;
       }
+      throw new PollenError("connection", "the peer has ended the watch");
     } catch (error) {
       if (signal?.aborted) return;
-      if (!hasCode(error, "connection")) throw error;
+      if (!hasCode(error, "connection") && !hasCode(error, "unavailable")) throw error;
       disconnectedAtMs ??= performance.now();
       if (performance.now() - disconnectedAtMs >= MAX_DISCONNECTION_MS) {
         for (const address of addresses) yield { address, outcome: "unavailable", detail: String(error) } as ResultJson;

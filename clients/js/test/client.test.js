@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
-import { createHmac, randomBytes } from "node:crypto";
+import { createHash, createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -235,6 +235,47 @@ test("reads the rest of a batch while one of its requests waits", async (t) => {
   });
   const results = await client.getBatch(Array(1001).fill("self/a"), { timeoutMs: 1000 });
   assert.deepEqual([results[0].outcome, results[1000].outcome], ["unavailable", "not_found"]);
+});
+
+test(
+  "applies the timeout and the signal to the files of the data directory",
+  { skip: process.platform === "win32" },
+  async () => {
+    const dataDirectory = mkdtempSync(join(directory, "slow-"));
+    const tokenPath = join(dataDirectory, "api-token");
+    writeFileSync(tokenPath, peers[0].api_token);
+    writeFileSync(join(dataDirectory, "api-url"), peers[0].api_url);
+    const client = await PollenClient.connect({ dataDirectory });
+    rmSync(tokenPath);
+    execFileSync("mkfifo", [tokenPath]);
+    await assert.rejects(client.put("a", "x", { timeoutMs: 100 }), { code: "unavailable", outcomeUnknown: false });
+    await assert.rejects(client.getStatus({ signal: AbortSignal.timeout(100) }), { name: "TimeoutError" });
+    writeFileSync(tokenPath, ""); // This ends the read.
+  },
+);
+
+test("reports a watch as unavailable if its peer keeps ending it", { timeout: 60_000 }, async (t) => {
+  let requestCount = 0;
+  const client = await connectToFakePeer(t, (_, response) =>
+    requestCount++ % 2 ? response.end() : response.writeHead(503).end(JSON.stringify({ code: "unavailable" })),
+  );
+  const results = client.watch(["self/a"]);
+  assert.equal((await results.next()).value?.outcome, "unavailable");
+  await results.return();
+});
+
+test("fails a large value that outlasts its lifetime", async (t) => {
+  const client = await connectToFakePeer(t, async (request, response) => {
+    if (request.method === "GET") return response.end(JSON.stringify({ expires_at: "1000" }));
+    const address = `${writer.owner}/${createHash("sha256")
+      .update(await buffer(request))
+      .digest("hex")}@1000`;
+    response.writeHead(200, { "pollen-saved-in-ms": "1100" }).end(JSON.stringify({ address }));
+  });
+  await assert.rejects(client.putLargeValue(Buffer.alloc(5000), { lifetimeMs: 1000 }), {
+    code: "unavailable",
+    message: /lifetime/,
+  });
 });
 
 test("verifies each receipt", async (t) => {

@@ -22,6 +22,9 @@ import (
 const (
 	// writeWindow limits the bytes of running writes: of each range, and of all that are not stalled.
 	writeWindow = 32 << 10
+	// Blobs claim blobWeight times their size, up to maxBlobClaim, so only one full blob runs at a time. Two keep the
+	// uplink and the forwarders busy without a pause, and those then refuse the client's other writes.
+	blobWeight, maxBlobClaim = 6, writeWindow * 3 / 4
 	// stallTimeout is the age at which a running write stops delaying the writes of other ranges.
 	stallTimeout = time.Second
 	// maxWaitingWrites limits the writes that wait for the window.
@@ -98,6 +101,9 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 		return func(bool) { cancel() }
 	}
 	source := flow{first.Owner, first.Kind == record.KindBlob}
+	if source.isBlob {
+		size = min(size*blobWeight, maxBlobClaim)
+	}
 	w := &queuedWrite{
 		key: key, size: size, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(size),
 		queuedAt: q.env.Now(), deadline: deadline, onStart: onStart,
