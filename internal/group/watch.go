@@ -10,7 +10,10 @@ import (
 
 // watchMembers passes the accusations in the reports to the failure detector.
 func (m *membership) watchMembers() {
-	m.watcher.RequireReplies(m.listMassAccusers())
+	if accusers := m.listMassAccusers(); accusers != 0 {
+		// The reports of further members that receive nothing may be on their way.
+		m.watcher.RequireReplies(accusers | m.detector.ListSuspects(m.config))
+	}
 	monitors, accused := m.config.Monitors(), m.listAccused()
 	if 3*(monitors&m.detector.ListSuspects(m.config)).Count() > 2*monitors.Count() || monitors == 0 {
 		// Too few monitors may be left to notice silence.
