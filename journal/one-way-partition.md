@@ -9,7 +9,7 @@
 **Fix.** [A minority gets no automatic order](minority-recovery.md), and [its reports do not count](shrinking-recovery.md) for the majority.
 
 **Failed attempt.** With only those rules, the majority's first plan kept most of the minority, or it had none a minute later. Any datagram ends a suspicion that began in silence, and these members keep sending,
-so the suspicions came and went. A member that accuses the local one among more than f others is now probed, and only its reply clears it. Suspecting it without a probe would make two healed sides accuse each other for ever.
+so the suspicions came and went. A member that accuses the local one among more than f others is now probed, and while there is one, only a reply clears any suspect. With that, the order came 35 to 45 s after the partition in 30 seeds. Suspecting it without a probe would make two healed sides accuse each other for ever.
 
 **Test.** `TestOneWayPartitionLeavesTheRangeToTheMajority` requires a recovery within a minute that keeps the whole majority, also when one member was paused at first.
 

@@ -22,7 +22,11 @@ instead; a refused intent would have blocked the range for good.
 A supervisor that starts without its store, or from a copy, orders nothing by itself for a configuration that predates its first new list. It cannot know what it has signed, and a single group has no arbiter to remember it.
 The operator's command is reserved too. It proceeds without the arbiter, but refuses fewer promises than a majority if the arbiter has another order.
 
-**What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`).
+**A bug in the fix**, found by reading: in an arbiter with over f members of 770dcd6, the holders of a reservation asked for epoch after epoch, and the others decided each without the order. A few holders reported a stall for ever.
+A reservation now makes an epoch due for 20 s, and is otherwise proposed in the first two rounds of epochs that are due anyway (`TestReservationThatTooFewMembersHoldCausesFewEpochsAndNoStall`).
+
+**What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`,
+`TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival`).
 A fork then needs an even split with bridging colluders in two neighbouring groups, and both tests for a partition to pass. Closing that needs reservations along every stalled group up to one with a quorum, which we did not build.
 A supervisor that is restored from a disk image is not detected, like any peer.
 

@@ -55,9 +55,8 @@ func (m *membership) reviewPlan() {
 		return
 	}
 	transition := m.chooseTransition()
-	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.findReservation() == nil &&
-		m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
+	hasTransition := transition != message.TransitionMembers && !(isOrder(transition) && m.defersReservation())
+	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -191,16 +190,22 @@ func (m *membership) chooseTransition() message.Transition {
 	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
 		transitions = append(transitions, message.TransitionMergeRelease, message.TransitionAbsorb, message.TransitionSplit)
 	}
+	// So does a reserved order while many members lack the reservation.
+	isReservationLate := m.findReservation() != nil && !m.arbiter.HasPendingRequest() && m.agreement.GetState().Round > maxResizeRound
 	for _, transition := range transitions {
-		if m.allowsTransition(transition) {
+		if m.allowsTransition(transition) && !(isOrder(transition) && isReservationLate) {
 			return transition
 		}
 	}
 	return message.TransitionMembers
 }
 
+func isOrder(transition message.Transition) bool {
+	return transition == message.TransitionOrder || transition == message.TransitionStrictOrder
+}
+
 func (m *membership) allowsTransition(transition message.Transition) bool {
-	if transition == message.TransitionOrder || transition == message.TransitionStrictOrder {
+	if isOrder(transition) {
 		return m.allowsOrder(transition == message.TransitionStrictOrder)
 	}
 	return m.allowsResize(transition)

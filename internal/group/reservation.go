@@ -29,8 +29,15 @@ type arbitration struct {
 	// votedOrders are the orders that the member has prevoted for in this epoch. They are durable.
 	votedOrders []ring.Order
 	// sharedReservation was last passed on at reservationSharedAt.
-	sharedReservation   *ring.Reservation
+	sharedReservation   *heldReservation
 	reservationSharedAt time.Duration
+}
+
+// heldReservation is a reservation that outlasts an epoch, until the arbiter has decided it.
+type heldReservation struct {
+	*ring.Reservation
+	// dueSince is when the peer began to ask for an epoch that decides it. It is zero while the group lacks a quorum.
+	dueSince time.Duration
 }
 
 // isArbiterOf reports whether the group orders the recoveries of prefix.
@@ -39,16 +46,27 @@ func (m *membership) isArbiterOf(prefix keyspace.Prefix) bool {
 }
 
 // mustOrder reports whether the group has yet to decide the order in reservation.
-func (m *membership) mustOrder(reservation *ring.Reservation) bool {
+func (m *membership) mustOrder(reservation *heldReservation) bool {
 	return m.isArbiterOf(reservation.Config.Prefix) && reservation.CanFollow(m.config.Order)
 }
 
 // findReservation returns the reservation that the group must decide next, or nil.
-func (m *membership) findReservation() *ring.Reservation {
+func (m *membership) findReservation() *heldReservation {
 	if index := slices.IndexFunc(m.manager.reservations, m.mustOrder); index >= 0 {
 		return m.manager.reservations[index]
 	}
 	return nil
+}
+
+// defersReservation reports whether the member keeps its reservation for an epoch that is due anyway. Members of an earlier release
+// vote for no reserved order, and would otherwise decide one unchanged epoch after another.
+func (m *membership) defersReservation() bool {
+	reservation := m.findReservation()
+	if reservation == nil || m.arbiter.HasPendingRequest() {
+		return false
+	}
+	m.trackCondition(&reservation.dueSince, m.isolatedAt == 0)
+	return reservation.dueSince == 0 || m.env.Now()-reservation.dueSince > m.timing.stall/2
 }
 
 // listSupportedOrders returns the orders that the group has decided, or may yet decide with the member's votes.
@@ -97,7 +115,7 @@ func (m *membership) shareReservation() {
 		m.sharedReservation, count = reservation, reservationFanout
 	}
 	for ; reservation != nil && count > 0; count-- {
-		m.transport.Send(m.config.Contact(m.pickSlot(m.config.AllSlots())), &message.ReservationRequest{Tag: m.tag, Reservation: reservation})
+		m.transport.Send(m.config.Contact(m.pickSlot(m.config.AllSlots())), &message.ReservationRequest{Tag: m.tag, Reservation: reservation.Reservation})
 	}
 }
 
@@ -116,7 +134,7 @@ func (g *Manager) handleReservationRequest(request *rpc.Request, reservationRequ
 
 // acceptReservation holds reservation in place of an earlier one. It returns false if that is invalid or has been replaced.
 func (g *Manager) acceptReservation(reservation *ring.Reservation) bool {
-	isSameRange := func(held *ring.Reservation) bool {
+	isSameRange := func(held *heldReservation) bool {
 		return held.Config.Prefix.NextKey() == reservation.Config.Prefix.NextKey()
 	}
 	if index := slices.IndexFunc(g.reservations, isSameRange); index >= 0 && g.reservations[index].Serial >= reservation.Serial {
@@ -126,14 +144,14 @@ func (g *Manager) acceptReservation(reservation *ring.Reservation) bool {
 		return false
 	}
 	g.removeReservations(isSameRange)
-	g.reservations = append(g.reservations, reservation)
+	g.reservations = append(g.reservations, &heldReservation{Reservation: reservation})
 	g.writeState(reservationStatePrefix+reservation.Config.Prefix.String(), reservation)
 	g.scheduleReviews()
 	return true
 }
 
-func (g *Manager) removeReservations(isRemoved func(*ring.Reservation) bool) {
-	g.reservations = slices.DeleteFunc(g.reservations, func(held *ring.Reservation) bool {
+func (g *Manager) removeReservations(isRemoved func(*heldReservation) bool) {
+	g.reservations = slices.DeleteFunc(g.reservations, func(held *heldReservation) bool {
 		if !isRemoved(held) {
 			return false
 		}
@@ -144,7 +162,7 @@ func (g *Manager) removeReservations(isRemoved func(*ring.Reservation) bool) {
 
 // collectReservations forgets the reservations that are decided, and those of a revoked supervisor key.
 func (g *Manager) collectReservations() {
-	g.removeReservations(func(held *ring.Reservation) bool {
+	g.removeReservations(func(held *heldReservation) bool {
 		return !slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.mustOrder(held) }) || held.Verify(g.network) != nil
 	})
 }
@@ -156,7 +174,7 @@ func (g *Manager) restoreReservations() error {
 		if err := g.readState(name, reservation); err != nil {
 			return err
 		}
-		g.reservations = append(g.reservations, reservation)
+		g.reservations = append(g.reservations, &heldReservation{Reservation: reservation})
 	}
 	for _, m := range g.memberships {
 		if err := g.readState(m.buildOrderVotesStateName(), wire.Func(m.codeOrderVotes)); err != nil {

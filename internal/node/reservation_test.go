@@ -9,9 +9,11 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
@@ -191,4 +193,60 @@ func TestMembersInTheClientRoleDoNotKeepARestartedSupervisorFromSigningLists(t *
 	require.True(t, n.RunUntil(3*time.Minute, func() bool { return n.supervisor.Status().State == coordinator.StateRunning }))
 	n.waitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool { return countMembers(configs[0], clients) == 0 })
 	n.serveFor(time.Second)
+}
+
+// Members of an earlier release ignore reservations, so the arbiter has no quorum for the order.
+func TestReservationThatTooFewMembersHoldCausesFewEpochsAndNoStall(t *testing.T) {
+	for name, holderCount := range map[string]int{"two of seven": 2, "four of seven": 4} {
+		t.Run(name, func(t *testing.T) {
+			r := startRivalRequests(t)
+			r.supervisorHost.Kill()
+			r.isWithheld = func(_ *testPeer, m message.Message) bool {
+				_, isReservation := m.(*message.ReservationRequest)
+				return isReservation
+			}
+			reservation := ring.SignReservation(supervisorKey, &r.first.RecoveryRequest, 1, false)
+			for slot := range holderCount {
+				r.client.Transport.Send(r.arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(r.arbiter.Hash()), Reservation: reservation})
+			}
+			r.RunFor(2 * time.Minute)
+			settled := r.waitUntilHealthy(time.Second)[1]
+			r.serveFor(time.Second)
+			r.RunFor(5 * time.Minute)
+			require.Equal(t, settled.Ref, r.waitUntilHealthy(time.Second)[1].Ref)
+			require.Zero(t, settled.Generation)
+			require.False(t, r.hasMembership(func(status group.Status) bool { return status.Stalled }))
+		})
+	}
+}
+
+// One colluder of seven has reserved the order. It then lets the other side of a partition recover the arbiter.
+func TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival(t *testing.T) {
+	r := startRivalRequests(t)
+	members := r.listMembers(r.arbiter)
+	farSide, colluder, nearSide := members[:3], members[3], members[4:]
+	image := colluder.disk.Snapshot()
+	crashPeers(farSide)
+	r.withholdStatements(ring.ClaimPromise)
+	r.requestFromSupervisor(r.first)
+	require.True(t, r.RunUntil(time.Minute, r.hasPromised))
+	r.supervisorHost.Kill()
+	crashPeers(slices.Concat(r.listMembers(r.stalled), nearSide, []*testPeer{colluder}))
+	colluder.disk.Restore(image)
+	r.isWithheld, r.isCallDropped = nil, nil
+	r.restartPeers(members[:4])
+	r.addPeers(3)
+	r.RunFor(time.Second)
+	plan := buildRecovery(r.arbiter)
+	plan.Config.Members = toMembers(slices.Concat(members[:4], r.peers[14:]))
+	r.sendOrder(plan)
+	r.RunFor(30 * time.Second)
+	r.sendToRange(r.arbiter.Prefix.FirstKey(), r.second)
+	r.RunFor(30 * time.Second)
+
+	recovered := colluder.Groups.Proofs()[0].Config()
+	require.Positive(t, recovered.Generation)
+	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
+		require.False(t, r.first.IsRivalOf(recovered.Order), "%s has ordered a rival", recovered.Ref)
+	})
 }
