@@ -89,14 +89,14 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 // suggestRepair follows the table in docs/operations.md.
 func suggestRepair(p *healthProbe) string {
 	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, stop all peers and run for each: pollen network accept-backup. " +
-		"If their disks are gone, read the risk in docs/operations.md and run: "
+		"No recovery is automatic from fewer than %d members. If the missing disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():
 		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)
 	case p.answerCount >= p.config.MinPromises():
-		return fmt.Sprintf("No recovery is automatic from fewer than %d members. "+restart+"pollen ring recover '%s' --promises %d", p.config.Majority(), prefix, p.answerCount)
+		return fmt.Sprintf(restart+"pollen ring recover '%s' --promises %d", p.config.Majority(), prefix, p.answerCount)
 	default:
-		return fmt.Sprintf(restart+"pollen ring reopen '%s'", prefix)
+		return fmt.Sprintf(restart+"pollen ring reopen '%s'", p.config.Majority(), prefix)
 	}
 }
 
