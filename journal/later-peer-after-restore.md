@@ -8,6 +8,6 @@ The restore has a further step, a replacement of the supervisor's key. It revoke
 configurations again. A higher generation for each range was rejected: it needs a new kind of transition, and would come only after the members have started.
 
 Limits: the product cannot enforce the step, since `accept-backup` has no root key. A peer that stopped with a chain of steps from a configuration in the backup, before any countersignature, can still
-prove its successor until that group's next epoch.
+prove its successor until that group's next epoch: `TestKeyReplacementExcludesAChainFromTheBackup` is expected to fail.
 
-Test: `TestKeyReplacementExcludesTheConfigurationsThatARestoreHasUndone`, which checks the procedure. The tester's script passes with the step added, and fails without it. Cost: a restore needs the root key.
+Test: `TestKeyReplacementExcludesTheConfigurationsThatARestoreHasUndone`, which checks the procedure. The tester's script passes with the step added. Cost: a restore needs the root key.

@@ -13,5 +13,6 @@ if the supervisor has not seen the range serve.
 each by a supervisor that lacks the range's history, share an era: there are only 4,095.
 
 **Tests.** `TestMembersThatReturnAfterAReopeningStop`, `TestRestartedMembersLearnOfAReopeningWithoutTheSupervisor`, `TestReopeningOutranksOneThatTheSupervisorHasForgotten`.
+`TestMembersThatAreCutOffDuringAReopeningStop` and `TestTwoRestoredSupervisorsReopenInDifferentErasWithinAWeek` show the limits, and are expected to fail.
 
 **Cost.** 6 pings per second for 4 hours after a reopening. One search for each slot and failed registration, until a new process has registered.

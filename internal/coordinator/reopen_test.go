@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -227,6 +228,19 @@ func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
 	}
 }
 
+// reopenWithDirectory replaces all peers, restores the supervisor from snapshot, and reopens the only range.
+func (c *cluster) reopenWithDirectory(snapshot store.Snapshot) *ring.Config {
+	c.killOldestPeers(len(c.peers))
+	// A supervisor that knows no group waits for 48 lists.
+	c.network.Timing.ListInterval = 5 * time.Second
+	c.restartSupervisor(snapshot)
+	c.addPeers(8)
+	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	_, err := c.reopenRange(keyspace.Prefix{})
+	require.NoError(c.t, err)
+	return c.getFirstConfig()
+}
+
 func TestReopeningOutranksOneThatTheSupervisorHasForgotten(t *testing.T) {
 	for _, directory := range []string{"key alone", "old copy"} {
 		t.Run(directory, func(t *testing.T) {
@@ -239,16 +253,31 @@ func TestReopeningOutranksOneThatTheSupervisorHasForgotten(t *testing.T) {
 			c.waitForRing(time.Minute, 1, 8)
 			forgotten := c.getFirstConfig()
 
-			c.killOldestPeers(len(c.peers))
-			// A supervisor that knows no group waits for 48 lists.
-			c.network.Timing.ListInterval = 5 * time.Second
-			c.restartSupervisor(snapshots[directory])
-			c.addPeers(8)
-			c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
-			_, err = c.reopenRange(keyspace.Prefix{})
-			require.NoError(t, err)
-			require.Greater(t, c.getFirstConfig().Generation, forgotten.Generation)
-			require.Greater(t, c.getFirstConfig().Era, forgotten.Era)
+			reopened := c.reopenWithDirectory(snapshots[directory])
+			require.Greater(t, reopened.Generation, forgotten.Generation)
+			require.Greater(t, reopened.Era, forgotten.Era)
 		})
 	}
+}
+
+func TestTwoRestoredSupervisorsReopenInDifferentErasWithinAWeek(t *testing.T) {
+	c := startSettledRing(t)
+	first, second := c.reopenWithDirectory(store.Snapshot{}), c.reopenWithDirectory(store.Snapshot{})
+	require.Greater(t, second.Generation, first.Generation)
+	knownbug.ExpectFailure(t, "the era is reused", func(t require.TestingT) {
+		require.Greater(t, second.Era, first.Era, "the era is reused")
+	})
+}
+
+func TestMembersThatAreCutOffDuringAReopeningStop(t *testing.T) {
+	c := startSettledRing(t)
+	lost, members := c.getFirstConfig(), c.listFirstMembers()
+	c.isolatePeers(members)
+	c.RunFor(2 * time.Minute)
+	_, err := c.reopenRange(keyspace.Prefix{})
+	require.NoError(t, err)
+	c.RunFor(2 * time.Minute)
+	knownbug.ExpectFailure(t, "the old group still has a quorum", func(t require.TestingT) {
+		require.Less(t, countActiveMembers(lost, members), lost.Quorum(), "the old group still has a quorum")
+	})
 }

@@ -215,6 +215,18 @@ func buildRival(known *ring.Config, members []process) *ring.Config {
 	return rival
 }
 
+// signCertificate returns claim with the signatures of those signers that are members of config.
+func signCertificate(config *ring.Config, claim ring.Claim, signers []process) *ring.Certificate {
+	certificate := &ring.Certificate{Claim: claim}
+	for slot, member := range config.Members {
+		if index := slices.IndexFunc(signers, func(p process) bool { return p.key.ID() == member.ID }); index >= 0 {
+			signature := ring.SignStatement(signers[index].key, config.Hash(), slot, claim).Signature
+			certificate.Signers, certificate.Signatures = certificate.Signers.With(slot), append(certificate.Signatures, signature)
+		}
+	}
+	return certificate
+}
+
 // vouchFor makes colluders describe proof and deny that they vote.
 func vouchFor(proof *ring.Proof, colluders []process) {
 	for _, colluder := range colluders {
@@ -234,13 +246,7 @@ func TestRevokedSignatureProvesNoRival(t *testing.T) {
 		return ring.Countersign(firstKey, rival)
 	}
 	orderRival := func(known *ring.Proof, rival *ring.Config, colluders []process) *ring.Proof {
-		promises := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPromise, Subject: rival.Hash()}}
-		for slot, member := range known.Base.Members {
-			if index := slices.IndexFunc(colluders, func(p process) bool { return p.key.ID() == member.ID }); index >= 0 {
-				signature := ring.SignStatement(colluders[index].key, known.Base.Hash(), slot, promises.Claim).Signature
-				promises.Signers, promises.Signatures = promises.Signers.With(slot), append(promises.Signatures, signature)
-			}
-		}
+		promises := signCertificate(known.Base, ring.Claim{Kind: ring.ClaimPromise, Subject: rival.Hash()}, colluders)
 		order := ring.SignOrder(firstKey, rival, known.Base.MinPromises()-known.Base.Majority())
 		return known.Extend(ring.Step{Config: rival, Recovery: &ring.RecoveryProof{Order: *order, Promises: []ring.Promises{{Config: known.Base, Certificate: promises}}}})
 	}
