@@ -55,7 +55,8 @@ func (m *membership) reviewPlan() {
 		return
 	}
 	transition := m.chooseTransition()
-	hasTransition := transition != message.TransitionMembers && !(isOrder(transition) && m.defersReservation())
+	isDeferred := isOrder(transition) && m.defersReservation()
+	hasTransition := transition != message.TransitionMembers && !isDeferred
 	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
@@ -193,7 +194,7 @@ func (m *membership) chooseTransition() message.Transition {
 	// So does a reserved order while many members lack the reservation.
 	isReservationLate := m.findReservation() != nil && !m.arbiter.HasPendingRequest() && m.agreement.GetState().Round > maxResizeRound
 	for _, transition := range transitions {
-		if m.allowsTransition(transition) && !(isOrder(transition) && isReservationLate) {
+		if m.allowsTransition(transition) && (!isOrder(transition) || !isReservationLate) {
 			return transition
 		}
 	}
