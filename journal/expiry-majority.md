@@ -29,6 +29,9 @@ Newcomers with correct clocks then rejected the erased records, and never finish
 **Failed attempt.** With only the rule on sources, the tester's slow member still never caught up, although the simulated test passed. Its copy retried one supplier for ever. A copy proves nothing, so it
 ends after three rejections. The merge that follows had a like fault: it asked the lowest slot again after each failure, even if another source had the record. It asks the source with the fewest failures first.
 
+**A regression.** Every put had meanwhile begun to limit its sequence by the network time, so no put succeeded in a group whose clocks had no majority. Campaign seed 4 and `two_devices.toml` showed it.
+That limit is optional: without a usable median, a put takes its own clock.
+
 **Tests.** `TestCopyEndsDespiteRejectedRecords`, `TestMergeAsksAnotherSourceAfterAFailedFetch`, `TestMinorityOfWrongClocksDecidesNoExpiry`, `TestMinorityOfWrongClocksCannotMoveTheNetworkTime`, `TestExpiryAndTimeAreUnavailableWithoutAMajorityOfEqualClocks`,
 `TestRangeWorksAfterAllClocksWereFast`, `TestMemberWithSlowClockCatchesUpOnErasedValuesWithoutAQuorum`, `TestMinorityOfFastClocksErasesNothing`,
 `TestPeerWithFastClockTakesOverNoLiveRecordWithoutItsValue` and `TestMinorityOfWrongClocksCannotMoveTheSurveyedWallTime`.

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -36,6 +37,7 @@ func (r clockReading) since(earlier clockReading) time.Duration {
 // timeSample is the result of one query: the network time at endedAt, from votes that were cast after startedAt.
 type timeSample struct {
 	time               time.Time
+	median             quorum.MedianTime
 	startedAt, endedAt clockReading
 }
 
@@ -75,29 +77,34 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 // sampleNetworkTime queries the group until a majority of its clocks support their median. The result is
 // never much later than the true time, but earlier by up to the duration of the last query.
 func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
-	startedAt := c.readClocks()
-	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && t.FindMedianTime().IsExact() }}
-	var cancelRepetition env.Cancel
-	query.onDone = func() {
-		earliest := query.result.FindMedianTime()
-		if !earliest.IsUsable() {
-			cancelRepetition = c.sampleNetworkTime(key, deadline, onDone)
+	var cancel env.Cancel
+	cancel = c.queryNetworkTime(key, deadline, quorum.MedianTime.IsExact, func(sample timeSample, err error) {
+		if err == nil && !sample.median.IsUsable() {
+			cancel = c.sampleNetworkTime(key, deadline, onDone)
 			return
 		}
+		onDone(sample, err)
+	})
+	return func() { cancel() }
+}
+
+// queryNetworkTime makes one query. It asks more members than a quorum unless isSufficient holds for their
+// median. The median of the result may be unusable.
+func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, isSufficient func(quorum.MedianTime) bool, onDone func(timeSample, error)) env.Cancel {
+	startedAt := c.readClocks()
+	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && isSufficient(t.FindMedianTime()) }}
+	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
-		endedAt := c.readClocks()
+		earliest, endedAt := query.result.FindMedianTime(), c.readClocks()
 		width, now := time.Second+min(endedAt.since(startedAt), maxTimeVoteAge), endedAt.wall
 		if now.Before(earliest.Time) || now.After(earliest.Add(width)) {
 			now = earliest.Add(width / 2)
 		}
-		onDone(timeSample{now, startedAt, endedAt}, nil)
+		onDone(timeSample{now, earliest, startedAt, endedAt}, nil)
 	}
 	query.ask(c, key, deadline, nil)
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
-	return func() {
-		query.call.Stop()
-		cancelRepetition.Stop()
-	}
+	return query.call.Stop
 }
 
 // isLiveAt reports whether r has an expiry time, and that is after now.

@@ -9,6 +9,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -59,8 +60,11 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 	})
 	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
 		r.queryCount++
-		r.cancelSample = c.sampleNetworkTime(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
-			if r.networkTime = sample.time.Truncate(time.Second); err == nil && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
+		r.cancelSample = c.queryNetworkTime(key, c.computeDeadline(timeout), quorum.MedianTime.IsUsable, func(sample timeSample, err error) {
+			if sample.median.IsUsable() {
+				r.networkTime = sample.time.Truncate(time.Second)
+			}
+			if err == nil && sample.median.IsExact() && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
 				c.latestTimeSample = sample
 			}
 			r.finishQuery(err)
@@ -78,7 +82,8 @@ type reservation struct {
 	queryCount               int
 	cancelRead, cancelSample env.Cancel
 	seen                     observation
-	// networkTime is zero if a recent measurement has shown that the local clock is correct.
+	// networkTime is zero if a recent measurement has shown that the local clock is correct, or if the
+	// members' clocks disagree. The order of stored versions depends on no clock, so the write proceeds.
 	networkTime time.Time
 }
 

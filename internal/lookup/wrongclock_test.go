@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/knownbug"
@@ -51,6 +52,8 @@ func TestExpiryAndTimeAreUnavailableWithoutAMajorityOfEqualClocks(t *testing.T) 
 		require.ErrorIs(t, c.get(c.addReader(proof), saved.Key()).Err, ErrUnavailable)
 		_, err := c.measureClockError(saved.Key(), proof)
 		require.ErrorIs(t, err, ErrUnavailable)
+		// A put without a lifetime needs neither.
+		c.requireRecord(c.addReader(proof), c.put(c.addReader(proof), record.Record{Name: saved.Name, Value: []byte("value")}))
 	})
 }
 
