@@ -7,7 +7,7 @@ The design review proposed a secret seed for the checksum. That needs disk forma
 
 | Embedded frame | Effect now |
 |---|---|
-| Record | After damage, every record is verified for the network. Within a value's length of the gaps, pruned records and those of a later era are deleted too, since a signature proves neither |
+| Record | After damage, every record is verified for the network. Within a value's length after a gap, pruned records and those of a later era are deleted too, since a signature proves neither |
 | State | Discarded with all other state |
 | Reset | Needs the checksum of all earlier frames, which include the secret key's unless a compaction has just moved it. A wrong guess after it is another gap, so a value holds one guess of the offset |
 | Deletion | Removes records of a new identity, which has acknowledged nothing |
@@ -17,6 +17,8 @@ A header of version 1 keeps the old search, for its one conversion, because that
 
 Two wrong guesses. We assumed that the signature follows the value, so that embedded frames always end in a gap. The value is last, and the first test hid that with padding.
 And `Record.Verify` accepts the all-zero owner and signature, since only admission refuses keys of small order. The check after damage refuses them too.
+
+A model tester then found that a lost header made everything suspect that lay between the first gap and the last, so that thousands of deletions were logged. Each gap now counts alone (`TestPrunedRecordsBetweenDistantGapsAreKept`).
 
 **Tests.** `TestFramesEmbeddedInADamagedValueHaveNoEffect` and `TestCommitFrameEmbeddedInATornValueIsNoDamage` in `internal/store`.
 

@@ -18,10 +18,20 @@ entries are not: a tool that overwrites files cannot undo a rename.
 | Into a new directory, or with deletion of other files | The marker is another file |
 | Over the existing files, even only the changed ones, with or without their times | The newer marker is still there, ahead of the log |
 
-Only the first rename of a process is synced, since a marker that lags behind causes no false detection. A log that records no marker is judged by the rules of 770dcd6, and
+Only the first rename of a process is synced, since a marker that lags behind causes no false detection. A log that records no marker, or whose marker lags, is judged by the rules of 770dcd6, and
 also counts as a copy if its header was not written after its creation, which finds copies of format 1. A rollback to 770dcd6 ignores the marker.
 
 The renamed directory needs no detection: the copy takes a new identity, so the old one has merely been off.
+
+A model tester broke the first version in three ways:
+
+| Find | Cause | Fix |
+|---|---|---|
+| `rsync -a --delete` went unnoticed | Either of two fingerprints sufficed. The marker got its old inode number back, and the lock file was skipped | Where birth times exist, they alone decide |
+| After a rollback, 770dcd6 took every backup for an original | We deleted its fingerprint | Both are recorded |
+| After a rollback from a backup, a second upgrade cost every identity | The marker stayed ahead of the log | A marker is ignored if the files were replaced after its last rename, and the header was written over 2 s after that |
+
+Their tests are `TestReusedInodeNumberOfTheMarkerHidesNoRestore`, `TestOriginalHasTheFingerprintOfThePreviousRelease` and `TestMarkerThatARollbackHasLeftIsIgnored`.
 
 **Rejected.** Recording owner and mode misses a restore that is followed by `chown`, and still flags a `chown` to the same owner. Renaming only at each start misses backups of a running peer.
 
@@ -30,4 +40,4 @@ Seven real peers of 770dcd6 kept their identities through an upgrade, `chown -R`
 
 **Cost.** One rename for each commit. A commit of one record took 540, 546 and 566 µs, against 468, 537 and 550 µs at 770dcd6 (three alternating runs of 5,000 commits on an idle virtual machine).
 A tool that copies a running peer may report a vanished file. A copy of a format 1 directory needs `accept-backup`. `chown` and `chmod` still count as a copy
-on a file system without birth times, and between the last run of an earlier release and the first of this one.
+on a file system without birth times, after a power loss, and between the last run of an earlier release and the first of this one.

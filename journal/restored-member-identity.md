@@ -35,6 +35,10 @@ restore and accept 12 honest members of one group before any of them resumes.
 The first version let an accepted *original* confirm too, so that a half-copied group could resume. That was wrong: accepting all peers after restoring one revived that one.
 Now the command leaves an original unchanged, and an operator who wants the other half counted copies it.
 
+A model tester found that the command silently did nothing for a peer whose new identity had taken slots meanwhile. Swapping the identities could cost those groups their majority,
+so it refuses and names the remedy (`TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot`). Two of its finds are costs that stay: a group of which exactly half was copied needs
+the other half copied too, or `ring recover --promises`, and peers of 770dcd6 confirm no restore.
+
 The first test of seed 2006 passed on the old code twice: once the peer had stored nothing before its restore, and once the group had replaced it before the merge.
 
 **Tests** in `internal/node`, each of which fails at 770dcd6: `TestWriteSurvivesTheRestoreOfAMemberThatHasAcknowledgedIt` (2299), `TestRestoredMemberDoesNotVoteAfterItsRetirement`,

@@ -104,5 +104,7 @@ func AcceptBackup(directory string, networkID [32]byte) (err error) {
 	if err := h.lockDirectory(directory); err != nil {
 		return err
 	}
-	return h.changeStore(directory, networkID, group.AcceptBackup)
+	var acceptErr error
+	err = h.changeStore(directory, networkID, func(s *store.Store) { acceptErr = group.AcceptBackup(s) })
+	return errors.Join(err, acceptErr)
 }

@@ -73,7 +73,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	path, err := followLinks(path)
 	if err == nil {
-		err = writeFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) }, os.Rename)
+		err = writeFile(path, mode, data, os.Rename)
 	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -81,20 +81,16 @@ func Replace(path string, data []byte, mode os.FileMode) error {
 	return err
 }
 
-// ReplaceCache is Replace for a private file that can be recomputed. It does not wait for the
-// disk, so a power loss may leave the file damaged. It needs no free space if nothing changes.
+// ReplaceCache is Replace for a private file that is often set to the content that it has. It needs no free space then.
 func ReplaceCache(path string, data []byte) error {
 	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
 		return nil
 	}
-	return writeFile(path, PrivateMode, func(file *os.File) error {
-		_, err := file.Write(data)
-		return errors.Join(err, file.Close())
-	}, os.Rename)
+	return Replace(path, data, PrivateMode)
 }
 
 // writeFile fills a temporary file, and has move give it the name path.
-func writeFile(path string, mode os.FileMode, fillAndClose func(*os.File) error, move func(source, target string) error) error {
+func writeFile(path string, mode os.FileMode, data []byte, move func(source, target string) error) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
@@ -103,7 +99,7 @@ func writeFile(path string, mode os.FileMode, fillAndClose func(*os.File) error,
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), fillAndClose(file)); err == nil {
+	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data)); err == nil {
 		err = move(file.Name(), path)
 	}
 	if err != nil {
@@ -122,7 +118,7 @@ func Create(path string, data []byte, mode os.FileMode) error {
 	if err := checkAbsent(path); err != nil {
 		return err
 	}
-	if err := writeFile(path, mode, func(file *os.File) error { return writeAndClose(file, data) }, moveIfAbsent); err != nil {
+	if err := writeFile(path, mode, data, moveIfAbsent); err != nil {
 		return err
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.

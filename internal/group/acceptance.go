@@ -30,8 +30,14 @@ const (
 	acceptanceIntervalCount = 60
 )
 
-// ErrBackupRefused means that the groups of a peer were not restored together with it.
-var ErrBackupRefused = errors.New("this peer's backup was accepted, but no majority of its group was restored with it")
+var (
+	// ErrBackupRefused means that the groups of a peer were not restored together with it.
+	ErrBackupRefused = errors.New("this peer's backup was accepted, but no majority of its group was restored with it " +
+		"(if its range is unavailable, replace the other members' directories by copies, and accept all again)")
+	// ErrNewIdentityHasSlots means that a return to the dormant identity would take a member from other groups.
+	ErrNewIdentityHasSlots = errors.New("the peer has taken slots under its new identity, which their groups may need: " +
+		"run it with --role client until its status shows no slots, stop it, and accept the backup again")
+)
 
 // acceptance is the state of a peer after AcceptBackup.
 type acceptance struct {
@@ -52,17 +58,21 @@ func (a *acceptance) Code(c *wire.Codec) {
 }
 
 // AcceptBackup declares that the store of a stopped peer is part of a restore of its whole network. It reinstates a
-// dormant identity, unless the peer holds a slot under a newer one. It leaves an original as it is, because a member
-// that has not been rolled back must confirm no restore.
-func AcceptBackup(s *store.Store) {
-	if prefersDormantIdentity(s) {
+// dormant identity. It leaves an original as it is, because a member that has not been rolled back must confirm no restore.
+func AcceptBackup(s *store.Store) error {
+	switch {
+	case prefersDormantIdentity(s):
 		moveIdentity(s, dormantStatePrefix, "")
-	} else if !s.IsRestored() {
-		return
+	case s.IsRestored():
+	case len(s.StateNames(dormantStatePrefix+membershipStatePrefix)) > 0:
+		return ErrNewIdentityHasSlots
+	default:
+		return nil
 	}
 	deleteAcceptance(s)
 	s.EncodeState(acceptanceStateName, stateFormatVersion, &acceptance{isPending: true, remainingCount: acceptanceIntervalCount})
 	s.MarkOriginal()
+	return nil
 }
 
 func deleteAcceptance(s *store.Store) {

@@ -16,7 +16,9 @@ func (m *membership) publish(claim ring.Claim) {
 	}
 	m.published[claim.Kind] = &claim
 	m.save()
+	startedAt := m.env.Now()
 	m.store.Sync(func() {
+		m.manager.disk.syncDelay = min(m.env.Now()-startedAt, maxSyncDelay)
 		if !m.dropped {
 			m.push(ring.SignStatement(m.key, m.hash, m.slot, claim))
 			m.manager.advance()

@@ -7,6 +7,14 @@ import (
 	"pollen.example/pollen/internal/store"
 )
 
+const (
+	// maxSyncDelay bounds what a slow disk, or a pause of the process during a Sync, adds to the timeouts.
+	maxSyncDelay = store.CommitTimeout / 2
+	// roundSyncCount and stallSyncCount are the consecutive Syncs that a round and a whole agreement or handoff may take.
+	roundSyncCount = 3
+	stallSyncCount = 8
+)
+
 // diskMonitor notices that the store has stopped making changes durable. Such a peer answers probes
 // but acknowledges no write, so it resigns from its groups: it accuses itself in its reports.
 type diskMonitor struct {
@@ -14,6 +22,8 @@ type diskMonitor struct {
 	// waitTime counts the check intervals that the pending Sync has taken, so a suspend adds nothing.
 	waitTime             time.Duration
 	isSyncing, hasFailed bool
+	// syncDelay is the time for which the latest statement waited for the disk, at most maxSyncDelay.
+	syncDelay time.Duration
 }
 
 // check runs once per interval.
@@ -24,7 +34,7 @@ func (d *diskMonitor) check(interval time.Duration) {
 		return
 	}
 	d.isSyncing = true
-	d.store.Sync(func() { *d = diskMonitor{store: d.store} })
+	d.store.Sync(func() { *d = diskMonitor{store: d.store, syncDelay: d.syncDelay} })
 }
 
 func (g *Manager) checkDisk() {

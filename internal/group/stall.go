@@ -55,28 +55,32 @@ func (m *membership) detectStall() bool {
 	hasLasted := func(since, timeout time.Duration) bool {
 		return since != 0 && now-since > overload.ExtendTimeout(m.transport, timeout, overload.Fallback)
 	}
+	// Every step waits for the disks, and so would those of a recovery, during which reads fail.
+	isOverdue := func(since, timeout time.Duration) bool {
+		return hasLasted(since, timeout+stallSyncCount*m.manager.disk.syncDelay)
+	}
 	switch {
 	case m.promised != nil && m.promised.proof == nil:
 		// The takeover starts with the proof.
 		m.progressedAt = now
-		return hasLasted(max(m.orderedAt, m.createdAt), max(m.timing.stall/4, 4*roundTimeout))
+		return isOverdue(max(m.orderedAt, m.createdAt), max(m.timing.stall/4, 4*roundTimeout))
 	case m.promised != nil:
 		// Each further plan adds a predecessor, and their number is limited.
-		return hasLasted(max(m.orderedAt, m.createdAt, m.progressedAt), time.Duration(len(m.promised.predecessors))*m.timing.stall)
+		return isOverdue(max(m.orderedAt, m.createdAt, m.progressedAt), time.Duration(len(m.promised.predecessors))*m.timing.stall)
 	case m.awaitsMerge():
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
-		return hasLasted(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
+		return isOverdue(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
 	case hasLasted(m.quorumLostAt, m.timing.tick):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
-		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
+		return isOverdue(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
 	case len(m.successors) > 0:
 		// The timeout runs from the last announcements of progress, not from their expiry.
-		return hasLasted(max(m.frozenAt, m.createdAt, m.progressedAt-m.getProgressLifetime()), m.timing.stall)
+		return isOverdue(max(m.frozenAt, m.createdAt, m.progressedAt-m.getProgressLifetime()), m.timing.stall)
 	case isDepleted:
-		return hasLasted(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
+		return isOverdue(m.dueSince, max(m.timing.stall/4, 4*roundTimeout))
 	default:
-		return hasLasted(m.dueSince, m.timing.stall)
+		return isOverdue(m.dueSince, m.timing.stall)
 	}
 }
 

@@ -22,7 +22,7 @@ func (n *testNetwork) acceptBackups(peers []*testPeer) {
 		peer.disk.SetEnv(offline.AddHost("operator", n.makeAddress(0)))
 		stopped, err := store.Open(peer.disk)
 		require.NoError(n.t, err)
-		group.AcceptBackup(stopped)
+		require.NoError(n.t, group.AcceptBackup(stopped))
 		offline.RunFor(2 * time.Second)
 		peer.disk.Crash()
 	}
@@ -150,4 +150,29 @@ func TestBackupOfAMinorityIsRefused(t *testing.T) {
 			n.requireAllSaved()
 		})
 	}
+}
+
+func TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot(t *testing.T) {
+	n := startNetwork(t, 12, 4, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	disjoint := n.listSparePeers(configs[0])
+	configs[1] = n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(disjoint[:4]) })
+	n.RunFor(2 * time.Minute)
+	restored := n.listMembers(configs[0])[:3]
+	n.restartFromCopies(restored)
+	n.sendDecision(n.listHealthyGroups()[0], func(next *ring.Config) { next.Members = toMembers(slices.Concat(disjoint[:3], restored[:1])) })
+	n.RunFor(time.Minute)
+	require.ErrorIs(t, group.AcceptBackup(restored[0].Groups.Store()), group.ErrNewIdentityHasSlots)
+
+	for _, peer := range restored {
+		peer.SetClientOnly(true)
+	}
+	require.True(t, n.RunUntil(30*time.Minute, func() bool { return len(restored[0].Groups.Statuses()) == 0 }))
+	n.RunFor(2 * time.Second)
+	crashPeers(restored)
+	n.acceptBackups(restored)
+	n.restartPeers(restored)
+	n.waitUntilHealthy(5 * time.Minute)
+	n.requireAllSaved()
 }

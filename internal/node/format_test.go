@@ -88,7 +88,7 @@ func testReleasedNetwork(t *testing.T, fixture string, storedCount uint64) {
 	for index, contact := range parameters.Bootstrap {
 		host, peerStore := openReleasedStore(t, network, fixture, fmt.Sprint("peer-", index), contact.Address)
 		require.Len(t, peerStore.StateNames("group/list/"), 1)
-		group.AcceptBackup(peerStore)
+		require.NoError(t, group.AcceptBackup(peerStore))
 		peer, err = node.New(node.Options{
 			Env: host, Network: parameters, Key: node.LoadKey(peerStore, host.Random()), Store: peerStore, PublicAddress: contact.Address,
 		})

@@ -68,7 +68,7 @@ func (s *Store) startCompactionIfNeeded() {
 // startPass releases all gaps at once, since the checksum that acknowledges them covers the frames before them.
 func (s *Store) startPass(end int64) {
 	size := max((s.pendingOffset-s.logStart)/passDivisor, s.disk.GarbageAllowance()/2)
-	s.compaction = &compaction{end: end, cutoff: min(max(s.logStart+size, s.gaps.end), end), nextStart: end, remaining: []keyspace.Prefix{{}}}
+	s.compaction = &compaction{end: end, cutoff: min(max(s.logStart+size, s.gapEnd), end), nextStart: end, remaining: []keyspace.Prefix{{}}}
 }
 
 // continueCompaction adds one step of the running compaction, if any, to the pending frames.

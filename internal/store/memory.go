@@ -60,7 +60,7 @@ func (d *MemoryDisk) SetEnv(e env.Env) { d.env = e }
 // Load implements Disk.
 func (d *MemoryDisk) Load() (Contents, error) {
 	start, end := d.findBounds()
-	return Contents{Header: d.durable.header, Start: start, End: end, Evidence: Evidence{Fingerprints: []string{strconv.Itoa(d.copyCount)}}}, nil
+	return Contents{Header: d.durable.header, Start: start, End: end, Evidence: Evidence{Fingerprints: Fingerprints{Files: strconv.Itoa(d.copyCount)}}}, nil
 }
 
 func (d *MemoryDisk) findBounds() (start, end int64) {

@@ -39,14 +39,17 @@ func (d *FileDisk) readEvidence() (Evidence, error) {
 	marker, markerErr := readPathMetadata(d.marker.getPath())
 	header, headerErr := readMetadata(d.header.File)
 	evidence := Evidence{
-		Fingerprints:      []string{fmt.Sprintf("%d changed %d", marker.inode, lock.changedAt.UnixNano())},
-		MarkerOffset:      d.marker.getOffset(),
-		HeaderFingerprint: fmt.Sprintf("%d %d", header.inode, lock.changedAt.UnixNano()),
-		IsBackdated:       header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
-		IsWrittenOnce:     header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
+		Fingerprints:  Fingerprints{Files: fmt.Sprintf("%d %d", header.inode, lock.changedAt.UnixNano())},
+		MarkerOffset:  d.marker.getOffset(),
+		IsBackdated:   header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
+		IsWrittenOnce: header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
 	}
 	if !marker.createdAt.IsZero() {
-		evidence.Fingerprints = append(evidence.Fingerprints, fmt.Sprintf("%d created %d", marker.inode, marker.createdAt.UnixNano()))
+		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d", marker.inode, marker.createdAt.UnixNano())
+	}
+	if lock.changedAt.After(marker.changedAt) && header.modifiedAt.Sub(lock.changedAt) > maxTimestampSkew {
+		// The files were restored for a rollback, and a release without markers has run on them since.
+		evidence.MarkerOffset = 0
 	}
 	return evidence, errors.Join(lockErr, markerErr, headerErr)
 }

@@ -21,7 +21,7 @@ const (
 // Open replays the log on disk. It writes nothing. It fails for a disk that cannot be loaded and for
 // data of a newer release; for corrupt, unreadable or missing data, see IsDamaged.
 func Open(disk Disk) (*Store, error) {
-	s := &Store{disk: disk, stateTable: stateTable{map[string]location{}, map[string][]byte{}}}
+	s := &Store{disk: disk, suspectOffsets: map[int64]bool{}, stateTable: stateTable{map[string]location{}, map[string][]byte{}}}
 	contents, err := disk.Load()
 	if err == nil {
 		err = s.load(contents)
@@ -63,10 +63,10 @@ func (s *Store) load(contents Contents) error {
 		if log.hasUnreadableBlock {
 			// The log continues in a new file, since a block that cannot be read cannot be appended to.
 			s.pendingOffset += segmentSize - s.pendingOffset%segmentSize
-			s.gaps.add(log.end, s.pendingOffset)
+			s.gapEnd = s.pendingOffset
 		}
 		s.resetStates(checksum)
-	case log.isFormat1 && s.gaps.end > 0:
+	case log.isFormat1 && s.gapEnd > 0:
 		// Format 2 needs the checksum that the reset of format 1 lacks.
 		for _, name := range s.StateNames("") {
 			s.SetState(name, s.State(name))
@@ -94,12 +94,14 @@ func (s *Store) replay(log *scanner) ([]byte, error) {
 	for offset := s.logStart; offset < log.end; {
 		f := log.readFrame(offset)
 		if f == nil {
-			s.isDamaged = true
-			s.gaps.add(offset, offset+1)
 			offset++
+			s.isDamaged, s.gapEnd = true, offset
 			continue
 		}
 		// After damage, the bytes of a record's value can pass for a frame.
+		if s.isDamaged && offset < s.gapEnd+record.MaxValueSize {
+			s.suspectOffsets[offset] = true
+		}
 		if err := s.applyFrame(f, offset); err != nil && !s.isDamaged {
 			return nil, fmt.Errorf("%w: frame at log offset %d: %w", ErrUnknownVersion, offset, err)
 		}

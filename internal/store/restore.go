@@ -1,31 +1,27 @@
 package store
 
-import (
-	"slices"
-	"strings"
-)
-
 const (
-	// markerStateName holds the Evidence.Fingerprints of the disk on which the log is the original.
-	markerStateName = "store/marker"
-	// fingerprintStateName holds restoredFingerprint, or the Evidence.HeaderFingerprint that a release
-	// without markers has recorded. It takes precedence, since such a release may have run last.
+	// markerStateName and fingerprintStateName hold the Fingerprints of the disk on which the log is the original.
+	// Release 770dcd6 reads and writes the second too.
+	markerStateName      = "store/marker"
 	fingerprintStateName = "store/fingerprint"
 	// restoredFingerprint matches no disk.
 	restoredFingerprint = "restored"
 )
 
+// Fingerprints are equal in every Load of the same files, and differ for a copy of them.
+type Fingerprints struct {
+	// Marker is empty if the file system records no birth times.
+	Marker string
+	// Files also changes with the owner or the mode.
+	Files string
+}
+
 // Evidence is what a Disk knows about its files besides their contents.
 type Evidence struct {
-	// Fingerprints identify the marker. Two Loads of the same files share one, and a copy shares none.
-	Fingerprints []string
+	Fingerprints Fingerprints
 	// MarkerOffset is a log offset that was synced on this disk, even if its contents were overwritten since.
 	MarkerOffset int64
-
-	// The other fields serve a log that has no record of a marker. A change of owner or mode looks like a copy to them.
-
-	// HeaderFingerprint is equal in every Load of the same files, and differs for a copy of them.
-	HeaderFingerprint string
 	// IsBackdated reports that another program may have overwritten the header since the last commit.
 	IsBackdated bool
 	// IsWrittenOnce reports that the header file has not been written since its creation.
@@ -38,10 +34,9 @@ func (s *Store) IsRestored() bool { return s.isRestored }
 
 // MarkOriginal ends IsRestored, and lets Open detect later copies.
 func (s *Store) MarkOriginal() {
-	fingerprints := strings.Join(s.fingerprints, "\n")
-	if s.isRestored || s.State(fingerprintStateName) != nil || string(s.State(markerStateName)) != fingerprints {
-		s.SetState(markerStateName, []byte(fingerprints))
-		s.SetState(fingerprintStateName, nil)
+	if s.isRestored || s.fingerprints != (Fingerprints{string(s.State(markerStateName)), string(s.State(fingerprintStateName))}) {
+		s.SetState(markerStateName, []byte(s.fingerprints.Marker))
+		s.SetState(fingerprintStateName, []byte(s.fingerprints.Files))
 	}
 	s.isRestored = false
 }
@@ -49,19 +44,22 @@ func (s *Store) MarkOriginal() {
 // MarkRestored makes IsRestored true until MarkOriginal, also after a restart.
 func (s *Store) MarkRestored() {
 	s.isRestored = true
+	s.SetState(markerStateName, nil)
 	s.SetState(fingerprintStateName, []byte(restoredFingerprint))
 }
 
-// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset.
+// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A marker
+// behind the log proves nothing, because a release without markers may have run last.
 func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
-	if evidence.MarkerOffset > syncedOffset {
+	marker, files := s.State(markerStateName), s.State(fingerprintStateName)
+	switch {
+	case evidence.MarkerOffset > syncedOffset:
 		return true
+	case evidence.MarkerOffset == syncedOffset && marker != nil && evidence.Fingerprints.Marker != "":
+		return string(marker) != evidence.Fingerprints.Marker
+	case files != nil:
+		return evidence.IsBackdated || string(files) != evidence.Fingerprints.Files
+	default:
+		return evidence.IsBackdated || evidence.IsWrittenOnce
 	}
-	if recorded := s.State(fingerprintStateName); recorded != nil {
-		return evidence.IsBackdated || string(recorded) != evidence.HeaderFingerprint
-	}
-	if recorded := s.State(markerStateName); recorded != nil {
-		return !slices.ContainsFunc(strings.Split(string(recorded), "\n"), func(f string) bool { return slices.Contains(evidence.Fingerprints, f) })
-	}
-	return evidence.IsBackdated || evidence.IsWrittenOnce
 }

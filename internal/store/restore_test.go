@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,6 +48,7 @@ var restoreCommands = map[string]string{
 	"overwritten":                      "cp -a backup/. store",
 	"overwritten, then mode changed":   "cp -r backup/. store; chmod -R g+r store",
 	"only changed files overwritten":   "cp backup/*.log backup/*.header store",
+	"synchronized like rsync --delete": "rm store/*.marker; cp -p backup/store-* backup/store.header store",
 	"overwritten, other files deleted": "rm store/*.marker; cp -a backup/. store",
 }
 
@@ -93,7 +95,7 @@ func TestChangesOfMetadataKeepTheOriginal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			f := writeOriginal(t, directory)
-			if len(f.fingerprints) == 1 {
+			if f.fingerprints.Marker == "" {
 				t.Skip("the file system records no birth time")
 			}
 			runShell(t, directory, command)
@@ -110,7 +112,7 @@ func writeWithoutMarker(t *testing.T, directory string, hasFingerprint bool) *fi
 	contents, err := f.files.Load()
 	require.NoError(t, err)
 	if f.SetState("key", []byte{1}); hasFingerprint {
-		f.SetState(fingerprintStateName, []byte(contents.HeaderFingerprint))
+		f.SetState(fingerprintStateName, []byte(contents.Fingerprints.Files))
 	}
 	time.Sleep(2 * maxCopyDuration)
 	f.waitUntilIdle()
@@ -126,7 +128,7 @@ func TestBackupFromBeforeTheUpgradeIsDetected(t *testing.T) {
 				t.Parallel()
 				directory := t.TempDir()
 				f := writeWithoutMarker(t, directory, hasFingerprint).reopen(t)
-				if len(f.fingerprints) == 1 {
+				if f.fingerprints.Marker == "" {
 					t.Skip("the file system records no birth time")
 				}
 				require.False(t, f.IsRestored(), "the upgraded directory is the original")
@@ -162,4 +164,33 @@ func TestBackupUnpackedOverALongerLogOpensWhole(t *testing.T) {
 		require.True(t, f.IsRestored(), "format %d", version)
 		require.Equal(t, expected, hashContents(t, f.Store))
 	}
+}
+
+func TestReusedInodeNumberOfTheMarkerHidesNoRestore(t *testing.T) {
+	f := writeOriginal(t, t.TempDir()).reopen(t)
+	evidence := Evidence{Fingerprints: Fingerprints{"another birth time", f.fingerprints.Files}, MarkerOffset: f.pendingOffset}
+	require.Equal(t, f.fingerprints.Marker != "", f.detectRestore(evidence, f.pendingOffset))
+}
+
+func TestOriginalHasTheFingerprintOfThePreviousRelease(t *testing.T) {
+	f := writeOriginal(t, t.TempDir()).reopen(t)
+	header, err := readMetadata(f.files.header.File)
+	require.NoError(t, err)
+	lock, err := readPathMetadata(f.files.lock.Path())
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(header.inode, lock.changedAt.UnixNano()), string(f.State("store/fingerprint")))
+}
+
+func TestMarkerThatARollbackHasLeftIsIgnored(t *testing.T) {
+	directory := t.TempDir()
+	f := writeWithoutMarker(t, directory, false).reopen(t)
+	f.MarkOriginal()
+	putRecords(t, f.Store, 10, 1, 1000)
+	f.waitUntilIdle()
+	require.NoError(t, f.files.Close())
+	runShell(t, directory, restoreCommands["unpacked over the files"])
+	// The earlier release commits, and leaves the marker as it is.
+	time.Sleep(maxTimestampSkew + maxCopyDuration)
+	runShell(t, directory, "cat backup/store.header >store/store.header")
+	require.False(t, f.reopen(t).IsRestored())
 }

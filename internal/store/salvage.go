@@ -5,21 +5,10 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
 )
 
 // ErrForeignRecords means that no record of a damaged Store is signed for the expected network.
 var ErrForeignRecords = errors.New("the records belong to another network")
-
-// gaps bounds the bytes of the log that belong to no valid frame. It is zero if there are none.
-type gaps struct{ start, end int64 }
-
-func (g *gaps) add(start, end int64) {
-	if g.end == 0 {
-		g.start = start
-	}
-	g.end = end
-}
 
 // VerifyRecords must follow an Open that found damage, before the first commit. The search for the frame after
 // a gap can find one that an owner has embedded in a value, and damage discards the state that names the network.
@@ -35,8 +24,7 @@ func (s *Store) VerifyRecords(networkID [32]byte) error {
 		isSigned := r.Verify(networkID) == nil && !r.Owner.HasSmallOrder()
 		hasSignedRecord = hasSignedRecord || isSigned
 		// A signature shows neither that a value has expired nor that an era has begun.
-		mayBeEmbedded := s.gaps.start < entry.offset && entry.offset < s.gaps.end+record.MaxValueSize
-		if !isSigned || mayBeEmbedded && (r.Pruned || r.Era() > 0) {
+		if !isSigned || s.suspectOffsets[entry.offset] && (r.Pruned || r.Era() > 0) {
 			rejected = append(rejected, entry.Key)
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,4 +167,17 @@ func TestLostWriteOfTheHeaderCountsAsARestore(t *testing.T) {
 	f := writeOriginal(t, directory)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "store", headerFileName), header{}.encode(), 0))
 	require.True(t, f.reopen(t).IsRestored())
+}
+
+func TestPrunedRecordsBetweenDistantGapsAreKept(t *testing.T) {
+	const recordCount = 500
+	f := newFixture(t, 1)
+	for index := range recordCount {
+		f.putDurably(signRecord(t, record.Record{Name: fmt.Sprint(index), Sequence: 1, ExpiresAt: 1}).Prune())
+	}
+	f.memory.durable.extents[0].data[0] ^= 1
+	f.memory.durable.extents[recordCount-1].data[0] ^= 1
+	f.restart()
+	require.NoError(t, f.VerifyRecords(testNetworkID))
+	require.Greater(t, f.index.recordCount, uint64(recordCount*9/10))
 }

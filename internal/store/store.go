@@ -28,10 +28,13 @@ type Store struct {
 	earliestExpiry uint64
 	stateTable
 	writer
-	compaction                   *compaction
-	gaps                         gaps
+	compaction *compaction
+	// suspectOffsets are those of the frames that may be embedded in a damaged value.
+	suspectOffsets map[int64]bool
+	// gapEnd follows the last byte of the log that belongs to no valid frame. It is zero if there is none.
+	gapEnd                       int64
 	erasure                      erasure
-	fingerprints                 []string
+	fingerprints                 Fingerprints
 	isNew, isDamaged, isRestored bool
 	permanentErr                 error
 }

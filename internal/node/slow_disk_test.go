@@ -1,0 +1,27 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
+	for _, commitDuration := range []time.Duration{4 * time.Second, 8 * time.Second, 16 * time.Second} {
+		t.Run(commitDuration.String(), func(t *testing.T) {
+			n := startNetwork(t, 11, 7, 0, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
+			first := n.waitUntilHealthy(time.Minute)[0]
+			for _, peer := range n.peers {
+				peer.disk.SyncDelay = commitDuration
+			}
+			for deadline := n.Now() + 15*time.Minute; n.Now() < deadline; n.RunFor(2 * time.Second) {
+				require.NoError(t, n.get(buildName(0)).Err, "at %s", n.Now())
+			}
+			require.Zero(t, n.findMaxGeneration())
+			require.Greater(t, n.client.Router.Routes()[0].Config().Epoch, first.Epoch+1)
+		})
+	}
+}

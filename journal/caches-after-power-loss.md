@@ -1,0 +1,12 @@
+# A power loss damaged the route cache and the saved port
+
+**Found by** a model tester of the core. After power losses on ext4 with a long commit interval, `routes-*` was malformed 25 times in one run. Such a client cannot start without bootstrap peers
+and the supervisor, and a peer can lose its port.
+
+**Cause.** Both files were renamed into place without a sync.
+
+**Fix.** `fileio.ReplaceCache` uses `Replace` whenever the content changes.
+
+**Test.** None in the project: only a power loss shows a missing sync. The tester's run was not repeated.
+
+**Cost.** Two syncs when a cache changes.
