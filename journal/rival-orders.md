@@ -27,10 +27,12 @@ A reservation now makes an epoch due for 20 s, and is otherwise proposed in the 
 
 **What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`,
 `TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival`).
-A fork then needs an even split with bridging colluders in two neighbouring groups, and both tests for a partition to pass. Closing that needs reservations along every stalled group up to one with a quorum, which we did not build.
+A fork then needs an even split with bridging colluders in two neighbouring groups, and both tests for a partition to pass. The window closes when the arbiter decides the order, or is recovered on the supervisor's side. Closing it altogether needs reservations along every stalled group up to one with a quorum, which we did not build.
 A supervisor that is restored from a disk image is not detected, like any peer.
 
 **Tests.** `TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup`, and all of `internal/node/reservation_test.go`.
 
-**Cost.** One more round trip and fsync before the supervisor's order, and one more epoch of the arbiter after it. A range whose arbiter has lost its majority waits for that group's repair, or for the operator.
+**Cost.** One more round trip and fsync before the supervisor's order, and one more epoch of the arbiter after it. In simulation, with four groups of 32 that all stall, every group was whole after 27, 28, 26 and 43 s
+instead of 26, 26, 25 and 34 s. In a fifth seed all were active after 31 s, but one had a failed member for four more minutes, against 29 s before.
+ A range whose arbiter has lost its majority waits for that group's repair, or for the operator.
 So does one whose arbiter mostly runs 770dcd6, which ignores reservations. After a restore, each group depends on its arbiter or the operator until its next list, 5 to 15 minutes.
