@@ -5,3 +5,5 @@ A model tester of the operator's tools found it. With `POLLEN_DATA_DIR` naming o
 No step compared the directory with the file. Each refuses if `supervisor.key` holds a key that the file does not list. A missing key can still be replaced.
 
 Tests: `TestReplacementLeavesTheKeysOfAnotherNetwork`, `TestLostKeyCanBeReplaced`. Cost: an obsolete key must be moved away by hand.
+
+`network update` has the same check, because on an outdated copy of the file it signed a revoked key again (`TestUpdateRefusesAFileFromBeforeAReplacement`). On a machine without the data directory it cannot tell.

@@ -9,6 +9,9 @@ reopening by a restored supervisor reused the generation and era of the first.
 which 770dcd6 handles. A peer that has started without reaching the supervisor asks other groups about its ranges. The generation is at least the clock in seconds, and the era at least the clock in weeks
 if the supervisor has not seen the range serve.
 
+A second model tester found that the calls ended with a restart of the supervisor, and that a member which had missed a new key acknowledged a proof that it could not verify. The old configuration is saved until all
+have acknowledged, and the network update precedes the proof (`TestMembersThatMissedANewKeyStopAfterAReopening`).
+
 **Limit.** Old members that hear from nobody who knows of the reopening cannot be told from a range that has returned whole, which must serve without the supervisor. So they serve until then. Two reopenings in one week,
 each by a supervisor that lacks the range's history, share an era: there are only 4,095.
 

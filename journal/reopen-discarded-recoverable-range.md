@@ -11,6 +11,9 @@ After the commit, the new members and the old ones are polled again, and the reo
 
 `ring recover` had the same late effect. An order whose commit outlasts the order timeout is not sent.
 
+A second model tester found that members of 770dcd6 hid a serving range from the probe, which lacks their partial votes. The check sends a real read. Another found that a recovered range whose survivors
+leave during the copies could be neither recovered nor reopened, which the exception above a majority covers.
+
 **Tests.** `internal/coordinator/reopen_test.go`.
 
 **Cost.** A reopening takes up to 10 s longer, and 150 s more beside members that answer and do not cooperate.

@@ -72,7 +72,7 @@ func (e NetworkEditor) AddRootKey() error {
 // UpdateHosts sets the supervisor's address unless that is empty, and the bootstrap list unless that
 // is nil. It also signs the changes that were made with a text editor.
 func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string) error {
-	file, err := e.open()
+	file, err := e.openWithKeys()
 	if err != nil {
 		return err
 	}
@@ -147,8 +147,8 @@ func isKeyListed(file *netfile.File, key *identity.Key) bool {
 	return isSame(file.Supervisor.Key) || slices.ContainsFunc(file.Supervisor.PreviousKeys, isSame)
 }
 
-// openWithKeys is open for a step that overwrites keys in DataDirectory, which must not be those of another network.
-// A missing key can be replaced.
+// openWithKeys is open, and fails unless the file lists the key in DataDirectory, if there is one. Otherwise a step would
+// overwrite the keys of another network, or sign an outdated copy of the file, and with it a revoked key.
 func (e *NetworkEditor) openWithKeys() (*netfile.File, error) {
 	file, err := e.open()
 	if err != nil {
@@ -159,7 +159,7 @@ func (e *NetworkEditor) openWithKeys() (*netfile.File, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case err == nil && !isKeyListed(file, current):
-		return nil, fmt.Errorf("%s holds key %s, which %s does not list: name the data directory of that network, or move an obsolete key away", path, current.ID(), e.NetworkFile)
+		return nil, fmt.Errorf("%s holds key %s, which %s does not list: use the current file and data directory of one network, or move an obsolete key away", path, current.ID(), e.NetworkFile)
 	}
 	return file, nil
 }

@@ -123,3 +123,13 @@ func TestLostKeyCanBeReplaced(t *testing.T) {
 	require.NoError(t, f.RetireKeys())
 	f.requireOnlyKeyAccepted()
 }
+
+func TestUpdateRefusesAFileFromBeforeAReplacement(t *testing.T) {
+	f := createKeyFiles(t)
+	outdated, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+	require.NoError(t, f.PrepareKey())
+	require.NoError(t, f.ActivateKey())
+	require.NoError(t, outdated.Write(f.NetworkFile))
+	require.ErrorContains(t, f.UpdateHosts("127.0.0.1:7500", nil), "does not list")
+}

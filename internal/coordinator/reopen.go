@@ -166,12 +166,15 @@ func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error 
 	return nil
 }
 
+// checkNotServing asks for votes on a key as a client does, because older builds do not report partial votes in a probe.
 func (r *reopening) checkNotServing(onDone func(error)) {
-	r.callAllMembers(r.lost, &message.VoteProbe{Ref: r.lost.Ref}, func(replies []message.Message) {
+	read := &message.Read{QueryHeader: message.QueryHeader{Ref: r.lost.Ref}, Key: r.prefix.FirstKey()}
+	r.callAllMembers(r.lost, read, func(replies []message.Message) {
 		p := &healthProbe{config: r.lost}
 		for _, reply := range replies {
-			if probeReply, isProbeReply := reply.(*message.VoteProbeReply); isProbeReply {
-				p.addReply(probeReply)
+			if voteReply, isVote := reply.(*message.VoteReply); isVote && voteReply.Vote.Status == message.VoteVersion {
+				vote := voteReply.Vote
+				p.addReply(&message.VoteProbeReply{CanRead: !vote.IsPartial, VotesPartially: vote.IsPartial, HasNewerConfig: vote.Ref.Compare(r.lost.Ref) > 0})
 			}
 		}
 		if p.hasReadQuorum() || p.hasUnknownSuccessor() {

@@ -139,6 +139,28 @@ func TestMembersThatOnlyAnswerPreventNoReopening(t *testing.T) {
 	}
 }
 
+func TestReopenRefusesARangeThatServesWithPartialVotesOfOlderBuilds(t *testing.T) {
+	c := startSettledRing(t)
+	for slot, member := range c.listFirstMembers() {
+		isPartial := slot >= 3
+		member.Transport.SetHandler(func(request *rpc.Request) {
+			switch query := request.Message.(type) {
+			case *message.RecoveryStatusRequest:
+				request.Reply(&message.RecoveryStatus{})
+			case *message.VoteProbe:
+				request.Reply(&message.VoteProbeReply{CanRead: !isPartial})
+			case *message.Read:
+				request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteVersion, Ref: query.Ref, IsPartial: isPartial}})
+			}
+		})
+	}
+	c.waitForHealth(coordinator.HealthUnavailable)
+	require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
+	c.RunFor(time.Minute)
+	_, err := c.reopenRange(keyspace.Prefix{})
+	require.ErrorContains(t, err, "8 of 8 members vote")
+}
+
 func TestReopeningThatWaitsForTheDiskTakesNoEffectLater(t *testing.T) {
 	for _, ending := range []string{"cancelled", "supervisor restarts", "members return"} {
 		t.Run(ending, func(t *testing.T) {
@@ -206,9 +228,16 @@ func countActiveMembers(config *ring.Config, peers []*peer) (count int) {
 
 func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
 	for name, test := range map[string]struct {
-		restartsSupervisor bool
-		timeout            time.Duration
-	}{"running supervisor": {false, 5 * time.Second}, "restarted supervisor": {true, 30 * time.Second}} {
+		restartSupervisor func(*cluster)
+		timeout           time.Duration
+	}{
+		"running supervisor":   {func(*cluster) {}, 5 * time.Second},
+		"restarted supervisor": {func(c *cluster) { c.restartSupervisor(c.disk.Snapshot()) }, 5 * time.Second},
+		"supervisor from its key": {func(c *cluster) {
+			c.restartSupervisor(store.Snapshot{})
+			c.RunFor(time.Minute)
+		}, 30 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSettledRing(t)
 			lost, members := c.getFirstConfig(), c.listFirstMembers()
@@ -217,9 +246,7 @@ func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
 			_, err := c.reopenRange(keyspace.Prefix{})
 			require.NoError(t, err)
 			c.RunFor(time.Minute)
-			if test.restartsSupervisor {
-				c.restartSupervisor(c.disk.Snapshot())
-			}
+			test.restartSupervisor(c)
 			require.Equal(t, 8, countActiveMembers(lost, members))
 			reconnect()
 			c.RunFor(test.timeout)

@@ -10,11 +10,12 @@ import (
 
 // Names of the state entries in the store. The registry and the lists are not stored.
 const (
-	genesisStateName    = "supervisor/allow-genesis"
-	listNumberStateName = "supervisor/list-number"
-	groupStatePrefix    = "supervisor/group/"
-	orderStatePrefix    = "supervisor/order/"
-	anchorStatePrefix   = "supervisor/anchor/"
+	genesisStateName     = "supervisor/allow-genesis"
+	listNumberStateName  = "supervisor/list-number"
+	groupStatePrefix     = "supervisor/group/"
+	orderStatePrefix     = "supervisor/order/"
+	dismissalStatePrefix = "supervisor/dismissal/"
+	anchorStatePrefix    = "supervisor/anchor/"
 
 	stateFormatVersion = 1
 )
@@ -103,7 +104,7 @@ func (s *Supervisor) restore() error {
 		}
 		s.anchors = append(s.anchors, anchor)
 	}
-	return nil
+	return s.restoreDismissals()
 }
 
 // restoreGroup signs the stored configuration again, which completes a key replacement.

@@ -120,9 +120,26 @@ func (a *peerAPI) checkLiveness(context.Context) error {
 	return err
 }
 
-func (a *peerAPI) checkReadiness(ctx context.Context) error {
-	if status, err := a.client.Status(); err == nil && status.RegistrationError != "" {
+// checkMemberships fails until the peer is registered and votes in all its slots, so that the next one can be restarted.
+func checkMemberships(status pollen.Status) error {
+	if status.RegistrationError != "" {
 		return errors.New("not registered: " + status.RegistrationError)
+	}
+	for _, slot := range status.Slots {
+		if slot.State == "catching_up" {
+			return errors.New("still catching up in range " + slot.Prefix)
+		}
+	}
+	return nil
+}
+
+func (a *peerAPI) checkReadiness(ctx context.Context) error {
+	status, err := a.client.Status()
+	if err == nil {
+		err = checkMemberships(status)
+	}
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()

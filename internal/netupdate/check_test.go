@@ -104,3 +104,44 @@ func TestRevokedSupervisorReportsAnOutageUntilItsKeyIsReplaced(t *testing.T) {
 	c.publishKeys(makeKey(5))
 	c.requireRingServes()
 }
+
+func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
+	c := startCluster(t)
+	for _, p := range c.peers {
+		p.host.Kill()
+	}
+	bootstrap := c.startProcess(c.original, true)
+	c.published.Bootstrap = []ring.Contact{{Address: bootstrap.host.Address()}}
+	// With a route, the peer does not ask the supervisor's address.
+	bootstrap.Router.Add(c.supervisor.Proofs()[0])
+	c.publishKeys(secondKey)
+	c.RunFor(15 * time.Second)
+	require.Equal(t, c.published.Revision, bootstrap.network.Revision)
+}
+
+func TestMembersThatMissedANewKeyStopAfterAReopening(t *testing.T) {
+	c := startCluster(t)
+	lost := c.supervisor.Proofs()[0].Base
+	members := c.listMembers(lost)
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		isFromMember := slices.ContainsFunc(members, func(p process) bool { return p.host == sender })
+		if isFromMember == slices.ContainsFunc(members, func(p process) bool { return p.host.Address() == packet.To }) {
+			c.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	c.publishKeys(secondKey, firstKey.ID())
+	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	c.supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	c.RunFor(time.Minute)
+
+	// Only the supervisor's calls arrive: the peers' own requests are addressed to its old key.
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if sender == c.supervisorHost || packet.To == c.published.Supervisor.Address {
+			c.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	c.RunFor(16 * time.Second)
+	for _, member := range members {
+		require.Nil(t, member.Groups.FindConfig(lost.Ref))
+	}
+}

@@ -110,11 +110,23 @@ func (s *Service) checkBootstrapPeer() {
 	}
 	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
 	peer := s.network.Supervisor
-	if bootstrap := s.network.Bootstrap; len(bootstrap) > 0 {
-		s.bootstrapCursor++
-		peer = ring.Contact{Address: bootstrap[s.bootstrapCursor%len(bootstrap)].Address}
+	if len(s.network.Bootstrap) > 0 {
+		peer = s.takeBootstrapPeer()
 	}
 	s.compareRevisions(peer, func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 })
+}
+
+// CheckNextBootstrapPeer compares revisions with one bootstrap peer now, if there is any.
+func (s *Service) CheckNextBootstrapPeer() {
+	if len(s.network.Bootstrap) > 0 {
+		s.compareRevisions(s.takeBootstrapPeer(), func() {})
+	}
+}
+
+// takeBootstrapPeer returns the bootstrap peers in turn, without their IDs, which may have changed.
+func (s *Service) takeBootstrapPeer() ring.Contact {
+	s.bootstrapCursor++
+	return ring.Contact{Address: s.network.Bootstrap[s.bootstrapCursor%len(s.network.Bootstrap)].Address}
 }
 
 func (s *Service) extendCheck(peer ring.Contact) {

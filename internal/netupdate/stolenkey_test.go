@@ -172,11 +172,11 @@ func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
 	c.publishKeys(secondKey)
 	c.requireRingServes()
 
-	outsider := c.peers[slices.IndexFunc(c.peers, func(p process) bool { return p.host.IsRunning() && recovered.FindSlot(p.key.ID()) < 0 })]
+	outsider := c.startProcess(c.published, true)
 	description, isDescription := c.callPeer(outsider, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
 	require.True(t, isDescription)
 	require.Error(t, description.Order.Verify(outsider.network, recovered))
-	require.NotNil(t, c.callPeer(outsider, recovered.Contact(1), description), "the description was rejected")
+	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: outsider.key.ID(), Address: outsider.host.Address()}, description), "the description was rejected")
 }
 
 // callPeer returns the reply to request, or nil.
