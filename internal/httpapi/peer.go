@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -126,7 +127,12 @@ func checkMemberships(status pollen.Status) error {
 		return errors.New("not registered: " + status.RegistrationError)
 	}
 	for _, slot := range status.Slots {
-		if slot.State == "catching_up" {
+		// In a handoff, a continuing member votes in the previous configuration meanwhile.
+		isPredecessor := func(other pollen.Slot) bool {
+			isRelated := strings.HasPrefix(slot.Prefix, strings.TrimSuffix(other.Prefix, "*"))
+			return isRelated && other.State != "catching_up" && other.Epoch+1 == slot.Epoch
+		}
+		if slot.State == "catching_up" && !slices.ContainsFunc(status.Slots, isPredecessor) {
 			return errors.New("still catching up in range " + slot.Prefix)
 		}
 	}

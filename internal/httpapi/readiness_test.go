@@ -13,4 +13,7 @@ func TestPeerIsNotReadyUntilItVotesInEverySlot(t *testing.T) {
 	require.ErrorContains(t, checkMemberships(status), "catching up in range 1*")
 	status.Slots[1].State = "active"
 	require.NoError(t, checkMemberships(status))
+	status.Slots[1].State = "frozen"
+	status.Slots = append(status.Slots, pollen.Slot{Prefix: "10*", Epoch: 1, State: "catching_up"})
+	require.NoError(t, checkMemberships(status), "a handoff")
 }
