@@ -26,7 +26,7 @@ func (s *Supervisor) dismissMembers(lost *ring.Config) {
 	if lost.Size() == 0 {
 		return
 	}
-	name, pendingCount := dismissalStatePrefix+lost.Ref.String(), lost.Size()
+	name, pendingCount := dismissalStatePrefix+lost.String(), lost.Size()
 	s.writeState(name, lost)
 	deadline := s.env.Now() + dismissalLists*s.network.Timing.ListInterval
 	for slot := range lost.Members {

@@ -172,7 +172,7 @@ func (r *reopening) checkNotServing(onDone func(error)) {
 	r.callAllMembers(r.lost, read, func(replies []message.Message) {
 		p := &healthProbe{config: r.lost}
 		for _, reply := range replies {
-			if voteReply, isVote := reply.(*message.VoteReply); isVote && voteReply.Vote.Status == message.VoteVersion {
+			if voteReply, isVote := reply.(*message.VoteReply); isVote && voteReply.Status == message.VoteVersion {
 				vote := voteReply.Vote
 				p.addReply(&message.VoteProbeReply{CanRead: !vote.IsPartial, VotesPartially: vote.IsPartial, HasNewerConfig: vote.Ref.Compare(r.lost.Ref) > 0})
 			}
