@@ -8,7 +8,8 @@
 the recoveries that the latest proven one replaces, once a majority is ready there. Its proof has stopped them, and its ready members hold their records. Only those members are then sources (`spec/recovery_chain.pml`).
 
 **Wrong guess.** We first relied on the ready majority alone. The successor merges any majority, which may share only colluders with it (`WEAK_UNREADY_SOURCE`).
+The rule for sources then covered every omitted predecessor. That included a configuration which had handed off before a late order, whose recovery could then have lacked sources. We found that by reading.
 
-**Tests.** `TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered`, `TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName`.
+**Tests.** `TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries`, `TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered`, `TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName`.
 
 **Cost.** A plan waits for the candidates' answers, which are normally there before the stall is reported.

@@ -59,12 +59,15 @@ func (v *view) holdsPredecessorState() bool {
 	return v.proof != nil && (v.member == nil || v.member.ready) && v.pool.ListSigners(v.buildReadyClaim()).Count() >= v.order.Threshold(v.config)
 }
 
-// standsForOmitted reports whether successor relies on the proven recovery v for some of v's own predecessors. Only ready
-// members of v are its sources then. See spec/recovery_chain.pml.
+// standsForOmitted reports whether successor relies on the proven recovery v for earlier recoveries that it leaves out.
+// Only ready members of v are its sources then. See spec/recovery_chain.pml.
 func (v *view) standsForOmitted(successor *view) bool {
-	isOmitted := func(hash ring.Hash) bool { return !slices.Contains(successor.config.Predecessors, hash) }
-	isUnfinished := v.config.Origin == ring.OriginRecovery && v.proof != nil && successor.sharesPredecessor(v)
-	return isUnfinished && slices.ContainsFunc(v.config.Predecessors, isOmitted)
+	if v.config.Origin != ring.OriginRecovery || v.proof == nil || !successor.sharesPredecessor(v) {
+		return false
+	}
+	return !v.isComplete() || slices.ContainsFunc(v.predecessors, func(earlier *view) bool {
+		return earlier.config.Origin == ring.OriginRecovery && successor.sharesPredecessor(earlier) && !successor.succeeds(earlier)
+	})
 }
 
 // listViableSuccessors returns the decided successors that may yet serve the range. A yield never

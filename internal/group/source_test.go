@@ -1,0 +1,41 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
+)
+
+func TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries(t *testing.T) {
+	g := &Manager{views: map[message.Tag]*view{}}
+	addView := func(origin ring.Origin, predecessors ...*view) *view {
+		config := &ring.Config{Ref: ring.Ref{Epoch: uint64(len(g.views))}, Origin: origin, Members: make([]ring.Member, 1)}
+		for _, predecessor := range predecessors {
+			config.Predecessors = append(config.Predecessors, predecessor.hash)
+		}
+		v := g.internView(config)
+		v.predecessors, v.proof = predecessors, new(ring.Proof)
+		return v
+	}
+	isSource := func(source, successor *view, isReady bool) bool {
+		m := &membership{services: &g.services, view: source}
+		source.member, m.ready, m.promised, m.served = m, isReady, successor, []*view{successor}
+		return g.GetSourceState(nil, statesync.Scope{Source: source.tag, Successor: successor.tag}, keyspace.Prefix{}) != statesync.SourceRefused
+	}
+	stalled := addView(ring.OriginRecovery)
+	first := addView(ring.OriginRecovery, stalled)
+	second := addView(ring.OriginRecovery, stalled, first)
+	shortened := addView(ring.OriginRecovery, stalled, second)
+	require.False(t, isSource(second, shortened, false))
+	require.True(t, isSource(second, shortened, true))
+	require.True(t, isSource(second, addView(ring.OriginRecovery, stalled, first, second), false), "the plan names every recovery")
+
+	decided := addView(ring.OriginChange, stalled)
+	late := addView(ring.OriginRecovery, stalled, decided)
+	require.True(t, isSource(late, addView(ring.OriginRecovery, decided, late), false), "the plan omits only a configuration that has handed off")
+}
