@@ -120,7 +120,7 @@ func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingW
 
 // StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
 // [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent write other than a revocation has
-// a higher sequence, and fails with ErrInvalid if the record has expired.
+// a higher sequence.
 func (c *Client) StartPutSigned(ctx context.Context, signed *Record) *PendingWrite {
 	return c.startPublish(ctx, []*Record{signed}, true)
 }
@@ -138,7 +138,7 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 		subject = records[0].Address()
 	}
 	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.IsReserved, options.RequiresLive = isReserved, isReserved
+		options.IsReserved, options.RequiresLive = isReserved, daemon.RequiresLive(ctx)
 		return client.Write(signed, options, onDone)
 	})
 }

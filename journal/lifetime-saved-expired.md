@@ -15,7 +15,8 @@ noticed only faults that move its two clocks apart.
   lifetime. `GetNetworkTime` repeats it above 2 s.
 - Before each send, the put fails if its record has expired by that measurement.
 - No local clock shows a pause of the whole machine between the votes and the send. So the write has a flag that asks members to refuse an expired record.
-- A signed put (`StartPutSigned`, which JavaScript uses) and the blobs of a large value get the same checks.
+- A signed record with `?if_expired=fail`, which JavaScript sends for a lifetime, and the blobs of a large value get the same checks. I first tied them to `?if_newer=succeed`. The production
+  promise check showed that this failed puts whose absolute expiry had passed during an outage.
 - The expiry is rounded to the nearest second. Rounding down could leave a lifetime of 1 s with 1 ms.
 
 I first planned to let the members' refusal decide. Then each member with a fast clock would count against the quorum of every short-lived value. So a refusal

@@ -147,3 +147,12 @@ func TestConditionalWritesOfTwoDevicesLoseNoUpdate(t *testing.T) {
 		require.Equal(t, 412, statuses[1], "two writes of one version succeeded")
 	})
 }
+
+func TestExpiredSignedRecordIsRefusedOnlyOnRequest(t *testing.T) {
+	a, key := newAPITest(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
+	address := key.Owner().String() + "/presence"
+	expired := a.signJSON(t, key, pollen.Record{Name: "presence", Sequence: 1, ExpiresAt: time.Unix(1000, 0)})
+	a.expect(t, 503, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed&if_expired=fail", expired, nil})
+	a.expect(t, 404, newGet(address))
+	a.expect(t, 200, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed", expired, nil})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -121,6 +122,13 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	ifNewer, err := parseChoice(r, "if_newer", "fail", "succeed")
 	if err != nil {
 		return err
+	}
+	ifExpired, err := parseChoice(r, "if_expired", "succeed", "fail")
+	if err != nil {
+		return err
+	}
+	if ifExpired == "fail" {
+		r = r.WithContext(daemon.WithRequiresLive(r.Context()))
 	}
 	var signed pollen.Record
 	if err := ReadJSON(r, maxSignedRecordSize, &signed); err != nil {

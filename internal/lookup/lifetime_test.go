@@ -118,6 +118,7 @@ func TestSignedPutOfAnExpiredRecordIsRefused(t *testing.T) {
 	err := await(c, func(onDone func(error)) {
 		writer.client.Write([]*record.Record{expired}, WriteOptions{IsReserved: true, RequiresLive: true}, onDone)
 	})
-	require.ErrorIs(t, err, record.ErrInvalid)
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NotErrorIs(t, err, ErrOutcomeUnknown)
 	require.Equal(t, GetResult{}, c.get(writer, expired.Key()))
 }

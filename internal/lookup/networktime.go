@@ -110,22 +110,16 @@ func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, isSu
 // isLiveAt reports whether r has an expiry time, and that is after now.
 func isLiveAt(r *record.Record, now time.Time) bool { return r.ExpiresAt > uint64(max(now.Unix(), 0)) }
 
-// checkExpiry fails if r has expired at networkTime, unless the caller has written an expired record on
-// purpose: isRequiredLive is false and the local clock agrees.
-func (c *Client) checkExpiry(r *record.Record, networkTime time.Time, isRequiredLive bool) error {
-	if r.ExpiresAt == 0 || isLiveAt(r, networkTime) {
-		return nil
-	}
-	err := fmt.Errorf("%w: record %q expired at %s", record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339))
-	if local := c.env.WallTime(); isLiveAt(r, local) {
-		return fmt.Errorf("%w, and the local clock is %s behind the network; set the clock, or give a lifetime", err, networkTime.Sub(local).Round(time.Second))
-	} else if isRequiredLive {
-		return err
+// checkExpiry fails if r is live by the local clock only. It would replace a value by an expired one.
+func (c *Client) checkExpiry(r *record.Record, networkTime time.Time) error {
+	if local := c.env.WallTime(); isLiveAt(r, local) && !isLiveAt(r, networkTime) {
+		return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
+			record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339), networkTime.Sub(local).Round(time.Second))
 	}
 	return nil
 }
 
-// needsExpiryCheck reports whether checkExpiry can fail for r.
+// needsExpiryCheck reports whether checkExpiry or reviewLifetime can fail for r.
 func (c *Client) needsExpiryCheck(r *record.Record, options WriteOptions) bool {
 	return r.ExpiresAt != 0 && options.RequiresLive || isLiveAt(r, c.env.WallTime())
 }

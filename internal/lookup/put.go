@@ -89,7 +89,7 @@ func (p *put) startTimeQuery() {
 	p.cancels = append(p.cancels, p.client.sampleNetworkTime(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
 		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
-			err = p.client.checkExpiry(&p.draft, sample.time, false)
+			err = p.client.checkExpiry(&p.draft, sample.time)
 		}
 		p.finishQuery(err)
 	}))

@@ -114,8 +114,8 @@ func (j *writeJob) checkExpiryAndStart(entries []entry) {
 	}
 	j.cancelStep = c.sampleNetworkTime(entries[index].key, j.deadline, func(sample timeSample, err error) {
 		j.timeSample = sample
-		for index := 0; err == nil && index < len(entries); index++ {
-			err = c.checkExpiry(entries[index].record, sample.time, j.options.RequiresLive)
+		for index := 0; err == nil && !j.options.RequiresLive && index < len(entries); index++ {
+			err = c.checkExpiry(entries[index].record, sample.time)
 		}
 		if err != nil {
 			j.onDone(err)

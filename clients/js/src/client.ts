@@ -273,8 +273,7 @@ export class PollenClient {
       if (!key) return this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline);
       const next = await this.#reserveSequence(key.owner, draft.name, deadline, lifetime);
       const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
-      // That parameter also refuses an expired record, which a caller with an expiresAt in the past asks for.
-      const query = Number(expires_at) * 1000 <= Date.now() ? undefined : { if_newer: "succeed" };
+      const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };
       return this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
     });
   }

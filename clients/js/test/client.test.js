@@ -278,6 +278,20 @@ test("fails a large value that outlasts its lifetime", async (t) => {
   });
 });
 
+test("asks the peer to refuse an expired record only for a lifetime", async (t) => {
+  /** @type {string[]} */
+  const queries = [];
+  const client = await connectToFakePeer(t, ({ method, url }, response) => {
+    if (method === "GET") return response.end(JSON.stringify({ sequence: "1", expires_at: "1000" }));
+    queries.push(String(url?.match(/if_newer=\w+&if_expired=\w+/)));
+    response.writeHead(503).end(JSON.stringify({ code: "unavailable" }));
+  });
+  for (const expiry of [{ lifetimeMs: 1000 }, { expiresAt: new Date(1e6) }]) {
+    await assert.rejects(client.put("a", "x", { key: new OwnerKey(), ...expiry }), { code: "unavailable" });
+  }
+  assert.deepEqual(queries, ["if_newer=succeed&if_expired=fail", "if_newer=succeed&if_expired=succeed"]);
+});
+
 test("verifies each receipt", async (t) => {
   const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "0" };
   const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end(buildReceipt()));

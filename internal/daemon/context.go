@@ -2,7 +2,19 @@ package daemon
 
 import "context"
 
-type cancelCheckKey struct{}
+// The keys of the options that the HTTP API passes to a write through the public client.
+type (
+	cancelCheckKey  struct{}
+	requiresLiveKey struct{}
+)
+
+// WithRequiresLive returns a context that sets lookup.WriteOptions.RequiresLive for a signed record.
+func WithRequiresLive(ctx context.Context) context.Context {
+	return context.WithValue(ctx, requiresLiveKey{}, true)
+}
+
+// RequiresLive reports whether ctx comes from WithRequiresLive.
+func RequiresLive(ctx context.Context) bool { return ctx.Value(requiresLiveKey{}) != nil }
 
 // WithCancelCheck returns a context for a caller whose cancellation reaches ctx only after a delay.
 // isCancelled must know of it at once, and must not block.
