@@ -29,5 +29,5 @@ Tests: internal/lookup/lifetime_test.go. `TestInterruptedPutStoresNoExpiredValue
 A member with a slow clock, an older build or a colluder can accept the record of a put that paused for longer than its lifetime. Repair then spreads it, as with any
 write whose outcome is unknown, and the put reports that.
 
-Each write with an expiry makes one more query of its group, beside its read. A member whose clock is fast by more than the lifetime gets the record only by repair.
+Each write with an expiry makes one more query beside its read, which concurrent writes share. A member whose clock is fast by more than the lifetime gets the record only by repair.
 The flag uses a bit that older builds ignore.

@@ -20,6 +20,7 @@ import (
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -70,7 +71,9 @@ type Client struct {
 	// residueSalt is zero until deriveResidue draws it.
 	residueSalt      uint64
 	latestTimeSample timeSample
-	watches          *watch.Set
+	// The queries for an expiry last until they have a usable median, and those for a sequence do not.
+	expiryTimeQueries, sequenceTimeQueries timeQueryPool
+	watches                                *watch.Set
 }
 
 // NewClient returns a Client.
@@ -82,6 +85,10 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}},
 		puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
+	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}
+	c.sequenceTimeQueries = timeQueryPool{client: c, query: func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
+		return c.queryNetworkTime(key, deadline, quorum.MedianTime.IsUsable, onDone)
+	}}
 	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})
 	return c

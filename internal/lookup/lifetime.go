@@ -30,7 +30,7 @@ func (b *batch) reviewLifetime() (isSuspended bool) {
 	check.isRefused = check.isRefused || b.call.GetTarget().FilterStatus(message.VotePaused) != 0
 	if b.write.RequiresLive && check.isRefused && b.call.GetRound() > 0 {
 		check.isMeasuring = true
-		check.cancelQuery = b.client.sampleNetworkTime(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
+		check.cancelQuery = b.client.expiryTimeQueries.awaitSample(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
 			if err != nil {
 				b.fail(err)
 				return

@@ -62,7 +62,7 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 	deadline := c.computeDeadline(timeout)
 	handleSample = func(sample timeSample, err error) {
 		if err == nil && sample.endedAt.since(sample.startedAt) > maxTimeVoteAge {
-			cancel = c.sampleNetworkTime(key, deadline, handleSample)
+			cancel = c.expiryTimeQueries.awaitSample(key, deadline, handleSample)
 			return
 		}
 		if err == nil {
@@ -70,7 +70,7 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 		}
 		onDone(sample.time, err)
 	}
-	cancel = c.sampleNetworkTime(key, deadline, handleSample)
+	cancel = c.expiryTimeQueries.awaitSample(key, deadline, handleSample)
 	return func() { cancel() }
 }
 

@@ -86,7 +86,7 @@ func (p *put) completeDraft(queueErr error) {
 
 func (p *put) startTimeQuery() {
 	p.queryCount++
-	p.cancels = append(p.cancels, p.client.sampleNetworkTime(p.key, p.deadline, func(sample timeSample, err error) {
+	p.cancels = append(p.cancels, p.client.expiryTimeQueries.awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
 		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
 			err = p.client.checkExpiry(&p.draft, sample.time)

@@ -9,7 +9,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -60,7 +59,7 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 	})
 	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
 		r.queryCount++
-		r.cancelSample = c.queryNetworkTime(key, c.computeDeadline(timeout), quorum.MedianTime.IsUsable, func(sample timeSample, err error) {
+		r.cancelSample = c.sequenceTimeQueries.awaitSample(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
 			if sample.median.IsUsable() {
 				r.networkTime = sample.time.Truncate(time.Second)
 			}

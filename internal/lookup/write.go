@@ -112,7 +112,7 @@ func (j *writeJob) checkExpiryAndStart(entries []entry) {
 		j.startBatch(entries)
 		return
 	}
-	j.cancelStep = c.sampleNetworkTime(entries[index].key, j.deadline, func(sample timeSample, err error) {
+	j.cancelStep = c.expiryTimeQueries.awaitSample(entries[index].key, j.deadline, func(sample timeSample, err error) {
 		j.timeSample = sample
 		for index := 0; err == nil && !j.options.RequiresLive && index < len(entries); index++ {
 			err = c.checkExpiry(entries[index].record, sample.time)

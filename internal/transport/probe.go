@@ -97,6 +97,11 @@ func (t *Endpoint) pingReference(round *probeRound, offset int) {
 	r := p.references[(round.firstIndex+offset)%referenceCount]
 	c := &call{isInternal: true, contact: r.contact, options: rpc.CallOptions{Timeout: r.baseRTT + overload.MaxQueueDelay, Once: true}}
 	c.onReply = func(reply message.Message, _ error) {
+		if c.request == nil {
+			// The table of calls was full.
+			t.handleUnsentPing(round)
+			return
+		}
 		pong, isAnswered := reply.(*message.Pong)
 		rtt := t.env.Now() - max(c.request.sentAt, queuedAt)
 		if isAnswered {

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -53,4 +54,23 @@ func TestOutageDoesNotKeepTheRateLow(t *testing.T) {
 	n.lossShare = 0
 	n.RunFor(3 * time.Second)
 	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
+}
+
+func TestProbeSurvivesAFullTableOfCalls(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	source := n.addPeer(0)
+	var member ring.Contact
+	for range referenceCount {
+		member = n.addPeer(1).getContact()
+		n.runCall(source, member, &message.Ping{}, rpc.CallOptions{})
+	}
+	n.lossShare = 1
+	env.Repeat(source.host, 100*time.Millisecond, func() {
+		for range min(maxPendingCalls-len(source.calls), 2000) {
+			source.Call(member, &message.Ping{}, rpc.CallOptions{Once: true, Timeout: time.Minute}, func(message.Message, error) {})
+		}
+	})
+	n.RunFor(20 * time.Second)
+	require.Len(t, source.calls, maxPendingCalls)
+	require.Positive(t, source.probe.roundCount)
 }

@@ -1,0 +1,59 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+)
+
+func TestConcurrentWritesShareTimeQueriesBesideADeadRange(t *testing.T) {
+	const writeCount = 400
+	c := newCluster(t)
+	members := c.addMembers(8)
+	lower, upper := c.startGroup("0", 1, members[:4]), c.startGroup("1", 1, members[4:])
+	killPeers(members[:4])
+	writer, queryCount := c.addReader(lower, upper), 0
+	members[4].intercept = func(request *rpc.Request) bool {
+		if read, isRead := request.Message.(*message.Read); isRead && read.Deadline == message.DeadlineNow {
+			queryCount++
+		}
+		return false
+	}
+	var signed [2][]*record.Record
+	for index := range writeCount {
+		r := c.sign(record.Record{Name: fmt.Sprint(index), Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() + 3600)})
+		signed[r.Key()[0]>>7] = append(signed[r.Key()[0]>>7], r)
+	}
+	doneCount := 0
+	// The writes of the dead range come first.
+	for half, records := range signed {
+		for _, r := range records {
+			writer.client.Write([]*record.Record{r}, WriteOptions{}, func(err error) {
+				doneCount++
+				require.Equal(t, half == 0, err != nil, "error %v", err)
+			})
+		}
+	}
+	require.True(t, c.RunUntil(time.Minute, func() bool { return doneCount == writeCount }))
+	require.LessOrEqual(t, queryCount, maxRunningTimeQueries)
+	c.RunFor(time.Second)
+	require.Empty(t, writer.client.expiryTimeQueries.waiters)
+	require.Empty(t, writer.client.expiryTimeQueries.running)
+}
+
+func TestPutNeedsNoAgreementOfTheMembersClocks(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	for index, p := range members {
+		p.SetClockOffset(time.Duration(index) * time.Hour)
+	}
+	killPeers(members[5:])
+	require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(time.Second)))
+}
