@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 )
 
-// maxBatchConcurrency limits the lookups of one GetBatch that are in progress, and so its memory. Most wait in the
-// window of their range, because those of an unavailable range would fill any small limit until the deadline.
-const maxBatchConcurrency = 16384
+// maxBatchConcurrency limits the lookups of one GetBatch that are in progress. The client's other reads wait behind those.
+const maxBatchConcurrency = 256
 
 // Result is the outcome of reading one address: Record and Err are those of [Client.Get].
 type Result struct {
@@ -91,16 +88,22 @@ func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
 	ctx, _, cancel := limitContext(ctx)
 	defer cancel()
 	results := make([]Result, len(addresses))
-	var lookups errgroup.Group
-	lookups.SetLimit(maxBatchConcurrency)
+	keys := make([]keyspace.Key, len(addresses))
 	for index, address := range addresses {
-		lookups.Go(func() error {
-			found, err := c.Get(ctx, address)
-			results[index] = Result{address, found, err}
-			return nil
+		keys[index] = address.deriveKey()
+	}
+	queue := newBatchQueue(keys)
+	var workers sync.WaitGroup
+	for range min(len(addresses), maxBatchConcurrency) {
+		workers.Go(func() {
+			for index, hasNext := queue.startNext(); hasNext; index, hasNext = queue.startNext() {
+				found, err := c.Get(ctx, addresses[index])
+				results[index] = Result{addresses[index], found, err}
+				queue.markFinished(keys[index])
+			}
 		})
 	}
-	_ = lookups.Wait() // The errors are in results.
+	workers.Wait()
 	return results
 }
 

@@ -6,12 +6,15 @@
 
 **Cause.** A batch had 256 slots and a client's watches 32, for all ranges. A read of the dead range holds its slot until it times out.
 
-**Fix.** A batch starts up to 16,384 lookups, which wait in the window of their range. Watches give no range over three quarters of their slots, prefer the range with the fewest running reads, and repeat
+**Fix.** A batch gives each free slot to the part of the key space with the fewest running lookups, which needs no routes. Watches give no range over three quarters of their slots, prefer the range with the fewest running reads, and repeat
 failed reads last.
+
+**Failed attempt.** At first a batch started 16,384 lookups at once, and left the limits to the read windows. A model tester of that change showed that the client's other gets and puts then timed
+out behind the batch, and that a 3 s outage had half of 2,000 certified reads rejected. A lower priority in the windows would cure both, but reads that start without a route bypass the window of their range.
 
 **Considered.** Not counting reads older than 2 s would let 160 wait behind a congested uplink, and time out there.
 
-**Tests.** `TestUnavailableRangeDoesNotFailTheRestOfABatch` and `TestUnavailableRangeDoesNotDelayWatchesOfAnother`.
+**Tests.** `TestUnavailableRangeDoesNotFailTheRestOfABatch`, `TestUnavailableRangesStarveNoKeyOfABatch` and `TestUnavailableRangeDoesNotDelayWatchesOfAnother`.
 
-**Cost.** A goroutine for each address of a batch, and the latency histogram includes the wait within it. Over 16,384 unavailable addresses in one batch still block the rest. Several dead
-ranges can delay a watch's read by one timeout.
+**Open.** If 256 addresses of a batch are spread over as many unavailable ranges, they still hold every slot: `TestWideOutageOfALargeRingStarvesNoKeyOfABatch`. Several dead ranges can delay a
+watch's read by one timeout.
