@@ -21,3 +21,86 @@ files that are now only in git history. The [manual](../README.md#manual) descri
 | Test tools | [Simulator](simulator.md), [its processor model](cpu-model.md), [simulation at scale](scale.md), [link emulation](link-emulation.md), [several machines](machines.md), [merging their results](gathering.md), [other DHTs](comparison.md) |
 | Checks and reviews | [Promise check](promise-check.md), [tests of agreement](agreement-tests.md), [what a passing run proves](runner-verdicts.md), [reviews](reviews.md), [design review](design-review.md) |
 | Earlier measurements | [Baseline](baseline.md), [repeated measurements](measurements.md), [scenario runs](scenario-runs.md) |
+
+## Bugs
+
+Each entry says who found a bug, its cause, the fix with its cost, and the attempts that failed. IDs such as U13 are those of the list of known bugs at 770dcd6.
+
+- [An abandoned put is signed after its caller saw it fail](abandoned-put.md)
+- [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
+- [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
+- [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)
+- [A replaced group kept certifying (U8)](certificate-threshold.md)
+- [Compaction filled the disk (U33)](compaction-space.md)
+- [`If-Match` is not atomic (K11)](conditional-writes.md)
+- [A daemon failed at every start (U32)](crash-loops-after-damage.md)
+- [One unavailable range failed batches and delayed watches (U36)](dead-range-holds-shared-slots.md)
+- [The default read depends on no clock (U8, U9, K7)](default-read.md)
+- [A member that is restored from a disk image votes for old versions (K2)](disk-image-restores.md)
+- [Frames embedded in a value (K9)](embedded-frames.md)
+- [Former members kept a reopened range and its expired values (U46)](erasure-after-reopening.md)
+- [Wrong clocks decided expiry and erasure (K8)](expiry-majority.md)
+- [A dead range delayed reads of healthy ones (U36, witnesses)](failed-witness-group.md)
+- [A failed put replaces a later saved write (U13)](failed-write-order.md)
+- [Reads failed above 50 a second whenever certificates could not answer (U37)](fallback-limit.md)
+- [Restarted firewalled peers claimed to be public (U26)](firewalled-peer-claims-address.md)
+- [A hung disk was reported as healthy (U45)](hung-disk-health.md)
+- [A recovered arbiter forgot its order (U6)](inherited-order.md)
+- [The JavaScript client believes another program (U23)](javascript-foreign-port.md)
+- [One unavailable address fails the rest of a long JavaScript batch](javascript-long-batch.md)
+- [A JavaScript revocation overtakes earlier puts](javascript-revocation-order.md)
+- [A JavaScript call overruns its timeout while it reads the data directory](javascript-timeout-files.md)
+- [`replace-key` destroyed the key of another network](keys-of-another-network.md)
+- [A truncated large value looks complete over HTTP/1.0 (U24)](large-value-over-http-1-0.md)
+- [A client's large values make its small puts time out (U47)](large-values-starve-puts.md)
+- [Health was late after a restart, and wrong after a recovery (K36)](late-and-wrong-health.md)
+- [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
+- [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
+- [A client's minimum version blocked a key (U30)](minimum-version-without-record.md)
+- [A partition let the arbiter and the supervisor each recover one side (U1)](minority-recovery.md)
+- [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
+- [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
+- [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
+- [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
+- [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
+- [A restarted supervisor ordered no recovery, and waited for client-only peers (U28)](recovery-after-restart.md)
+- [After eight failed recoveries a range never served again (U7)](recovery-chain.md)
+- [A recovery tolerates 11 colluders instead of 21 (K6)](recovery-fault-limit.md)
+- [A relative `cache_dir` starts at the working directory](relative-cache-directory.md)
+- [`ring reopen` discarded a recoverable range, or took effect late (U16)](reopen-discarded-recoverable-range.md)
+- [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
+- [Restores that were missed, and changes that were taken for one (K17, U11)](restore-detection-marker.md)
+- [A restored member contradicts itself (K1, U10, K13, U29)](restored-member-identity.md)
+- [A range was recovered twice after a supervisor outage or restore (U4)](rival-orders.md)
+- [Very slow disks turned a rotation into a recovery (U40)](rotation-on-slow-disks.md)
+- [A saved update hid the hosts of the shipped file](saved-update-hid-shipped-hosts.md)
+- [Two records with one sequence are both saved (U20)](sequence-saved-twice.md)
+- [An expiry check was shed with a hot key (K20)](shed-expiry-check.md)
+- [A partition shrank a group of 64 to its bridges or its spare peer (U2)](shrinking-recovery.md)
+- [A ring of several groups with 33 to 42 peers stayed unavailable (U27)](shrinking-ring.md)
+- [A steady HTTP reader is disconnected (U50)](slow-http-reader.md)
+- [Small networks demand work below 4,000 keys for each peer (U51, open)](small-network-capacity.md)
+- [A restored memory snapshot could repeat nonces (K30)](snapshot-repeats-nonces.md)
+- [Known peers were unreachable after a new default route (U35)](source-address-after-route-change.md)
+- [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
+- [The stolen-key procedure left ranges unavailable (U15)](stolen-key-lost-ranges.md)
+- [A key replacement kept a stolen key (U43)](stolen-prepared-key.md)
+- [A store served another network, or two daemons (U34)](store-of-another-network.md)
+- [One address filled the call table, or saturated a member (U42)](stranger-exhausts-calls-and-processor.md)
+- [A majority stays unavailable if its successor has lost its own (K4)](successor-without-majority.md)
+- [A superseded write becomes the latest version (U19)](superseded-write-outcome.md)
+- [The supervisor bound loopback, and SIGHUP ended the daemons (U48)](supervisor-bind-and-sighup.md)
+- [A test lost its supervisor's port (K41)](test-port-race.md)
+- [A burst of writes with an expiry crashes the client](time-query-burst.md)
+- [Tombstones filled a range (U41)](tombstone-backlog.md)
+- [A long supervisor outage loses ranges (K10)](turnover-without-supervisor.md)
+- [A client on a forged route could miss a revocation for any time (K29)](unbounded-revocation-delay.md)
+- [A new key did not spread while the only group was lost](update-without-running-members.md)
+- [The upgrade discarded the identities of repaired stores (U12)](upgrade-of-repaired-stores.md)
+- [The idle traffic of a watch grows (U49)](watch-idle-traffic.md)
+- [A watch vouched for an old state for minutes (U18)](watch-keeps-old-state.md)
+- [Ended watches counted against the quota (U44)](watch-quota.md)
+- [Stale certified reads after a pause (U9, K7)](witness-threshold.md)
+- [A signed write after a revocation is reported as saved (U21)](write-after-revocation.md)
+- [Puts for a dead range saturate the client (U36)](write-queue-dead-range.md)
+- [Uploads stay slow and queued puts fail after an outage (U38)](writes-after-outage.md)
