@@ -10,7 +10,7 @@
 **Failed attempt.** Two of 400 campaign seeds still ended in this state, both with groups of four. We tried a further rule, that no term ends at the cost of the majority while a suspect keeps its slot. It changed neither seed,
 and we removed it: their successors were locked while all members ran, and decided 40 s later. A locked value may already be decided elsewhere, so nobody can withdraw it.
 
-**The campaign's rate has not fallen:** 8 of 1,500 seeds break an invariant outside the assumptions, against 53 of 10,000, although a restore now costs a member for good. We traced seven. In six, with groups of four, a member of the successor lost its disk
+**The campaign's rate has not fallen measurably:** 11 of 2,500 seeds break an invariant outside the assumptions, against 53 of 10,000, although a restore now costs a member for good. We traced seven. In six, with groups of four, a member of the successor lost its disk
 just before or after the prevotes; the removed rule would have avoided one of them. In the seventh, an ordered successor had a majority only with its colluders.
 
 **What remains has no fix.** Members can fail after they have answered. A decided successor answers reads once it is ready, and an ordered one saves writes from its proof on, possibly on members that are now all missing. The survivors see
