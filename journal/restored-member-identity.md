@@ -35,9 +35,15 @@ restore and accept 12 honest members of one group before any of them resumes.
 The first version let an accepted *original* confirm too, so that a half-copied group could resume. That was wrong: accepting all peers after restoring one revived that one.
 Now the command leaves an original unchanged, and an operator who wants the other half counted copies it.
 
-A model tester found that the command silently did nothing for a peer whose new identity had taken slots meanwhile. Swapping the identities could cost those groups their majority,
-so it refuses and names the remedy (`TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot`). Two of its finds are costs that stay: a group of which exactly half was copied needs
-the other half copied too, or `ring recover --promises`, and peers of 770dcd6 confirm no restore.
+A model tester then attacked the change:
+
+| Find | Fix | Test |
+|---|---|---|
+| Once the new identities held slots elsewhere, the command silently did nothing, and the dead range stayed dead | A peer takes no slot elsewhere while a former range does not serve. If it has one anyway, the command refuses and names the remedy | `TestCopiesOfAnUnavailableGroupTakeNoSlotElsewhere`, `TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot` |
+| One group's confirmation resumed the identity in all groups, which gave a stale quorum in another (its lead) | Each range confirms for itself | `TestConfirmationOfOneGroupFormsNoStaleQuorumInAnother` |
+| Peers of 770dcd6 ignore the request, so a mixed group waited for ever | Such a member confirms if it holds the configuration without voting, and refuses if it votes. The guard is only that strong until half of a group is upgraded | The tester's script, since it needs both builds |
+| Moving the peers of a small group one by one stopped it, although each was ready | A peer is ready only once its groups have replaced its former identity | `TestCopiesAreOriginalsAfterARestart` |
+| With exactly half of a group copied, the advised command did not help | The advice and the command's output name the remedy: copy the other half too. Counting originals would let one colluder of four revive one restored member, as the model shows | `TestRefusedHalfOfAGroupResumesOnceTheOtherHalfIsCopiedToo` |
 
 The first test of seed 2006 passed on the old code twice: once the peer had stored nothing before its restore, and once the group had replaced it before the merge.
 

@@ -72,7 +72,7 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 	case p.readerCount < config.Quorum():
 		return Diagnosis{HealthUnavailable, describeCount(p.readerCount, "have current records"),
 			"Wait for the others to catch up, and restart any missing peer. If it lasts, follow \"Repair a range\" in docs/operations.md. " +
-				"If they were restored from backups, stop each and run: pollen network accept-backup"}
+				"If they were restored from backups, follow \"Restore a whole network\" there."}
 	case p.lacksWriteQuorum() && config.IsListExhausted():
 		return Diagnosis{HealthReadOnly, "The group has exhausted its candidate list.", "Check that peers register and that the supervisor's state is running."}
 	case refusesWrites:
@@ -88,7 +88,7 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 
 // suggestRepair follows the table in docs/operations.md.
 func suggestRepair(p *healthProbe) string {
-	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, stop all peers and run for each: pollen network accept-backup. " +
+	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, stop all peers, replace the directories of the other members by copies too, and run for each: pollen network accept-backup. " +
 		"No recovery is automatic from fewer than %d members. If the missing disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():

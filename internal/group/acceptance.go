@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -15,9 +16,9 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// AcceptBackup lets a restored identity return, which is safe only if its group is rolled back with it. So the
-// identity signs, supplies and votes for nothing until a majority of a group confirms that they were restored and
-// accepted too. Each member confirms one token per identity, so a second restore of that peer is refused.
+// AcceptBackup lets a restored identity return, which is safe only in a range that is rolled back with it. So in each
+// range, the identity signs, supplies and votes for nothing until a majority of the group confirms that they were
+// restored and accepted too. Each member confirms one token per identity, so a second restore of that peer is refused.
 
 const (
 	acceptanceStateName = "group/acceptance"
@@ -25,6 +26,8 @@ const (
 	tokenStatePrefix = acceptanceStateName + "/"
 	// maxTokenCount limits those entries, except for members of the peer's groups.
 	maxTokenCount = 1024
+	// maxConfirmedCount limits the ranges that a peer records as confirmed.
+	maxConfirmedCount = 1 << 16
 	// acceptanceIntervalCount is the number of timing.batch intervals for which a peer that has caught up
 	// confirms the peers that start later: one hour.
 	acceptanceIntervalCount = 60
@@ -43,18 +46,34 @@ var (
 type acceptance struct {
 	// token is zero until the first start.
 	token uint64
-	// isPending is set until a majority has confirmed token.
-	isPending      bool
+	// remainingCount is zero without an acceptance, and after it has expired.
 	remainingCount uint64
-	// replies holds whether each member has confirmed token. It is not durable.
-	replies map[identity.ID]bool
+	// confirmed holds the ranges in which the identity may act.
+	confirmed []keyspace.Prefix
+
+	// replies holds whether each member has confirmed token. It and startedAt are not durable.
+	replies   map[identity.ID]bool
+	startedAt time.Duration
 }
 
 // Code implements wire.Value.
 func (a *acceptance) Code(c *wire.Codec) {
 	wire.Uint(c, &a.token)
-	c.Flags(&a.isPending)
 	wire.Uint(c, &a.remainingCount)
+	wire.Slice(c, &a.confirmed, maxConfirmedCount)
+}
+
+// isPending reports whether no range has confirmed the acceptance yet.
+func (a *acceptance) isPending() bool { return a.remainingCount > 0 && len(a.confirmed) == 0 }
+
+// awaitsConfirmation reports whether the identity must not act in prefix.
+func (a *acceptance) awaitsConfirmation(prefix keyspace.Prefix) bool {
+	return a.remainingCount > 0 && !slices.ContainsFunc(a.confirmed, prefix.Overlaps)
+}
+
+// isAwaitingConfirmation reports whether the member must not act. No earlier process has held a new slot.
+func (m *membership) isAwaitingConfirmation() bool {
+	return !m.isFirstProcess && m.acceptance.awaitsConfirmation(m.config.Prefix)
 }
 
 // AcceptBackup declares that the store of a stopped peer is part of a restore of its whole network. It reinstates a
@@ -70,7 +89,7 @@ func AcceptBackup(s *store.Store) error {
 		return nil
 	}
 	deleteAcceptance(s)
-	s.EncodeState(acceptanceStateName, stateFormatVersion, &acceptance{isPending: true, remainingCount: acceptanceIntervalCount})
+	s.EncodeState(acceptanceStateName, stateFormatVersion, &acceptance{remainingCount: acceptanceIntervalCount})
 	s.MarkOriginal()
 	return nil
 }
@@ -83,76 +102,105 @@ func deleteAcceptance(s *store.Store) {
 
 // startAcceptance loads the acceptance, and asks for confirmations once its token is durable.
 func (g *Manager) startAcceptance() error {
-	if err := g.readState(acceptanceStateName, &g.acceptance); err != nil || !g.acceptance.isPending {
+	if err := g.readState(acceptanceStateName, &g.acceptance); err != nil || g.acceptance.remainingCount == 0 {
 		return err
 	}
-	g.acceptance.replies = map[identity.ID]bool{g.key.ID(): true}
+	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
 		g.writeState(acceptanceStateName, &g.acceptance)
 	}
-	g.env.Logger().Info("backup accepted: the peer waits until a majority of its group confirms the restore")
+	if g.acceptance.isPending() {
+		g.env.Logger().Info("backup accepted: the peer waits until a majority of its group confirms the restore")
+	}
 	g.store.Sync(g.requestConfirmations)
 	return nil
 }
 
-// isAwaitingConfirmation reports whether the peer must not act under its identity.
-func (s *services) isAwaitingConfirmation() bool { return s.acceptance.isPending }
-
-// listConfirmingKeys returns a key in each range whose group can confirm the acceptance.
+// listConfirmingKeys returns a key in each range whose confirmation the peer awaits.
 func (g *Manager) listConfirmingKeys() []keyspace.Key {
-	return listRangeKeys(g.listPrefixes(), g.key.ID())
+	var prefixes []keyspace.Prefix
+	for _, m := range g.memberships {
+		if m.isAwaitingConfirmation() {
+			prefixes = append(prefixes, m.config.Prefix)
+		}
+	}
+	if len(prefixes) == 0 && !g.acceptance.isPending() {
+		return nil
+	}
+	return listRangeKeys(prefixes, g.key.ID())
 }
 
 func (g *Manager) requestConfirmations() {
-	if !g.isAwaitingConfirmation() || g.store.IsRestored() {
+	if g.acceptance.remainingCount == 0 || g.store.IsRestored() {
 		return
 	}
 	g.env.After(env.AddJitter(g.env, g.timing.tick), g.requestConfirmations)
+	for _, m := range slices.Clone(g.memberships) {
+		if m.isFirstProcess && g.acceptance.awaitsConfirmation(m.config.Prefix) {
+			g.confirmRange(m.config.Prefix)
+		}
+	}
 	for _, key := range g.listConfirmingKeys() {
 		// The backup can predate the group's current configuration.
 		g.router.Resolve(key, true, func(*ring.Proof, error) {})
-		route := g.router.Find(key)
-		if route == nil {
-			continue
-		}
-		for slot, member := range route.Config().Members {
-			if g.acceptance.replies[member.ID] {
-				continue
-			}
-			request, options := &message.RestoreRequest{Token: g.acceptance.token}, rpc.CallOptions{Timeout: callTimeout}
-			rpc.Call(g.transport, route.Config().Contact(slot), request, options, func(reply *message.RestoreReply, err error) {
-				if err == nil {
-					g.acceptance.replies[member.ID] = reply.IsConfirmed
-					g.reviewConfirmations()
+		if route := g.router.Find(key); route != nil {
+			for slot, member := range route.Config().Members {
+				if !g.acceptance.replies[member.ID] {
+					g.requestConfirmation(route.Config(), slot)
 				}
-			})
+			}
 		}
 	}
 	g.reviewConfirmations()
 }
 
-// reviewConfirmations ends the wait once one group has confirmed, or all have refused. After a refusal the
-// store counts as restored, so that the next process takes a new identity.
-func (g *Manager) reviewConfirmations() {
-	if !g.isAwaitingConfirmation() || g.store.IsRestored() {
-		return
+func (g *Manager) requestConfirmation(config *ring.Config, slot int) {
+	member, options := config.Contact(slot), rpc.CallOptions{Timeout: callTimeout}
+	recordReply := func(isConfirmed bool) {
+		g.acceptance.replies[member.ID] = isConfirmed
+		g.reviewConfirmations()
 	}
-	isRefused := true
+	rpc.Call(g.transport, member, &message.RestoreRequest{Token: g.acceptance.token}, options, func(reply *message.RestoreReply, err error) {
+		if err == nil {
+			recordReply(reply.IsConfirmed)
+			return
+		}
+		// Release 770dcd6 ignores the request. Such a member counts as restored if it holds config without voting.
+		rpc.Call(g.transport, member, &message.VoteProbe{Ref: config.Ref}, options, func(probe *message.VoteProbeReply, err error) {
+			switch {
+			case err != nil || !probe.IsFromEarlierRelease:
+			case probe.CanRead:
+				recordReply(false)
+			default:
+				rpc.Call(g.transport, member, &message.AddressRequest{Ref: config.Ref}, options, func(_ *message.AddressReply, err error) {
+					if err == nil {
+						recordReply(true)
+					}
+				})
+			}
+		})
+	})
+}
+
+// reviewConfirmations resumes the identity in each range that has confirmed. If all ranges refuse, the store
+// counts as restored, so that the next process takes a new identity.
+func (g *Manager) reviewConfirmations() {
+	// The routes of the backup get time to be replaced.
+	isRefused := g.env.Now()-g.acceptance.startedAt >= g.timing.tick
 	for _, key := range g.listConfirmingKeys() {
 		route := g.router.Find(key)
-		if route == nil {
+		if route == nil || g.store.IsRestored() {
 			isRefused = false
 			continue
 		}
 		config := route.Config()
 		if g.countReplies(config, true) >= config.Majority() {
-			g.resumeIdentity()
-			return
+			g.confirmRange(config.Prefix)
 		}
 		isRefused = isRefused && config.Size()-g.countReplies(config, false) < config.Majority()
 	}
-	if isRefused {
+	if isRefused && g.acceptance.isPending() {
 		g.store.MarkRestored()
 	}
 }
@@ -166,10 +214,10 @@ func (g *Manager) countReplies(config *ring.Config, isConfirmed bool) (replyCoun
 	return replyCount
 }
 
-func (g *Manager) resumeIdentity() {
-	g.acceptance.isPending = false
+func (g *Manager) confirmRange(prefix keyspace.Prefix) {
+	g.acceptance.confirmed = append(g.acceptance.confirmed, prefix)
 	g.writeState(acceptanceStateName, &g.acceptance)
-	g.env.Logger().Info("restore confirmed: the peer resumes its identity")
+	g.env.Logger().Info("restore confirmed: the peer resumes its identity", "range", prefix)
 	for _, m := range g.memberships {
 		m.updateCheckpointOffer()
 	}
@@ -195,7 +243,7 @@ func (g *Manager) handleRestoreRequest(request *rpc.Request, restoreRequest *mes
 // expireAcceptance runs once per timing.batch.
 func (g *Manager) expireAcceptance() {
 	isLagging := func(m *membership) bool { return !m.caughtUp && !m.isReplaced() }
-	if g.acceptance.remainingCount == 0 || g.isAwaitingConfirmation() || slices.ContainsFunc(g.memberships, isLagging) {
+	if g.acceptance.remainingCount == 0 || g.acceptance.isPending() || slices.ContainsFunc(g.memberships, isLagging) {
 		return
 	}
 	if g.acceptance.remainingCount--; g.acceptance.remainingCount == 0 {

@@ -28,6 +28,6 @@ func (g *Manager) handleHealthRequest(request *rpc.Request, healthRequest *messa
 	m := g.findMembership(healthRequest.Tag)
 	request.Reply(&message.HealthReply{
 		IsServing:     m != nil && m.isOpen() && !m.stalled && m.isolatedAt == 0,
-		CannotPromise: g.disk.hasFailed || g.isAwaitingConfirmation(),
+		CannotPromise: g.disk.hasFailed || g.acceptance.isPending() || m != nil && m.isAwaitingConfirmation(),
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // votesPartially reports whether the member may give partial votes now.
 func (m *membership) votesPartially() bool {
-	return m.state == stateCatchingUp && m.isProvenRecovery() && m.isFirstProcess && !m.isAwaitingConfirmation()
+	return m.state == stateCatchingUp && m.isProvenRecovery() && m.isFirstProcess
 }
 
 func (v *view) isProvenRecovery() bool {

@@ -15,7 +15,6 @@ func TestConditionsOfPartialVotes(t *testing.T) {
 		"frozen":           func(m *membership) { m.state = stateFrozen },
 		"promised":         func(m *membership) { m.state = statePromised },
 		"restarted":        func(m *membership) { m.isFirstProcess = false },
-		"restored":         func(m *membership) { m.acceptance.isPending = true },
 	} {
 		m := &membership{services: new(services), view: &view{config: &ring.Config{Origin: ring.OriginRecovery}, proof: new(ring.Proof)}}
 		m.isFirstProcess = true

@@ -4,19 +4,27 @@ import (
 	"slices"
 	"strings"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
 
 // A restored store may lack acknowledgements and signatures of its identity, which others still hold and
 // which never expire. So that identity becomes dormant, and the peer takes a new one: to its groups, the
 // member has crashed. The key, the memberships and their records stay until the ranges serve without them.
+// While one does not serve, the peer takes no slot elsewhere, so that AcceptBackup can still revive it.
 
-// dormantStatePrefix precedes the state names of the dormant identity.
-const dormantStatePrefix = "dormant/"
+const (
+	// KeyStateName holds the seed of the member key.
+	KeyStateName = "node/key/v1"
+	// dormantStatePrefix precedes the state names of the dormant identity.
+	dormantStatePrefix = "dormant/"
+)
 
 // listIdentityStates returns the names after prefix of the member key and of everything that is bound to it.
 func listIdentityStates(s *store.Store, prefix string) (names []string) {
@@ -67,7 +75,9 @@ func (g *Manager) loadDormantIdentity() error {
 		}
 		g.dormantPrefixes = append(g.dormantPrefixes, saved.own.Config.Prefix)
 	}
-	if g.hasDormantIdentity = len(listIdentityStates(g.store, dormantStatePrefix)) > 0; g.hasDormantIdentity {
+	if seed := g.store.State(dormantStatePrefix + KeyStateName); len(seed) == len(identity.Seed{}) {
+		g.dormantID, g.isReplacedAt = identity.NewKey(identity.Seed(seed)).ID(), map[keyspace.Key]bool{}
+		g.env.After(0, g.reviewDormantIdentity)
 		g.env.Logger().Warn("data directory is a copy or a restored backup: the peer has a new identity; "+
 			"to restore a whole network, stop its peers and run pollen network accept-backup for each", "former_slot_count", len(g.dormantPrefixes))
 	}
@@ -92,29 +102,56 @@ func listRangeKeys(prefixes []keyspace.Prefix, id identity.ID) (keys []keyspace.
 	return keys
 }
 
-// collectDormantIdentity deletes the dormant identity once each of its ranges has been seen to serve.
-func (g *Manager) collectDormantIdentity() {
-	if !g.hasDormantIdentity {
-		return
-	}
-	keys := slices.DeleteFunc(listRangeKeys(g.dormantPrefixes, g.key.ID()), func(key keyspace.Key) bool { return slices.Contains(g.servedKeys, key) })
+// reviewDormantIdentity deletes the dormant identity once each of its ranges has been seen to serve without it.
+func (g *Manager) reviewDormantIdentity() {
+	keys := slices.DeleteFunc(listRangeKeys(g.dormantPrefixes, g.key.ID()), func(key keyspace.Key) bool { return g.isReplacedAt[key] })
 	if len(keys) == 0 {
 		deleteIdentity(g.store, dormantStatePrefix)
-		g.dormancy = dormancy{}
+		g.dormantPrefixes = nil
+		return
 	}
+	g.env.After(env.AddJitter(g.env, g.timing.tick), g.reviewDormantIdentity)
 	for _, key := range keys {
 		g.router.Resolve(key, true, func(route *ring.Proof, err error) {
 			if err == nil {
-				retention.CheckServing(g.transport, route.Config(), func() { g.servedKeys = append(g.servedKeys, key) })
+				retention.CheckServing(g.transport, route.Config(), func() { g.isReplacedAt[key] = route.Config().FindSlot(g.dormantID) < 0 })
 			}
 		})
 	}
 }
 
+// HasUnreplacedIdentity reports whether a group may still count the dormant identity as a member.
+func (g *Manager) HasUnreplacedIdentity() bool { return len(g.dormantPrefixes) > 0 }
+
+// mayCopyRange reports whether all dormant ranges have been seen to serve, or prefix is among the others,
+// which may need the peer as a candidate.
+func (g *Manager) mayCopyRange(prefix keyspace.Prefix) bool {
+	unserved := slices.DeleteFunc(slices.Clone(g.dormantPrefixes), func(dormant keyspace.Prefix) bool {
+		_, isServing := g.isReplacedAt[dormant.FirstKey()]
+		return isServing
+	})
+	return len(unserved) == 0 || slices.ContainsFunc(unserved, prefix.Overlaps)
+}
+
+// screenInvitation handles invitation unless mayCopyRange forbids its range, which it may have to fetch first.
+func (g *Manager) screenInvitation(request *rpc.Request, invitation *message.Invitation) {
+	handleIfAllowed := func() {
+		if v := g.views[invitation.Tag]; !g.HasUnreplacedIdentity() || v != nil && g.mayCopyRange(v.config.Prefix) {
+			g.handleInvitation(request, invitation)
+		}
+	}
+	if !g.HasUnreplacedIdentity() || g.isFullyKnown(invitation.Tag) {
+		handleIfAllowed()
+		return
+	}
+	g.requestDescription(invitation.Tag, buildSenderContact(request))
+	g.env.After(g.timing.overdue, handleIfAllowed)
+}
+
 // dormancy is the state of a Manager whose store holds a dormant identity.
 type dormancy struct {
-	hasDormantIdentity bool
-	dormantPrefixes    []keyspace.Prefix
-	// servedKeys are those of listRangeKeys whose range has been seen to serve.
-	servedKeys []keyspace.Key
+	dormantID       identity.ID
+	dormantPrefixes []keyspace.Prefix
+	// isReplacedAt has an entry for each of listRangeKeys whose range has been seen to serve. It is true if its group lacked dormantID.
+	isReplacedAt map[keyspace.Key]bool
 }

@@ -14,6 +14,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/node"
 )
 
 const (
@@ -144,6 +145,11 @@ func (a *peerAPI) checkReadiness(ctx context.Context) error {
 	if err == nil {
 		err = checkMemberships(status)
 	}
+	(*daemon.Daemon)(a.client).Do(func(n *node.Node) {
+		if n.Status().HasUnreplacedIdentity {
+			err = errors.New("the data directory is a copy, and its groups have not yet replaced the former identity")
+		}
+	})
 	if err != nil {
 		return err
 	}

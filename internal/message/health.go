@@ -34,6 +34,8 @@ type VoteProbeReply struct {
 	VotesPartially bool
 	// IsResigning reports that the peer asks to be replaced, and holds no lease.
 	IsResigning bool
+	// IsFromEarlierRelease is set by decoding a reply that lacks the previous two fields.
+	IsFromEarlierRelease bool
 }
 
 // Code implements wire.Value.
@@ -43,5 +45,7 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.UnixMilliseconds)
 	if c.HasMore() {
 		c.Flags(&m.VotesPartially, &m.IsResigning)
+	} else {
+		m.IsFromEarlierRelease = true
 	}
 }

@@ -32,7 +32,7 @@ func isBackupRefused(peer *testPeer) bool { return peer.Groups.Store().IsRestore
 
 // restartRefusedPeers does what a service manager does after a daemon has stopped with group.ErrBackupRefused.
 func (n *testNetwork) restartRefusedPeers() {
-	n.RunFor(10 * time.Second)
+	n.RunFor(20 * time.Second)
 	refused := slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return !peer.host.IsRunning() || !isBackupRefused(peer) })
 	crashPeers(refused)
 	n.restartPeers(refused)
@@ -170,6 +170,59 @@ func TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot(t *testing.T) {
 	}
 	require.True(t, n.RunUntil(30*time.Minute, func() bool { return len(restored[0].Groups.Statuses()) == 0 }))
 	n.RunFor(2 * time.Second)
+	crashPeers(restored)
+	n.acceptBackups(restored)
+	n.restartPeers(restored)
+	n.waitUntilHealthy(5 * time.Minute)
+	n.requireAllSaved()
+}
+
+// startOverlappingGroups returns a network whose lower group is peers 0 to 3, and whose upper group is upperIndexes.
+func startOverlappingGroups(t *testing.T, upperIndexes ...int) (*testNetwork, []*ring.Config) {
+	n := startNetwork(t, 8, 4, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	for half, indexes := range [][]int{{0, 1, 2, 3}, upperIndexes} {
+		n.sendDecision(configs[half], func(next *ring.Config) {
+			next.Members = nil
+			for _, index := range indexes {
+				next.Members = append(next.Members, toMembers(n.peers)[index])
+			}
+		})
+	}
+	n.RunFor(time.Minute)
+	return n, n.waitUntilHealthy(time.Second)
+}
+
+func TestConfirmationOfOneGroupFormsNoStaleQuorumInAnother(t *testing.T) {
+	n, configs := startOverlappingGroups(t, 1, 2, 4, 5)
+	n.supervisorHost.Kill()
+	restored := n.peers[:3]
+	restoreFiles := backUpPeers(restored)
+	crashPeers(n.peers[4:5])
+	n.writeAll()
+	crashPeers(n.peers[:6])
+	restoreFiles()
+	n.acceptBackups(restored)
+	n.restartPeers(slices.Concat(restored, n.peers[4:5]))
+	n.RunFor(time.Minute)
+	for index := range recordCount {
+		if name := buildName(index); configs[1].Prefix.Contains(deriveKey(name)) {
+			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+		} else {
+			require.NoError(t, n.get(name).Err, "the operator has rolled this range back")
+		}
+	}
+}
+
+func TestCopiesOfAnUnavailableGroupTakeNoSlotElsewhere(t *testing.T) {
+	n, _ := startOverlappingGroups(t, 2, 4, 5, 6)
+	restored := n.peers[:3]
+	n.restartFromCopies(restored)
+	require.False(t, n.RunUntil(3*time.Hour, func() bool {
+		return slices.ContainsFunc(restored, func(peer *testPeer) bool { return len(peer.Groups.Statuses()) > 0 })
+	}))
+	require.True(t, restored[0].Status().HasUnreplacedIdentity)
 	crashPeers(restored)
 	n.acceptBackups(restored)
 	n.restartPeers(restored)

@@ -86,6 +86,7 @@ type Status struct {
 	UploadLimit            int
 	Registered             bool
 	RegistrationErr        error
+	HasUnreplacedIdentity  bool
 	Memberships            []group.Status
 	RouteCount             int
 	RecordCount, ByteCount uint64
@@ -251,7 +252,7 @@ func (n *Node) Status() Status {
 	status.Contact, _ = n.getContact()
 	if n.Groups != nil {
 		status.Registered, status.Memberships, status.Counters = n.enrollment.IsRegistered(), n.Groups.Statuses(), n.Groups.Counters()
-		status.RegistrationErr = n.enrollment.GetError()
+		status.RegistrationErr, status.HasUnreplacedIdentity = n.enrollment.GetError(), n.Groups.HasUnreplacedIdentity()
 		status.RecordCount, status.ByteCount = n.store.Usage(keyspace.Prefix{})
 	}
 	return status

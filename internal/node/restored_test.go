@@ -282,6 +282,8 @@ func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
 	crashPeers(silent)
 	isActiveMerge := func(status group.Status) bool { return isMerged(status) && status.Active }
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return n.hasMembership(isActiveMerge) }), "the merge never becomes active")
+	n.restartPeers(silent)
+	n.waitUntilHealthy(5*time.Minute, hasGroupCount(1))
 	n.requireAllSaved()
 }
 
@@ -290,7 +292,10 @@ func TestCopiesAreOriginalsAfterARestart(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0)
 	for _, peer := range n.peers[3:] {
 		n.restartFromCopies([]*testPeer{peer})
-		n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(peer.key.ID()) >= 0 })
+		require.True(t, peer.Status().HasUnreplacedIdentity)
+		n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool {
+			return configs[0].FindSlot(peer.key.ID()) >= 0 && !peer.Status().HasUnreplacedIdentity
+		})
 	}
 	crashPeers(n.peers)
 	n.restartPeers(n.peers)

@@ -194,6 +194,7 @@ func TestTornCommitBeforePaddingIsNoDamage(t *testing.T) {
 	// The power failed when only the end of the commit had reached the disk.
 	require.NoError(t, f.files.log.write(make([]byte, 512), syncedEnd))
 	require.NoError(t, f.files.writeHeader(header{synced: syncedEnd}.encode()))
+	require.NoError(t, f.files.marker.setOffset(syncedEnd))
 	f = f.reopen(t)
 	require.False(t, f.IsDamaged())
 	require.Equal(t, expected, hashContents(t, f.Store))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
+	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
@@ -77,12 +79,17 @@ func (s *Store) load(contents Contents) error {
 		s.appendPending(frameCommit, nil)
 	}
 	s.isRestored = !s.isDamaged && s.detectRestore(contents.Evidence, h.synced)
+	if s.isRestored && (contents.MarkerOffset > h.synced || s.State(fingerprintStateName) != nil) {
+		// The next commit can remove the evidence.
+		s.MarkRestored()
+	}
 	s.scheduleErasure(startupErasureDelay)
 	return nil
 }
 
 // resetStates discards the logged state blobs, and acknowledges the gaps between the frames that have checksum.
 func (s *Store) resetStates(checksum []byte) {
+	s.discardedStates = slices.Collect(maps.Values(s.loggedStates))
 	clear(s.loggedStates)
 	s.appendPending(frameReset, wire.Func(func(c *wire.Codec) { c.Fixed(checksum) }))
 }

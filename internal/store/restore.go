@@ -29,7 +29,7 @@ type Evidence struct {
 }
 
 // IsRestored reports whether the files were copied or restored since MarkOriginal, so that the Store
-// may lack changes that it has synced. A commit can remove the evidence, so act on the result before the first.
+// may lack changes that it has synced. For a store that was never marked, the first commit can end that.
 func (s *Store) IsRestored() bool { return s.isRestored }
 
 // MarkOriginal ends IsRestored, and lets Open detect later copies.

@@ -75,6 +75,8 @@ func TestRestoredFilesAreDetectedUntilMarkedOriginal(t *testing.T) {
 				f = f.reopen(t)
 				require.True(t, f.IsRestored())
 				require.Equal(t, []byte{1}, f.State("key"))
+				f.SetState("other", []byte{1})
+				f.waitUntilIdle()
 			}
 			f.MarkOriginal()
 			f.waitUntilIdle()
@@ -162,6 +164,7 @@ func TestBackupUnpackedOverALongerLogOpensWhole(t *testing.T) {
 		runShell(t, directory, restoreCommands["unpacked over the files"])
 		f = f.reopen(t)
 		require.True(t, f.IsRestored(), "format %d", version)
+		f.SetState(fingerprintStateName, nil)
 		require.Equal(t, expected, hashContents(t, f.Store))
 	}
 }

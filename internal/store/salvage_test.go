@@ -181,3 +181,15 @@ func TestPrunedRecordsBetweenDistantGapsAreKept(t *testing.T) {
 	require.NoError(t, f.VerifyRecords(testNetworkID))
 	require.Greater(t, f.index.recordCount, uint64(recordCount*9/10))
 }
+
+func TestEmbeddedRecordAloneIsNoForeignStore(t *testing.T) {
+	f := newFixture(t, 1)
+	f.SetState("network", testNetworkID[:])
+	f.waitForSync()
+	f.putEmbeddedFrames(t, 0, []frameKind{frameRecord}, makeRecord(0, 9, 1))
+	f.memory.durable.extents[1].data[0] ^= 1
+	f.restart()
+	require.EqualValues(t, 1, f.index.recordCount)
+	require.NoError(t, f.VerifyRecords(testNetworkID))
+	require.Zero(t, f.index.recordCount)
+}

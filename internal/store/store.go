@@ -31,6 +31,8 @@ type Store struct {
 	compaction *compaction
 	// suspectOffsets are those of the frames that may be embedded in a damaged value.
 	suspectOffsets map[int64]bool
+	// discardedStates are the blobs that damage has cost.
+	discardedStates []location
 	// gapEnd follows the last byte of the log that belongs to no valid frame. It is zero if there is none.
 	gapEnd                       int64
 	erasure                      erasure
