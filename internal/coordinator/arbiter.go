@@ -20,6 +20,8 @@ type arbitration struct {
 	pendingRequest *ring.RecoveryRequest
 	// Requests have arrived without a long gap from firstRequestAt to lastRequestAt.
 	firstRequestAt, lastRequestAt time.Duration
+	// requestDeclinedAt is when a restored supervisor last left a valid request to the operator.
+	requestDeclinedAt time.Duration
 	// postponedAt is when the probes last suggested a partition, and confirmedAt when they last
 	// found most of the members missing that the request replaces.
 	postponedAt, confirmedAt time.Duration
@@ -45,11 +47,14 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 	s.learnFromPeer(call, request.Stalled)
 	g := s.findStalledGroup(request)
 	switch {
-	case g == nil, !s.knowsEveryOrder(stalled), stalled.FindSlot(call.From) < 0, !request.HasMajority():
+	case g == nil, stalled.FindSlot(call.From) < 0, !request.HasMajority():
 		return
 	case env.IsRecent(g.recoveryOrderedAt, now, s.getOrderTimeout()), g.pendingRequest != nil && request.Compare(g.pendingRequest) <= 0:
 		return
 	case !s.verifyFromPeer(call, request.Verify):
+		return
+	case !s.knowsEveryOrder(stalled):
+		g.requestDeclinedAt = now
 		return
 	}
 	if !env.IsRecent(g.lastRequestAt, now, 2*s.getOrderTimeout()) {

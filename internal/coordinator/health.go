@@ -130,8 +130,10 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 	} else if mayBeOutdated && now < s.ringLearnedAt {
 		diagnosis = Diagnosis{HealthUnknown, diagnosis.Cause + " The group may have replaced them while the supervisor was down.", "Wait until the peers have registered again."}
 	}
-	if needsRecovery := p.answerCount < p.config.Quorum() || p.stalledCount > p.config.FaultLimit(); needsRecovery && p.isFull() &&
-		diagnosis.Health != HealthUnknown && !s.knowsEveryOrder(p.config) {
+	needsRecovery := p.answerCount < p.config.Quorum() || p.stalledCount > p.config.FaultLimit()
+	// In a stalled handoff, the request comes from the predecessor, which no probe asks.
+	isRequestDeclined := diagnosis.isOutage() && env.IsRecent(g.requestDeclinedAt, now, 2*s.getOrderTimeout())
+	if (needsRecovery && !s.knowsEveryOrder(p.config) || isRequestDeclined) && p.isFull() && diagnosis.Health != HealthUnknown {
 		diagnosis.NextStep = suggestRepairAfterRestore(p)
 	}
 	switch {
