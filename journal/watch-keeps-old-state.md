@@ -36,7 +36,8 @@ the same figure in every run:
 | | 1,000 | 1,139 | 3,537 | 2,732 | 6,554 |
 
 The two messages are new kinds, and the reply to a subscription has an appended flag, so the change rolls out beside 770dcd6. Until its members are upgraded, a key is verified by a subscription instead, and
-they report neither expiry nor isolation.
+they report neither expiry nor isolation. A model tester of the fix measured 16 kB/s for 1,000 addresses then, against 1.3 with new members; under a limit of 8 kB/s, most addresses stayed
+unavailable after an outage. We added no cheaper path just for old members.
 
 ## Three more triggers
 
