@@ -4,6 +4,13 @@ Model testers of the operator's tools and of storage found it. After a reopening
 seen it and 512 other keys.
 
 The client kept 32,768 minimum versions, but dropped the record if more than f members had voted for it, on the assumption that the group could not lose it. A read needs a record at or above the minimum.
-The client keeps the record of every minimum version, as certified reads already did. An exception for eras would have left the second trigger, and a flag for unsynced votes a recovery from few members.
 
-Tests: `TestOwnerWritesAgainAfterAReopening`, `TestReaderKeepsAVersionThatAllMembersHaveLost`. Cost: memory for up to 32,768 records, which is 134 MB if all have values of 4,096 bytes (computed).
+The first fix kept the record of every minimum version. A model tester measured 53 MB for 8,000 records of 4 kB, so about 215 MB at the limit, which is too much for a desktop application. In its place:
+
+- A read reports a reopening whatever the minimum version of an earlier era, and the read before a write ignores the minimum version. So an owner can always write.
+- The client keeps 16 MiB of confirmed records in place of 512, and every unconfirmed one as before.
+
+**Limit.** If all holders lose a version before its fsync, a client that has read it, and 16 MiB of other records since, gets "unavailable" for that key until it is written again. Votes cannot say "unsynced"
+without a new format, and a member that withheld them would stop reads while its disk is full.
+
+Tests: `TestOwnerWritesAgainAfterAReopening`, `TestReaderKeepsAVersionThatAllMembersHaveLost`, and for the limit the expected failure in `TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost`. Cost: up to 16 MiB of records in a client.

@@ -14,6 +14,9 @@ After the commit, the new members and the old ones are polled again, and the reo
 A second model tester found that members of 770dcd6 hid a serving range from the probe, which lacks their partial votes. The check sends a real read. Another found that a recovered range whose survivors
 leave during the copies could be neither recovered nor reopened, which the exception above a majority covers.
 
+That tester also paused the supervisor during the last poll, whose timeouts then passed for absent members. A poll that takes over 7 s by either clock fails the command. On that tester's leads, the wait is 330 s while a quorum answers,
+which may be catching up, and `reopen` refuses for 6 hours after a start while a group that was never seen to serve has a successor with a rejected proof. A pause that stops all clocks is not detected.
+
 **Tests.** `internal/coordinator/reopen_test.go`.
 
 **Cost.** A reopening takes up to 10 s longer, and 150 s more beside members that answer and do not cooperate.

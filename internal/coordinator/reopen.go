@@ -21,8 +21,15 @@ const (
 	eraPeriod = 7 * 24 * time.Hour
 	// requestHeartbeats is the time in which MinPromises members notice an outage and sign a request.
 	requestHeartbeats = 6
-	// failedRecoveryLifetime is how long a failed recovery permits a reopening.
-	failedRecoveryLifetime = 15 * time.Minute
+	// catchUpHeartbeats replaces it while a quorum answers, whose members may be catching up.
+	catchUpHeartbeats = 15
+	// A failed recovery permits a reopening for attemptHeartbeats, and at least for minAttemptLifetime.
+	attemptHeartbeats  = 45
+	minAttemptLifetime = 15 * time.Minute
+	// maxPollDuration is the longest poll whose timeouts show that members are gone.
+	maxPollDuration = callTimeout + 2*time.Second
+	// unprovenSuccessorTimeout limits how long after its start rejected proofs, which anyone can send, keep a supervisor from reopening.
+	unprovenSuccessorTimeout = 6 * time.Hour
 )
 
 // reopeningClockStart is the time zero of the generations and eras that follow the clock.
@@ -34,14 +41,14 @@ var errReopeningInProgress = errors.New("another reopening of this range is in p
 type recoveryAttempts struct {
 	ref ring.Ref
 	// answerCount is the number of members that answered, and hadRequest reports whether they requested a recovery.
-	answerCount     int
-	hadRequest      bool
-	firstAt, lastAt time.Duration
+	answerCount        int
+	hadRequest         bool
+	firstAt, expiresAt time.Duration
 }
 
 // covers reports whether a recovery of config would have no better chance than the attempts had.
 func (a *recoveryAttempts) covers(config *ring.Config, answerCount int, hasRequest bool, now time.Duration) bool {
-	return a.ref == config.Ref && answerCount <= a.answerCount && (a.hadRequest || !hasRequest) && env.IsRecent(a.lastAt, now, failedRecoveryLifetime)
+	return a.ref == config.Ref && answerCount <= a.answerCount && (a.hadRequest || !hasRequest) && now < a.expiresAt
 }
 
 // noteRecoveryAttempt records the end of an operator's recovery of config from threshold promises.
@@ -53,7 +60,7 @@ func (s *Supervisor) noteRecoveryAttempt(config *ring.Config, threshold, answerC
 	if !g.attempts.covers(config, answerCount, hadRequest, now) {
 		g.attempts = recoveryAttempts{ref: config.Ref, answerCount: answerCount, hadRequest: hadRequest, firstAt: now}
 	}
-	g.attempts.lastAt = now
+	g.attempts.expiresAt = now + max(minAttemptLifetime, attemptHeartbeats*s.network.Timing.Heartbeat)
 }
 
 // reopening is one run of Reopen.
@@ -126,6 +133,8 @@ func (r *reopening) checkRangeLost(onLost func()) {
 	finish := func(err error) {
 		if overlapping, _ := r.groups.findOverlapping(r.prefix); len(overlapping) > 0 && overlapping[0].config() != r.lost {
 			err = fmt.Errorf("%w: it has moved on to %s", ErrRangeAlive, overlapping[0].ref)
+		} else if len(overlapping) > 0 && r.mayHaveUnprovenSuccessor(overlapping[0]) {
+			err = fmt.Errorf("%w: a newer configuration has a proof that the supervisor cannot verify; follow \"If the key is stolen\" in docs/operations.md", ErrRangeAlive)
 		}
 		if r.mayContinue(err) {
 			onLost()
@@ -135,8 +144,11 @@ func (r *reopening) checkRangeLost(onLost func()) {
 		finish(nil)
 		return
 	}
+	checkDuration := r.startPollTimer()
 	r.pollMembers(r.lost, func(answerCount int, request *ring.RecoveryRequest) {
-		if answerCount < r.lost.MinPromises() {
+		if err := checkDuration(); err != nil {
+			finish(err)
+		} else if answerCount < r.lost.MinPromises() {
 			finish(nil)
 		} else if err := r.checkRecoveryFailed(answerCount, request != nil); err != nil {
 			finish(err)
@@ -144,6 +156,24 @@ func (r *reopening) checkRangeLost(onLost func()) {
 			r.checkNotServing(finish)
 		}
 	})
+}
+
+// mayHaveUnprovenSuccessor reports whether g may serve with other members, under a key that was revoked since the directory was copied.
+func (s *Supervisor) mayHaveUnprovenSuccessor(g *group) bool {
+	now := s.env.Now()
+	return !g.health.isConfirmed && now < s.ringLearnedAt+unprovenSuccessorTimeout && env.IsRecent(g.health.proofRejectedAt, now, s.network.Timing.Lease)
+}
+
+// startPollTimer returns a function that fails once a poll that starts now has taken too long. After a pause of the
+// supervisor, the calls time out at once, however many members have returned meanwhile.
+func (r *reopening) startPollTimer() func() error {
+	startedAt, startedAtWallTime := r.env.Now(), r.env.WallTime()
+	return func() error {
+		if duration := max(r.env.Now()-startedAt, r.env.WallTime().Round(0).Sub(startedAtWallTime.Round(0))); duration > maxPollDuration {
+			return fmt.Errorf("the poll of the members took %s, limit is %s: the supervisor was paused or is overloaded", duration.Round(time.Second), maxPollDuration)
+		}
+		return nil
+	}
 }
 
 // checkRecoveryFailed returns nil if a recovery from the fewest promises has had its time. Members that answer
@@ -160,8 +190,12 @@ func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error 
 	if !g.attempts.covers(r.lost, answerCount, hasRequest, now) {
 		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, r.lost.MinPromises())
 	}
-	if remaining := g.attempts.firstAt + requestHeartbeats*r.network.Timing.Heartbeat + 2*r.getOrderTimeout() - now; remaining > 0 {
-		return fmt.Errorf("%w, and the recovery may still succeed within %.0f s", err, math.Ceil(remaining.Seconds()))
+	heartbeatCount := time.Duration(requestHeartbeats)
+	if answerCount >= r.lost.Quorum() {
+		heartbeatCount = catchUpHeartbeats
+	}
+	if remaining := g.attempts.firstAt + heartbeatCount*r.network.Timing.Heartbeat + 2*r.getOrderTimeout() - now; remaining > 0 {
+		return fmt.Errorf("%w, and may still recover or catch up within %.0f s", err, math.Ceil(remaining.Seconds()))
 	}
 	return nil
 }
@@ -169,6 +203,7 @@ func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error 
 // checkNotServing asks for votes on a key as a client does, because older builds do not report partial votes in a probe.
 func (r *reopening) checkNotServing(onDone func(error)) {
 	read := &message.Read{QueryHeader: message.QueryHeader{Ref: r.lost.Ref}, Key: r.prefix.FirstKey()}
+	checkDuration := r.startPollTimer()
 	r.callAllMembers(r.lost, read, func(replies []message.Message) {
 		p := &healthProbe{config: r.lost}
 		for _, reply := range replies {
@@ -181,7 +216,7 @@ func (r *reopening) checkNotServing(onDone func(error)) {
 			onDone(fmt.Errorf("%w: %d of %d members vote", ErrRangeAlive, p.readerCount+p.partialCount, r.lost.Size()))
 			return
 		}
-		onDone(nil)
+		onDone(checkDuration())
 	})
 }
 

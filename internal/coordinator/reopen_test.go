@@ -131,9 +131,13 @@ func TestMembersThatOnlyAnswerPreventNoReopening(t *testing.T) {
 			c.RunFor(16 * time.Minute)
 			c.requireReopeningRefused()
 			require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
-			c.RunFor(time.Minute)
+			if c.RunFor(time.Minute); answerCount == 8 {
+				c.requireReopeningRefused()
+				c.RunFor(20 * time.Second)
+			}
 			_, err := c.reopenRange(keyspace.Prefix{})
 			require.NoError(t, err)
+			require.NotContains(t, c.getFirstGroup().NextStep, "ring re")
 			c.waitForRing(time.Minute, 1, 8)
 		})
 	}
@@ -156,7 +160,7 @@ func TestReopenRefusesARangeThatServesWithPartialVotesOfOlderBuilds(t *testing.T
 	}
 	c.waitForHealth(coordinator.HealthUnavailable)
 	require.ErrorIs(t, c.recoverFromFewest(), coordinator.ErrNotStalled)
-	c.RunFor(time.Minute)
+	c.RunFor(2 * time.Minute)
 	_, err := c.reopenRange(keyspace.Prefix{})
 	require.ErrorContains(t, err, "8 of 8 members vote")
 }
@@ -196,6 +200,27 @@ func TestReopeningThatWaitsForTheDiskTakesNoEffectLater(t *testing.T) {
 			require.Empty(t, results)
 			_, err := c.reopenRange(keyspace.Prefix{})
 			require.NoError(t, err)
+		})
+	}
+}
+
+func TestReopeningIgnoresAPollThatSpansAPause(t *testing.T) {
+	for name, pause := range map[string]func(*virtual.Host){"pause": (*virtual.Host).Pause, "suspend": (*virtual.Host).Suspend} {
+		t.Run(name, func(t *testing.T) {
+			c := startSettledRing(t)
+			reconnect := c.isolatePeers(c.listFirstMembers())
+			c.RunFor(2 * time.Minute)
+			var result error
+			c.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { result = err })
+			// The last poll has sent its last retransmission.
+			c.RunFor(9900 * time.Millisecond)
+			pause(c.host)
+			reconnect()
+			c.RunFor(30 * time.Second)
+			c.host.Resume()
+			c.RunFor(30 * time.Second)
+			require.Zero(t, c.getFirstConfig().Era)
+			require.ErrorContains(t, result, "paused")
 		})
 	}
 }

@@ -10,28 +10,35 @@ const (
 	// maxMinVersions is the number of most recently used keys for which reads are monotonic.
 	maxMinVersions = 32 << 10
 	maxCachedBlobs = 512
+	// maxConfirmedBytes limits the records of confirmed minimum versions, each with cachedRecordOverhead bytes beside its name and value.
+	maxConfirmedBytes    = 16 << 20
+	cachedRecordOverhead = 256
 )
 
 // minVersionEntry is the oldest state of a key that a read may return.
 type minVersionEntry struct {
 	version   record.Version
 	isExpired bool
-	// record has that version. A group can lose it however many members have voted for it: before their
-	// fsync, or in a reopening. No read of the key could then succeed without it.
-	record *record.Record
+	// unconfirmed is the record of version if few members hold it. No read could succeed without it once they are gone.
+	unconfirmed *record.Record
 }
 
 // versionCache remembers the newest version of each key that the client has returned or saved.
 type versionCache struct {
 	minVersions *lru.Cache[keyspace.Key, minVersionEntry]
-	blobs       *lru.Cache[keyspace.Key, *record.Record]
+	// confirmed holds the other records of minVersions, which a group can still lose before its fsync. blobs
+	// are apart, because large values would displace them.
+	confirmed, blobs *lru.Cache[keyspace.Key, *record.Record]
+	confirmedBytes   int
 }
 
 func newVersionCache() *versionCache {
-	minVersions := lru.New[keyspace.Key, minVersionEntry](maxMinVersions)
-	blobs := lru.New[keyspace.Key, *record.Record](maxCachedBlobs)
-	return &versionCache{minVersions, blobs}
+	c := &versionCache{minVersions: lru.New[keyspace.Key, minVersionEntry](maxMinVersions), blobs: lru.New[keyspace.Key, *record.Record](maxCachedBlobs)}
+	c.confirmed = lru.NewWithEviction(maxMinVersions, func(_ keyspace.Key, r *record.Record) { c.confirmedBytes -= measureRecord(r) })
+	return c
 }
+
+func measureRecord(r *record.Record) int { return cachedRecordOverhead + len(r.Name) + len(r.Value) }
 
 // getMinVersion returns the oldest version of key that a read may return.
 func (c *versionCache) getMinVersion(key keyspace.Key) record.Version {
@@ -45,10 +52,13 @@ func (c *versionCache) hasExpired(key keyspace.Key, version record.Version) bool
 	return minVersion.isExpired && minVersion.version == version
 }
 
-// getRecord returns the record of the minimum version of key, a cached blob, or nil.
+// getRecord returns the newest record of key that is cached, or nil.
 func (c *versionCache) getRecord(key keyspace.Key) *record.Record {
-	if minVersion, _ := c.minVersions.Get(key); minVersion.record != nil {
-		return minVersion.record
+	if minVersion, _ := c.minVersions.Get(key); minVersion.unconfirmed != nil {
+		return minVersion.unconfirmed
+	}
+	if cached, found := c.confirmed.Get(key); found {
+		return cached
 	}
 	cached, _ := c.blobs.Get(key)
 	return cached
@@ -64,11 +74,19 @@ func (c *versionCache) remember(seen observation) {
 	if version.Compare(c.getMinVersion(key)) < 0 {
 		return
 	}
-	entry := minVersionEntry{version, seen.Expired || c.hasExpired(key, version), r}
-	if r.Kind == record.KindBlob && !entry.isExpired {
-		// Large values would fill the memory. A blob that its group has lost is unavailable once it leaves blobs.
-		entry.record = nil
+	entry := minVersionEntry{version: version, isExpired: seen.Expired || c.hasExpired(key, version)}
+	c.confirmed.Remove(key)
+	switch {
+	case r.Kind == record.KindBlob && !entry.isExpired:
+		// A blob that its group has lost is unavailable once it leaves blobs.
 		c.blobs.Add(key, r)
+	case seen.isConfirmed:
+		c.confirmed.Add(key, r)
+		for c.confirmedBytes += measureRecord(r); c.confirmedBytes > maxConfirmedBytes; {
+			c.confirmed.RemoveOldest()
+		}
+	default:
+		entry.unconfirmed = r
 	}
 	c.minVersions.Add(key, entry)
 }

@@ -194,8 +194,13 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 	key, cache, config := r.call.Key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
 	r.held.Add(cache.getRecord(key))
+	minVersion := cache.getMinVersion(key)
+	if r.isForWrite {
+		// The result is not returned, and the write outranks the minimum version even if the group has lost that.
+		minVersion = record.Version{}
+	}
 	for _, held := range r.held.List() {
-		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: cache.getMinVersion(key), KnownExpiry: r.findKnownExpiry(held)})
+		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: minVersion, KnownExpiry: r.findKnownExpiry(held)})
 		if outcome == quorum.ReadNeedsExpiry && !r.isCheckingExpiry() {
 			r.startExpiryCheck(held)
 		}

@@ -284,13 +284,28 @@ func TestRevokedSignatureProvesNoRival(t *testing.T) {
 	}
 }
 
-func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
+// startClusterFromOutdatedDirectory revokes the first key with a directory that knows too few members of the first group.
+func startClusterFromOutdatedDirectory(t *testing.T) *cluster {
 	c := startCluster(t)
 	known, snapshot := c.findActiveProof().Config(), c.supervisorDisk.Snapshot()
 	c.replaceKnownMembers(known)
 	c.RunFor(2 * time.Minute)
 	c.revokeKeyWithDirectory(snapshot)
 	c.RunFor(time.Minute)
+	return c
+}
+
+func TestReopenRefusesARangeWithAnUnprovenSuccessor(t *testing.T) {
+	c := startClusterFromOutdatedDirectory(t)
+	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	var result error
+	c.supervisor.Reopen(c.supervisor.Proofs()[0].Base.Prefix, func(_ ring.Ref, err error) { result = err })
+	c.RunFor(time.Minute)
+	require.ErrorIs(t, result, coordinator.ErrRangeAlive)
+}
+
+func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
+	c := startClusterFromOutdatedDirectory(t)
 	status := c.supervisor.Status().Groups[0]
 	require.Equal(t, coordinator.HealthUnavailable, status.Health)
 	require.Contains(t, status.NextStep, "If the key is stolen")

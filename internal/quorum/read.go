@@ -90,7 +90,9 @@ func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 // and more than f of those votes must be complete.
 func (t *Tally) DecideRead(read Read) ReadOutcome {
 	held := read.Held
-	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && held.Version.Compare(read.MinVersion) >= 0
+	// ReadReopened returns no version, so a minimum version from before the reopening does not prevent it.
+	isReopened := !held.Record.IsValidInEra(t.config.Era) && read.MinVersion.Era() < t.config.Era
+	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && (isReopened || held.Version.Compare(read.MinVersion) >= 0)
 	if !isEligible || !t.isDecisive(t.ListAtMost(held.Version)) {
 		return ReadUndecided
 	}
