@@ -190,11 +190,11 @@ func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error 
 	if !g.attempts.covers(r.lost, answerCount, hasRequest, now) {
 		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, r.lost.MinPromises())
 	}
-	heartbeatCount := time.Duration(requestHeartbeats)
+	delay := requestHeartbeats * r.network.Timing.Heartbeat
 	if answerCount >= r.lost.Quorum() {
-		heartbeatCount = catchUpHeartbeats
+		delay = catchUpHeartbeats * r.network.Timing.Heartbeat
 	}
-	if remaining := g.attempts.firstAt + heartbeatCount*r.network.Timing.Heartbeat + 2*r.getOrderTimeout() - now; remaining > 0 {
+	if remaining := g.attempts.firstAt + delay + 2*r.getOrderTimeout() - now; remaining > 0 {
 		return fmt.Errorf("%w, and may still recover or catch up within %.0f s", err, math.Ceil(remaining.Seconds()))
 	}
 	return nil
