@@ -15,6 +15,10 @@ written or deleted, and that was saved. When the member returned, repair spread 
 Smaller steps make ties likelier, and a tie fails a put. So the low 7 bits of a client's sequences are a random residue, which it draws again after a tie. Two clients with
 different residues never tie (`TestContendingDevicesChooseDifferentSequences`).
 
+A model tester of this fix found 2 failed puts in 2,000 overlapping pairs, on names that a clock with an error of 1 s had just written: the steps there were narrow. A client that has not
+written such a name for a second takes steps of up to 2^16 (`TestStepsOfANameThatIsSlightlyAheadAreWideUnlessItIsHot`). Ties remain likelier than the 1 in 2^18 of 770dcd6, and at
+worst 1 in 128 for two new clients. That is the price of keeping sequences near the clock: a tie is an error that a retry settles, and a lead loses data.
+
 I rejected one high-water mark for all names. It needs fewer syncs, but one write with a fast clock would move every name ahead.
 
 A model tester of the core later showed the missing sync with a real power loss of an ext4 image. Its script passes with this fix.

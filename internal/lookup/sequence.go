@@ -25,6 +25,8 @@ const (
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
 	maxStepWhileAhead = 1 << 14
+	// maxStepAfterIdleTime is that limit for a client that has not written the key for a second.
+	maxStepAfterIdleTime = 1 << 16
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
 	// maxReservations limits the keys with an unsent sequence that a client remembers.
@@ -112,7 +114,7 @@ func (r *reservation) reserveNext() (uint64, error) {
 	if !r.networkTime.IsZero() {
 		clock = min(max(clock, convertToSequence(r.networkTime.Add(-maxClockError))), convertToSequence(r.networkTime.Add(maxClockError)))
 	}
-	sequence := c.chooseSequence(known, r.seen.era, clock, c.deriveResidue(r.key))
+	sequence := c.chooseSequence(known, r.seen.era, clock, r.key)
 	if sequence == known {
 		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
 	}
@@ -123,19 +125,28 @@ func (r *reservation) reserveNext() (uint64, error) {
 // chooseSequence returns a number above known, if its era has one. It follows clock, so that it
 // also outranks the failed writes of other clients, which the quorum may not know. The random step and
 // residue keep two clients from choosing the same number.
-func (c *Client) chooseSequence(known uint64, era uint16, clock, residue uint64) uint64 {
+func (c *Client) chooseSequence(known uint64, era uint16, clock uint64, key keyspace.Key) uint64 {
 	eraStart := max(uint64(era), known>>record.EraShift) << record.EraShift
 	now := eraStart + clock
 	base, limit := max(known, now), now+maxSequenceLead
 	var maxStep uint64
-	if base < limit {
+	if idle := uint64(c.measureIdleTime(key).Milliseconds()) << clockShift; base < limit {
 		maxStep = (limit - base) / 2
 	} else {
-		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
+		// The steps of one client take an eighth of the time between them, so the clock still catches up.
+		maxStep = max(min((base-limit)>>clockShift, maxStepWhileAhead), min((base-limit)/2, idle/4, maxStepAfterIdleTime))
 	}
 	step := 1 + c.env.Random().Uint64N(maxStep+1)
-	step += (residue - base - step) % residueCount
+	step += (c.deriveResidue(key) - base - step) % residueCount
 	return base + min(step, eraStart+maxEraOffset-base)
+}
+
+// measureIdleTime returns a lower bound of the time since the previous call for key. Keys share the entries.
+func (c *Client) measureIdleTime(key keyspace.Key) time.Duration {
+	now, chosenAt := c.env.Now(), &c.sequenceChosenAt[key[0]]
+	idle := now - max(*chosenAt, c.createdAt)
+	*chosenAt = now
+	return idle
 }
 
 // deriveResidue returns the low bits of this client's sequences of key. The steps of a frequently written

@@ -150,6 +150,24 @@ func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
 	require.Zero(t, failureCount)
 }
 
+func TestStepsOfANameThatIsSlightlyAheadAreWideUnlessItIsHot(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	setLoopbackDelay(append(members, writer)...)
+	var widest uint64
+	for range 20 {
+		c.RunFor(2 * time.Second)
+		ahead := c.signValue("pointer", convertToSequence(c.WallTime().Add(1500*time.Millisecond)))
+		c.storeRecord(ahead, members)
+		widest = max(widest, c.put(writer, record.Record{Name: ahead.Name}).Sequence-ahead.Sequence)
+	}
+	require.Greater(t, widest, uint64(maxStepAfterIdleTime/2), "two devices would often choose the same sequence")
+	for range 500 {
+		require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(2*time.Second)))
+	}
+}
+
 func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
