@@ -5,7 +5,7 @@
  *
  * Checked for s from f + 1 to a majority: a proven order has an honest source for a saved write, and
  * leaves no quorum behind, and its smallest successor tolerates the colluders. Checked for RIVAL, where any number of
- * members has answered the supervisor and the others take no part: the order and its rival are never both proven.
+ * members has answered the supervisor and signed, and the others take no part: the order and its rival are never both proven.
  * Checked for AUTOMATIC, without colluders: the same, whoever has answered.
  */
 #define SIZE 10

@@ -113,7 +113,8 @@ func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) 
 	}
 	if stalled.Prefix.Length > 0 {
 		// If the reservation fails to exclude a rival order, the members that can promise do not suffice for both. See spec/threshold.pml.
-		threshold = max(threshold, members.promiserCount-stalled.FaultLimit())
+		// But the supervisor may reach members that the signers do not, and an order that lacks promises only stops the reads.
+		threshold = max(threshold, min(members.promiserCount-stalled.FaultLimit(), request.Reports.Signers.Count()))
 	}
 	s.orderRecovery(g, request, threshold, func(error) bool { return false }, func(_ ring.Ref, err error) {
 		if err != nil {

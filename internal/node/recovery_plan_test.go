@@ -217,3 +217,25 @@ func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T)
 	require.Greater(t, int(n.waitUntilHealthy(time.Hour)[0].Generation), ring.MaxPredecessors+2)
 	n.serveFor(time.Second)
 }
+
+// The promises of the smaller side never reach the larger one, although all members answer the supervisor.
+func TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne(t *testing.T) {
+	n := startNetwork(t, 40, 10, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	var smallSide []*testPeer
+	for _, peer := range n.peers {
+		extended := append(slices.Clone(smallSide), peer)
+		if len(peer.Groups.Proofs()) > 0 && countMembers(configs[0], extended) <= 4 && countMembers(configs[1], extended) <= 4 {
+			smallSide = extended
+		}
+	}
+	require.Equal(t, 8, countMembers(configs[0], smallSide)+countMembers(configs[1], smallSide))
+	isPeer, isSmallSide := collectAddresses(n.peers), collectAddresses(smallSide)
+	n.dropPackets(func(from, to netip.AddrPort) bool {
+		return isPeer[from] && isPeer[to] && isSmallSide[from] != isSmallSide[to]
+	})
+	n.RunFor(90 * time.Second)
+	require.Positive(t, n.findMaxGeneration())
+	n.serveFor(time.Second)
+}
