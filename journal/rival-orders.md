@@ -24,6 +24,8 @@ The operator's command is reserved too. It proceeds without the arbiter, but ref
 
 **A bug in the fix**, found by reading: in an arbiter with over f members of 770dcd6, the holders of a reservation asked for epoch after epoch, and the others decided each without the order. A few holders reported a stall for ever.
 A reservation now makes an epoch due for 20 s, and is otherwise proposed in the first two rounds of epochs that are due anyway (`TestReservationThatTooFewMembersHoldCausesFewEpochsAndNoStall`).
+Those holders also refused a later request that could follow their reservation, as a model tester suspected; they accept one (`TestArbiterOrdersARecoveryThatFollowsItsUndecidedReservation`). We also feared that an unordered reservation
+would bind a later, different failure. It did not in a test or on real processes, because a group that has been stalled decides a new epoch anyway.
 
 **What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`,
 `TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival`).

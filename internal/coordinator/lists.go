@@ -97,8 +97,11 @@ func (s *Supervisor) isListDue(g *group) bool {
 		return true
 	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
 		return true
+	case g.shortSample == nil:
+		// The group must shrink if a census after the list has found too few peers.
+		return s.registryCounts.PeerCount < int(g.list.Size) && age > s.network.Timing.Lease/censusesPerLease
 	default:
-		return g.shortSample != nil && s.isShortListStale(g, age)
+		return s.isShortListStale(g, age)
 	}
 }
 

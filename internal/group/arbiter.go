@@ -35,7 +35,7 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 
 // allowsOrder reports whether the member may vote for the result of deriveOrder.
 func (m *membership) allowsOrder(isStrict bool) bool {
-	if reservation := m.findReservation(); reservation != nil {
+	if reservation := m.findBindingReservation(); reservation != nil {
 		return isStrict == reservation.Strict
 	}
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
@@ -44,7 +44,7 @@ func (m *membership) allowsOrder(isStrict bool) bool {
 
 func (m *membership) deriveOrder(isStrict bool) *ring.Config {
 	order := m.arbiter.BuildOrder(isStrict)
-	if reservation := m.findReservation(); reservation != nil {
+	if reservation := m.findBindingReservation(); reservation != nil {
 		order = reservation.BuildOrder()
 		order.Strict = isStrict
 	}

@@ -58,6 +58,14 @@ func (m *membership) findReservation() *heldReservation {
 	return nil
 }
 
+// findBindingReservation is findReservation, unless the pending request can follow that. Its order is then no rival.
+func (m *membership) findBindingReservation() *heldReservation {
+	if reservation := m.findReservation(); reservation != nil && !m.arbiter.HasRequestAfter(reservation.BuildOrder()) {
+		return reservation
+	}
+	return nil
+}
+
 // defersReservation reports whether the member keeps its reservation for an epoch that is due anyway. Members of an earlier release
 // vote for no reserved order, and would otherwise decide one unchanged epoch after another.
 func (m *membership) defersReservation() bool {

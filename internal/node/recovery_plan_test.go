@@ -239,3 +239,14 @@ func TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne(t *testi
 	require.Positive(t, n.findMaxGeneration())
 	n.serveFor(time.Second)
 }
+
+func TestGroupsShrinkAlthoughTheirLastListWasLong(t *testing.T) {
+	n := startNetwork(t, 21, 10, 1, disableResizes, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Hour })
+	n.RunFor(time.Minute)
+	for leavers := range slices.Chunk(n.peers[6:], 3) {
+		n.stopPeers(leavers)
+		n.RunFor(4 * time.Minute)
+	}
+	require.Len(t, n.waitUntilHealthy(time.Minute), 2)
+	n.serveFor(time.Second)
+}

@@ -195,20 +195,24 @@ func TestMembersInTheClientRoleDoNotKeepARestartedSupervisorFromSigningLists(t *
 	n.serveFor(time.Second)
 }
 
-// Members of an earlier release ignore reservations, so the arbiter has no quorum for the order.
+// reserveWithFewMembers reserves the first request with holderCount members. The others never get it, like those of an earlier release.
+func (r *rivalRequests) reserveWithFewMembers(holderCount int) {
+	r.isWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isReservation := m.(*message.ReservationRequest)
+		return isReservation
+	}
+	reservation := ring.SignReservation(supervisorKey, &r.first.RecoveryRequest, 1, false)
+	for slot := range holderCount {
+		r.client.Transport.Send(r.arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(r.arbiter.Hash()), Reservation: reservation})
+	}
+}
+
 func TestReservationThatTooFewMembersHoldCausesFewEpochsAndNoStall(t *testing.T) {
 	for name, holderCount := range map[string]int{"two of seven": 2, "four of seven": 4} {
 		t.Run(name, func(t *testing.T) {
 			r := startRivalRequests(t)
 			r.supervisorHost.Kill()
-			r.isWithheld = func(_ *testPeer, m message.Message) bool {
-				_, isReservation := m.(*message.ReservationRequest)
-				return isReservation
-			}
-			reservation := ring.SignReservation(supervisorKey, &r.first.RecoveryRequest, 1, false)
-			for slot := range holderCount {
-				r.client.Transport.Send(r.arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(r.arbiter.Hash()), Reservation: reservation})
-			}
+			r.reserveWithFewMembers(holderCount)
 			r.RunFor(2 * time.Minute)
 			settled := r.waitUntilHealthy(time.Second)[1]
 			r.serveFor(time.Second)
@@ -249,4 +253,17 @@ func TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival(t *test
 	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
 		require.False(t, r.first.IsRivalOf(recovered.Order), "%s has ordered a rival", recovered.Ref)
 	})
+}
+
+func TestArbiterOrdersARecoveryThatFollowsItsUndecidedReservation(t *testing.T) {
+	r := startRivalRequests(t)
+	r.supervisorHost.Kill()
+	r.reserveWithFewMembers(4)
+	r.RunFor(2 * time.Minute)
+	later := r.sendDecision(r.stalled)
+	r.RunFor(10 * time.Second)
+	request := r.signRequest(later, buildRecovery(later))
+	r.sendToRange(r.arbiter.Prefix.FirstKey(), request)
+	r.RunFor(30 * time.Second)
+	require.Equal(t, request.BuildOrder(), r.waitUntilHealthy(time.Second)[1].Order)
 }

@@ -70,6 +70,11 @@ func (a *Arbiter) HasPendingRequest() bool {
 	return a.request != nil && a.options.Env.Now()-a.receivedAt < a.options.RequestLifetime
 }
 
+// HasRequestAfter reports whether a request is pending that can follow order.
+func (a *Arbiter) HasRequestAfter(order *ring.Order) bool {
+	return a.HasPendingRequest() && a.request.CanFollow(order)
+}
+
 // AcceptRequest keeps request and passes it on, if it is valid and better than the pending one.
 func (a *Arbiter) AcceptRequest(request *ring.RecoveryRequest) {
 	o := a.options
