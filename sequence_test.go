@@ -1,6 +1,8 @@
 package pollen_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,4 +55,15 @@ func TestWriteFailsUnsentWithAnUnusableCacheDirectory(t *testing.T) {
 	require.NotErrorIs(t, err, pollen.ErrOutcomeUnknown)
 	_, err = client.Get(t.Context(), pollen.Address{Owner: key.Owner(), Name: "a"})
 	require.ErrorIs(t, err, pollen.ErrNotFound)
+
+	// The directory returns, with the file of a failed write.
+	const failedSequence = 1 << 51
+	owner := key.Owner()
+	name := fmt.Sprintf("%d-%x", failedSequence, sha256.Sum256(append(owner[:], 'a')))
+	require.NoError(t, os.Remove(directory))
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "sequences-"+sharedNetwork().Network.ID()[:16], name), 0o700))
+	putValue(t, client, key, "b", "value")
+	_, err = client.Put(t.Context(), key, "a", nil)
+	require.NotErrorIs(t, err, pollen.ErrOutcomeUnknown)
+	require.Greater(t, putValue(t, client, key, "a", "value").Sequence, uint64(failedSequence))
 }

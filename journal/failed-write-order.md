@@ -43,4 +43,4 @@ second needs its own range of numbers. A second after the clock has passed K, a 
 ## Cost
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
-is read-only, full or hung fails those writes. A client's first put in 10 minutes also queries the time, beside its read; with a wrong clock, every put does.
+is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. A client's first put in 10 minutes also queries the time, beside its read; with a wrong clock, every put does.

@@ -8,4 +8,6 @@ probe read the request of a ping that the full table had refused, which was nil 
 Writes share their time queries: each takes the first result of a query that began after it. At most four recent ones run. Any group's time will do, but a write whose shared query stalls starts
 one in its own group, so a dead range delays it by half a second. Putting the queries under the write window would have left 250 of them at a time.
 
+The same tester saw 400 concurrent calls with a lifetime repeat their queries until the timeout, because those queries kept each other slower than 2 s. Sharing ends that too.
+
 Tests: `TestConcurrentWritesShareTimeQueriesBesideADeadRange`, `TestProbeSurvivesAFullTableOfCalls`. Cost: in a burst, a write can wait for one more round trip.

@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/peer"
 )
 
@@ -50,6 +51,7 @@ func newUsageError(err error) error {
 var knownCauses = []commandError{
 	{pollen.ErrNotFound, exitNotFound, ""},
 	{pollen.ErrRevoked, exitError, "use another name or a new key"},
+	{lookup.ErrSequenceNotSaved, exitError, `name a writable --cache-dir, or pass --cache-dir="" to write without one`},
 	{pollen.ErrReopened, exitUnavailable, "the owner must write this record again"},
 	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered in time; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},

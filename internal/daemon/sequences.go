@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/keyspace"
@@ -20,14 +22,20 @@ import (
 // can share the directory without a lock.
 const sequenceFileFormat = "%d-%s"
 
+// sequenceCloseTimeout keeps a hung disk from blocking Close. No sent write depends on the remaining changes.
+const sequenceCloseTimeout = 2 * time.Second
+
 // sequenceLog is the lookup.SequenceLog of a data or cache directory. A background task does its I/O,
 // and one sync serves all the changes that are waiting.
 type sequenceLog struct {
 	directory string
-	// loadErr fails every Add, because a write might not outrank the unknown files.
+	client    *lookup.Client
+	post      func(func())
+	changed   signal
+	// loadErr is that of the latest attempt to read the directory. A write might not outrank the unknown files.
 	loadErr error
-	post    func(func())
-	changed signal
+	// late holds the files that a repeated attempt has found, until a write of their key has failed once.
+	late []lookup.SentSequence
 
 	mutex   sync.Mutex
 	pending []sequenceChange
@@ -41,16 +49,28 @@ type sequenceChange struct {
 
 // openSequenceLog must precede the start of the event loop, so that the log stops after it.
 func (d *Daemon) openSequenceLog(dataDirectory string) {
-	log := &sequenceLog{directory: filepath.Join(dataDirectory, fmt.Sprintf("sequences-%x", d.network.ID[:8])), post: d.loop.Post, changed: newSignal()}
-	d.node.Client.UseSequenceLog(log, log.loadSequences())
-	d.runInBackground(log.run)
+	log := &sequenceLog{
+		directory: filepath.Join(dataDirectory, fmt.Sprintf("sequences-%x", d.network.ID[:8])), client: d.node.Client, post: d.loop.Post, changed: newSignal(),
+	}
+	log.client.UseSequenceLog(log, log.loadSequences())
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped, markStopped := context.WithCancel(context.Background())
+	go func() {
+		defer markStopped()
+		log.run(ctx)
+	}()
+	d.addRelease(func() error {
+		cancel()
+		waitFor(stopped, sequenceCloseTimeout)
+		return nil
+	})
 }
 
 // loadSequences ignores the files of other programs.
 func (l *sequenceLog) loadSequences() (loaded []lookup.SentSequence) {
 	files, err := os.ReadDir(l.directory)
-	if !errors.Is(err, fs.ErrNotExist) {
-		l.loadErr = err
+	if l.loadErr = err; errors.Is(err, fs.ErrNotExist) {
+		l.loadErr = nil
 	}
 	for _, file := range files {
 		var sequence uint64
@@ -103,12 +123,29 @@ func (l *sequenceLog) applyChanges(changes []sequenceChange) {
 	if len(added) == 0 {
 		return
 	}
-	err := cmp.Or(l.loadErr, l.createFiles(added))
+	err := cmp.Or(l.checkLoaded(added), l.createFiles(added))
 	l.post(func() {
 		for _, onDurable := range callbacks {
 			onDurable(err)
 		}
 	})
+}
+
+// checkLoaded repeats a failed load, and fails if added may have been chosen without a file of the same key.
+func (l *sequenceLog) checkLoaded(added []lookup.SentSequence) error {
+	if l.loadErr != nil {
+		loaded := l.loadSequences()
+		l.late = slices.Clone(loaded)
+		l.post(func() { l.client.UseSequenceLog(l, loaded) })
+	}
+	lateCount := len(l.late)
+	l.late = slices.DeleteFunc(l.late, func(late lookup.SentSequence) bool {
+		return slices.ContainsFunc(added, func(sent lookup.SentSequence) bool { return sent.Key == late.Key })
+	})
+	if len(l.late) < lateCount {
+		return fmt.Errorf("%s was unreadable at the start; repeat the write", l.directory)
+	}
+	return l.loadErr
 }
 
 func (l *sequenceLog) formatPath(sent lookup.SentSequence) string {

@@ -124,7 +124,7 @@ func (b *batch) AcceptRoute(target *routing.Route) {
 
 func (b *batch) handleLogged(err error) {
 	if b.isLogging = false; err != nil && !b.call.IsDone() {
-		b.fail(fmt.Errorf("%w: save the sequence number in the data or cache directory: %w", ErrUnavailable, err))
+		b.fail(fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrSequenceNotSaved, err))
 	}
 	b.call.Advance()
 }
@@ -229,7 +229,7 @@ func (b *batch) ListUseful(t *collection.Tally) ring.Slots {
 
 func (b *batch) fail(err error) {
 	if b.isLogging {
-		err = fmt.Errorf("%w: timeout while the disk saves the sequence number in the data or cache directory", ErrUnavailable)
+		err = fmt.Errorf("%w: %w: timeout while waiting for the disk", ErrUnavailable, ErrSequenceNotSaved)
 	}
 	b.job.replaceBatch(b, err)
 }

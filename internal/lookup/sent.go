@@ -1,9 +1,14 @@
 package lookup
 
 import (
+	"errors"
+
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 )
+
+// ErrSequenceNotSaved accompanies ErrUnavailable for a write that was not sent because its SequenceLog failed.
+var ErrSequenceNotSaved = errors.New("sequence number not saved in the data or cache directory")
 
 // SentSequence identifies a write that may be on a few members, where a quorum read can miss it.
 type SentSequence struct {
@@ -28,7 +33,7 @@ type sentSequences struct {
 }
 
 // UseSequenceLog makes the writes of c outrank loaded, which is the content of log, and makes each
-// write wait until log has its sequence. Call it before the first write.
+// write wait until log has its sequence. A further call adds to loaded.
 func (c *Client) UseSequenceLog(log SequenceLog, loaded []SentSequence) {
 	c.sent.log = log
 	for _, sequence := range loaded {

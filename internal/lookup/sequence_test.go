@@ -141,7 +141,7 @@ func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
 	for range 200 {
 		// The name is as far ahead as a burst takes it, where the random steps are narrowest.
 		c.RunFor(10 * time.Millisecond)
-		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime().Add(2*time.Millisecond))+maxSequenceLead), members)
+		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead+1<<clockShift), members)
 		outcomes := []*putOutcome{
 			c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{}),
 			c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{}),
