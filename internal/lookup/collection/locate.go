@@ -16,6 +16,9 @@ import (
 const (
 	// staleRouteDelay is the time after which a call with hardly any votes suspects its route.
 	staleRouteDelay = 500 * time.Millisecond
+	// stalledSearchInterval separates the searches of a call that has more than f votes, but no quorum. It asks
+	// only the other members again, and if those are dead, none can tell it that the range was recovered.
+	stalledSearchInterval = 10 * time.Second
 	// A call asks at most maxAbstainerFetches abstaining members of each target for their route, and
 	// makes at most maxFetches such requests in all.
 	maxAbstainerFetches = 2
@@ -37,6 +40,8 @@ type locator struct {
 	fetch *fanout.Request
 	// targetFetchCount counts the requests since the target has changed.
 	fetchCount, targetFetchCount, searchCount int
+	// searchedAt is when the latest search began, or zero.
+	searchedAt time.Duration
 	// verifiedTallyCount is the number of tallies against which all forwarded votes were checked.
 	verifiedTallyCount int
 	// cancelStep stops the search for a newer route, or the timer before it.
@@ -171,13 +176,13 @@ func (c *Call) isRouteSuspect() bool {
 	case age < routing.SearchInterval:
 		return voteCount < min(2, c.target.Config().Quorum())
 	}
-	return voteCount <= c.target.Config().FaultLimit() || c.locator.searchCount == 0 && c.round > 2
+	return voteCount <= c.target.Config().FaultLimit() || c.round > 2 && !env.IsRecent(c.locator.searchedAt, c.collector.env.Now(), stalledSearchInterval)
 }
 
 func (c *Call) searchRoute() {
 	l := &c.locator
 	options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), IsSuspect: true, IsRetry: l.searchCount > 0, Trace: c.Trace}
-	l.searchCount++
+	l.searchCount, l.searchedAt = l.searchCount+1, c.collector.env.Now()
 	l.cancelStep = c.collector.router.Search(c.Key, options, func(found *routing.Route, _ error) {
 		delay := routing.SearchInterval
 		if found != c.target.Route {
