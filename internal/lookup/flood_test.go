@@ -14,8 +14,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// startFlood makes one client send query to each monitor of proof in every interval, and lets the queues fill.
-func (c *cluster) startFlood(proof *ring.Proof, interval time.Duration, query message.Query) {
+// addFlooder makes a new client send query to each monitor of proof in every interval.
+func (c *cluster) addFlooder(proof *ring.Proof, interval time.Duration, query message.Query) {
 	flooder := c.addReader()
 	flooder.endpoint.SetUploadLimit(10_000_000)
 	env.Repeat(flooder, interval, func() {
@@ -23,6 +23,11 @@ func (c *cluster) startFlood(proof *ring.Proof, interval time.Duration, query me
 			flooder.endpoint.Call(proof.Config().Contact(slot), query, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}, func(message.Message, error) {})
 		}
 	})
+}
+
+// startFlood adds one flooder, and lets the queues fill.
+func (c *cluster) startFlood(proof *ring.Proof, interval time.Duration, query message.Query) {
+	c.addFlooder(proof, interval, query)
 	c.RunFor(3 * time.Second)
 }
 

@@ -15,18 +15,23 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-func TestOverloadedServersCauseNoQuorumRead(t *testing.T) {
-	n := startCertifiedNetwork(t)
+func (n *testNetwork) startClientOfOverloadedServers() (*node.Node, *overloadedServers) {
 	host := n.AddHost("warm", n.makeAddress(10000))
 	servers := &overloadedServers{env: host}
 	client, err := node.New(node.Options{
 		Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{4}), Routes: n.peers[0].Router.Routes(),
 		WrapTransport: func(transport rpc.Transport) rpc.Transport { servers.Transport = transport; return servers },
 	})
-	require.NoError(t, err)
+	require.NoError(n.t, err)
 	host.SetReceiver(client.Receive)
+	return client, servers
+}
+
+func TestOverloadedServersCauseNoQuorumRead(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	client, servers := n.startClientOfOverloadedServers()
 	for index, step := range []struct{ delay, busyDuration time.Duration }{{}, {delay: time.Second}, {delay: time.Second / 2, busyDuration: 4 * time.Second}} {
-		servers.delay, servers.busyUntil = step.delay, host.Now()+step.busyDuration
+		servers.delay, servers.busyUntil = step.delay, servers.env.Now()+step.busyDuration
 		client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{}, func(result lookup.GetResult) { require.NoError(t, result.Err) })
 		n.RunFor(lookup.DefaultTimeout)
 		require.Equal(t, lookup.CertifiedCounts{Answered: uint64(index + 1)}, client.Client.GetCertifiedCounts(), "step %+v", step)

@@ -1,0 +1,56 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// No key is hot, and no member has named the peer as an aggregator.
+func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
+	h, saved := newHotRing(t, signPresence)
+	client, aggregator := h.addReader(), h.aggregators[0]
+	const requestCount = 80
+	for index := range requestCount {
+		key := saved.Key()
+		key[len(key)-1] = byte(index)
+		client.endpoint.Call(h.proofs[1].Config().Contact(0), &message.AttestRequest{Key: key}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		h.RunFor(150 * time.Millisecond)
+	}
+	h.RunFor(DefaultTimeout)
+	sentCount := countSent([]*testPeer{aggregator}, "sign_request")
+	knownbug.ExpectFailure(t, "sign requests", func(t require.TestingT) {
+		require.LessOrEqual(t, sentCount, uint64(3*requestCount), "sign requests")
+	})
+}
+
+// Each address sends one request a second to each member.
+func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
+	const addressCount, readCount = 300, 10
+	c := newCluster(t)
+	members, saved := c.addMembers(4), signPresence(c)
+	large := c.sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
+	proof := c.startGroup("*", 1, members)
+	c.storeRecord(saved, members)
+	c.storeRecord(large, members)
+	for range addressCount {
+		c.addFlooder(proof, time.Second, &message.Read{Key: large.Key(), NeedsValue: true})
+		c.RunFor(time.Second / addressCount)
+	}
+	c.RunFor(5 * time.Second)
+	failureCount := 0
+	for range readCount {
+		if result := c.get(c.addReader(proof), saved.Key()); result.Err != nil {
+			require.ErrorIs(t, result.Err, ErrUnavailable)
+			failureCount++
+		}
+	}
+	t.Log("failed reads:", failureCount)
+	knownbug.ExpectFailure(t, "failed reads", func(t require.TestingT) { require.Zero(t, failureCount, "failed reads") })
+}

@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// These tests show the open bugs of availability.
+
+const promisedLatency = 2 * time.Second
+
+// measureRead returns the time in which client reads the first record.
+func (n *testNetwork) measureRead(client *node.Node, timeout time.Duration) (duration time.Duration) {
+	startedAt := n.Now()
+	client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{Timeout: timeout}, func(result lookup.GetResult) {
+		require.NoError(n.t, result.Err)
+		require.Equal(n.t, n.saved[buildName(0)], string(result.Record.Value))
+		duration = n.Now() - startedAt
+	})
+	require.True(n.t, n.RunUntil(2*timeout, func() bool { return duration > 0 }))
+	return duration
+}
+
+func expectSlowRead(t *testing.T, duration time.Duration) {
+	t.Log("the read took", duration)
+	knownbug.ExpectFailure(t, "duration of the read", func(t require.TestingT) {
+		require.LessOrEqual(t, duration, promisedLatency, "duration of the read")
+	})
+}
+
+func TestKnownBugLookupsStopUntilAMajorityIsRecovered(t *testing.T) {
+	n, members := startGroupOf16(t)
+	crashPeers(members[:6])
+	expectSlowRead(t, n.measureRead(n.client, time.Minute))
+	require.Positive(t, n.findMaxGeneration())
+}
+
+// 13 members run, but the 3 that have restarted vote only after they have merged the state of a quorum.
+func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
+	n, members := startGroupOf16(t)
+	n.supervisorHost.Kill()
+	crashPeers(members[:3])
+	n.RunFor(10 * time.Second)
+	require.Less(t, n.measureRead(n.client, time.Minute), promisedLatency)
+	crashPeers(members[3:6])
+	n.restartPeers(members[3:6])
+	expectSlowRead(t, n.measureRead(n.client, time.Minute))
+}
+
+// Five colluders take part in the rotation, but answer no client. A read then needs every honest member of the successor.
+func TestKnownBugSlowNewMemberCostsTheQuorumBesideSilentColluders(t *testing.T) {
+	n, members := startGroupOf16(t)
+	config := n.waitUntilHealthy(time.Second)[0]
+	spares := n.listSparePeers(config)
+	n.storeRecords(members, 200, 4000)
+	isColluder := collectAddresses(slices.DeleteFunc(members, func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) < config.Quorum() }))
+	n.dropPackets(func(from, to netip.AddrPort) bool { return isColluder[from] && to == n.makeAddress(1) })
+	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(spares, peer) {
+			return 4 * time.Second
+		}
+		return 0
+	}
+	var maxDuration time.Duration
+	for deadline := n.Now() + 20*time.Minute; n.Now() < deadline; n.RunFor(time.Second) {
+		maxDuration = max(maxDuration, n.measureRead(n.client, 10*time.Minute))
+	}
+	expectSlowRead(t, maxDuration)
+}
+
+// The supervisor signs no list until the peers have had half a lease to register.
+func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
+	n, _ := startGroupOf16(t)
+	n.supervisorHost.Kill()
+	n.sendDecision(n.waitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.ReplacementCount = ring.MaxGroupSize/2 + 1 })
+	n.RunFor(5 * time.Minute)
+	require.Error(t, n.put(buildName(0)), "the list is exhausted")
+	n.restartSupervisor()
+	n.RunFor(2 * time.Minute)
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) })
+	n.RunFor(5 * time.Minute)
+	require.NoError(t, n.put(buildName(0)))
+}
+
+// A client that had a certified answer in the last minute starts no quorum read before the certified one times out.
+func TestKnownBugWarmClientFallsBackTooLateFromSilentServers(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	client, servers := n.startClientOfOverloadedServers()
+	n.measureRead(client, lookup.DefaultTimeout)
+	require.Equal(t, lookup.CertifiedCounts{Answered: 1}, client.Client.GetCertifiedCounts())
+	n.RunFor(time.Second)
+	servers.delay = time.Hour
+	expectSlowRead(t, n.measureRead(client, lookup.DefaultTimeout))
+}
