@@ -44,3 +44,6 @@ second needs its own range of numbers. A second after the clock has passed K, a 
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
 is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. A client's first put in 10 minutes also queries the time, beside its read; with a wrong clock, every put does.
+
+The median of 500 sequential HTTP puts rose from 3.4 ms (3.1 to 3.7) at 770dcd6 to 4.3 ms (3.9 to 4.5) at 683a240. That is three alternating runs of four real peers on one idle
+machine, and includes all other changes between those commits. A disk with slower syncs pays more.
