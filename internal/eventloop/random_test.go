@@ -16,6 +16,7 @@ func TestEqualKernelBytesGiveDifferentNumbersAtDifferentTimes(t *testing.T) {
 		clock.elapsed.Store(int64(elapsed))
 		return New(nil, Options{Clock: clock}).Random().Uint64()
 	}
-	require.Equal(t, drawNumber(0), drawNumber(0))
-	require.NotEqual(t, drawNumber(0), drawNumber(time.Nanosecond))
+	first := drawNumber(0)
+	require.Equal(t, first, drawNumber(0))
+	require.NotEqual(t, first, drawNumber(time.Nanosecond))
 }
