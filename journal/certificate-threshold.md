@@ -20,6 +20,9 @@ another configuration's header the size counts as min(3f + 3, `group_size`). `sp
 **Wrong guess.** The first scripted test grew a group from 5 to 9, and passed without the fix: an honest collector starts no round if the header holds less
 than a quorum. 11 to 15 is the smallest growth that shows the bug.
 
+**Regression.** A model tester of the fix found that a group of 4 below `group_size` stopped certifying at its first epoch. Its members had not changed, so it kept the old header, under which it needed 5 signers.
+A group renews its header whenever that demands more than its quorum: `TestGroupThatIsNotFullCertifiesAfterAnEpochWithTheSameMembers`.
+
 **Tests.** `TestGrownGroupWithoutAQuorumCannotCertifyUnderTheOldHeader`, and `TestThresholdIsAQuorumOfTheCertifiedConfiguration` for all sizes.
 
 **Cost.** No format changes, and a full group's threshold is the same. A group that is not full needs up to two more signers from a handoff until its new

@@ -17,3 +17,12 @@ func TestGrownGroupWithoutAQuorumCannotCertifyUnderTheOldHeader(t *testing.T) {
 	f.RunFor(4 * lifetime)
 	f.requireNoAnswer("a certificate by 8 of 15 members")
 }
+
+// Under an earlier header, a group of 4 counts as one of 6, whose quorum is 5.
+func TestGroupThatIsNotFullCertifiesAfterAnEpochWithTheSameMembers(t *testing.T) {
+	f := newSizedFixture(t, 4)
+	f.network.GroupSize = 64
+	f.startEpoch()
+	f.RunFor(4 * lifetime)
+	f.requireSequence("a", 0, 4*lifetime)
+}

@@ -82,7 +82,10 @@ func (c *Certifier) authenticateUpdate(k *keyState, config *ring.Config, onDone 
 	table := k.chooseTable(config)
 	update, next := table.BuildUpdate(config, k.credentials)
 	hasSteps := table.Chain != nil && len(table.Chain.Steps) > 0
-	if update.Replaced.Slots == 0 && !hasSteps && !c.hasOldEndorsement(table) || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {
+	// A group that is not full needs more signers under the header of another epoch, even with the same members.
+	statement := certificate.NewStatement(certificate.Claim{Ref: config.Ref}, config)
+	isOutdated := update.Replaced.Slots != 0 || statement.ComputeThreshold(c.Network, table.GetHeader()) > config.Quorum()
+	if !isOutdated && !hasSteps && !c.hasOldEndorsement(table) || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {
 		onDone(nil)
 		return
 	}
