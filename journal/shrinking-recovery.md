@@ -13,6 +13,10 @@ A plan keeps enough slots to tolerate as many faulty members as its recovery, s 
 **Rejected.** The review proposed to keep as many slots as the survivors are a quorum of, 49 for 33. One silent survivor would then keep the successor from ever serving. The smallest safe size leaves the most slack.
 A check of the signers in `RecoveryRequest.Verify` cannot see who has resigned, and would refuse legitimate plans even to the operator. Most signers are honest, so their own rule suffices.
 
+**A bug in the fix**, from a model tester's lead: without spare peers, a majority that consisted mostly of client-only members had no plan, because the others could not fill the smallest size.
+Its test showed a worse one, which 770dcd6 shares by reading: resigning members signed a plan that removed them before anyone had noticed three crashes, and the successor had one running member of four.
+A resigning member now signs only if it keeps its slot or its replacement has answered, and such members keep their slots if the recovery needs them (`TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers`).
+
 **Tests.** `TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges`, `TestOneWayPartitionLeavesTheRangeToTheMajority`, `TestSingleGroupWithoutSparePeersShrinksInItsRecovery`.
 
 **Cost.** A bridged even partition is unavailable until it ends. Without spare peers, a recovered group keeps vacant slots until their leases end, and has little slack meanwhile: 42 survivors need 41.

@@ -89,7 +89,10 @@ func (s *Supervisor) findArbiterConfig(request *ring.RecoveryRequest) *ring.Conf
 // the smaller side of a partition. The probes are those of g, of its arbiter and of the whole ring.
 func (s *Supervisor) arbitrate(g *group, members, arbiterMembers, slots *probe) {
 	request := g.pendingRequest
-	g.pendingRequest = nil
+	if g.pendingRequest = nil; env.IsRecent(g.recoveryOrderedAt, s.env.Now(), probeTimeout) {
+		// The operator has begun an order during the probes, and another reservation would end it.
+		return
+	}
 	stalled, arbiter := request.Stalled.Config(), s.findArbiterConfig(request)
 	if !hasQuorumReturned(request, members) {
 		g.confirmedAt = s.env.Now()

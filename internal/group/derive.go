@@ -35,8 +35,8 @@ type assignment struct {
 	next *ring.Config
 	// chosen holds the list indexes of the candidates that got a slot.
 	chosen []uint16
-	// unfilled holds the vacant slots for which the list has no candidate.
-	unfilled ring.Slots
+	// unfilled holds the vacant slots for which the list has no candidate, and replaced those that got one.
+	unfilled, replaced ring.Slots
 
 	list     *ring.CandidateList
 	excluded map[identity.ID]bool
@@ -89,12 +89,20 @@ func (a *assignment) replaceVacant(vacant ring.Slots, replacementLimit int) {
 			return
 		}
 		if member, found := a.takeCandidate(slot); found {
-			a.next.Members[slot] = member
+			a.next.Members[slot], a.replaced = member, a.replaced.With(slot)
 			a.next.ReplacementCount++
 		} else {
 			a.unfilled = a.unfilled.With(slot)
 		}
 	}
+}
+
+// findReplacement returns the part of chosen that has filled the vacant slot, which may be empty.
+func (a *assignment) findReplacement(slot int) []uint16 {
+	if rank := slices.Index(slices.Collect(a.replaced.All()), slot); rank >= 0 {
+		return a.chosen[rank : rank+1]
+	}
+	return nil
 }
 
 // rotate ends the term of the slots at the rotation cursor. A term belongs to its slot, so a

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -120,9 +121,8 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if plan := m.findRepeatablePlan(); plan != nil {
 		return plan
 	}
-	proposal := m.buildMemberProposal()
-	filled := fillVacancies(m.config, m.findList(), proposal, ring.MaxGroupSize)
-	next, chain, voidOrders := filled.next, m.listRecoveryPredecessors(), m.listVoidOrders()
+	next, maySign := m.draftRecovery()
+	chain, voidOrders := m.listRecoveryPredecessors(), m.listVoidOrders()
 	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
 		voidOrders = append(voidOrders, m.ordered.hash)
 	}
@@ -130,7 +130,7 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	isIncomplete := func(v *view) bool {
 		return v.config.Origin == ring.OriginMerge && slices.Contains(m.successors, v) && !v.isComplete()
 	}
-	if !m.settleMembers(filled, proposal.Vacant) || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
+	if !maySign || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
 		return nil
 	}
 	next.Origin, next.Predecessors = ring.OriginRecovery, nil
@@ -157,19 +157,32 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
 }
 
-// settleMembers shrinks the draft of a recovery if it may and must, and reports whether the member can sign it.
-// It signs no plan that evicts it unasked. Nor does it sign one whose successor may lack a running quorum: every later
-// recovery would need a majority of that too.
-func (m *membership) settleMembers(filled *assignment, vacant ring.Slots) bool {
-	next, list := filled.next, filled.list
+// draftRecovery returns a successor with the members of a recovery, and whether the member may sign it. Every later recovery
+// needs a majority of that successor too. So a quorum of it must run, and each signer keeps its slot or has a running replacement.
+func (m *membership) draftRecovery() (next *ring.Config, maySign bool) {
+	proposal, resigned := m.buildMemberProposal(), m.listResignedSlots()
+	filled, failed := m.assignRecoverySlots(proposal), proposal.Vacant&^resigned
+	lacksSigners := filled.next.Size() < m.config.Size() && m.config.Size()-proposal.Vacant.Count() < m.config.Majority()
+	if failed.Count() > m.config.FaultLimit() && (lacksSigners || filled.unfilled.Count() > filled.next.FaultLimit()) {
+		// Members that resign serve until they are replaced, and the recovery cannot do without them.
+		proposal.Vacant = failed
+		filled = m.assignRecoverySlots(proposal)
+	}
+	isReplaced := m.countAnswered(filled.findReplacement(m.slot)) > 0
+	runningCount := m.config.Size() - (proposal.Vacant | m.detector.ListSuspects(m.config)).Count() + m.countAnswered(filled.chosen)
+	return filled.next, !failed.Has(m.slot) && (filled.next.FindSlot(m.key.ID()) >= 0 || isReplaced) && runningCount >= filled.next.Quorum()
+}
+
+// assignRecoverySlots fills all vacant slots, and shrinks the group if it may and would have no quorum otherwise.
+func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment {
+	list := m.findList()
+	filled := fillVacancies(m.config, list, proposal, ring.MaxGroupSize)
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
-	if mayShrink && filled.unfilled.Count() > next.FaultLimit() {
-		filled.removeUnfilled(m.config.MinRecoverySize(m.config.Size() - vacant.Count()))
+	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
+		filled.removeUnfilled(m.config.MinRecoverySize(m.config.Size() - proposal.Vacant.Count()))
 	}
-	keepsMember := !vacant.Has(m.slot) || m.listResignedSlots().Has(m.slot)
-	runningCount := m.config.Size() - (vacant | m.detector.ListSuspects(m.config)).Count()
-	return keepsMember && runningCount+m.countAnswered(filled.chosen) >= next.Quorum()
+	return filled
 }
 
 // findInheritedOrder returns the Order of the newest configuration in chain, which is in ascending order, that is the

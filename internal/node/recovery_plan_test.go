@@ -250,3 +250,14 @@ func TestGroupsShrinkAlthoughTheirLastListWasLong(t *testing.T) {
 	require.Len(t, n.waitUntilHealthy(time.Minute), 2)
 	n.serveFor(time.Second)
 }
+
+func TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0)
+	n.RunFor(time.Minute)
+	crashPeers(n.peers[:3])
+	for _, peer := range n.peers[3:6] {
+		peer.SetClientOnly(true)
+	}
+	n.RunFor(time.Minute)
+	n.serveFor(2 * time.Minute)
+}

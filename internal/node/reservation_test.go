@@ -267,3 +267,23 @@ func TestArbiterOrdersARecoveryThatFollowsItsUndecidedReservation(t *testing.T) 
 	r.RunFor(30 * time.Second)
 	require.Equal(t, request.BuildOrder(), r.waitUntilHealthy(time.Second)[1].Order)
 }
+
+func TestAutomaticAttemptDoesNotEndTheOrderOfTheOperator(t *testing.T) {
+	n := startNetwork(t, 60, 10, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	var request *message.OrderRequest
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		orderRequest, isRequest := m.(*message.OrderRequest)
+		if isRequest && orderRequest.Config.Prefix == configs[0].Prefix {
+			request = orderRequest
+		}
+		return isRequest
+	}
+	members := n.listMembers(configs[0])
+	crashPeers(slices.Concat(members[:4], n.listMembers(configs[1])[:5]))
+	n.RunFor(time.Minute)
+	// The operator's poll and its reservation each wait 5 s for the missing members. The probes for this request end during the second.
+	members[9].host.After(4*time.Second, func() { members[9].Transport.Send(n.parameters.Supervisor, request) })
+	require.NoError(t, n.recoverRange(configs[0].Prefix, 0))
+}
