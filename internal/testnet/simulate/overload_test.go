@@ -1,0 +1,92 @@
+package simulate_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/driver"
+	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/simulate"
+)
+
+// freeAuditBackend charges no processor time in the audit, whose retries would sustain an overload.
+type freeAuditBackend struct {
+	*simulate.Backend
+	// auditDelay is the time from the end of the preload to the audit.
+	auditDelay time.Duration
+}
+
+func (b freeAuditBackend) SetPreloading(isPreloading bool) (isBypassed bool) {
+	if !isPreloading {
+		b.After(b.auditDelay, b.StopCharging)
+	}
+	return b.Backend.SetPreloading(isPreloading)
+}
+
+// runOverload runs a scenario of testdata/overload. With a positive cpuSlowdown, all its peers share one core.
+func runOverload(t *testing.T, name string, cpuSlowdown float64, adjust ...func(*scenario.Scenario)) *report.Report {
+	t.Parallel()
+	loaded, err := scenario.Load("testdata/overload/" + name + ".toml")
+	require.NoError(t, err)
+	for _, change := range adjust {
+		change(loaded)
+	}
+	options := simulate.Options{CPUSlowdown: cpuSlowdown}
+	if cpuSlowdown > 0 {
+		options.PeersPerCore = loaded.PeerCount()
+	}
+	backend := freeAuditBackend{simulate.New(options), loaded.Warmup + loaded.Duration}
+	result, err := driver.Run(t.Context(), loaded, backend, driver.Options{Directory: t.TempDir()})
+	require.NoError(t, err)
+	require.Empty(t, backend.Findings().Violation)
+	return result
+}
+
+// expectMissedLimit requires that result misses an expectation, and that the name and window of each missed one match pattern.
+func expectMissedLimit(t *testing.T, result *report.Report, pattern string) {
+	verdicts := slices.Concat(result.Brief.Expectations, result.Product.Expectations)
+	missed := slices.DeleteFunc(slices.Clone(verdicts), func(v report.Verdict) bool { return v.Passed })
+	t.Logf("missed expectations: %+v", missed)
+	knownbug.ExpectFailure(t, pattern, func(t require.TestingT) {
+		for _, v := range verdicts {
+			assert.True(t, v.Passed, "%s %s: the value is %v, and the limit %v", v.Name, v.Window, v.Value, v.Limit)
+		}
+	})
+}
+
+// 7 of the 16 members crash, which leaves a bare majority.
+func TestSavedWritesReturnAfterAnOverloadWithChurn(t *testing.T) {
+	result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Events[1].MemberCount = 7 })
+	require.Less(t, float64(result.Lookups.SuccessShare), 0.5, "the surge is no overload")
+	require.Positive(t, result.AuditedKeys)
+	require.True(t, result.Check.Passed(), result.Check.Examples)
+}
+
+// 9 of the 16 members crash. With free computation, the group replaces them in time.
+func TestKnownBugSaturatedGroupReplacesNobodyAndLosesItsMajority(t *testing.T) {
+	check := runOverload(t, "saturated_storm", 30).Check
+	require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
+	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.Zero(t, check.LostWrites, "unreadable saved writes") })
+}
+
+func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
+	expectMissedLimit(t, runOverload(t, "saturated_uplinks", 0), "min_lookup_success_share")
+}
+
+func TestKnownBugBusyProcessorFailsLookupsAfterAMassResume(t *testing.T) {
+	expectMissedLimit(t, runOverload(t, "mass_resume", 18), "min_lookup_success_share 70-100 s")
+}
+
+func TestKnownBugLoginOnASlowUplinkExceedsTheLatencyLimit(t *testing.T) {
+	expectMissedLimit(t, runOverload(t, "login", 0), "max_lookup_p99_ms")
+}
+
+func TestKnownBugCongestedUplinksExceedTheLatencyLimit(t *testing.T) {
+	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms")
+}
