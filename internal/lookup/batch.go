@@ -229,7 +229,7 @@ func (b *batch) ListUseful(t *collection.Tally) ring.Slots {
 
 func (b *batch) fail(err error) {
 	if b.isLogging {
-		err = fmt.Errorf("%w: %w: timeout while waiting for the disk", ErrUnavailable, ErrSequenceNotSaved)
+		err = fmt.Errorf("%w: timeout while the disk saves the sequence number in the data or cache directory", ErrUnavailable)
 	}
 	b.job.replaceBatch(b, err)
 }

@@ -90,7 +90,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 	}
 	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}
 	c.sequenceTimeQueries = timeQueryPool{client: c, query: func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
-		return c.queryNetworkTime(key, deadline, quorum.MedianTime.IsUsable, onDone)
+		return c.queryNetworkTime(key, deadline, 0, quorum.MedianTime.IsUsable, onDone)
 	}}
 	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})

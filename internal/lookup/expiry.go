@@ -10,14 +10,16 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/tracing"
 )
 
-// lateVoteTimeout is how long a clockQuery waits for the other members if the clocks of a quorum disagree.
-const lateVoteTimeout = 600 * time.Millisecond
+// A clockQuery waits lateVoteTimeout for the other members if the clocks of a quorum disagree. Each repetition
+// doubles that, up to maxLateVoteTimeout, because the missing votes may come from distant members.
+const lateVoteTimeout, maxLateVoteTimeout = 600 * time.Millisecond, 2400 * time.Millisecond
 
 // clockQuery is the operation that asks members whether their clocks have reached deadline, or with
 // message.DeadlineNow for their time.
@@ -26,6 +28,8 @@ type clockQuery struct {
 	call       *collection.Call
 	deadline   uint64
 	isDecisive func(*collection.Tally) bool
+	// attempt counts the earlier queries that were not decisive.
+	attempt int
 	// isAwaitingLateVotes is set once a quorum has voted without a decision.
 	isAwaitingLateVotes bool
 	// result is the tally that ended the query, or nil. It is decisive, or has a quorum. Clocks advance, so
@@ -52,7 +56,11 @@ func (r *read) isCheckingExpiry() bool { return r.check != nil && !r.check.call.
 func (r *read) startExpiryCheck(held quorum.Candidate) {
 	r.call.Trace.Emit(tracing.Query, identity.ID{}, "ask whether the expiry time of sequence %d has passed", held.Version.Sequence)
 	isDecisive := func(votes *collection.Tally) bool { return votes.DecideExpiry(held) != quorum.ExpiryUnknown }
-	r.check = &clockQuery{deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.Advance}
+	attempt := 0
+	if r.check != nil {
+		attempt = r.check.attempt + 1
+	}
+	r.check = &clockQuery{attempt: attempt, deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.Advance}
 	r.check.ask(r.client, r.call.Key, r.call.Deadline, r.call.Trace)
 	r.call.AddCleanup(r.check.call.Stop)
 }
@@ -81,7 +89,8 @@ func (x *clockQuery) Evaluate() (isSuspended bool) {
 		x.finish(tallies[index])
 	} else if index := slices.IndexFunc(tallies, x.hasQuorum); index >= 0 && !x.isAwaitingLateVotes {
 		x.isAwaitingLateVotes = true
-		x.call.AddCleanup(overload.StartTimer(x.client.env, x.client.transport, lateVoteTimeout, overload.Reply, func() { x.finish(tallies[index]) }))
+		timeout := ratelimit.ComputeBackoff(lateVoteTimeout, maxLateVoteTimeout, x.attempt)
+		x.call.AddCleanup(overload.StartTimer(x.client.env, x.client.transport, timeout, overload.Reply, func() { x.finish(tallies[index]) }))
 		x.call.AskRemaining(tallies[index])
 	}
 	return x.isAwaitingLateVotes

@@ -78,21 +78,28 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 // never much later than the true time, but earlier by up to the duration of the last query.
 func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
 	var cancel env.Cancel
-	cancel = c.queryNetworkTime(key, deadline, quorum.MedianTime.IsExact, func(sample timeSample, err error) {
-		if err == nil && !sample.median.IsUsable() {
-			cancel = c.sampleNetworkTime(key, deadline, onDone)
-			return
-		}
-		onDone(sample, err)
-	})
+	var startAttempt func(attempt int)
+	startAttempt = func(attempt int) {
+		cancel = c.queryNetworkTime(key, deadline, attempt, quorum.MedianTime.IsExact, func(sample timeSample, err error) {
+			if err == nil && !sample.median.IsUsable() {
+				startAttempt(attempt + 1)
+				return
+			}
+			if err != nil && attempt > 0 {
+				err = fmt.Errorf("%w; the clocks of the members that answer disagree", err)
+			}
+			onDone(sample, err)
+		})
+	}
+	startAttempt(0)
 	return func() { cancel() }
 }
 
 // queryNetworkTime makes one query. It asks more members than a quorum unless isSufficient holds for their
 // median. The median of the result may be unusable.
-func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, isSufficient func(quorum.MedianTime) bool, onDone func(timeSample, error)) env.Cancel {
+func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, attempt int, isSufficient func(quorum.MedianTime) bool, onDone func(timeSample, error)) env.Cancel {
 	startedAt := c.readClocks()
-	query := &clockQuery{deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && isSufficient(t.FindMedianTime()) }}
+	query := &clockQuery{attempt: attempt, deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && isSufficient(t.FindMedianTime()) }}
 	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
 		earliest, endedAt := query.result.FindMedianTime(), c.readClocks()

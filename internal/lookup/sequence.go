@@ -62,9 +62,8 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
 		r.queryCount++
 		r.cancelSample = c.sequenceTimeQueries.awaitSample(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
-			if sample.median.IsUsable() {
-				r.networkTime = sample.time.Truncate(time.Second)
-			}
+			// Even a disputed median lies between two correct clocks, unless more than f are wrong.
+			r.networkTime = sample.time.Truncate(time.Second)
 			if err == nil && sample.median.IsExact() && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
 				c.latestTimeSample = sample
 			}
@@ -83,8 +82,7 @@ type reservation struct {
 	queryCount               int
 	cancelRead, cancelSample env.Cancel
 	seen                     observation
-	// networkTime is zero if a recent measurement has shown that the local clock is correct, or if the
-	// members' clocks disagree. The order of stored versions depends on no clock, so the write proceeds.
+	// networkTime is zero if a recent measurement has shown that the local clock is correct.
 	networkTime time.Time
 }
 

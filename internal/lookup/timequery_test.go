@@ -55,5 +55,26 @@ func TestPutNeedsNoAgreementOfTheMembersClocks(t *testing.T) {
 		p.SetClockOffset(time.Duration(index) * time.Hour)
 	}
 	killPeers(members[5:])
-	require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(time.Second)))
+	c.requireRecord(writer, c.put(writer, record.Record{Name: "pointer"}))
+}
+
+func TestDisputedTimeStillLimitsTheSequenceOfAFastClock(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	writer.SetClockOffset(time.Hour)
+	members[0].SetClockOffset(time.Hour)
+	members[3].Kill()
+	require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(maxClockError+2*time.Second)))
+}
+
+func TestDistantMemberSettlesADisputedTime(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	members[0].SetClockOffset(time.Hour)
+	members[3].delay = 450 * time.Millisecond
+	outcome := c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{Lifetime: time.Minute})
+	require.NoError(t, outcome.err)
+	c.requireRecord(c.addReader(writer.router.Find(outcome.attempts[0].Key())), outcome.attempts[0])
 }
