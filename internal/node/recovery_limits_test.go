@@ -106,3 +106,22 @@ func TestKnownBugAttackerThatDropsInvitationsSelectsTheCandidates(t *testing.T) 
 		require.LessOrEqual(t, countMembers(config, colluders), config.FaultLimit(), "colluders in %s", config.Ref)
 	})
 }
+
+// The sixth member suspects nobody, so it signs the plan of neither side.
+func TestKnownBugMajorityThatNeedsABridgingMemberWaitsForThePartitionToEnd(t *testing.T) {
+	n := startNetwork(t, 20, 10, 0, disableResizes)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	isSmallSide, bridge := collectAddresses(members[6:]), members[5].host.Address()
+	n.dropPackets(func(from, to netip.AddrPort) bool {
+		return isSmallSide[from] != isSmallSide[to] && from != bridge && to != bridge
+	})
+	n.RunFor(5 * time.Minute)
+	recoveredGeneration := n.findMaxGeneration()
+	knownbug.ExpectFailure(t, "was not recovered", func(t require.TestingT) {
+		require.Positive(t, recoveredGeneration, "the majority was not recovered")
+	})
+	n.endPartition()
+	n.waitUntilHealthy(2 * time.Minute)
+	n.requireAllSaved()
+}
