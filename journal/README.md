@@ -37,6 +37,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [One unavailable range failed batches and delayed watches (U36)](dead-range-holds-shared-slots.md)
 - [The default read depends on no clock (U8, U9, K7)](default-read.md)
 - [A member that is restored from a disk image votes for old versions (K2)](disk-image-restores.md)
+- [Writes while the members' clocks disagree](disputed-network-time.md)
 - [Frames embedded in a value (K9)](embedded-frames.md)
 - [Former members kept a reopened range and its expired values (U46)](erasure-after-reopening.md)
 - [Wrong clocks decided expiry and erasure (K8)](expiry-majority.md)
@@ -44,6 +45,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A failed put replaces a later saved write (U13)](failed-write-order.md)
 - [Reads failed above 50 a second whenever certificates could not answer (U37)](fallback-limit.md)
 - [Restarted firewalled peers claimed to be public (U26)](firewalled-peer-claims-address.md)
+- [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
 - [A recovered arbiter forgot its order (U6)](inherited-order.md)
 - [The JavaScript client believes another program (U23)](javascript-foreign-port.md)
@@ -54,13 +56,17 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A truncated large value looks complete over HTTP/1.0 (U24)](large-value-over-http-1-0.md)
 - [A client's large values make its small puts time out (U47)](large-values-starve-puts.md)
 - [Health was late after a restart, and wrong after a recovery (K36)](late-and-wrong-health.md)
+- [A certified read falls back after the promised 2 s (K32)](late-fallback.md)
 - [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
 - [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
 - [A client's minimum version blocked a key (U30)](minimum-version-without-record.md)
 - [A partition let the arbiter and the supervisor each recover one side (U1)](minority-recovery.md)
 - [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
+- [Colluders can use an old origin, and a group can ignore its order (K31)](old-origins-and-ignored-orders.md)
 - [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
+- [Overload and the 2 s promise: what stays open (K14, K15, K16, K33)](overload-limits.md)
 - [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
+- [A read that spans a recovery waits until its timeout](read-across-a-recovery.md)
 - [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
 - [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
 - [A restarted supervisor ordered no recovery, and waited for client-only peers (U28)](recovery-after-restart.md)
@@ -71,11 +77,13 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
 - [Restores that were missed, and changes that were taken for one (K17, U11)](restore-detection-marker.md)
 - [A restored member contradicts itself (K1, U10, K13, U29)](restored-member-identity.md)
+- [A restored supervisor left a stalled handoff without advice](restored-supervisor-advice.md)
 - [A range was recovered twice after a supervisor outage or restore (U4)](rival-orders.md)
 - [Very slow disks turned a rotation into a recovery (U40)](rotation-on-slow-disks.md)
 - [A saved update hid the hosts of the shipped file](saved-update-hid-shipped-hosts.md)
 - [Two records with one sequence are both saved (U20)](sequence-saved-twice.md)
 - [An expiry check was shed with a hot key (K20)](shed-expiry-check.md)
+- [Lookups wait while a group is short of a quorum (K18, K19, U39)](short-of-a-quorum.md)
 - [A partition shrank a group of 64 to its bridges or its spare peer (U2)](shrinking-recovery.md)
 - [A ring of several groups with 33 to 42 peers stayed unavailable (U27)](shrinking-ring.md)
 - [A steady HTTP reader is disconnected (U50)](slow-http-reader.md)
@@ -85,6 +93,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
 - [The stolen-key procedure left ranges unavailable (U15)](stolen-key-lost-ranges.md)
 - [A key replacement kept a stolen key (U43)](stolen-prepared-key.md)
+- [A stolen transport key impersonates a quorum (K24)](stolen-transport-key.md)
 - [A store served another network, or two daemons (U34)](store-of-another-network.md)
 - [One address filled the call table, or saturated a member (U42)](stranger-exhausts-calls-and-processor.md)
 - [A majority stays unavailable if its successor has lost its own (K4)](successor-without-majority.md)
@@ -93,8 +102,13 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A test lost its supervisor's port (K41)](test-port-race.md)
 - [A burst of writes with an expiry crashes the client](time-query-burst.md)
 - [Tombstones filled a range (U41)](tombstone-backlog.md)
+- [A tunnelled datagram exceeds the minimum MTU of IPv6 (K37)](tunnel-mtu.md)
 - [A long supervisor outage loses ranges (K10)](turnover-without-supervisor.md)
+- [Tombstones and injected records grow without a limit (K22, K25)](unbounded-growth-of-a-range.md)
 - [A client on a forged route could miss a revocation for any time (K29)](unbounded-revocation-delay.md)
+- [A supervisor that reached both sides of a partition stopped ranges](unprovable-order.md)
+- [Saved writes are unreadable after an overload (K3)](unreadable-writes-after-overload.md)
+- [Failures without a test (U52, K35, K23, K34)](unreproduced-failures.md)
 - [A new key did not spread while the only group was lost](update-without-running-members.md)
 - [The upgrade discarded the identities of repaired stores (U12)](upgrade-of-repaired-stores.md)
 - [The idle traffic of a watch grows (U49)](watch-idle-traffic.md)
@@ -104,3 +118,4 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A signed write after a revocation is reported as saved (U21)](write-after-revocation.md)
 - [Puts for a dead range saturate the client (U36)](write-queue-dead-range.md)
 - [Uploads stay slow and queued puts fail after an outage (U38)](writes-after-outage.md)
+- [Writes are refused for minutes after the supervisor returns (K21)](writes-after-the-supervisor-returns.md)
