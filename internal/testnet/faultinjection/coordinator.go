@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -20,11 +21,14 @@ const operatorInterval = 10 * heartbeat
 type productSupervisor struct {
 	key  *identity.Key
 	disk *store.MemoryDisk
+	// oldImage is a copy of the disk from after the creation of the ring, or nil.
+	oldImage    *store.Snapshot
+	minListSize int
 }
 
 // createProductRing starts the product's supervisor, and runs without faults until the ring exists.
 func (r *run) createProductRing(key *identity.Key) {
-	r.product = &productSupervisor{key, store.NewMemoryDisk(r.control)}
+	r.product = &productSupervisor{key: key, disk: store.NewMemoryDisk(r.control), minListSize: r.groupSize}
 	r.startProductSupervisor(coordinator.AllowGenesis)
 	r.isCalm = true
 	r.waitUntil(convergenceTimeout, func() bool { return len(r.monitor.ListCurrent()) == 1<<r.genesisDepth })
@@ -44,27 +48,52 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}
 	r.supervisorHost.SetReceiver(started.Receive)
-	env.Repeat(r.supervisorHost, operatorInterval, func() { recoverAfterRestore(started) })
+	env.Repeat(r.supervisorHost, operatorInterval, func() { r.recoverAfterRestore(started) })
 }
 
 // recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself.
-func recoverAfterRestore(supervisor *coordinator.Supervisor) {
+func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
 	for _, group := range supervisor.Status().Groups {
 		if strings.Contains(group.NextStep, "The supervisor was restored") {
-			supervisor.Recover(group.Ref.Prefix, 0, func(ring.Ref, error) {})
+			supervisor.Recover(group.Ref.Prefix, 0, func(successor ring.Ref, err error) {
+				r.log("operator ran ring recover", "successor", successor, "error", err)
+			})
 		}
 	}
 }
 
+// recordListSize notes a list for which faults have left the product's supervisor fewer peers than a group. It cannot
+// tell that from a small network, in which the colluders' share is beyond the assumptions.
+func (r *run) recordListSize(m message.Message) {
+	assignment, isAssignment := m.(*message.Assignment)
+	if !isAssignment || r.product == nil || assignment.List == nil || assignment.List.Verify(r.ring) != nil {
+		return
+	}
+	r.product.minListSize = min(r.product.minListSize, int(assignment.List.Size))
+	r.monitor.SetGroupLimits(r.product.minListSize, r.colluderSlots)
+}
+
 // crashSupervisor restarts the product's supervisor from its disk, or from its key alone.
 func (r *run) crashSupervisor() bool {
+	return r.restartSupervisor(func(disk *store.MemoryDisk) {
+		if r.random.IntN(4) == 0 {
+			disk.Restore(store.Snapshot{})
+		}
+	})
+}
+
+// restoreSupervisor restarts the product's supervisor from an earlier copy of its directory.
+func (r *run) restoreSupervisor() bool {
+	return r.product != nil && r.product.oldImage != nil && r.restartSupervisor(func(disk *store.MemoryDisk) { disk.RestoreFiles(*r.product.oldImage) })
+}
+
+func (r *run) restartSupervisor(changeDisk func(*store.MemoryDisk)) bool {
 	if r.product == nil || !r.supervisorHost.IsRunning() {
 		return false
 	}
 	r.supervisorHost.Kill()
-	if r.product.disk.Crash(); r.random.IntN(4) == 0 {
-		r.product.disk.Restore(store.Snapshot{})
-	}
+	r.product.disk.Crash()
+	changeDisk(r.product.disk)
 	r.repairLater(func() { r.startProductSupervisor(func(*store.Store) {}) })
 	return true
 }

@@ -31,12 +31,14 @@ var allFaults = []fault{
 	{"old_disk", (*run).restoreOldDisk},
 	{"restored_files", (*run).restoreFiles},
 	{"partition", (*run).partitionNetwork},
+	{"divided_group", (*run).divideGroup},
 	{"filter", (*run).filterSteps},
 	{"hidden_decision", (*run).hideDecision},
 	{"stall", (*run).stallGroup},
 	{"clock_step", (*run).stepClock},
 	{"supervisor_outage", (*run).suspendSupervisor},
 	{"supervisor_crash", (*run).crashSupervisor},
+	{"supervisor_restore", (*run).restoreSupervisor},
 	{"resize", (*run).resizeRing},
 }
 
@@ -141,12 +143,6 @@ func (r *run) eraseDisks() (isInjected bool) {
 	return isInjected
 }
 
-func (r *run) isNeededForMajority(m *machine) bool {
-	return slices.ContainsFunc(r.monitor.ListCurrent(), func(config *ring.Config) bool {
-		return config.FindSlot(m.id) >= 0 && r.countSurvivors(config) <= config.Majority()
-	})
-}
-
 // restoreFiles restarts a few peers from file-by-file backups, as far as every group keeps an honest
 // majority. A peer detects that and takes a new identity, so it does not count against f.
 func (r *run) restoreFiles() (isInjected bool) {
@@ -159,14 +155,15 @@ func (r *run) restoreFiles() (isInjected bool) {
 		r.log("files restored", "peer", m.index)
 		r.crashAndRestart(m)
 		m.disk.RestoreFiles(*m.oldImage)
-		r.erasedIDs[m.id], isInjected = true, true
+		r.eraseIdentity(m.id)
+		isInjected = true
 	}
 	return isInjected
 }
 
 func (r *run) eraseDisk(m *machine) {
 	r.log("disk erased", "peer", m.index)
-	r.erasedIDs[m.id] = true
+	r.eraseIdentity(m.id)
 	r.crashAndRestart(m)
 	m.disk.Restore(store.Snapshot{})
 }
@@ -177,7 +174,8 @@ func (r *run) eraseDisk(m *machine) {
 func (r *run) restoreOldDisk() bool {
 	m := r.pickHonest()
 	isWithinLimit := r.colluderSlots+r.oldDiskCount < r.getFaultLimit()
-	if m == nil || m.oldImage == nil || !isWithinLimit && r.network.Now() < faultDuration-2*heartbeat {
+	// A group that has not grown yet tolerates fewer.
+	if m == nil || r.isGrowing || m.oldImage == nil || !isWithinLimit && r.network.Now() < faultDuration-2*heartbeat {
 		return false
 	}
 	r.crash(m)
@@ -189,40 +187,17 @@ func (r *run) restoreOldDisk() bool {
 	return true
 }
 
-// saveDiskImage replaces the old image of a random peer.
+// saveDiskImage replaces the old image of a random peer, and sometimes that of the supervisor.
 func (r *run) saveDiskImage() {
+	if r.product != nil && (r.product.oldImage == nil || r.random.IntN(8) == 0) {
+		r.product.oldImage = new(r.product.disk.Snapshot())
+	}
 	r.withHonest(func(m *machine) {
 		// A disk without the member key would be an erased disk, not an old one.
 		if image := m.disk.Snapshot(); m.disk.Size() > 0 {
 			m.oldImage = &image
 		}
 	})
-}
-
-// partitionNetwork cuts random endpoints off, in one direction or both. Colluders may bridge.
-func (r *run) partitionNetwork() bool {
-	inside := endpointSet(r.random.Uint64() & pickRandom(r.random, r.random.Uint64(), uint64(allEndpoints)))
-	outside := ^inside
-	if r.random.IntN(2) == 0 {
-		colluders := r.listColluderEndpoints()
-		inside, outside = inside&^colluders, outside&^colluders
-	}
-	outbound, inbound := &partition{inside, outside}, &partition{outside, inside}
-	cuts := pickRandom(r.random, []*partition{outbound}, []*partition{inbound}, []*partition{outbound, inbound}, []*partition{outbound, inbound})
-	r.partitions = append(r.partitions, cuts...)
-	r.repairLater(func() {
-		r.partitions = slices.DeleteFunc(r.partitions, func(p *partition) bool { return slices.Contains(cuts, p) })
-	})
-	return true
-}
-
-func (r *run) listColluderEndpoints() (colluders endpointSet) {
-	for _, m := range r.machines {
-		if m.isColluder {
-			colluders = colluders.With(m.index)
-		}
-	}
-	return colluders
 }
 
 func (r *run) addFilter(added *filter) bool { return r.addFilterFor(r.drawFaultLength(), added) }
@@ -268,7 +243,7 @@ func (r *run) hideDecision() bool {
 }
 
 func (r *run) stepClock() bool {
-	if r.hasExpiry && r.colluderSlots+r.wrongClockCount >= r.getFaultLimit() {
+	if r.hasExpiry && (r.isGrowing || r.colluderSlots+r.wrongClockCount >= r.getFaultLimit()) {
 		return false
 	}
 	r.wrongClockCount++

@@ -31,8 +31,8 @@ type Options struct {
 type Summary struct {
 	SeedCount int
 	// Failures are the runs that broke an invariant within the assumptions, and Excused those that
-	// did so only in ranges that had left them. Both are sorted.
-	Failures, Excused []uint64
+	// did so only in ranges that had left them. OpenBugs are the other runs with Findings.OpenBug. All are sorted.
+	Failures, Excused, OpenBugs []uint64
 	// OutsideCount is the number of runs that left the assumptions.
 	OutsideCount                             int
 	ReadCount, WriteCount                    int
@@ -63,6 +63,7 @@ func Run(ctx context.Context, options Options) *Summary {
 	workers.Wait()
 	slices.Sort(summary.Failures)
 	slices.Sort(summary.Excused)
+	slices.Sort(summary.OpenBugs)
 	return summary
 }
 
@@ -71,6 +72,8 @@ func (s *Summary) add(result Result) {
 	switch {
 	case result.IsFailure():
 		s.Failures = append(s.Failures, result.Seed)
+	case result.OpenBug != "":
+		s.OpenBugs = append(s.OpenBugs, result.Seed)
 	case result.ExcusedViolation != "":
 		s.Excused = append(s.Excused, result.Seed)
 	default:
@@ -90,6 +93,7 @@ func (s *Summary) add(result Result) {
 // Write prints the summary.
 func (s *Summary) Write(output io.Writer) {
 	fmt.Fprintf(output, "seeds: %d, failed: %d %v\n", s.SeedCount, len(s.Failures), s.Failures)
+	fmt.Fprintf(output, "open bug, a successor without a majority: %d %v\n", len(s.OpenBugs), s.OpenBugs)
 	fmt.Fprintf(output, "outside the assumptions: %d, of which broke an invariant: %d %v\n", s.OutsideCount, len(s.Excused), s.Excused)
 	fmt.Fprintf(output, "reads: %d, saved writes: %d, longest convergence: %s\n", s.ReadCount, s.WriteCount, s.MaxConvergenceTime)
 	fmt.Fprintf(output, "member changes: %d, split halves: %d, merges: %d, recoveries: %d\n", s.ConfigCounts[ring.OriginChange],
@@ -115,6 +119,9 @@ func (r Result) Describe() string {
 	}
 	if r.ExcusedViolation != "" {
 		text += fmt.Sprintf("  excused %s\n", r.ExcusedViolation)
+	}
+	if r.OpenBug != "" {
+		text += fmt.Sprintf("  open bug %s\n", r.OpenBug)
 	}
 	if r.Violation != "" {
 		text += fmt.Sprintf("  violation %s\n  reproduce: go run ./cmd/pollen-testnet campaign --seed %d\n", r.Violation, r.Seed)

@@ -34,12 +34,13 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 
 	// A campaign that exercises nothing, or excuses everything, would pass too.
 	assert.Less(t, summary.OutsideCount, seedCount/3)
+	assert.Less(t, len(summary.OpenBugs)+len(summary.Excused), seedCount/20)
 	assert.Greater(t, min(summary.ReadCount, summary.WriteCount), 20*seedCount)
 	for _, origin := range []ring.Origin{ring.OriginChange, ring.OriginSplit, ring.OriginMerge, ring.OriginRecovery} {
 		assert.Positive(t, summary.ConfigCounts[origin], "active configurations of origin %d", origin)
 	}
 	assert.Empty(t, unusedTactics)
-	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "watched"} {
+	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "revoked", "watched"} {
 		assert.Greater(t, summary.OutcomeCounts[name], uint64(seedCount), "results that were %s", name)
 	}
 	for _, name := range faultinjection.ListFaults() {

@@ -70,11 +70,18 @@ func (r *run) startNetwork() {
 		colluderCount = r.colluderSlots
 	}
 	r.ring.GenesisPeers, r.ring.GenesisDepth = honestCount, r.genesisDepth
+	if r.isGrowing {
+		r.ring.GenesisPeers = minGroupSize
+	}
 	for index := range honestCount + colluderCount {
 		m := &machine{index: index, isColluder: index >= honestCount, disk: store.NewMemoryDisk(r.control)}
 		m.disk.SyncDelay = pickRandom(r.random, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
 		r.machines = append(r.machines, m)
-		r.start(m)
+		if r.isGrowing && !m.isColluder && index >= minGroupSize {
+			r.repairAfter(2*heartbeat+r.drawDuration(faultDuration/2), func() { r.start(m) })
+		} else {
+			r.start(m)
+		}
 	}
 	if r.supervisorHost = host; r.hasProductSupervisor {
 		r.createProductRing(key)
@@ -97,7 +104,8 @@ func (r *run) start(m *machine) {
 	m.peer = mustStartPeer(options)
 	if m.id != m.peer.ID() {
 		// A crash before the first sync loses the member key too.
-		r.erasedIDs[m.id], m.id, m.oldImage = true, m.peer.ID(), nil
+		r.eraseIdentity(m.id)
+		m.id, m.oldImage = m.peer.ID(), nil
 	}
 	m.peer.Host.Logger().Info("started", "id", m.id)
 	if m.isColluder {

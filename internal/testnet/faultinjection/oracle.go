@@ -24,7 +24,7 @@ func (r *run) checkResult(key keyspace.Key, result lookup.GetResult, startedAt t
 	hasExpiredBy := func(at time.Time) bool { return found.ExpiresAt != 0 && uint64(at.Unix()) >= found.ExpiresAt }
 	switch {
 	case !r.attempted[found.Version()] || found.Key() != key || found.Verify(r.ring.ID) != nil:
-		r.reportKeyViolation(key, "forged read: key %.8s returned sequence %d, which its owner did not write", key, found.Sequence)
+		r.monitor.ReportDefect("forged read: key %.8s returned sequence %d, which its owner did not write", key, found.Sequence)
 	case (result.Expired || found.Pruned) && !hasExpiredBy(r.network.WallTime()):
 		r.reportKeyViolation(key, "false expiry: key %.8s has the expiry time %d", key, found.ExpiresAt)
 	case !result.Expired && (found.Pruned || hasExpiredBy(startedAt)):
@@ -36,6 +36,9 @@ func (r *run) checkResult(key keyspace.Key, result lookup.GetResult, startedAt t
 func describeOutcome(result lookup.GetResult) string {
 	if result.Record != nil && result.Record.Kind == record.KindBlob {
 		return "blob"
+	}
+	if result.Record != nil && result.Record.Kind == record.KindRevocation {
+		return "revoked"
 	}
 	return [...]string{
 		lookup.OutcomeLive: "live", lookup.OutcomeDeleted: "deleted", lookup.OutcomeExpired: "expired", lookup.OutcomeNotFound: "not_found",
@@ -56,7 +59,7 @@ func (r *run) watch(c *client, key keyspace.Key) {
 		}
 		version, previous := r.checkResult(key, result, startedAt), r.watched[key]
 		if version.Compare(previous) < 0 {
-			r.reportKeyViolation(key, "non-monotonic watch: key %.8s reported sequence %d after %d", key, version.Sequence, previous.Sequence)
+			r.monitor.ReportDefect("non-monotonic watch: key %.8s reported sequence %d after %d", key, version.Sequence, previous.Sequence)
 		}
 		r.result.OutcomeCounts["watched"]++
 		r.watched[key] = version

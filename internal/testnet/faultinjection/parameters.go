@@ -10,8 +10,12 @@ import (
 	"pollen.example/pollen/internal/testnet/invariant"
 )
 
-// maxDepth limits a ring to four groups.
-const maxDepth = 2
+const (
+	// maxDepth limits a ring to four groups.
+	maxDepth = 2
+	// minGroupSize is the smallest that tolerates a colluder.
+	minGroupSize = 4
+)
 
 // parameters are the fixed choices of one run. Each run uses only some tactics and kinds of
 // fault, because a few that recur reach deeper states than all of them diluted.
@@ -31,6 +35,8 @@ type parameters struct {
 	minimalWrites bool
 	// hasExpiry adds expiring values, for which a wrong clock counts against f.
 	hasProductSupervisor, hasExpiry bool
+	// isGrowing creates the ring from minGroupSize peers, and starts the others during the faults.
+	isGrowing bool
 	// certificateLifetime is zero without certified reads.
 	certificateLifetime time.Duration
 }
@@ -66,7 +72,7 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, expiry %t, certificate lifetime %s, faults %v, tactics %v",
+		"product supervisor %t, growing %t, expiry %t, certificate lifetime %s, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.hasExpiry, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
 }

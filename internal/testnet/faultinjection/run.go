@@ -89,6 +89,9 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
+	if r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0 {
+		r.isGrowing, r.colluderSlots = true, min(r.colluderSlots, 1)
+	}
 	if r.hasExpiry && r.certificateLifetime != 0 && !slices.Contains(r.tactics, "pruned_answer") {
 		// Its occasion is too rare for a random subset of the tactics.
 		r.tactics = append(r.tactics, "pruned_answer")
@@ -113,6 +116,7 @@ func (r *run) runPhases() {
 		}
 	}()
 	r.network.SetLink(r.transmit)
+	r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots)
 	r.startNetwork()
 	stopWorkload := r.startWorkload()
 	stopFaults := env.Repeat(r.control, r.faultInterval, r.injectFault)
@@ -151,27 +155,6 @@ func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
 	})
 	r.result.ConvergenceTime = r.network.Now() - startedAt
 	return pending
-}
-
-// reportUnavailability reports a liveness failure in each of the failed ranges. It is expected in a
-// configuration that has lost its majority.
-func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
-	if len(failed) == 0 || r.monitor.Findings().IsFailure() {
-		return
-	}
-	var refs []ring.Ref
-	for _, config := range r.monitor.ListCurrent() {
-		for _, needed := range append(r.listOrderedSuccessors(config), config) {
-			if r.countSurvivors(needed) < needed.Majority() {
-				r.monitor.ReportBrokenAssumption(needed.Prefix, "%s has less than a majority of honest members left", needed.Ref)
-			}
-		}
-		refs = append(refs, config.Ref)
-	}
-	r.logMemberships()
-	for _, prefix := range failed {
-		r.monitor.ReportViolation(prefix, "%s in %v: the current configurations are %v", reason, prefix, refs)
-	}
 }
 
 func (r *run) log(event string, attributes ...any) { r.control.Logger().Info(event, attributes...) }

@@ -1,12 +1,16 @@
 package faultinjection
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
 
 func TestViolationWithTooManyColludersIsNotAFailure(t *testing.T) {
@@ -48,4 +52,43 @@ func TestBrokenAssumptionExcusesOnlyItsOwnRange(t *testing.T) {
 	require.Regexp(t, "saved write lost.* key 00000000", result.ExcusedViolation)
 	require.Regexp(t, "saved write lost.* key 80000000", result.Violation)
 	require.True(t, result.IsFailure())
+}
+
+func TestGroupThatTheProductHasWeakenedIsAFailure(t *testing.T) {
+	r := newRun(1, nil)
+	r.groupSize, r.genesisDepth, r.colluderSlots, r.faults, r.tactics = 4, 0, 2, nil, nil
+	// The second colluder has a slot that its list would not have given it.
+	r.monitor.SetGroupLimits(4, 1)
+	r.startNetwork()
+	r.waitUntil(faultDuration, func() bool { return false })
+	require.Regexp(t, "weakened group: .* has 2 faulty members of 4", r.monitor.Findings().Violation)
+}
+
+func TestNoFaultExcusesAForgedRead(t *testing.T) {
+	r := newRun(1, nil)
+	r.monitor.ReportBrokenAssumption(keyspace.Prefix{}, "the ring has too many colluders")
+	forged := &record.Record{Name: "name", Sequence: 1}
+	r.checkResult(forged.Key(), lookup.GetResult{Record: forged}, r.network.WallTime())
+	require.Contains(t, r.monitor.Findings().Violation, "forged read")
+}
+
+func TestOnlyASuccessorWithoutAMajorityIsTheOpenBug(t *testing.T) {
+	for name, erasedCount := range map[string]int{"majority": 1, "no majority": 2} {
+		r := newRun(1, nil)
+		r.groupSize, r.genesisDepth, r.colluderSlots = 4, 0, 0
+		r.startNetwork()
+		r.waitUntil(faultDuration, func() bool { return len(r.monitor.ListConverged()) > 0 })
+		current := r.monitor.ListCurrent()[0]
+		ordered := &ring.Config{Ref: current.Ref, Predecessors: []ring.Hash{current.Hash()}, Members: slices.Clone(current.Members)}
+		for slot := range erasedCount {
+			ordered.Members[slot].ID = identity.ID{byte(slot + 1)}
+			r.eraseIdentity(ordered.Members[slot].ID)
+		}
+		r.orderedConfigs = append(r.orderedConfigs, ordered)
+		r.reportUnavailability("no convergence", []keyspace.Prefix{{}})
+		findings := r.monitor.Findings()
+		require.Equal(t, erasedCount == 2, findings.OpenBug != "", name)
+		require.Equal(t, erasedCount == 1, findings.IsFailure(), name)
+		require.Empty(t, findings.ExcusedViolation, name)
+	}
 }

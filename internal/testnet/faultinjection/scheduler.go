@@ -102,6 +102,7 @@ type scheduledTransport struct {
 func (t *scheduledTransport) schedule(m message.Message, deliver func()) (isDropped bool) {
 	t.run.fireTriggers(classifyMessage(m))
 	t.run.recordOrders(m)
+	t.run.recordListSize(m)
 	if write, isWrite := m.(*message.Write); isWrite && t.run.isMissedBy(write, t.Self()) {
 		return true
 	}

@@ -36,6 +36,9 @@ type workload struct {
 	oldRoutes []*ring.Proof
 	// attempted holds every version that a client has sent.
 	attempted map[record.Version]bool
+	// revocableKey is watched, and may be revoked. isRevoked is set once that is saved.
+	revocableKey keyspace.Key
+	isRevoked    bool
 	// watched holds the latest version that each watch has reported.
 	watched map[keyspace.Key]record.Version
 }
@@ -62,6 +65,7 @@ func (r *run) startWorkload() env.Cancel {
 			r.keys, r.drafts[key] = append(r.keys, key), draft
 		}
 	}
+	r.revocableKey = r.keys[0]
 	for index := range r.clients {
 		r.restartClient(index, nil)
 	}
@@ -104,7 +108,7 @@ func (r *run) read(c *client, key keyspace.Key, onDone func(error)) {
 		}
 		version := r.checkResult(key, result, startedAt)
 		if checkFreshness(version); version.Compare(newest) < 0 {
-			r.reportKeyViolation(key, "non-monotonic read: key %.8s returned sequence %d after %d", key, version.Sequence, newest.Sequence)
+			r.monitor.ReportDefect("non-monotonic read: key %.8s returned sequence %d after %d", key, version.Sequence, newest.Sequence)
 		}
 		r.result.ReadCount++
 		c.rememberVersion(key, version)
@@ -112,10 +116,12 @@ func (r *run) read(c *client, key keyspace.Key, onDone func(error)) {
 }
 
 func (r *run) write(c *client, key keyspace.Key, onDone func(error)) {
-	draft := r.drafts[key]
+	draft, wasRevoked := r.drafts[key], r.isRevoked && key == r.revocableKey
 	options := lookup.WriteOptions{OnAttempt: func(signed *record.Record) { r.attempted[signed.Version()] = true }}
 	switch choice := r.random.IntN(8); {
 	case draft.Kind == record.KindBlob:
+	case key == r.revocableKey && (r.isCalm || choice == 1 && r.network.Now() > faultDuration/3):
+		draft.Kind = record.KindRevocation
 	case choice == 0:
 		draft.Kind = record.KindTombstone
 	case choice < 4 && r.hasExpiry:
@@ -134,6 +140,9 @@ func (r *run) write(c *client, key keyspace.Key, onDone func(error)) {
 			return
 		}
 		c.Host.Logger().Debug("write saved", "key", saved.Key(), "sequence", saved.Sequence)
+		if r.isRevoked = r.isRevoked || saved.Kind == record.KindRevocation; wasRevoked && saved.Kind != record.KindRevocation {
+			r.reportKeyViolation(key, "write after revocation: key %.8s saved sequence %d", key, saved.Sequence)
+		}
 		r.result.WriteCount++
 		c.rememberVersion(saved.Key(), saved.Version())
 		r.monitor.RecordSaved(saved.Key(), saved.Version())

@@ -94,9 +94,6 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 // checkAssumptions checks the fault limit of config and, for a recovery, of its predecessors.
 // A recovery may complete with a bare majority of survivors, so that is the number assumed.
 func (m *Monitor) checkAssumptions(config *observedConfig) {
-	if faultyCount := m.countFaulty(config.Config); faultyCount > computeFaultLimit(config.Config) {
-		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
-	}
 	if config.Origin == ring.OriginReopening {
 		m.ReportBrokenAssumption(config.Prefix, "%s was reopened", config.Ref)
 	}
@@ -106,13 +103,27 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 			continue
 		}
 		if faultyCount := m.countFaulty(predecessor.Config); faultyCount > ComputeRecoveryFaultLimit(predecessor.Size()) {
-			m.ReportBrokenAssumption(predecessor.Prefix, "%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
+			m.excuseWrongAnswers(predecessor.Prefix, "%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
 		}
+	}
+	switch faultyCount := m.countFaulty(config.Config); {
+	case faultyCount <= computeFaultLimit(config.Size()):
+	case m.areFaultsInjected(config.Config):
+		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+	default:
+		m.recordViolation(config.Prefix, "weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}
 }
 
+// areFaultsInjected reports whether config would be beyond its fault limit even if the product had
+// given it a full size and no colluders beyond those of its lists.
+func (m *Monitor) areFaultsInjected(config *ring.Config) bool {
+	oldDiskCount := CountMembers(config, func(id identity.ID) bool { return m.oldDisks[id] })
+	return m.groupSize == 0 || min(m.countFaulty(config), m.colluderLimit+oldDiskCount) > computeFaultLimit(m.groupSize)
+}
+
 // computeFaultLimit does not call ring.Config.FaultLimit, so that a defect there excuses nothing.
-func computeFaultLimit(config *ring.Config) int { return (config.Size() - 1) / 3 }
+func computeFaultLimit(groupSize int) int { return (groupSize - 1) / 3 }
 
 // ComputeRecoveryFaultLimit returns survivors - (f + 1) for a majority of groupSize as survivors.
 func ComputeRecoveryFaultLimit(groupSize int) int { return groupSize/2 - (groupSize-1)/3 }

@@ -1,9 +1,10 @@
 // Package invariant checks the safety of a simulated network from the state of all its peers, and
 // tells a violation of the protocol from a run that has left the protocol's assumptions.
 //
-// A range leaves the assumptions if it is reopened, if a configuration or a recovery has more faulty
-// members than it tolerates, or if it fails to converge without an honest majority. A peer is faulty
-// for the rest of the run once it has restarted from an old disk image.
+// A range leaves the assumptions if it is reopened, if a configuration has more faulty members than it
+// tolerates, or if a fault takes its honest majority. A recovery with too many faulty members excuses
+// only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
+// restarted from an old disk image.
 package invariant
 
 import (
@@ -30,6 +31,8 @@ type Findings struct {
 	// BrokenAssumption describes the first fault beyond the protocol's assumptions, and ExcusedViolation
 	// the first broken invariant in the range of such a fault. Each may be empty.
 	BrokenAssumption, ExcusedViolation string
+	// OpenBug describes the first state of a known bug in a range whose assumptions held, or is empty.
+	OpenBug string
 	// ConfigCounts counts the configurations that became active, by origin.
 	ConfigCounts map[ring.Origin]int
 }
@@ -39,9 +42,12 @@ func (f Findings) IsFailure() bool { return f.Violation != "" }
 
 // Monitor observes the peers of one run. It changes nothing in them.
 type Monitor struct {
-	getTime         func() time.Duration
-	findings        Findings
-	excusedPrefixes []keyspace.Prefix
+	getTime  func() time.Duration
+	findings Findings
+	// Violations of safety are excused in excusedPrefixes, and unavailability in lostPrefixes.
+	excusedPrefixes, lostPrefixes []keyspace.Prefix
+	// groupSize and colluderLimit are set by SetGroupLimits.
+	groupSize, colluderLimit int
 
 	peers     []*peer
 	peersByID map[identity.ID]*peer
@@ -99,6 +105,12 @@ func (m *Monitor) MarkColluder(id identity.ID) { m.colluders[id] = true }
 // IsColluder reports whether MarkColluder was called for id.
 func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 
+// SetGroupLimits declares that the candidate lists give a group of groupSize at most colluderLimit colluders. A
+// configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
+func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int) {
+	m.groupSize, m.colluderLimit = groupSize, colluderLimit
+}
+
 // MarkOldDisk counts id against the fault limit from now on, because its disk has lost synced data.
 func (m *Monitor) MarkOldDisk(id identity.ID) { m.oldDisks[id] = true }
 
@@ -127,14 +139,47 @@ func (m *Monitor) ReportDefect(format string, arguments ...any) {
 
 func (m *Monitor) recordViolation(prefix keyspace.Prefix, format string, arguments ...any) {
 	if m.isExcused(prefix) {
-		m.findings.ExcusedViolation = cmp.Or(m.findings.ExcusedViolation, m.describe(format, arguments...))
+		m.recordExcusedViolation(prefix, format, arguments...)
 	} else {
 		m.ReportDefect(format, arguments...)
 	}
 }
 
+func (m *Monitor) recordExcusedViolation(prefix keyspace.Prefix, format string, arguments ...any) {
+	m.markLost(prefix)
+	m.findings.ExcusedViolation = cmp.Or(m.findings.ExcusedViolation, m.describe(format, arguments...))
+}
+
+func (m *Monitor) markLost(prefix keyspace.Prefix) {
+	if !slices.Contains(m.lostPrefixes, prefix) {
+		m.lostPrefixes = append(m.lostPrefixes, prefix)
+	}
+}
+
+// ReportUnavailability records that the range prefix does not serve after the faults.
+func (m *Monitor) ReportUnavailability(prefix keyspace.Prefix, format string, arguments ...any) {
+	m.recordUnavailability(&m.findings.Violation, prefix, m.describe(format, arguments...))
+}
+
+// ReportOpenBug is ReportUnavailability for the state of a known bug.
+func (m *Monitor) ReportOpenBug(prefix keyspace.Prefix, format string, arguments ...any) {
+	m.recordUnavailability(&m.findings.OpenBug, prefix, m.describe(format, arguments...))
+}
+
+func (m *Monitor) recordUnavailability(finding *string, prefix keyspace.Prefix, description string) {
+	if slices.ContainsFunc(m.lostPrefixes, prefix.Overlaps) {
+		finding = &m.findings.ExcusedViolation
+	}
+	*finding = cmp.Or(*finding, description)
+}
+
 // ReportBrokenAssumption records that later violations in the range prefix are not defects of the protocol.
 func (m *Monitor) ReportBrokenAssumption(prefix keyspace.Prefix, format string, arguments ...any) {
+	m.markLost(prefix)
+	m.excuseWrongAnswers(prefix, format, arguments...)
+}
+
+func (m *Monitor) excuseWrongAnswers(prefix keyspace.Prefix, format string, arguments ...any) {
 	if !slices.Contains(m.excusedPrefixes, prefix) {
 		m.excusedPrefixes = append(m.excusedPrefixes, prefix)
 		m.findings.BrokenAssumption = cmp.Or(m.findings.BrokenAssumption, m.describe(format, arguments...))

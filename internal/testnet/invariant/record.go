@@ -52,7 +52,7 @@ func (m *Monitor) checkKey(key keyspace.Key) {
 			}
 			return isStale
 		})
-		if staleCount >= config.Quorum() && staleCount-partialCount > computeFaultLimit(config.Config) {
+		if staleCount >= config.Quorum() && staleCount-partialCount > computeFaultLimit(config.Size()) {
 			m.ReportViolation(key.Prefix(ring.MaxDepth), "saved write lost: %d of %d members of %s would vote below sequence %d of key %.8s",
 				staleCount, config.Size(), config.Ref, saved.Sequence, key)
 			return
