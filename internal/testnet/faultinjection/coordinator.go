@@ -2,7 +2,9 @@ package faultinjection
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
@@ -24,6 +26,8 @@ type productSupervisor struct {
 	// oldImage is a copy of the disk from after the creation of the ring, or nil.
 	oldImage    *store.Snapshot
 	minListSize int
+	// restoredListNumber is above the numbers of the lists from before the latest restore. It is zero without one.
+	restoredListNumber uint64
 }
 
 // createProductRing starts the product's supervisor, and runs without faults until the ring exists.
@@ -51,10 +55,14 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 	env.Repeat(r.supervisorHost, operatorInterval, func() { r.recoverAfterRestore(started) })
 }
 
-// recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself.
+// recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself. It leaves
+// out the groups that have taken a list since the restore, whatever the status says.
 func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
 	for _, group := range supervisor.Status().Groups {
-		if strings.Contains(group.NextStep, "The supervisor was restored") {
+		predatesRestore := func(config *ring.Config) bool {
+			return config.Prefix.Overlaps(group.Ref.Prefix) && config.ListNumber < r.product.restoredListNumber
+		}
+		if strings.Contains(group.NextStep, "The supervisor was restored") && slices.ContainsFunc(r.monitor.ListCurrent(), predatesRestore) {
 			supervisor.Recover(group.Ref.Prefix, 0, func(successor ring.Ref, err error) {
 				r.log("operator ran ring recover", "successor", successor, "error", err)
 			})
@@ -78,13 +86,22 @@ func (r *run) crashSupervisor() bool {
 	return r.restartSupervisor(func(disk *store.MemoryDisk) {
 		if r.random.IntN(4) == 0 {
 			disk.Restore(store.Snapshot{})
+			r.recordRestore()
 		}
 	})
 }
 
 // restoreSupervisor restarts the product's supervisor from an earlier copy of its directory.
 func (r *run) restoreSupervisor() bool {
-	return r.product != nil && r.product.oldImage != nil && r.restartSupervisor(func(disk *store.MemoryDisk) { disk.RestoreFiles(*r.product.oldImage) })
+	return r.product != nil && r.product.oldImage != nil && r.restartSupervisor(func(disk *store.MemoryDisk) {
+		disk.RestoreFiles(*r.product.oldImage)
+		r.recordRestore()
+	})
+}
+
+// recordRestore relies on list numbers that follow the clock in milliseconds. Lists of the same moment can be a little ahead.
+func (r *run) recordRestore() {
+	r.product.restoredListNumber = uint64(r.network.WallTime().Add(time.Second).UnixMilli())
 }
 
 func (r *run) restartSupervisor(changeDisk func(*store.MemoryDisk)) bool {
