@@ -9,4 +9,5 @@ and the supervisor, and a peer can lose its port.
 
 **Test.** None in the project: only a power loss shows a missing sync. The tester's run was not repeated.
 
-**Cost.** Two syncs when a cache changes.
+**Cost.** Two syncs when a cache changes. A model tester then found that `pollen get` waited for them beyond its timeout on a slow disk. So the save at exit is not synced,
+and a power loss within seconds of an exit can still damage the route cache.

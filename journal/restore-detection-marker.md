@@ -33,6 +33,8 @@ A model tester broke the first version in three ways:
 
 Their tests are `TestReusedInodeNumberOfTheMarkerHidesNoRestore`, `TestOriginalHasTheFingerprintOfThePreviousRelease` and `TestMarkerThatARollbackHasLeftIsIgnored`.
 
+The next tester killed peers between the header's sync and the rename, and then ran `chown`. A marker that is one commit behind now counts (`TestChangeOfOwnerAfterAKillBeforeTheRenameKeepsTheOriginal`).
+
 **Rejected.** Recording owner and mode misses a restore that is followed by `chown`, and still flags a `chown` to the same owner. Renaming only at each start misses backups of a running peer.
 
 **Tests.** `TestChangesOfMetadataKeepTheOriginal`, `TestRestoredFilesAreDetectedUntilMarkedOriginal` and `TestBackupFromBeforeTheUpgradeIsDetected` in `internal/store`.

@@ -35,14 +35,16 @@ restore and accept 12 honest members of one group before any of them resumes.
 The first version let an accepted *original* confirm too, so that a half-copied group could resume. That was wrong: accepting all peers after restoring one revived that one.
 Now the command leaves an original unchanged, and an operator who wants the other half counted copies it.
 
-A model tester then attacked the change:
+Two model testers then attacked the change:
 
 | Find | Fix | Test |
 |---|---|---|
 | Once the new identities held slots elsewhere, the command silently did nothing, and the dead range stayed dead | A peer takes no slot elsewhere while a former range does not serve. If it has one anyway, the command refuses and names the remedy | `TestCopiesOfAnUnavailableGroupTakeNoSlotElsewhere`, `TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot` |
 | One group's confirmation resumed the identity in all groups, which gave a stale quorum in another (its lead) | Each range confirms for itself | `TestConfirmationOfOneGroupFormsNoStaleQuorumInAnother` |
-| Peers of 770dcd6 ignore the request, so a mixed group waited for ever | Such a member confirms if it holds the configuration without voting, and refuses if it votes. The guard is only that strong until half of a group is upgraded | The tester's script, since it needs both builds |
+| Peers of 770dcd6 ignore the request, so a mixed group waited for ever | Such a member counts as a refusal, so a restore needs this release on a majority. We first let it confirm if it held the configuration without voting. The next tester got old values that way, since every restarted member does | The testers' scripts, since they need both builds |
 | Moving the peers of a small group one by one stopped it, although each was ready | A peer is ready only once its groups have replaced its former identity | `TestCopiesAreOriginalsAfterARestart` |
+| A restarted peer was ready while its old slot was `retired` and its new one still caught up | The old slot counts only if this process has caught up in it | `TestPeerIsNotReadyUntilItVotesInEverySlot` |
+| The command also hid the restore of a supervisor | It refuses that directory | `TestBackupOfASupervisorIsNotAccepted` |
 | With exactly half of a group copied, the advised command did not help | The advice and the command's output name the remedy: copy the other half too. Counting originals would let one colluder of four revive one restored member, as the model shows | `TestRefusedHalfOfAGroupResumesOnceTheOtherHalfIsCopiedToo` |
 
 The first test of seed 2006 passed on the old code twice: once the peer had stored nothing before its restore, and once the group had replaced it before the merge.
@@ -58,5 +60,6 @@ and `TestBackupOfAMinorityIsRefused`.
 - A whole network can be restored only where a majority of each group has a backup.
 - A peer whose backup is refused exits once. Two message kinds are new, and the disk format is unchanged.
 
-**What remains.** A restore of a majority is a rollback that the operator has declared. Whoever kept proofs or signatures from after the backup can still disturb the restored network.
+**What remains.** In a network without spare peers and with short intervals, a moved peer can be ready once its group has shrunk, so that the next move costs the quorum for some seconds.
+A restore of a majority is a rollback that the operator has declared. Whoever kept proofs or signatures from after the backup can still disturb the restored network.
 A peer that first joins within an hour of such a restore can have one restore of its own confirmed in that hour.

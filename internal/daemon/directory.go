@@ -99,6 +99,10 @@ func AcceptBackup(directory string, networkID [32]byte) (err error) {
 	if _, err := os.Stat(filepath.Join(directory, storeDirectoryName)); err != nil {
 		return fmt.Errorf("%s is not a data directory: %w", directory, err)
 	}
+	// A supervisor must notice its restore, since it has forgotten the recoveries that it has ordered.
+	if _, err := os.Stat(filepath.Join(directory, SupervisorKeyFileName)); err == nil {
+		return fmt.Errorf("%s holds %s: accept only the backups of peers, and start the supervisor as it is", directory, SupervisorKeyFileName)
+	}
 	h := newHost(nil)
 	defer func() { err = errors.Join(err, h.Close()) }()
 	if err := h.lockDirectory(directory); err != nil {

@@ -69,7 +69,7 @@ func (c *routeCache) load() []*ring.Proof {
 	return routes
 }
 
-func (c *routeCache) save(d *Daemon) {
+func (c *routeCache) save(d *Daemon, replaceFile func(path string, data []byte) error) {
 	var routes routeList
 	d.Do(func(n *node.Node) { routes = n.Router.Routes() })
 	routes = routes[:min(len(routes), maxCachedRoutes)]
@@ -78,7 +78,7 @@ func (c *routeCache) save(d *Daemon) {
 	if len(routes) == 0 || hash == c.savedHash {
 		return
 	}
-	if err := fileio.ReplaceCache(c.path, data); err != nil {
+	if err := replaceFile(c.path, data); err != nil {
 		c.logger.Warn("route cache not saved", "path", c.path, "error", err)
 		return
 	}
@@ -88,7 +88,8 @@ func (c *routeCache) save(d *Daemon) {
 // maintain saves the routes of d periodically, and once more when ctx ends.
 func (c *routeCache) maintain(ctx context.Context, d *Daemon) {
 	for delay := firstSaveDelay; waitFor(ctx, delay); delay = min(2*delay, maxSaveDelay) {
-		c.save(d)
+		c.save(d, fileio.ReplaceCache)
 	}
-	c.save(d)
+	// A slow disk must not delay the exit of a command.
+	c.save(d, fileio.ReplaceUnsynced)
 }

@@ -73,7 +73,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	path, err := followLinks(path)
 	if err == nil {
-		err = writeFile(path, mode, data, os.Rename)
+		err = writeFile(path, mode, data, (*os.File).Sync, os.Rename)
 	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -89,8 +89,13 @@ func ReplaceCache(path string, data []byte) error {
 	return Replace(path, data, PrivateMode)
 }
 
+// ReplaceUnsynced replaces a private file without waiting for the disk, so a power loss soon after may damage it.
+func ReplaceUnsynced(path string, data []byte) error {
+	return writeFile(path, PrivateMode, data, func(*os.File) error { return nil }, os.Rename)
+}
+
 // writeFile fills a temporary file, and has move give it the name path.
-func writeFile(path string, mode os.FileMode, data []byte, move func(source, target string) error) error {
+func writeFile(path string, mode os.FileMode, data []byte, sync func(*os.File) error, move func(source, target string) error) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
@@ -99,7 +104,7 @@ func writeFile(path string, mode os.FileMode, data []byte, move func(source, tar
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data)); err == nil {
+	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data, sync)); err == nil {
 		err = move(file.Name(), path)
 	}
 	if err != nil {
@@ -118,7 +123,7 @@ func Create(path string, data []byte, mode os.FileMode) error {
 	if err := checkAbsent(path); err != nil {
 		return err
 	}
-	if err := writeFile(path, mode, data, moveIfAbsent); err != nil {
+	if err := writeFile(path, mode, data, (*os.File).Sync, moveIfAbsent); err != nil {
 		return err
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -160,9 +165,9 @@ func prepareTarget(path string) (string, error) {
 	return target, os.MkdirAll(filepath.Dir(target), DirectoryMode)
 }
 
-func writeAndClose(file *os.File, data []byte) error {
+func writeAndClose(file *os.File, data []byte, sync func(*os.File) error) error {
 	_, err := file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, sync(file), file.Close())
 }
 
 // SyncDirectory makes the creation and removal of files durable. Windows has no such call.

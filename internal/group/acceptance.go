@@ -166,18 +166,10 @@ func (g *Manager) requestConfirmation(config *ring.Config, slot int) {
 			recordReply(reply.IsConfirmed)
 			return
 		}
-		// Release 770dcd6 ignores the request. Such a member counts as restored if it holds config without voting.
+		// Release 770dcd6 ignores the request. Its members cannot show that they were restored, so they refuse.
 		rpc.Call(g.transport, member, &message.VoteProbe{Ref: config.Ref}, options, func(probe *message.VoteProbeReply, err error) {
-			switch {
-			case err != nil || !probe.IsFromEarlierRelease:
-			case probe.CanRead:
+			if err == nil && probe.IsFromEarlierRelease {
 				recordReply(false)
-			default:
-				rpc.Call(g.transport, member, &message.AddressRequest{Ref: config.Ref}, options, func(_ *message.AddressReply, err error) {
-					if err == nil {
-						recordReply(true)
-					}
-				})
 			}
 		})
 	})

@@ -14,6 +14,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/node"
 )
 
@@ -123,18 +124,17 @@ func (a *peerAPI) checkLiveness(context.Context) error {
 }
 
 // checkMemberships fails until the peer is registered and votes in all its slots, so that the next one can be restarted.
-func checkMemberships(status pollen.Status) error {
-	if status.RegistrationError != "" {
-		return errors.New("not registered: " + status.RegistrationError)
+func checkMemberships(status node.Status) error {
+	if status.HasUnreplacedIdentity {
+		return errors.New("the data directory is a copy, and its groups have not yet replaced the former identity")
 	}
-	for _, slot := range status.Slots {
-		// In a handoff, a continuing member votes in the previous configuration meanwhile.
-		isPredecessor := func(other pollen.Slot) bool {
-			isRelated := strings.HasPrefix(slot.Prefix, strings.TrimSuffix(other.Prefix, "*"))
-			return isRelated && other.State != "catching_up" && other.Epoch+1 == slot.Epoch
+	for _, slot := range status.Memberships {
+		// In a handoff, a continuing member votes in the previous configuration meanwhile, unless it has restarted since.
+		isPredecessor := func(other group.Status) bool {
+			return other.Ready && other.Config.Prefix.Covers(slot.Config.Prefix) && other.Config.Epoch+1 == slot.Config.Epoch
 		}
-		if slot.State == "catching_up" && !slices.ContainsFunc(status.Slots, isPredecessor) {
-			return errors.New("still catching up in range " + slot.Prefix)
+		if slot.State == "catching_up" && !slices.ContainsFunc(status.Memberships, isPredecessor) {
+			return errors.New("still catching up in range " + slot.Config.Prefix.String())
 		}
 	}
 	return nil
@@ -142,14 +142,10 @@ func checkMemberships(status pollen.Status) error {
 
 func (a *peerAPI) checkReadiness(ctx context.Context) error {
 	status, err := a.client.Status()
-	if err == nil {
-		err = checkMemberships(status)
+	if status.RegistrationError != "" {
+		return errors.New("not registered: " + status.RegistrationError)
 	}
-	(*daemon.Daemon)(a.client).Do(func(n *node.Node) {
-		if n.Status().HasUnreplacedIdentity {
-			err = errors.New("the data directory is a copy, and its groups have not yet replaced the former identity")
-		}
-	})
+	(*daemon.Daemon)(a.client).Do(func(n *node.Node) { err = checkMemberships(n.Status()) })
 	if err != nil {
 		return err
 	}

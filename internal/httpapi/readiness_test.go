@@ -5,15 +5,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen"
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
 )
 
 func TestPeerIsNotReadyUntilItVotesInEverySlot(t *testing.T) {
-	status := pollen.Status{Slots: []pollen.Slot{{Prefix: "0*", State: "active"}, {Prefix: "1*", State: "catching_up"}}}
+	buildSlot := func(prefixText string, epoch uint64, state string) group.Status {
+		prefix, err := keyspace.ParsePrefix(prefixText)
+		require.NoError(t, err)
+		return group.Status{Config: &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: epoch}}, State: state, Ready: state != "catching_up"}
+	}
+	status := node.Status{Memberships: []group.Status{buildSlot("0*", 0, "active"), buildSlot("1*", 0, "catching_up")}}
 	require.ErrorContains(t, checkMemberships(status), "catching up in range 1*")
-	status.Slots[1].State = "active"
+	status.Memberships[1] = buildSlot("1*", 0, "active")
 	require.NoError(t, checkMemberships(status))
-	status.Slots[1].State = "frozen"
-	status.Slots = append(status.Slots, pollen.Slot{Prefix: "10*", Epoch: 1, State: "catching_up"})
+	status.Memberships[1].State = "frozen"
+	status.Memberships = append(status.Memberships, buildSlot("10*", 1, "catching_up"))
 	require.NoError(t, checkMemberships(status), "a handoff")
+	status.Memberships[1].Ready = false
+	require.ErrorContains(t, checkMemberships(status), "catching up in range 10*", "a restart during the handoff")
+	require.ErrorContains(t, checkMemberships(node.Status{HasUnreplacedIdentity: true}), "former identity")
 }

@@ -142,6 +142,7 @@ func (s *Store) applyFrame(f frame, offset int64) (err error) {
 	case frameReset:
 		clear(s.loggedStates)
 	case frameCommit:
+		s.lastCommit = [2]int64{s.lastCommit[1], offset + frameHeaderSize}
 	default:
 		err = fmt.Errorf("unknown kind %d", f.kind())
 	}

@@ -48,14 +48,15 @@ func (s *Store) MarkRestored() {
 	s.SetState(fingerprintStateName, []byte(restoredFingerprint))
 }
 
-// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A marker
-// behind the log proves nothing, because a release without markers may have run last.
+// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A kill can leave
+// the marker one commit behind. One that is further behind proves nothing, because a release without markers may have run last.
 func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
 	marker, files := s.State(markerStateName), s.State(fingerprintStateName)
+	isMarkerCurrent := evidence.MarkerOffset == syncedOffset || s.lastCommit == [2]int64{evidence.MarkerOffset, syncedOffset}
 	switch {
-	case evidence.MarkerOffset > syncedOffset:
+	case evidence.MarkerOffset > syncedOffset, string(files) == restoredFingerprint:
 		return true
-	case evidence.MarkerOffset == syncedOffset && marker != nil && evidence.Fingerprints.Marker != "":
+	case isMarkerCurrent && marker != nil && evidence.Fingerprints.Marker != "":
 		return string(marker) != evidence.Fingerprints.Marker
 	case files != nil:
 		return evidence.IsBackdated || string(files) != evidence.Fingerprints.Files

@@ -197,3 +197,17 @@ func TestMarkerThatARollbackHasLeftIsIgnored(t *testing.T) {
 	runShell(t, directory, "cat backup/store.header >store/store.header")
 	require.False(t, f.reopen(t).IsRestored())
 }
+
+func TestChangeOfOwnerAfterAKillBeforeTheRenameKeepsTheOriginal(t *testing.T) {
+	directory := t.TempDir()
+	f := writeOriginal(t, directory).reopen(t)
+	if f.fingerprints.Marker == "" {
+		t.Skip("the file system records no birth time")
+	}
+	previousEnd := f.pendingOffset
+	f.SetState("key", []byte{3})
+	f.waitUntilIdle()
+	require.NoError(t, f.files.marker.setOffset(previousEnd))
+	runShell(t, directory, "chown -R $(id -u):$(id -g) store")
+	require.False(t, f.reopen(t).IsRestored())
+}

@@ -33,6 +33,8 @@ type Store struct {
 	suspectOffsets map[int64]bool
 	// discardedStates are the blobs that damage has cost.
 	discardedStates []location
+	// lastCommit holds the start and the end of the last commit that Open has replayed.
+	lastCommit [2]int64
 	// gapEnd follows the last byte of the log that belongs to no valid frame. It is zero if there is none.
 	gapEnd                       int64
 	erasure                      erasure
