@@ -16,6 +16,7 @@ A check of the signers in `RecoveryRequest.Verify` cannot see who has resigned, 
 **A bug in the fix**, from a model tester's lead: without spare peers, a majority that consisted mostly of client-only members had no plan, because the others could not fill the smallest size.
 Its test showed a worse one, which 770dcd6 shares by reading: resigning members signed a plan that removed them before anyone had noticed three crashes, and the successor had one running member of four.
 A resigning member now signs only if it keeps its slot or its replacement has answered, and such members keep their slots if the recovery needs them (`TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers`).
+That rule first counted a member that had resigned and then left as running, so a bare majority had no plan. A model tester's script showed it (`TestClientOnlyMemberThatHasLeftCountsAsFailed`).
 
 **Tests.** `TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges`, `TestOneWayPartitionLeavesTheRangeToTheMajority`, `TestSingleGroupWithoutSparePeersShrinksInItsRecovery`.
 

@@ -160,8 +160,8 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 // draftRecovery returns a successor with the members of a recovery, and whether the member may sign it. Every later recovery
 // needs a majority of that successor too. So a quorum of it must run, and each signer keeps its slot or has a running replacement.
 func (m *membership) draftRecovery() (next *ring.Config, maySign bool) {
-	proposal, resigned := m.buildMemberProposal(), m.listResignedSlots()
-	filled, failed := m.assignRecoverySlots(proposal), proposal.Vacant&^resigned
+	proposal, failed := m.buildMemberProposal(), m.listFailedSlots()
+	filled := m.assignRecoverySlots(proposal)
 	lacksSigners := filled.next.Size() < m.config.Size() && m.config.Size()-proposal.Vacant.Count() < m.config.Majority()
 	if failed.Count() > m.config.FaultLimit() && (lacksSigners || filled.unfilled.Count() > filled.next.FaultLimit()) {
 		// Members that resign serve until they are replaced, and the recovery cannot do without them.

@@ -41,10 +41,13 @@ func (m *membership) listCountedReporters() ring.Slots {
 	return reporters
 }
 
-// listVacantSlots returns the members that enough reports accuse, or that have resigned.
-func (m *membership) listVacantSlots() ring.Slots {
-	return m.tallySuspects(m.listCountedReporters(), m.getReportThreshold()) | m.listResignedSlots()
+// listFailedSlots returns the members that enough reports accuse.
+func (m *membership) listFailedSlots() ring.Slots {
+	return m.tallySuspects(m.listCountedReporters(), m.getReportThreshold())
 }
+
+// listVacantSlots returns the members that have failed or resigned.
+func (m *membership) listVacantSlots() ring.Slots { return m.listFailedSlots() | m.listResignedSlots() }
 
 // listFailedCandidates returns the candidates of list that enough reports name as failed.
 func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {

@@ -261,3 +261,17 @@ func TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers(t *testin
 	n.RunFor(time.Minute)
 	n.serveFor(2 * time.Minute)
 }
+
+func TestClientOnlyMemberThatHasLeftCountsAsFailed(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	for _, peer := range n.peers[2:4] {
+		peer.SetClientOnly(true)
+	}
+	n.RunFor(10 * time.Second)
+	n.stopPeers(n.peers[:3])
+	n.restartSupervisor()
+	n.RunFor(time.Minute)
+	n.serveFor(time.Second)
+}
