@@ -40,7 +40,7 @@ type rawSocket struct {
 // sourceEntry is the local address of one remote peer.
 type sourceEntry struct {
 	address netip.Addr
-	// isDefault, which is valid once isChecked is set, says that the kernel chose address by itself at the first reply. It
+	// isDefault, which is valid once isChecked is set, says that the kernel chose address by itself at the first exchange. It
 	// then keeps choosing, so that the source follows a new default route.
 	isChecked, isDefault bool
 }
@@ -170,8 +170,9 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 	var local netip.Addr
 	if s.arrivedAt, local = s.read.parseControl(); local.IsValid() {
 		s.sourceMutex.Lock()
-		if entry, _ := s.sources.Get(remote); entry.address != local {
-			s.sources.Add(remote, sourceEntry{address: local})
+		if entry, isKnown := s.sources.Get(remote); entry.address != local {
+			// A stranger's datagram must stay cheap, so its check waits for the reply.
+			s.sources.Add(remote, sourceEntry{address: local, isChecked: isKnown, isDefault: isKnown && findDefaultSource(remote) == local})
 		}
 		s.sourceMutex.Unlock()
 	}
@@ -209,7 +210,10 @@ func (s *rawSocket) findFixedSource(to netip.AddrPort) (source netip.Addr, isFix
 	s.sourceMutex.Lock()
 	defer s.sourceMutex.Unlock()
 	entry, isKnown := s.sources.Peek(to)
-	if isKnown && !entry.isChecked {
+	if !isKnown {
+		// The entry makes the peer known, so that its reply is checked at once.
+		s.sources.Add(to, sourceEntry{isChecked: true, isDefault: true})
+	} else if !entry.isChecked {
 		entry.isChecked, entry.isDefault = true, findDefaultSource(to) == entry.address
 		s.sources.Add(to, entry)
 	}

@@ -54,3 +54,26 @@ func TestKernelChoosesTheSourceThatItWouldHaveChosen(t *testing.T) {
 		require.Zero(t, socket.(*rawSocket).write.controlSize)
 	}
 }
+
+// The default route may move between a peer's only reply and the next request to it.
+func TestDefaultSourceIsKnownBeforeTheSecondRequest(t *testing.T) {
+	connection, err := net.ListenUDP("udp4", nil)
+	require.NoError(t, err)
+	socket, err := NewSocket(connection)
+	require.NoError(t, err)
+	defer socket.Close()
+	server, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer server.Close()
+	buffer := []byte("datagram")
+	_, err = socket.WriteToUDPAddrPort(buffer, server.LocalAddr().(*net.UDPAddr).AddrPort())
+	require.NoError(t, err)
+	_, client, err := server.ReadFromUDPAddrPort(buffer)
+	require.NoError(t, err)
+	_, err = server.WriteToUDPAddrPort(buffer, client)
+	require.NoError(t, err)
+	_, from, err := socket.ReadFromUDPAddrPort(buffer)
+	require.NoError(t, err)
+	entry, _ := socket.(*rawSocket).sources.Peek(from)
+	require.True(t, entry.isDefault)
+}

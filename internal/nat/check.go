@@ -186,7 +186,7 @@ func (c *check) handleDialBack(request *rpc.Request) {
 		return
 	}
 	d := &c.dialers[index]
-	if request.Address != d.Address || isMappingPossible(c.env, c.transport.GetLink(d.ID).LastSent) {
+	if request.Address != d.Address || isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSent, c.restartedAt)) {
 		d.inconclusive = true
 		return
 	}

@@ -63,6 +63,8 @@ type Monitor struct {
 	settled bool
 	// confirmedAt is the time of the latest dial-backs that have settled the address.
 	confirmedAt time.Duration
+	// restartedAt is the start of a Monitor with Options.WasRelayed, or zero. Any mapping may date from then.
+	restartedAt time.Duration
 	mappedPort  uint16
 	// wasDialed is set once any check has had a dialer, or from the start with Options.WasRelayed.
 	wasDialed, hasLostAddress bool
@@ -92,6 +94,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
 		determined: options.PublicAddress.IsValid(),
 		wasDialed:  options.WasRelayed,
+	}
+	if options.WasRelayed {
+		m.restartedAt = e.Now()
 	}
 	ServeDialBacks(e, t, mux)
 	rpc.Handle(mux, m.handleRelayRequest)

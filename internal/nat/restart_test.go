@@ -29,3 +29,23 @@ func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
 	require.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
 	require.True(t, n.pingFromNewClient(p))
 }
+
+// The router keeps the mappings of the previous process, which neither side remembers after a restart of both.
+func TestRestartedRelayedMemberIgnoresDialBacksThroughOldMappings(t *testing.T) {
+	n := newTestNetwork(1, 12)
+	p := n.addEndpoint(link.PortRestricted)
+	for _, seedPeer := range n.seedPeers {
+		p.endpoint.Call(seedPeer, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+	}
+	n.RunFor(time.Second)
+	for _, restarted := range n.peers {
+		n.startEndpoint(restarted)
+		options := Options{PublicAddress: restarted.link.Address()}
+		if restarted == p {
+			options = Options{FindSeedPeers: func(int) []ring.Contact { return n.seedPeers }, WasRelayed: true}
+		}
+		restarted.Monitor = New(restarted.host, restarted.endpoint, restarted.mux, options)
+	}
+	require.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
+	require.True(t, n.pingFromNewClient(p))
+}
