@@ -166,14 +166,14 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		PublicAddress:      options.PublicAddress,
 		IsLocalAddress:     options.IsLocalAddress,
 		IsBootstrapAddress: network.IsBootstrapAddress,
-		WasRelayed:         n.isListedWithoutAddress(),
+		WasRelayed:         n.wasRelayed(),
 		NeedsRelays:        func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
 		FindSeedPeers: func(count int) []ring.Contact {
 			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))
 			seedPeers = slices.DeleteFunc(append(seedPeers, network.Supervisor), func(c ring.Contact) bool { return !n.tunnel.IsCommonFamily(c.Address) })
 			return seedPeers[:min(count, len(seedPeers))]
 		},
-		OnChange: func(ring.Contact) { n.enrollment.Refresh() },
+		OnChange: n.handleContactChange,
 	}
 	n.startMonitor = func() *nat.Monitor { return nat.New(e, messenger, mux, monitorOptions) }
 	n.SetClientOnly(options.ClientOnly)
@@ -185,15 +185,6 @@ func (n *Node) getContact() (ring.Contact, bool) {
 		return ring.Contact{ID: n.Transport.Self()}, false
 	}
 	return n.monitor.Contact()
-}
-
-// isListedWithoutAddress reports whether the peer has slots, and none of them has an address.
-func (n *Node) isListedWithoutAddress() bool {
-	proofs := n.Groups.Proofs()
-	return len(proofs) > 0 && !slices.ContainsFunc(proofs, func(proof *ring.Proof) bool {
-		config := proof.Config()
-		return config.Contact(config.FindSlot(n.Transport.Self())).IsReachable()
-	})
 }
 
 // listKnownProofs returns the proofs from which a restored supervisor relearns the ring.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -23,4 +24,24 @@ func TestRestartedRelayedMemberClaimsNoAddress(t *testing.T) {
 	r.restartPeer(firewalled)
 	require.False(t, r.RunUntil(2*time.Minute, func() bool { return firewalled.Status().Contact.IsReachable() }))
 	require.NotEmpty(t, firewalled.Status().Contact.Relays)
+}
+
+func TestRestartedRelayedPeerWithoutASlotClaimsNoAddress(t *testing.T) {
+	r := startRecording(startNetwork(t, 12, 4, 0))
+	r.firewalled[r.makeAddress(2+len(r.peers))] = true
+	r.addPeers(1)
+	firewalled := r.peers[len(r.peers)-1]
+	r.restartPeer(firewalled)
+	r.RunFor(time.Minute)
+	require.NotEmpty(t, firewalled.Status().Contact.Relays)
+	require.Empty(t, firewalled.Groups.Proofs())
+	// The firewall keeps its mappings, which all processes forget.
+	for _, peer := range r.peers {
+		firewalled.Transport.Send(peer.Status().Contact, &message.Heartbeat{})
+	}
+	r.RunFor(time.Second)
+	for _, peer := range r.peers {
+		r.restartPeer(peer)
+	}
+	require.False(t, r.RunUntil(2*time.Minute, func() bool { return firewalled.Status().Contact.IsReachable() }))
 }
