@@ -38,7 +38,8 @@ type Options struct {
 }
 
 // Client reads and writes records. It is opaque and safe for concurrent use. It never returns an
-// older version of an address than one that it has already returned or saved.
+// older version of an address than one that it has already returned or saved, for its 32,768 most
+// recently used addresses.
 //
 // An operation ends with ErrUnavailable at the deadline of its context, or after 10 seconds
 // if the context has none.

@@ -30,6 +30,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
 - [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)
+- [The campaign excused the product's own faults (K5, K42)](campaign-excuses.md)
 - [A replaced group kept certifying (U8)](certificate-threshold.md)
 - [Compaction filled the disk (U33)](compaction-space.md)
 - [`If-Match` is not atomic (K11)](conditional-writes.md)

@@ -1,6 +1,6 @@
 // Package supervisor creates Pollen networks and runs their supervisor inside a program. The
 // supervisor admits peers and samples the candidates for each group. It holds no records, and
-// lookups do not depend on it.
+// a client with cached routes or a running bootstrap peer does not depend on it.
 package supervisor
 
 import (
