@@ -10,4 +10,7 @@ one in its own group, so a dead range delays it by half a second. Putting the qu
 
 The same tester saw 400 concurrent calls with a lifetime repeat their queries until the timeout, because those queries kept each other slower than 2 s. Sharing ends that too.
 
+A later model tester found that 15 writes a second to a dead range starved the others, because a newer query there always seemed about to serve them. A write asks its own group after half a second
+of its own wait (`TestStreamOfWritesToADeadRangeDoesNotStarveOtherTimeQueries`).
+
 Tests: `TestConcurrentWritesShareTimeQueriesBesideADeadRange`, `TestProbeSurvivesAFullTableOfCalls`. Cost: in a burst, a write can wait for one more round trip.

@@ -52,24 +52,19 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	r := &reservation{client: c, key: key, onDone: onDone, queryCount: 1}
+	r := &reservation{client: c, key: key, onDone: onDone, queryCount: 2}
 	r.cancelRead = c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
 		if r.seen = seen; errors.Is(seen.Err, ErrReopened) {
 			seen.Err = nil
 		}
 		r.finishQuery(seen.Err)
 	})
-	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
-		r.queryCount++
-		r.cancelSample = c.sequenceTimeQueries.awaitSample(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
-			// Even a disputed median lies between two correct clocks, unless more than f are wrong.
-			r.networkTime = sample.time.Truncate(time.Second)
-			if err == nil && sample.median.IsExact() && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
-				c.latestTimeSample = sample
-			}
-			r.finishQuery(err)
-		})
-	}
+	// An earlier measurement would miss a pause of all local clocks.
+	r.cancelSample = c.sequenceTimeQueries.awaitSample(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
+		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
+		r.networkTime = sample.time.Truncate(time.Second)
+		r.finishQuery(err)
+	})
 	return r.stop
 }
 
@@ -82,8 +77,7 @@ type reservation struct {
 	queryCount               int
 	cancelRead, cancelSample env.Cancel
 	seen                     observation
-	// networkTime is zero if a recent measurement has shown that the local clock is correct.
-	networkTime time.Time
+	networkTime              time.Time
 }
 
 func (r *reservation) stop() {
@@ -108,10 +102,7 @@ func (r *reservation) reserveNext() (uint64, error) {
 		return 0, errWriteRevoked
 	}
 	// Limiting the local clock, unlike replacing it, keeps the exact order of two clocks that agree.
-	clock := convertToSequence(c.env.WallTime())
-	if !r.networkTime.IsZero() {
-		clock = min(max(clock, convertToSequence(r.networkTime.Add(-maxClockError))), convertToSequence(r.networkTime.Add(maxClockError)))
-	}
+	clock := min(max(convertToSequence(c.env.WallTime()), convertToSequence(r.networkTime.Add(-maxClockError))), convertToSequence(r.networkTime.Add(maxClockError)))
 	sequence := c.chooseSequence(known, r.seen.era, clock, r.key)
 	if sequence == known {
 		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)

@@ -101,6 +101,20 @@ func TestWrongClocksDoNotReorderAFailedPutAndALaterOne(t *testing.T) {
 	}
 }
 
+func TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, paused := c.addReader(proof), c.addReader(proof)
+	c.put(paused, record.Record{Name: "pointer"})
+	paused.SuspendAllClocks()
+	c.RunFor(10 * time.Second)
+	failed := c.failPut(laptop, members, "pointer")
+	c.RunFor(10 * time.Second)
+	paused.Resume()
+	require.Greater(t, c.put(paused, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
+}
+
 func TestPutIsNotSentOnceItsCallerHasGivenUp(t *testing.T) {
 	c := newCluster(t)
 	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))

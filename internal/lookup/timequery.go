@@ -16,7 +16,7 @@ const (
 )
 
 // timeQueryPool lets any number of operations share a few time queries. Each gets the first result of
-// a query that began after it, from whichever group. If that query stalls, it starts one in its own group.
+// a query that began after it, from whichever group. After timeQueryStall, it starts one in its own group.
 type timeQueryPool struct {
 	client *Client
 	query  func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel
@@ -29,10 +29,10 @@ type timeQueryPool struct {
 }
 
 type timeWaiter struct {
-	serial        uint64
-	key           keyspace.Key
-	deadline      time.Duration
-	cancelTimeout env.Cancel
+	serial              uint64
+	key                 keyspace.Key
+	arrivedAt, deadline time.Duration
+	cancelTimeout       env.Cancel
 	// onDone is nil once the waiter has ended.
 	onDone func(timeSample, error)
 }
@@ -48,7 +48,7 @@ type sharedTimeQuery struct {
 // awaitSample passes the result of a query that begins after the call to onDone.
 func (p *timeQueryPool) awaitSample(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
 	p.lastSerial++
-	w := &timeWaiter{serial: p.lastSerial, key: key, deadline: deadline, onDone: onDone}
+	w := &timeWaiter{serial: p.lastSerial, key: key, arrivedAt: p.client.env.Now(), deadline: deadline, onDone: onDone}
 	p.waiters = append(p.waiters, w)
 	p.startQueries()
 	// A query of w has the same deadline and a more specific error, so its timer comes first.
@@ -86,7 +86,9 @@ func (p *timeQueryPool) startQueries() {
 		return false
 	})
 	if recentCount < maxRunningTimeQueries {
-		isUnserved := func(w *timeWaiter) bool { return w.serial > servedSerial && w.onDone != nil && !p.isAskingGroupOf(w) }
+		isUnserved := func(w *timeWaiter) bool {
+			return w.onDone != nil && (w.serial > servedSerial || now-w.arrivedAt >= timeQueryStall) && !p.isAskingGroupOf(w)
+		}
 		if index := slices.IndexFunc(p.waiters, isUnserved); index >= 0 {
 			p.startQuery(p.waiters[index])
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
@@ -45,6 +46,23 @@ func TestConcurrentWritesShareTimeQueriesBesideADeadRange(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Empty(t, writer.client.expiryTimeQueries.waiters)
 	require.Empty(t, writer.client.expiryTimeQueries.running)
+}
+
+func TestStreamOfWritesToADeadRangeDoesNotStarveOtherTimeQueries(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(8)
+	writer := c.addReader(c.startGroup("0", 1, members[:4]), c.startGroup("1", 1, members[4:]))
+	killPeers(members[:4])
+	var names [2]string
+	for index := 0; names[0] == "" || names[1] == ""; index++ {
+		names[record.DeriveKey(c.owner.ID(), fmt.Sprint(index))[0]>>7] = fmt.Sprint(index)
+	}
+	expiring := c.sign(record.Record{Name: names[0], Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() + 3600)})
+	defer env.Repeat(writer, 60*time.Millisecond, func() { writer.client.Write([]*record.Record{expiring}, WriteOptions{}, func(error) {}) })()
+	for range 5 {
+		c.RunFor(3 * time.Second)
+		require.NoError(t, c.runPut(writer, record.Record{Name: names[1]}, WriteOptions{Lifetime: time.Minute, Timeout: 3 * time.Second}).err)
+	}
 }
 
 func TestPutNeedsNoAgreementOfTheMembersClocks(t *testing.T) {

@@ -108,12 +108,15 @@ export class PollenClient {
   async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
     const deadline = new Deadline(options);
     const normalized = addresses.map((address) => this.#normalizeAddress(address));
-    // The requests run concurrently, because one unavailable address makes its request last until the deadline.
-    const lookups: Promise<Result[]>[] = [];
-    for (let start = 0; start < normalized.length; start += MAX_BATCH_SIZE) {
-      lookups.push(this.#lookUp(normalized.slice(start, start + MAX_BATCH_SIZE), options, deadline));
+    if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUpInParts(normalized, options, deadline, 0);
+    // One unavailable address makes its request last until the timeout. So time is kept for a second attempt of such addresses.
+    const results = await this.#lookUpInParts(normalized, options, deadline, 1);
+    const failedIndexes = results.flatMap(({ outcome }, index) => (outcome === "unavailable" ? [index] : []));
+    const failedAddresses = failedIndexes.map((index) => normalized[index]);
+    for (const [position, result] of (await this.#lookUpInParts(failedAddresses, options, deadline, 0)).entries()) {
+      results[failedIndexes[position]] = result;
     }
-    return (await Promise.all(lookups)).flat();
+    return results;
   }
 
   /** Saves value under name. It takes effect at most once, and outranks the earlier calls of this client, even failed ones. */
@@ -280,6 +283,22 @@ export class PollenClient {
 
   #enqueueWrite<Value>(key: OwnerKey | undefined, name: string, deadline: Deadline, write: () => Promise<Value>): Promise<Value> {
     return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${name}`, deadline, write);
+  }
+
+  /** Makes one request at a time, which leaves the peer capacity for other calls. They share the time equally with spareCount more. */
+  async #lookUpInParts(
+    addresses: string[],
+    options: ReadOptions | undefined,
+    deadline: Deadline,
+    spareCount: number,
+  ): Promise<Result[]> {
+    const results: Result[] = [];
+    for (let start = 0; start < addresses.length; start += MAX_BATCH_SIZE) {
+      const shareCount = Math.ceil((addresses.length - start) / MAX_BATCH_SIZE) + spareCount;
+      const share = new Deadline({ signal: deadline.signal, timeoutMs: deadline.getRemainingMs() / shareCount });
+      results.push(...(await this.#lookUp(addresses.slice(start, start + MAX_BATCH_SIZE), options, share)));
+    }
+    return results;
   }
 
   /** Makes one request. If the peer has no time left for it, each of its addresses is unavailable. */

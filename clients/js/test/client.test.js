@@ -226,11 +226,15 @@ test("refuses to write as another owner than the one that it reads", async () =>
 });
 
 test("reads the rest of a batch while one of its requests waits", async (t) => {
+  let runningCount = 0;
   const client = await connectToFakePeer(t, async (request, response) => {
+    assert.equal(runningCount, 0, "the requests of a batch overlap");
     const { addresses } = JSON.parse(String(await buffer(request)));
     const timeoutMs = parseInt(String(new URL(String(request.url), "http://peer").searchParams.get("timeout")));
     if (addresses.length === 1 && timeoutMs > 10) return response.end(JSON.stringify({ results: [{ outcome: "not_found" }] }));
+    runningCount++;
     await sleep(timeoutMs);
+    runningCount--;
     response.writeHead(503).end(JSON.stringify({ code: "unavailable", detail: "timeout" }));
   });
   const results = await client.getBatch(Array(1001).fill("self/a"), { timeoutMs: 1000 });
