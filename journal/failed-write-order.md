@@ -15,9 +15,9 @@ written or deleted, and that was saved. When the member returned, repair spread 
 Smaller steps make ties likelier, and a tie fails a put. So the low 7 bits of a client's sequences are a random residue, which it draws again after a tie. Two clients with
 different residues never tie (`TestContendingDevicesChooseDifferentSequences`).
 
-A model tester of this fix found 2 failed puts in 2,000 overlapping pairs, on names that a clock with an error of 1 s had just written: the steps there were narrow. A client that has not
-written such a name for a second takes steps of up to 2^16 (`TestStepsOfANameThatIsSlightlyAheadAreWideUnlessItIsHot`). Ties remain likelier than the 1 in 2^18 of 770dcd6, and at
-worst 1 in 128 for two new clients. That is the price of keeping sequences near the clock: a tie is an error that a retry settles, and a lead loses data.
+A model tester of this fix found 2 failed puts in 2,000 overlapping pairs, on names that a clock with an error of 1 s had just written: the steps there were narrow. I widened them, and
+later replaced that by the wait below. Ties remain likelier than the 1 in 2^18 of 770dcd6, and at worst 1 in 128 for two new clients on a hot name. That is the price of keeping
+sequences near the clock: a tie is an error that a retry settles, and a lead loses data.
 
 I rejected one high-water mark for all names. It needs fewer syncs, but one write with a fast clock would move every name ahead.
 
@@ -28,6 +28,10 @@ A model tester of the core later showed the missing sync with a real power loss 
 One write of a device with a fast clock also took a name ahead, for as long as the clock was fast. So a writer limits its clock to 4 s around the network time. I first skipped that
 query for 10 minutes after the clock had fitted, and a model tester showed that a paused machine then wrote with its old time (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
 agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotReorderAFailedPutAndALaterOne`.
+
+A model tester then showed that those 4 s suffice: right after a fast device's write, the failed put of one correct device outranked the later deletion of another. So a writer waits for its
+clock if the name is ahead by up to 5 s (`TestOtherDeviceOutranksAFailedPutJustAfterAFastClock`). Cost: a put within seconds of a faster clock's write takes up to 5 s longer, or fails unsent
+with a shorter timeout. Two writers that are both slow by 4 s or more can still see a fast device's write further ahead than that, for up to 4 s.
 
 **Open:** a name that is ahead because the application chose its number, or 770dcd6 wrote it (`TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead`).
 No choice of numbers fixes that. Let the stored sequence K be L seconds ahead. The second device cannot see the failed write, so each writer's number depends only on K and the time, and each

@@ -68,9 +68,6 @@ type Client struct {
 	// reservations holds the highest sequence of each key that was reserved or passed to Write, until it is stored.
 	reservations *lru.Cache[keyInEra, uint64]
 	sent         sentSequences
-	// sequenceChosenAt is the state of measureIdleTime.
-	sequenceChosenAt [256]time.Duration
-	createdAt        time.Duration
 	// residueSalt is zero until deriveResidue draws it.
 	residueSalt      uint64
 	latestTimeSample timeSample
@@ -82,7 +79,7 @@ type Client struct {
 // NewClient returns a Client.
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routing.Router) *Client {
 	c := &Client{
-		env: e, createdAt: e.Now(), transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
+		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
 		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}},

@@ -25,8 +25,9 @@ const (
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
 	maxStepWhileAhead = 1 << 14
-	// maxStepAfterIdleTime is that limit for a client that has not written the key for a second.
-	maxStepAfterIdleTime = 1 << 16
+	// maxClockWait covers the lead that another writer's wrong clock can give a key. clockWaitMargin
+	// leaves room for a random step after that wait.
+	maxClockWait, clockWaitMargin = maxClockError + time.Second, 250 * time.Millisecond
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
 	// maxReservations limits the keys with an unsent sequence that a client remembers.
@@ -52,7 +53,7 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	r := &reservation{client: c, key: key, onDone: onDone, queryCount: 2}
+	r := &reservation{client: c, key: key, deadline: c.computeDeadline(timeout), onDone: onDone, queryCount: 2}
 	r.cancelRead = c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
 		if r.seen = seen; errors.Is(seen.Err, ErrReopened) {
 			seen.Err = nil
@@ -60,7 +61,7 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 		r.finishQuery(seen.Err)
 	})
 	// An earlier measurement would miss a pause of all local clocks.
-	r.cancelSample = c.sequenceTimeQueries.awaitSample(key, c.computeDeadline(timeout), func(sample timeSample, err error) {
+	r.cancelSample = c.sequenceTimeQueries.awaitSample(key, r.deadline, func(sample timeSample, err error) {
 		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
 		r.networkTime = sample.time.Truncate(time.Second)
 		r.finishQuery(err)
@@ -70,19 +71,21 @@ func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone
 
 // reservation is one ReserveSequence.
 type reservation struct {
-	client *Client
-	key    keyspace.Key
-	onDone func(uint64, error)
+	client   *Client
+	key      keyspace.Key
+	deadline time.Duration
+	onDone   func(uint64, error)
 
-	queryCount               int
-	cancelRead, cancelSample env.Cancel
-	seen                     observation
-	networkTime              time.Time
+	queryCount                           int
+	cancelRead, cancelSample, cancelWait env.Cancel
+	seen                                 observation
+	networkTime                          time.Time
 }
 
 func (r *reservation) stop() {
 	r.cancelRead.Stop()
 	r.cancelSample.Stop()
+	r.cancelWait.Stop()
 }
 
 func (r *reservation) finishQuery(err error) {
@@ -90,20 +93,48 @@ func (r *reservation) finishQuery(err error) {
 		r.stop()
 		r.onDone(0, err)
 	} else if r.queryCount == 0 {
-		r.onDone(r.reserveNext())
+		r.waitForClock()
 	}
 }
 
-func (r *reservation) reserveNext() (uint64, error) {
+// findKnown returns the highest sequence that the reservation must outrank.
+func (r *reservation) findKnown() uint64 {
 	c, slot := r.client, keyInEra{r.key, r.seen.era}
 	reserved, _ := c.reservations.Get(slot)
-	known := max(getVersion(r.seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence, reserved, c.sent.highest[slot])
+	return max(getVersion(r.seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence, reserved, c.sent.highest[slot])
+}
+
+// readClock limits the local clock instead of replacing it, which keeps the exact order of two clocks that agree.
+func (r *reservation) readClock() uint64 {
+	earliest, latest := convertToSequence(r.networkTime.Add(-maxClockError)), convertToSequence(r.networkTime.Add(maxClockError))
+	return min(max(convertToSequence(r.client.env.WallTime()), earliest), latest)
+}
+
+// waitForClock delays the reservation while a faster clock has taken the key slightly ahead. Until then,
+// no sequence would order a failed write and a later one of another device.
+func (r *reservation) waitForClock() {
+	known, limit, e := r.findKnown()&maxEraOffset, r.readClock()+maxSequenceLead, r.client.env
+	if known <= limit || (known-limit)>>clockShift > uint64(maxClockWait.Milliseconds()) {
+		r.onDone(r.reserveNext())
+		return
+	}
+	wait := time.Duration((known-limit)>>clockShift)*time.Millisecond + clockWaitMargin
+	r.cancelWait = e.After(min(wait, max(r.deadline-e.Now(), 0)), func() {
+		if e.Now() >= r.deadline {
+			r.onDone(0, fmt.Errorf("%w: key %.8s: timeout in a wait of %s for the time of its last write, whose clock was faster", ErrUnavailable, r.key, wait))
+			return
+		}
+		r.networkTime = r.networkTime.Add(wait)
+		r.onDone(r.reserveNext())
+	})
+}
+
+func (r *reservation) reserveNext() (uint64, error) {
+	c, known := r.client, r.findKnown()
 	if known == record.RevocationSequence {
 		return 0, errWriteRevoked
 	}
-	// Limiting the local clock, unlike replacing it, keeps the exact order of two clocks that agree.
-	clock := min(max(convertToSequence(c.env.WallTime()), convertToSequence(r.networkTime.Add(-maxClockError))), convertToSequence(r.networkTime.Add(maxClockError)))
-	sequence := c.chooseSequence(known, r.seen.era, clock, r.key)
+	sequence := c.chooseSequence(known, r.seen.era, r.readClock(), r.key)
 	if sequence == known {
 		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
 	}
@@ -119,23 +150,14 @@ func (c *Client) chooseSequence(known uint64, era uint16, clock uint64, key keys
 	now := eraStart + clock
 	base, limit := max(known, now), now+maxSequenceLead
 	var maxStep uint64
-	if idle := uint64(c.measureIdleTime(key).Milliseconds()) << clockShift; base < limit {
+	if base < limit {
 		maxStep = (limit - base) / 2
 	} else {
-		// The steps of one client take an eighth of the time between them, so the clock still catches up.
-		maxStep = max(min((base-limit)>>clockShift, maxStepWhileAhead), min((base-limit)/2, idle/4, maxStepAfterIdleTime))
+		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
 	}
 	step := 1 + c.env.Random().Uint64N(maxStep+1)
 	step += (c.deriveResidue(key) - base - step) % residueCount
 	return base + min(step, eraStart+maxEraOffset-base)
-}
-
-// measureIdleTime returns a lower bound of the time since the previous call for key. Keys share the entries.
-func (c *Client) measureIdleTime(key keyspace.Key) time.Duration {
-	now, chosenAt := c.env.Now(), &c.sequenceChosenAt[key[0]]
-	idle := now - max(*chosenAt, c.createdAt)
-	*chosenAt = now
-	return idle
 }
 
 // deriveResidue returns the low bits of this client's sequences of key. The steps of a frequently written

@@ -155,7 +155,7 @@ func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
 	for range 200 {
 		// The name is as far ahead as a burst takes it, where the random steps are narrowest.
 		c.RunFor(10 * time.Millisecond)
-		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead+1<<clockShift), members)
+		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead), members)
 		outcomes := []*putOutcome{
 			c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{}),
 			c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{}),
@@ -167,21 +167,23 @@ func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
 	require.LessOrEqual(t, failureCount, 1, "a tie must change the residues")
 }
 
-func TestStepsOfANameThatIsSlightlyAheadAreWideUnlessItIsHot(t *testing.T) {
+func TestOtherDeviceOutranksAFailedPutJustAfterAFastClock(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	setLoopbackDelay(append(members, writer)...)
-	var widest uint64
-	for range 20 {
-		c.RunFor(2 * time.Second)
-		ahead := c.signValue("pointer", convertToSequence(c.WallTime().Add(1500*time.Millisecond)))
-		c.storeRecord(ahead, members)
-		widest = max(widest, c.put(writer, record.Record{Name: ahead.Name}).Sequence-ahead.Sequence)
-	}
-	require.Greater(t, widest, uint64(maxStepAfterIdleTime/2), "two devices would often choose the same sequence")
-	for range 500 {
-		require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(2*time.Second)))
+	proof := c.startGroup("*", 1, members)
+	fast, laptop, phone := c.addReader(proof), c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(time.Hour)
+	for index := range 16 {
+		draft := record.Record{Name: fmt.Sprint("pointer", index)}
+		c.put(fast, draft)
+		dropWrites(members, true)
+		failed := c.runPut(laptop, draft, WriteOptions{Timeout: time.Duration(index+1) * 400 * time.Millisecond})
+		require.ErrorIs(t, failed.err, ErrUnavailable)
+		c.RunFor(time.Second)
+		dropWrites(members, false)
+		if later := c.put(phone, draft); len(failed.attempts) > 0 {
+			require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "case %d", index)
+		}
 	}
 }
 
