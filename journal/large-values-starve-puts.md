@@ -15,3 +15,6 @@ I expected two to be enough, as one upload uses two. But even that delayed a put
 
 Test: `TestLargeValuesDoNotFailSmallPuts`. Cost: a client uploads one full blob for each round trip. That is no loss at the default upload limit with these delays, but a
 higher limit no longer speeds a large value up.
+
+A model tester of this fix found that 7 of 20 concurrent blobs with a lifetime timed out at a round trip of 300 ms: each held its claim during its time query. A blob asks for the time
+before it joins the queue (`TestConcurrentBlobsWithALifetimeTakeOneRoundTripEach`).

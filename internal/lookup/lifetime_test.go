@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 const valueLifetime = 15 * time.Second
@@ -121,4 +122,23 @@ func TestSignedPutOfAnExpiredRecordIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrOutcomeUnknown)
 	require.Equal(t, GetResult{}, c.get(writer, expired.Key()))
+}
+
+func TestMemberWithASlowClockRefusesTheExpiredValueOfAPausedPut(t *testing.T) {
+	c := newCluster(t)
+	members, log := c.addMembers(4), newMemorySequenceLog()
+	writer := c.startWriter(c.startGroup("*", 1, members), log)
+	members[0].SetClockOffset(-time.Hour)
+	outcome := c.startPut(writer, c.owner, record.Record{Name: "presence"}, lifetimeOptions)
+	// The record is signed, and waits for its log.
+	require.True(t, c.RunUntil(time.Second, func() bool { return writer.client.reservations.Len() > 0 }))
+	c.RunFor(log.delay - time.Millisecond)
+	writer.SuspendAllClocks()
+	c.RunFor(2 * valueLifetime)
+	writer.Resume()
+	c.awaitPuts(outcome)
+	require.ErrorIs(t, outcome.err, ErrOutcomeUnknown)
+	knownbug.ExpectFailure(t, "repair will spread the expired value", func(t require.TestingT) {
+		require.Zero(t, countHolders(members, outcome.attempts[0]), "repair will spread the expired value")
+	})
 }

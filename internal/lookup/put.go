@@ -57,7 +57,24 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 	return p.stop
 }
 
+// needsTimeQuery reports whether the draft has an expiry to set or to check, and no time for it yet.
+func (p *put) needsTimeQuery() bool {
+	return p.timeSample.time.IsZero() && (p.options.Lifetime > 0 || p.client.needsExpiryCheck(&p.draft, p.options))
+}
+
 func (p *put) enqueue() {
+	// A blob has no read beside which to ask, and would hold most of the window for one more round trip.
+	if p.draft.Kind == record.KindBlob && p.needsTimeQuery() {
+		p.releaseWindow = func(bool) {}
+		p.queryTime(func(err error) {
+			if err != nil {
+				p.finish(nil, err)
+			} else {
+				p.enqueue()
+			}
+		})
+		return
+	}
 	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, p.completeDraft)
 }
 
@@ -78,7 +95,7 @@ func (p *put) completeDraft(queueErr error) {
 			p.finishQuery(err)
 		}))
 	}
-	if p.options.Lifetime > 0 || p.client.needsExpiryCheck(&p.draft, p.options) {
+	if p.needsTimeQuery() {
 		p.startTimeQuery()
 	}
 	p.finishQuery(nil)
@@ -86,12 +103,16 @@ func (p *put) completeDraft(queueErr error) {
 
 func (p *put) startTimeQuery() {
 	p.queryCount++
+	p.queryTime(p.finishQuery)
+}
+
+func (p *put) queryTime(onDone func(error)) {
 	p.cancels = append(p.cancels, p.client.expiryTimeQueries.awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
 		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
 			err = p.client.checkExpiry(&p.draft, sample.time)
 		}
-		p.finishQuery(err)
+		onDone(err)
 	}))
 }
 

@@ -187,6 +187,26 @@ func TestOtherDeviceOutranksAFailedPutJustAfterAFastClock(t *testing.T) {
 	}
 }
 
+func TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	setLoopbackDelay(slices.Concat(members, devices)...)
+	var errs []error
+	for range 20 {
+		// One pair of clients in 128 has equal residues.
+		devices[0].client.residueSalt, devices[1].client.residueSalt = 1, 1
+		c.RunFor(10 * time.Millisecond)
+		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead), members)
+		first := c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{})
+		second := c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{})
+		c.awaitPuts(first, second)
+		errs = append(errs, first.err, second.err)
+	}
+	knownbug.ExpectFailure(t, "has another version with sequence", func(t require.TestingT) { require.NoError(t, errors.Join(errs...)) })
+}
+
 func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)

@@ -53,3 +53,19 @@ func TestLargeValuesDoNotFailSmallPuts(t *testing.T) {
 		require.NoError(t, errors.Join(results...))
 	}
 }
+
+func TestConcurrentBlobsWithALifetimeTakeOneRoundTripEach(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	writer.delay = 120 * time.Millisecond
+	var outcomes []*putOutcome
+	for index := range 20 {
+		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4096d", index)}
+		outcomes = append(outcomes, c.startPut(writer, c.owner, blob, WriteOptions{Lifetime: time.Hour}))
+	}
+	c.awaitPuts(outcomes...)
+	for _, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+	}
+}
