@@ -134,6 +134,10 @@ func (s *Supervisor) buildList(g *group) {
 		if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
 			return
 		}
+		// The list of a supervisor that is cut off would replace one with real candidates, and shrink the group.
+		if probe := g.health.lastProbe; len(drawn.entries) < g.config().Size() && probe != nil && probe.showsIsolation() {
+			return
+		}
 		s.scheduleNextList(g, startedAt)
 		s.signList(g, drawn.entries)
 		s.deliverList(g)
