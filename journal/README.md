@@ -49,6 +49,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
 - [A recovered arbiter forgot its order (U6)](inherited-order.md)
+- [A supervisor that reached few peers shrank a healthy group](isolated-supervisor-lists.md)
 - [The JavaScript client believes another program (U23)](javascript-foreign-port.md)
 - [One unavailable address fails the rest of a long JavaScript batch](javascript-long-batch.md)
 - [A JavaScript revocation overtakes earlier puts](javascript-revocation-order.md)
