@@ -30,8 +30,8 @@ query for 10 minutes after its clock has fitted. Replacing the clock with the ne
 agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotReorderAFailedPutAndALaterOne`.
 
 A model tester then showed that those 4 s suffice: right after a fast device's write, the failed put of one correct device outranked the later deletion of another. So a writer waits for its
-clock if the name is ahead by up to 5 s (`TestOtherDeviceOutranksAFailedPutJustAfterAFastClock`). Cost: a put within seconds of a faster clock's write takes up to 5 s longer, or fails unsent
-with a shorter timeout. Two writers that are both slow by 4 s or more can still see a fast device's write further ahead than that, for up to 4 s.
+clock if the name is ahead by up to 9 s (`TestOtherDeviceOutranksAFailedPutJustAfterAFastClock`). A first limit of 5 s covered one wrong clock, and a model tester showed that slow writers after a fast one need both sides. Cost: a put within seconds of a faster clock's write takes up to 9 s longer, or fails unsent
+with a shorter timeout.
 
 **Open:** a model tester showed that a machine whose clocks were paused writes with its old time for up to 10 minutes, and so loses to an earlier failed put of another device
 (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Querying the time for every put fixed the test and the tester's script. But it changes the random draws of

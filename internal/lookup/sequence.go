@@ -25,9 +25,9 @@ const (
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
 	maxStepWhileAhead = 1 << 14
-	// maxClockWait covers the lead that another writer's wrong clock can give a key. clockWaitMargin
+	// maxClockWait covers the lead of the fastest writer's sequences over the slowest one's clock. clockWaitMargin
 	// leaves room for a random step after that wait.
-	maxClockWait, clockWaitMargin = maxClockError + time.Second, 250 * time.Millisecond
+	maxClockWait, clockWaitMargin = 2*maxClockError + time.Second, 250 * time.Millisecond
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
 	// maxReservations limits the keys with an unsent sequence that a client remembers.

@@ -171,11 +171,20 @@ func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
 }
 
 func TestOtherDeviceOutranksAFailedPutJustAfterAFastClock(t *testing.T) {
+	for _, offset := range []time.Duration{0, -time.Hour} {
+		t.Run(fmt.Sprint("offset ", offset), func(t *testing.T) { checkOrderAfterAFastClock(t, offset) })
+	}
+}
+
+// checkOrderAfterAFastClock gives both later writers the clock offset.
+func checkOrderAfterAFastClock(t *testing.T, offset time.Duration) {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	proof := c.startGroup("*", 1, members)
 	fast, laptop, phone := c.addReader(proof), c.addReader(proof), c.addReader(proof)
 	fast.SetClockOffset(time.Hour)
+	laptop.SetClockOffset(offset)
+	phone.SetClockOffset(offset)
 	for index := range 16 {
 		draft := record.Record{Name: fmt.Sprint("pointer", index)}
 		c.put(fast, draft)
