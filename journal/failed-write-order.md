@@ -31,7 +31,8 @@ agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotR
 
 A model tester then showed that those 4 s suffice: right after a fast device's write, the failed put of one correct device outranked the later deletion of another. So a writer waits for its
 clock if the name is ahead by up to 9 s (`TestOtherDeviceOutranksAFailedPutJustAfterAFastClock`). A first limit of 5 s covered one wrong clock, and a model tester showed that slow writers after a fast one need both sides. Cost: a put within seconds of a faster clock's write takes up to 9 s longer, or fails unsent
-with a shorter timeout.
+with a shorter timeout. A model tester of that wait found that one device with a wrong clock waited for its own writes from 40 puts a second, because its limited clock advances in whole seconds. A lead of 100 ms
+causes no wait (`TestBurstOfADeviceWithAWrongClockWaitsForNoClock`), which covers about 200 puts a second (computed). From 250 ms, a write a second later would not be sure to outrank it.
 
 **Open:** a model tester showed that a machine whose clocks were paused writes with its old time for up to 10 minutes, and so loses to an earlier failed put of another device
 (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Querying the time for every put fixed the test and the tester's script. But it changes the random draws of

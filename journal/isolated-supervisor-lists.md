@@ -17,3 +17,6 @@ size of their list, it shrank. The rule against a collapsing registry misses lea
 
 **Cost.** After real departures, the short list waits until the members have noticed them. A network below one group in which over f/2 members cannot reach the supervisor does not shrink. If colluders
 are most of the members that it reaches, they can still make it sign such a list.
+
+**Open.** A model tester of the fix shrank a group of 10 to 7 with 7 members reached, because a passing sample ends the probe early (`TestSupervisorThatReachesAQuorumDoesNotShrinkItsGroup`). It also shrank one to 6 after the
+reached members had restarted: they answer without voting, and one such probe lets the list through. Left to try: ask all members just before a short list is signed, and keep the verdict for a lease.

@@ -28,6 +28,9 @@ const (
 	// maxClockWait covers the lead of the fastest writer's sequences over the slowest one's clock. clockWaitMargin
 	// leaves room for a random step after that wait.
 	maxClockWait, clockWaitMargin = 2*maxClockError + time.Second, 250 * time.Millisecond
+	// toleratedLead causes no wait. A limited clock advances in whole seconds, so the client's own burst exceeds
+	// maxSequenceLead a little. Another clock that agrees has passed both a second later.
+	toleratedLead = 100 << clockShift
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
 	// maxReservations limits the keys with an unsent sequence that a client remembers.
@@ -123,7 +126,7 @@ func (r *reservation) readClock() uint64 {
 // no sequence would order a failed write and a later one of another device.
 func (r *reservation) waitForClock() {
 	known, limit, e := r.findKnown()&maxEraOffset, r.readClock()+maxSequenceLead, r.client.env
-	if known <= limit || (known-limit)>>clockShift > uint64(maxClockWait.Milliseconds()) {
+	if known <= limit+toleratedLead || (known-limit)>>clockShift > uint64(maxClockWait.Milliseconds()) {
 		r.onDone(r.reserveNext())
 		return
 	}

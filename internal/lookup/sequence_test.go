@@ -283,3 +283,21 @@ func TestRefusedFutureEraDoesNotHideAFailedPut(t *testing.T) {
 	require.ErrorIs(t, c.write(writer, c.signValue("pointer", 1<<60)), record.ErrInvalid)
 	require.Greater(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
 }
+
+func TestBurstOfADeviceWithAWrongClockWaitsForNoClock(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	setLoopbackDelay(append(members, writer)...)
+	writer.SetClockOffset(time.Minute)
+	var outcomes []*putOutcome
+	for range 1600 {
+		outcomes = append(outcomes, c.startPut(writer, c.owner, record.Record{Name: "counter"}, WriteOptions{}))
+		c.RunFor(25 * time.Millisecond)
+	}
+	c.RunFor(DefaultTimeout)
+	for _, outcome := range outcomes {
+		require.True(t, outcome.isDone)
+		require.NoError(t, outcome.err)
+	}
+}
