@@ -107,6 +107,10 @@ func (c *Client) startWrite(ctx context.Context, operation string, subject any, 
 		if !hasFinished && (len(w.listSent()) > 0 || running.MayBeRunning) {
 			err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 		}
+		if err == nil {
+			// The commit wait counts from the start of the event loop's turn, and savedAt from a later moment in it.
+			time.Sleep(time.Until(w.savedAt))
+		}
 		w.err = wrapError(operation, subject, err)
 	}()
 	return w

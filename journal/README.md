@@ -83,6 +83,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A range was recovered twice after a supervisor outage or restore (U4)](rival-orders.md)
 - [Very slow disks turned a rotation into a recovery (U40)](rotation-on-slow-disks.md)
 - [A saved update hid the hosts of the shipped file](saved-update-hid-shipped-hosts.md)
+- [A test of the outage wait passes only on some seeds (K41)](seed-dependent-outage-test.md)
 - [Two records with one sequence are both saved (U20)](sequence-saved-twice.md)
 - [An expiry check was shed with a hot key (K20)](shed-expiry-check.md)
 - [Lookups wait while a group is short of a quorum (K18, K19, U39)](short-of-a-quorum.md)

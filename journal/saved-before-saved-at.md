@@ -1,0 +1,11 @@
+# `Saved` returned just before `SavedAt`
+
+**Found by** CI, once, in `TestWriteIsStoredBeforeItIsSaved`.
+
+**Cause, by reading.** The timer of the commit wait counts from the start of the event loop's turn. `SavedAt` counts from the clock later in that turn, so it is later by the time between them, which a busy processor stretches.
+
+**Fix.** A successful write also waits for `SavedAt`.
+
+**Test.** Only that test, which shows it by chance. We did not reproduce it.
+
+**Cost.** At most the duration of one turn for each write.
