@@ -18,6 +18,23 @@ they would hold had B alone been saved, and then a repeated publish of B must su
 | Acknowledge only a record that is new to the member | A retry after a lost acknowledgement, or after repair, could never succeed |
 | Let repair keep the first record | Stores would not converge, and a merge needs a total order |
 | Copy the mark with the record | A faulty source can drop it unless checkpoints cover it |
-| Keep the loser's signed header beside the winner | Correct, and the one left to build. It changes the formats of the log, of transfers and of checkpoint hashes |
 
-None of them keeps B from replacing A. That needs agreement for each key.
+## The attempt that was undone
+
+A model developer built the remaining option in 90 lines. A store that meets two records with one sequence keeps the winner with the loser's signed header. That record has a version above both,
+and neither plain record covers the other, so a merge fetches both, and a member signs no checkpoint that drops the evidence. Members refuse to acknowledge such a record.
+
+Among new builds it worked: the test above passed through seven handoffs. Beside 770dcd6, on real processes, it caused worse bugs:
+
+- A client of 770dcd6 could not decode the record, and got "unavailable" for the key.
+- A peer that was rolled back refused its whole store as that of a newer release.
+- By reading, a peer of 770dcd6 cannot take over a checkpoint with such a record. So any owner, with one tie in each range, could keep all old peers from voting, and stop a network that is half upgraded.
+
+A capability would delay the first such record, and a separate entry for the evidence would spare old readers. Neither removes the records again, so a rollback of the release would still lose every range that has one.
+That leaves a new datagram version, and a stop of all peers. We did not take that step for what it gains, a status code: B is by then the latest version, and durable.
+
+## No rule keeps B from replacing A
+
+Take 64 members, of which 22 honest ones hold A and 21 hold B. The 21 colluders may have acknowledged A, which is then saved. Now let one more honest member hold B instead of A, so that they may have saved B.
+A handoff hears only 43 members, so it cannot tell these two cases apart if that member is slow. Acknowledgements are authenticated only to the writer, so no member can prove a quorum.
+Keeping the saved one therefore needs a signed quorum for each write, or a second record that the owner signs after the first is saved.

@@ -23,6 +23,11 @@ func (n *testNetwork) addTombstones(peers []*testPeer, tombstoneCount int) {
 		records[index], err = record.Sign(record.Record{Name: fmt.Sprint("deleted/", index), Sequence: 1 << 48, Kind: record.KindTombstone}, n.parameters.ID, ownerKey)
 		require.NoError(n.t, err)
 	}
+	n.addRecords(peers, records)
+}
+
+// addRecords restarts peers with records on their disks.
+func (n *testNetwork) addRecords(peers []*testPeer, records []*record.Record) {
 	crashPeers(peers)
 	for _, peer := range peers {
 		host := n.AddHost("loader", n.makeAddress(1000))
