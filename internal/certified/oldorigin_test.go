@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/certified/timebound"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // After a long outage of the supervisor, drift takes the whole lifetime of a certificate under the last origin before it.
-func TestKnownBugSignerAcceptsAnOriginThatIsTooOldForReaders(t *testing.T) {
+func TestSignerRefusesAnOriginThatIsTooOldForReaders(t *testing.T) {
 	f := newSignerFixture(t)
 	f.supervisor.Suspend()
 	f.RunFor(3 * time.Hour)
@@ -24,6 +23,5 @@ func TestKnownBugSignerAcceptsAnOriginThatIsTooOldForReaders(t *testing.T) {
 	require.True(t, found)
 	require.Greater(t, bounds.ComputeDrift(), lifetime)
 	claim.Origin, claim.ExpiresAt = oldOrigin, bounds.Earliest+lifetime
-	vote := f.proposeClaim(claim)
-	knownbug.ExpectFailure(t, "the claim was signed", func(t require.TestingT) { require.Nil(t, vote.Share, "the claim was signed") })
+	require.Nil(t, f.proposeClaim(claim).Share)
 }

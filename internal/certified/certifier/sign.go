@@ -45,7 +45,7 @@ func (c *Certifier) voteOnClaim(g *group, claim *certificate.Claim) *message.Sta
 	if vote.LacksState = !found; config == nil || !found || errors.Is(c.Store.Err(), store.ErrCorrupt) {
 		return vote
 	}
-	if c.Time.IsPremature(claim.Origin) {
+	if bounds, _ := c.Time.Clock.Read().Find(claim.Origin); bounds.IsTooOld(config.CertificateLifetime()) || c.Time.IsPremature(claim.Origin) {
 		return vote
 	}
 	if !claim.MatchesWallTime(c.Time.GetWallTime()) {
