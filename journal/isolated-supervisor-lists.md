@@ -1,22 +1,31 @@
 # A supervisor that reached few peers shrank a healthy group
 
-**Found by** a model tester of the recovery fixes.
+**Found by** model testers of the recovery fixes, on real processes.
 
-**Symptom.** The supervisor reached 1 or 3 of 36 peers, which all reached each other. As members left, a group of 10 fell to 2 or 3, with health `ok`, and their exit lost the range.
+**Symptom.** The supervisor reached 1 to 7 of 22 or 36 peers, which all reached each other. As members left, a group of 10 fell to as few as 2, with health `ok`, and their exit lost the range.
 
 **Cause.** Once the other leases had ended, the supervisor signed a list of those few peers, which replaced the group's good one. At 770dcd6 the group then replaced nobody. Since [groups shrink](shrinking-ring.md) to the
 size of their list, it shrank. The rule against a collapsing registry misses leases that end over several censuses.
 
-**Fix.** The supervisor signs no list below a group's size while its health probe reaches no member, or most members that answer hear from over f/2 others that do not answer it.
+**Failed attempts.** Three patches let the supervisor judge from its health probe whether it was cut off. A margin of f failed with 6 of 10 members reached and one crash. A margin of f/2 failed with 7 reached,
+because a passing sample ends the probe, and after the reached members had restarted, because they answer without voting. One wrong verdict sufficed, since the good list was then gone. No probe can work if the supervisor reaches all members and no spare peer.
 
-**Failed attempt.** With a margin of f, a supervisor that reached 6 of 10 members signed the short list as soon as one of the other four had crashed.
+**Fix.** The supervisor does not judge. A list below the group's size also names, at the end of its reserve, up to 320 peers of earlier samples. The group removes a slot only if nobody in its list can fill it, so its own invitations
+decide. The supervisor stores those peers, and forgets the ones that a group has shrunk without. Before its first short list it also asks the members for theirs, which covers a restore from the key.
+Lists keep their format, and members of 770dcd6 use them alike. Members invite one further candidate for each that has failed, so they pass 320 departed peers in about eight steps.
 
-**Considered.** A minimum size would keep a ring that has really shrunk, or whose members have become clients, from following its population.
+It still signs no short list for a group of which at most f members answer. Safety does not rest on that, but such lists would rotate a large ring onto the few peers that it reaches.
 
-**Test.** `TestSupervisorThatReachesFewMembersDoesNotShrinkTheirGroup`.
+| Rejected | Why |
+|---|---|
+| A minimum size | A ring that has really shrunk, or whose members have become clients, must follow its population |
+| No shrinking while a running member is missing from the list | The list would still replace the good one, so nobody would be replaced |
+| Members refuse a short list until their own is exhausted | They would disagree on the list, and so on every proposal |
+| Former candidates in every list | Each rotation in a network without spare peers would first invite all that have left |
 
-**Cost.** After real departures, the short list waits until the members have noticed them. A network below one group in which over f/2 members cannot reach the supervisor does not shrink. If colluders
-are most of the members that it reaches, they can still make it sign such a list.
+**Tests.** All of `internal/node/isolated_supervisor_test.go`. Before the fix, it fails with 7, 9 and 10 members reached, and with both restarts of the supervisor.
 
-**Open.** A model tester of the fix shrank a group of 10 to 7 with 7 members reached, because a passing sample ends the probe early (`TestSupervisorThatReachesAQuorumDoesNotShrinkItsGroup`). It also shrank one to 6 after the
-reached members had restarted: they answer without voting, and one such probe lets the list through. Left to try: ask all members just before a short list is signed, and keep the verdict for a lease.
+**Cost.** After a real decline, the first shrinking epoch or recovery waits until the departed peers have failed their invitations. Members of 770dcd6 try them one by one, and may give one a slot meanwhile.
+
+**Limits.** Peers that have never reached the supervisor are not admitted, so a cut-off that outlasts the former candidates shrinks the group, as in [an outage](turnover-without-supervisor.md) it would lose it.
+While the supervisor reaches at least a group's worth of peers, it lists only those. A restore from the key at that time forgets the others.

@@ -6,6 +6,9 @@ import "pollen.example/pollen/internal/ring"
 // churn, a group consumes about 6 of its 7 candidates per slot, most of them offline by then.
 const reservePerSlot = 5
 
+// CountReserveCandidates returns the size of a full reserve for groupSize slots.
+func CountReserveCandidates(groupSize int) int { return groupSize * reservePerSlot }
+
 // CountListSamples returns the number of distinct samples in a full list for groupSize slots.
 func CountListSamples(groupSize int) int {
 	return groupSize * (ring.CandidatesPerSlot + reservePerSlot)
@@ -15,7 +18,7 @@ func CountListSamples(groupSize int) int {
 // distinct, in the order drawn, and not empty. If they are fewer than a full list holds, slots
 // share candidates with each other and with the reserve, which has no duplicates.
 func ArrangeCandidates(samples []*Entry, slotCount int) []*ring.Contact {
-	reserveSize := min(len(samples), slotCount*reservePerSlot)
+	reserveSize := min(len(samples), CountReserveCandidates(slotCount))
 	candidates := make([]*ring.Contact, slotCount*ring.CandidatesPerSlot+reserveSize)
 	for index := range candidates {
 		candidates[index] = samples[index%len(samples)].Contact

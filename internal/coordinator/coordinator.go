@@ -88,6 +88,8 @@ type Supervisor struct {
 	sampler        *sampler
 	registryCounts admission.RegistryCounts
 	refill         refill
+	// formerCandidates are the peers of recent samples, the latest first.
+	formerCandidates []*ring.Contact
 
 	groups table
 	// anchors have distinct prefixes.

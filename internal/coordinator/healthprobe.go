@@ -37,8 +37,6 @@ type healthProbe struct {
 	// partialCount is the number of members that give only partial votes.
 	partialCount                        int
 	newerCount, stalledCount, passCount int
-	// suspectCounts holds the number of suspects of each member that votes.
-	suspectCounts []int
 }
 
 func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
@@ -48,9 +46,6 @@ func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
 		}
 	}
 	p.answerCount++
-	if reply.CanRead {
-		p.suspectCounts = append(p.suspectCounts, int(reply.SuspectCount))
-	}
 	increment(&p.readerCount, reply.CanRead)
 	increment(&p.writerCount, reply.CanWrite)
 	increment(&p.partialCount, reply.VotesPartially && !reply.CanRead)
@@ -70,16 +65,9 @@ func (p *healthProbe) hasReadQuorum() bool {
 	return p.readerCount+p.partialCount >= p.config.Quorum() && p.readerCount > p.config.FaultLimit()
 }
 
-// showsIsolation reports whether the supervisor reaches no member, or most of those that it reaches hear from
-// more than half of FaultLimit that it does not.
-func (p *healthProbe) showsIsolation() bool {
-	witnessCount := 0
-	for _, suspectCount := range p.suspectCounts {
-		if isMarginLow(p.config, p.config.Size()-p.answerCount-suspectCount) {
-			witnessCount++
-		}
-	}
-	return p.isFull() && (p.answerCount == 0 || 2*witnessCount > p.answerCount)
+// lacksSurvivors reports whether too few members answer for any recovery.
+func (p *healthProbe) lacksSurvivors() bool {
+	return p.isFull() && p.answerCount < p.config.MinPromises()
 }
 
 // hasUnknownSuccessor reports whether an honest member votes in a configuration after that of p.

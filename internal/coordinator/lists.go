@@ -33,6 +33,8 @@ type listing struct {
 	candidates []*ring.Contact
 	// shortSample holds the entries of list if they are fewer than two full groups.
 	shortSample []*admission.Entry
+	// sizeAtExtension is the size that the group had when list was signed, if list names former candidates. Otherwise it is zero.
+	sizeAtExtension int
 	// firstListNumber is set for a configuration that the supervisor created. Its first list
 	// has that number, and so ends no term.
 	firstListNumber uint64
@@ -125,23 +127,34 @@ func (s *Supervisor) buildList(g *group) {
 	s.buildCount++
 	startedAt := s.env.Now()
 	s.sampler.drawSample(admission.CountListSamples(s.network.GroupSize), func(drawn sample) {
-		s.buildCount--
-		g.isBuilding, g.builtAt = false, s.env.Now()
-		if s.isCollapse(drawn.drawnCount, drawn.answerCount) {
-			s.noteFailedSample(drawn.drawnCount - drawn.answerCount)
-			return
+		isShort := len(drawn.entries) < g.config().Size()
+		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
+			// The group is lost or cut off. Lists would only rotate a large ring onto the few peers that the supervisor reaches.
+			drawn.entries = nil
 		}
-		if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
-			return
+		if isShort && len(drawn.entries) > 0 && g.list == nil {
+			s.fetchFormerCandidates(g, func() { s.finishList(g, drawn, startedAt) })
+		} else {
+			s.finishList(g, drawn, startedAt)
 		}
-		// The list of a supervisor that is cut off would replace one with real candidates, and shrink the group.
-		if probe := g.health.lastProbe; len(drawn.entries) < g.config().Size() && probe != nil && probe.showsIsolation() {
-			return
-		}
-		s.scheduleNextList(g, startedAt)
-		s.signList(g, drawn.entries)
-		s.deliverList(g)
 	})
+}
+
+// finishList ends the build for g, and signs a list of drawn unless that sample is unusable.
+func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration) {
+	s.buildCount--
+	g.isBuilding, g.builtAt = false, s.env.Now()
+	if s.isCollapse(drawn.drawnCount, drawn.answerCount) {
+		s.noteFailedSample(drawn.drawnCount - drawn.answerCount)
+		return
+	}
+	if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
+		return
+	}
+	s.recordSample(g, drawn.entries)
+	s.scheduleNextList(g, startedAt)
+	s.signList(g, drawn.entries)
+	s.deliverList(g)
 }
 
 // scheduleNextList gives a group a random phase at its first list, which staggers the groups.
@@ -164,6 +177,7 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.chooseCertificateLifetime(g.config())}
 	g.candidates = admission.ArrangeCandidates(entries, size)
+	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare
 	}

@@ -92,6 +92,9 @@ func (s *Supervisor) restore() error {
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}
+	if err := s.readState(formerCandidatesStateName, wire.Func(s.codeFormerCandidates)); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if err := s.restoreGroup(name); err != nil {
 			return err

@@ -38,7 +38,11 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
-	expected := assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen
+	filled := assignSlots(m.config, list, &local, ring.MaxGroupSize)
+	expected := slices.Clone(filled.chosen)
+	if list != nil && int(list.Size) < m.config.Size() {
+		m.probeNextCandidates(filled, len(m.listCandidates(m.isOverdue)))
+	}
 	invited := slices.Concat(chosen, expected)
 	defersCopy := m.suspectsPartition() || m.pausesCopies || m.areVacanciesStale(proposal)
 	// The survivors' upload limits the copies, so those that restore the quorum come first.
@@ -66,6 +70,21 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		}
 	}
 	return laggingCount, haveAnswered
+}
+
+// probeNextCandidates invites count candidates beyond those that filled has chosen, without a copy, unless the chosen have answered.
+// A list that lets the group shrink can end in hundreds of peers that have left, and one call for each failure doubles the pace of the search.
+func (m *membership) probeNextCandidates(filled *assignment, count int) {
+	chosenCount := len(filled.chosen)
+	if m.countAnswered(filled.chosen) == chosenCount {
+		return
+	}
+	for range count {
+		filled.takeCandidate(ring.MaxGroupSize)
+	}
+	for _, index := range filled.chosen[chosenCount:] {
+		m.invite(index, true)
+	}
 }
 
 // suspectsPartition reports whether so many members and candidates are missing that no recovery is likely to be

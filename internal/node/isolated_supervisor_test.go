@@ -3,43 +3,93 @@ package node_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// measureSizeAfterIsolation returns the size of a group of 10 that loses a member while the supervisor reaches only reachedCount.
-func measureSizeAfterIsolation(t *testing.T, reachedCount int) int {
-	n := startNetwork(t, 18, 10, 0, shortenLeases, func(timing *ring.Timing) { timing.ListInterval = 10 * time.Minute })
-	members := n.listMembers(n.waitUntilHealthy(time.Minute)[0])
-	isReached, supervisor := collectAddresses(members[:reachedCount]), n.supervisorHost.Address()
+// isolateSupervisor starts a group of 10 among 22 peers, and lets the supervisor reach only the members that it returns.
+func isolateSupervisor(t *testing.T, reachedCount int) (n *testNetwork, reached []*testPeer) {
+	n = startNetwork(t, 22, 10, 0, shortenLeases, func(timing *ring.Timing) { timing.ListInterval = 10 * time.Minute })
+	n.RunFor(time.Minute)
+	reached = n.listMembers(n.waitUntilHealthy(time.Minute)[0])[:reachedCount]
+	isReached, supervisor := collectAddresses(reached), n.supervisorHost.Address()
 	n.dropPackets(func(from, to netip.AddrPort) bool {
 		return from == supervisor && !isReached[to] || to == supervisor && !isReached[from]
 	})
+	return n, reached
+}
+
+// requireReplacements crashes four members in turn, those in spared last, and requires that the group replaces each.
+func (n *testNetwork) requireReplacements(spared []*testPeer) {
 	n.RunFor(20 * time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
-	for _, member := range n.listMembers(config) {
-		if !isReached[member.host.Address()] {
-			crashPeers([]*testPeer{member})
-			break
-		}
+	for range 4 {
+		members := n.listMembers(n.waitUntilHealthy(time.Minute)[0])
+		index := slices.IndexFunc(members, func(member *testPeer) bool { return !slices.Contains(spared, member) })
+		crashPeers([]*testPeer{members[max(0, index)]})
+		require.Equal(n.t, 10, n.waitUntilHealthy(20 * time.Minute)[0].Size(), "the group has shrunk")
 	}
-	size := n.waitUntilHealthy(20 * time.Minute)[0].Size()
 	n.requireAllSaved()
-	return size
 }
 
 func TestSupervisorThatReachesFewMembersDoesNotShrinkTheirGroup(t *testing.T) {
-	for _, reachedCount := range []int{1, 3, 6} {
-		t.Run(fmt.Sprint(reachedCount, " reached"), func(t *testing.T) { require.Equal(t, 10, measureSizeAfterIsolation(t, reachedCount)) })
+	for _, reachedCount := range []int{1, 3, 4, 6} {
+		t.Run(fmt.Sprint(reachedCount, " reached"), func(t *testing.T) {
+			n, reached := isolateSupervisor(t, reachedCount)
+			n.requireReplacements(reached)
+		})
 	}
 }
 
 func TestSupervisorThatReachesAQuorumDoesNotShrinkItsGroup(t *testing.T) {
-	size := measureSizeAfterIsolation(t, 7)
-	knownbug.ExpectFailure(t, "has shrunk", func(t require.TestingT) { require.GreaterOrEqual(t, size, 10, "the group has shrunk") })
+	for _, reachedCount := range []int{7, 9, 10} {
+		t.Run(fmt.Sprint(reachedCount, " reached"), func(t *testing.T) {
+			n, reached := isolateSupervisor(t, reachedCount)
+			n.requireReplacements(reached)
+		})
+	}
+}
+
+func TestRestartsBesideAnIsolatedSupervisorDoNotShrinkTheGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		reachedCount int
+		restart      func(n *testNetwork, reached []*testPeer)
+	}{
+		"reached members": {4, func(n *testNetwork, reached []*testPeer) {
+			crashPeers(reached[:3])
+			n.restartPeers(reached[:3])
+		}},
+		"supervisor, after a list without spare peers": {10, func(n *testNetwork, _ []*testPeer) { n.restartSupervisor() }},
+		"supervisor, from its key":                     {7, func(n *testNetwork, _ []*testPeer) { n.restoreSupervisorFromKey() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, reached := isolateSupervisor(t, test.reachedCount)
+			n.RunFor(15 * time.Minute)
+			test.restart(n, reached)
+			n.requireReplacements(reached)
+		})
+	}
+}
+
+func TestGroupShrinksOnceItsFormerCandidatesHaveLeft(t *testing.T) {
+	n := startNetwork(t, 90, 16, 0, shortenLeases, disableResizes)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Minute)[0]
+	members := n.listMembers(config)
+	crashPeers(append(n.listSparePeers(config), members[0]))
+	var newcomerCount int
+	n.inspectProvenConfigs(3*time.Minute, func(proven *ring.Config) {
+		newcomerCount += proven.Size() - countMembers(proven, members)
+	})
+	require.Zero(t, newcomerCount, "a departed candidate has received a slot")
+	require.Equal(t, 15, n.waitUntilHealthy(time.Second)[0].Size())
+
+	// The next list names none of them again.
+	n.stopPeers(members[1:2])
+	require.Equal(t, 14, n.waitUntilHealthy(time.Minute)[0].Size())
+	n.serveFor(time.Second)
 }
