@@ -1,10 +1,15 @@
-# A test of the outage wait passes only on some seeds (K41)
+# Members that fell silent together were evicted one by one (K41)
 
 **Found by** a model developer, whose change of the write path moved the random draws.
 
-**Symptom.** `TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots/safe_quorum` fails on 7 of 12 other seeds at df7f983. In one such run, three members paused at about 64 s. Learners started at 87 and 89 s, and
-the group decided a successor at 96 s, although it should have waited for the copies.
+**Symptom.** `TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots` failed on 8 of the seeds 1 to 15 at 113616d. Three or five paused members lost their slots within 35 s,
+although the group should have waited for the copies. That held back the fix for a [write after a pause](failed-write-order.md).
 
-**Likely cause, by reading.** `reviewOutage` needs three suspects that nobody has reported yet. Suspicions begin up to a heartbeat apart, so the first is reported alone, and two remain.
+**Cause.** A monitor's suspicions of one outage begin up to a heartbeat apart. It probed all members only once three probes were overdue at the same time, but it reports as soon as
+its suspects fill a batch: one in a group of 16, or one beside three old ones in a group of 64. So it reported the first victim alone, and a reported member is never awaited.
 
-**Open.** We changed neither the wait, the test nor its seed. It holds back the fix for a [write after a pause](failed-write-order.md), which is the revert of e634acb.
+**Fix.** An overdue probe that would complete a batch starts the probe of all members, and the report waits for that search as before. `reviewOutage`, our first suspect, is unchanged.
+
+**Tests.** `TestSuspectThatCompletesABatchStartsAProbeOfAllMembers` fails without the fix. The test above is unchanged, and passes on seeds 1 to 40, and on seeds 1 to 30 with e634acb reverted.
+
+**Cost.** A monitor that is first to find such a failure sends one ping to each member, at most once in a heartbeat. Its report waits up to 3.75 s longer if another member is silent too.

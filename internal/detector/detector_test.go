@@ -143,3 +143,20 @@ func TestMemberThatSendsAndNeverAnswersStaysASuspect(t *testing.T) {
 	m.RunFor(2 * probeTimeout)
 	require.Zero(t, m.detector.ListSuspects(m.config))
 }
+
+func TestSuspectThatCompletesABatchStartsAProbeOfAllMembers(t *testing.T) {
+	const earlier, simultaneous ring.Slots = 0b0111 << 32, 0b11 << 40
+	m := startMember()
+	for slot := range earlier.All() {
+		m.replyDelays[slot] = noReply
+		m.detector.Probe(m.config.Contact(slot))
+		m.RunFor(2 * heartbeat)
+	}
+	require.Equal(t, detector.GetBatchSize(m.config)-1, m.detector.ListSuspects(m.config).Count())
+	require.Less(t, m.pingCount, ring.MaxGroupSize-1, "an incomplete batch causes no probe of all members")
+
+	m.setReplyDelay(simultaneous, noReply)
+	m.detector.Probe(m.config.Contact(40))
+	require.True(t, m.RunUntil(heartbeat, func() bool { return m.detector.ListSuspects(m.config).Has(40) && !m.watcher.IsSearching() }))
+	require.Equal(t, earlier|simultaneous, m.detector.ListSuspects(m.config))
+}

@@ -37,6 +37,9 @@ type Watcher struct {
 	searchStartedAt, sampledAt, fullProbeAt, linkCheckedAt time.Duration
 }
 
+// GetBatchSize returns the number of suspects in config that are worth a report, and so an epoch.
+func GetBatchSize(config *ring.Config) int { return max(1, config.Size()/ring.ListsPerTerm) }
+
 // NewWatcher returns the watcher of the member in slot of config.
 func (d *Detector) NewWatcher(config *ring.Config, slot int) *Watcher {
 	return &Watcher{detector: d, config: config, slot: slot}
@@ -90,7 +93,9 @@ func (w *Watcher) HandleOverdue() {
 	w.budget += sampleSize
 	w.probeClaims()
 	unexpectedCount := (overdue &^ w.accused &^ w.listNoticed()).Count()
-	if unexpectedCount >= correlatedFailureSize && env.TryStartInterval(o.Env, &w.fullProbeAt, o.Heartbeat) {
+	// Suspicions of one outage begin up to a heartbeat apart, and an early report would evict its first victims.
+	precedesReport := unexpectedCount > 0 && (overdue|w.detector.ListSuspects(w.config)).Count() >= GetBatchSize(w.config)
+	if (unexpectedCount >= correlatedFailureSize || precedesReport) && env.TryStartInterval(o.Env, &w.fullProbeAt, o.Heartbeat) {
 		w.probeUnchecked(w.config.AllSlots(), ring.MaxGroupSize, o.ProbeTimeout)
 		overload.StartTimer(o.Env, o.Transport, o.OverdueDelay+time.Millisecond, overload.Fallback, w.sendNotice)
 	} else if unexpectedCount > 0 && !w.config.Monitors().Has(w.slot) && env.TryStartInterval(o.Env, &w.sampledAt, o.Heartbeat) {

@@ -3,6 +3,7 @@ package group
 import (
 	"math/bits"
 
+	"pollen.example/pollen/internal/detector"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 )
@@ -135,7 +136,7 @@ func (m *membership) publishReport() {
 // listReportedSuspects returns the member's suspects if they are worth an epoch, or if one is coming
 // anyway. Until then, only the monitors know of a failure, and it costs no report.
 func (m *membership) listReportedSuspects() ring.Slots {
-	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects()&^m.awaited, max(1, m.config.Size()/ring.ListsPerTerm)
+	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects()&^m.awaited, detector.GetBatchSize(m.config)
 	own := m.pool.Get(ring.ClaimReport, m.slot)
 	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
 	// After a mass failure, some of its victims are found late, and some were candidates.
