@@ -29,6 +29,11 @@ func (s *Supervisor) reviewGenesis() {
 	}
 	if s.genesis.dueAt == 0 {
 		s.genesis.dueAt = now + genesisDelay
+		if s.store.IsRestored() {
+			// The original may have created a ring, whose members all register within half a lease.
+			s.genesis.dueAt += s.network.Timing.Lease / 2
+			s.env.Logger().Info("the data directory is a copy, so the ring is created only if no peer names one", "delay", s.genesis.dueAt-now)
+		}
 	}
 	if now < s.genesis.dueAt || s.registry.CountEntries(now).LeaseCount < s.network.GenesisPeers {
 		return
@@ -64,6 +69,7 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 	}
 	// Changes are durable in order, so the ring exists on disk exactly when the mark is gone.
 	s.removeGenesisMark()
+	s.store.MarkOriginal()
 	s.store.Sync(func() {
 		s.registryCounts = s.registry.CountEntries(s.env.Now())
 		s.genesis.createOrigin()
@@ -104,6 +110,7 @@ func (s *Supervisor) removeGenesisMark() {
 func (s *Supervisor) forbidGenesis() {
 	if s.genesis.isAllowed {
 		s.removeGenesisMark()
+		s.startLearning(false)
 		s.store.Sync(func() {})
 		s.startRefill("the ring already exists")
 	}

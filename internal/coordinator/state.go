@@ -54,7 +54,10 @@ func (s *Supervisor) sendWhenDurable(g *group, reply func()) {
 
 // AllowGenesis marks the store of a brand-new network. Only a supervisor that finds the mark
 // creates a ring, and it removes the mark as soon as a ring exists.
-func AllowGenesis(s *store.Store) { s.SetState(genesisStateName, []byte{stateFormatVersion}) }
+func AllowGenesis(s *store.Store) {
+	s.SetState(genesisStateName, []byte{stateFormatVersion})
+	s.MarkOriginal()
+}
 
 func (s *Supervisor) writeState(name string, value wire.Value) {
 	s.store.EncodeState(name, stateFormatVersion, value)
@@ -67,6 +70,21 @@ func (s *Supervisor) readState(name string, value wire.Value) error {
 
 func (s *Supervisor) codeListNumber(c *wire.Codec) { wire.Uint(c, &s.lastListNumber) }
 
+// startLearning begins the time in which peers name their configurations. hasHistory says that the store holds
+// everything that the supervisor has signed.
+func (s *Supervisor) startLearning(hasHistory bool) {
+	// A group announces a configuration without a countersignature several times per heartbeat. One that
+	// a copied directory lacks has a countersignature, and shows only when a member registers.
+	learningTime := s.network.Timing.Lease / 2
+	if hasHistory {
+		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
+	} else {
+		s.setHistoryStart(pendingHistoryStart)
+	}
+	s.ringLearnedAt = s.env.Now() + learningTime
+	s.env.After(learningTime, s.store.MarkOriginal)
+}
+
 func (s *Supervisor) restore() error {
 	names := s.store.StateNames(groupStatePrefix)
 	if s.genesis.isAllowed = s.store.State(genesisStateName) != nil; s.genesis.isAllowed {
@@ -74,21 +92,13 @@ func (s *Supervisor) restore() error {
 		for _, name := range names {
 			s.store.SetState(name, nil)
 		}
-		s.store.MarkOriginal()
+		if s.store.IsRestored() {
+			s.store.MarkRestored()
+		}
 		return nil
 	}
 	s.startRefill("restart")
-	if len(names) == 0 || s.store.IsRestored() {
-		s.setHistoryStart(pendingHistoryStart)
-	}
-	// A group announces a configuration without a countersignature several times per heartbeat. One that
-	// a copied directory lacks has a countersignature, and shows only when a member registers.
-	learningTime := s.network.Timing.Lease / 2
-	if len(names) > 0 && !s.store.IsRestored() {
-		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
-	}
-	s.ringLearnedAt = s.env.Now() + learningTime
-	s.env.After(learningTime, s.store.MarkOriginal)
+	s.startLearning(len(names) > 0 && !s.store.IsRestored())
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}

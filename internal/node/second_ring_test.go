@@ -1,0 +1,75 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// restoreSupervisorFromNewDirectory restarts the supervisor from a copy of the directory that was created with the network.
+func (n *testNetwork) restoreSupervisorFromNewDirectory() {
+	disk := store.NewMemoryDisk(n.supervisorHost)
+	created, err := store.Open(disk)
+	require.NoError(n.t, err)
+	coordinator.AllowGenesis(created)
+	isDurable := false
+	created.Sync(func() { isDurable = true })
+	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDurable }))
+	disk.RestoreFiles(disk.Snapshot())
+	n.supervisorDisk = disk
+	n.restartSupervisor()
+}
+
+// waitForGenesis reports whether one of peers becomes a member of a new ring within a lease.
+func (n *testNetwork) waitForGenesis(peers []*testPeer) bool {
+	isFounder := func(peer *testPeer) bool {
+		return slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Origin == ring.OriginGenesis })
+	}
+	return n.RunUntil(n.parameters.Timing.Lease, func() bool { return slices.ContainsFunc(peers, isFounder) })
+}
+
+// The network has no bootstrap peers, so the new peers know no route, and register long before the members renew their leases.
+func TestSupervisorRestoredFromBeforeGenesisCreatesNoSecondRing(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	n.RunFor(time.Minute)
+	n.restoreSupervisorFromNewDirectory()
+	n.addPeers(4)
+	require.False(t, n.waitForGenesis(n.peers[4:]))
+	require.Len(t, n.waitUntilHealthy(time.Minute), 1)
+	n.requireAllSaved()
+}
+
+// Colluders could complete a second majority of a group that the original supervisor has recovered.
+func TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0, shortenLeases)
+	stalled := n.waitUntilHealthy(time.Minute)[0]
+	crashPeers(n.peers[:6])
+	n.restoreSupervisorFromNewDirectory()
+	n.requireNoRecovery(10*time.Minute, n.peers[6:], stalled)
+}
+
+func TestCopiedDirectoryOfANewNetworkCreatesItsRing(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	crashPeers(n.peers)
+	n.peers = nil
+	n.restoreSupervisorFromNewDirectory()
+	n.addPeers(4)
+	n.waitUntilHealthy(n.parameters.Timing.Lease)
+}
+
+// To the supervisor, this equals the previous test.
+func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	crashPeers(n.peers)
+	n.restoreSupervisorFromNewDirectory()
+	n.addPeers(4)
+	hasSecondRing := n.waitForGenesis(n.peers[4:])
+	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
+}
