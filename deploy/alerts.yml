@@ -5,7 +5,7 @@ groups:
       - alert: PollenRangeUnavailable
         expr: pollen_ranges{health="unavailable"} > 0
         labels: {severity: critical}
-        annotations: {summary: "Lookups fail in some ranges. Run pollen ring status."}
+        annotations: {summary: "The supervisor reaches no quorum in some ranges. Run pollen ring status."}
       - alert: PollenRangeReadOnly
         expr: pollen_ranges{health="read_only"} > 0
         for: 1m

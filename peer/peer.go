@@ -34,7 +34,7 @@ type Options struct {
 	// PublicAddress, if set, declares the peer reachable there and disables NAT detection and the
 	// limit of 500 NAT mappings.
 	PublicAddress netip.AddrPort
-	// MapPort asks the home router, with NAT-PMP or UPnP, to forward the port. It has no effect
+	// MapPort asks the home router, with PCP, NAT-PMP or UPnP, to forward the port. It has no effect
 	// unless the supervisor has a public address.
 	MapPort bool
 	// UploadLimit is in bytes per second. The default is 125,000, or 1 Mbit/s.

@@ -77,7 +77,7 @@ func serveUntilStopped(ctx context.Context, daemon runningDaemon, directory stri
 type peerCommand struct {
 	daemonFlags
 
-	Role          string         `help:"peer, or client to store nothing for others, as on a metered link." enum:"peer,client" default:"peer"`
+	Role          string         `help:"peer, or client to take no slots and hand over the current ones, as on a metered link." enum:"peer,client" default:"peer"`
 	PublicAddress netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection and the limit on NAT mappings." placeholder:"IP:PORT"`
 	MapPort       bool           `help:"Ask the home router to forward the port, with PCP, NAT-PMP or UPnP."`
 	Key           string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`

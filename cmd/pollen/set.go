@@ -14,7 +14,7 @@ type setCommand struct {
 	timeoutFlag
 	jsonFlag
 
-	Role        *string `help:"peer, or client to give up all slots." enum:"peer,client" env:"-"`
+	Role        *string `help:"peer, or client to take no slots and hand over the current ones." enum:"peer,client" env:"-"`
 	UploadLimit *uint32 `help:"Upload limit in bytes per second; 0 for the default." placeholder:"BYTES" env:"-"`
 }
 
