@@ -59,7 +59,7 @@ func (s *Supervisor) restoreDismissals() error {
 	return nil
 }
 
-// dismissRegistrant sends the replacement of a configuration in known that a reopening has ended.
+// dismissRegistrant sends the replacement of a configuration in known that a reopening or a restore has ended.
 func (s *Supervisor) dismissRegistrant(request *rpc.Request, known []ring.Ref) {
 	index := slices.IndexFunc(known, func(ref ring.Ref) bool { return s.findReplacement(ref) != nil })
 	if index >= 0 && s.dismissals.Take(s.env.Now(), dismissalRate) {
@@ -67,12 +67,12 @@ func (s *Supervisor) dismissRegistrant(request *rpc.Request, known []ring.Ref) {
 	}
 }
 
-// findReplacement returns a reopened group that shares a key with ref and has a higher generation, or nil.
+// findReplacement returns a reopened or restored group that shares a key with ref and has a higher generation, or nil.
 func (s *Supervisor) findReplacement(ref ring.Ref) *group {
 	// Any group of the range ends the membership, so the first few suffice for a forged wide prefix.
 	overlapping, _ := s.groups.findOverlapping(ref.Prefix)
 	for _, g := range overlapping[:min(len(overlapping), ring.MaxPredecessors)] {
-		if g.ref.Generation > ref.Generation && g.config().Era > 0 {
+		if g.ref.Generation > ref.Generation && (g.config().Era > 0 || g.config().RestoreGeneration() > ref.Generation) {
 			return g
 		}
 	}

@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// reopeningGenerationStep puts a reopening above every recovery that the supervisor may have missed.
-	reopeningGenerationStep = 1 << 16
-	maxEra                  = 1<<(64-record.EraShift) - 1
+	maxEra = 1<<(64-record.EraShift) - 1
 	// eraPeriod is the unit of an era that follows the clock.
 	eraPeriod = 7 * 24 * time.Hour
 	// requestHeartbeats is the time in which MinPromises members notice an outage and sign a request.
@@ -31,9 +29,6 @@ const (
 	// unprovenSuccessorTimeout limits how long after its start rejected proofs, which anyone can send, keep a supervisor from reopening.
 	unprovenSuccessorTimeout = 6 * time.Hour
 )
-
-// reopeningClockStart is the time zero of the generations and eras that follow the clock.
-var reopeningClockStart = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 var errReopeningInProgress = errors.New("another reopening of this range is in progress")
 
@@ -275,16 +270,11 @@ func (r *reopening) draftReopening(drawn sample) error {
 // if the supervisor has not seen the range serve. A clock that is far ahead leaves half of both unused.
 func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
 	for _, known := range append(r.listKnownConfigs(r.prefix), r.lost) {
-		generation, era = max(generation, known.Generation), max(era, known.Era)
+		generation, era = max(generation, known.ReservedGeneration()), max(era, known.Era)
 	}
-	elapsed := max(0, r.env.WallTime().Sub(reopeningClockStart))
-	if seconds := uint32(min(elapsed/time.Second, math.MaxInt32)); seconds > max(generation, reopeningGenerationStep) {
-		generation = seconds
-	} else {
-		generation += reopeningGenerationStep
-	}
+	elapsed := max(0, r.env.WallTime().Sub(ring.ClockStart))
 	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed {
 		era = max(era, uint16(min(elapsed/eraPeriod, maxEra/2)))
 	}
-	return generation, era + 1
+	return ring.ChooseClockGeneration(generation, r.env.WallTime()), era + 1
 }

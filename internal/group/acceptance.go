@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ type acceptance struct {
 	remainingCount uint64
 	// confirmed holds the ranges in which the identity may act.
 	confirmed []keyspace.Prefix
+	// backupGeneration is the highest RestoreGeneration of the memberships in the backup.
+	backupGeneration uint32
 
 	// replies holds whether each member has confirmed token. It and startedAt are not durable.
 	replies   map[identity.ID]bool
@@ -61,6 +64,7 @@ func (a *acceptance) Code(c *wire.Codec) {
 	wire.Uint(c, &a.token)
 	wire.Uint(c, &a.remainingCount)
 	wire.Slice(c, &a.confirmed, maxConfirmedCount)
+	wire.Uint(c, &a.backupGeneration)
 }
 
 // isPending reports whether no range has confirmed the acceptance yet.
@@ -108,6 +112,9 @@ func (g *Manager) startAcceptance() error {
 	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
+		for _, m := range g.memberships {
+			g.acceptance.backupGeneration = max(g.acceptance.backupGeneration, m.config.RestoreGeneration())
+		}
 		g.writeState(acceptanceStateName, &g.acceptance)
 	}
 	if g.acceptance.isPending() {
@@ -141,18 +148,43 @@ func (g *Manager) requestConfirmations() {
 			g.confirmRange(m.config.Prefix)
 		}
 	}
+	var configs []*ring.Config
 	for _, key := range g.listConfirmingKeys() {
 		// The backup can predate the group's current configuration.
-		g.router.Resolve(key, true, func(*ring.Proof, error) {})
-		if route := g.router.Find(key); route != nil {
-			for slot, member := range route.Config().Members {
-				if !g.acceptance.replies[member.ID] {
-					g.requestConfirmation(route.Config(), slot)
-				}
+		g.learnCurrentConfig(key.Prefix(ring.MaxDepth))
+		if config := g.findConfirmingConfig(key); config != nil {
+			configs = append(configs, config)
+		}
+	}
+	for _, m := range g.memberships {
+		if m.isRolledBack() {
+			configs = append(configs, m.config)
+		}
+	}
+	isAsked := maps.Clone(g.acceptance.replies)
+	for _, config := range configs {
+		for slot, member := range config.Members {
+			if !isAsked[member.ID] {
+				isAsked[member.ID] = true
+				g.requestConfirmation(config, slot)
 			}
 		}
 	}
 	g.reviewConfirmations()
+}
+
+// findConfirmingConfig returns the configuration that confirms the range of key, or nil. It prefers the newest
+// membership, because a route may be from the history that the restore abandons.
+func (g *Manager) findConfirmingConfig(key keyspace.Key) (config *ring.Config) {
+	for _, m := range g.memberships {
+		if m.config.Prefix.Contains(key) && m.routedProof != nil && !m.isReplaced() && (config == nil || m.config.Supersedes(config.Ref)) {
+			config = m.config
+		}
+	}
+	if route := g.router.Find(key); config == nil && route != nil {
+		return route.Config()
+	}
+	return config
 }
 
 func (g *Manager) requestConfirmation(config *ring.Config, slot int) {
@@ -181,12 +213,11 @@ func (g *Manager) reviewConfirmations() {
 	// The routes of the backup get time to be replaced.
 	isRefused := g.env.Now()-g.acceptance.startedAt >= g.timing.tick
 	for _, key := range g.listConfirmingKeys() {
-		route := g.router.Find(key)
-		if route == nil || g.store.IsRestored() {
+		config := g.findConfirmingConfig(key)
+		if config == nil || g.store.IsRestored() {
 			isRefused = false
 			continue
 		}
-		config := route.Config()
 		if g.countReplies(config, true) >= config.Majority() {
 			g.confirmRange(config.Prefix)
 		}
@@ -219,11 +250,12 @@ func (g *Manager) confirmRange(prefix keyspace.Prefix) {
 func (g *Manager) handleRestoreRequest(request *rpc.Request, restoreRequest *message.RestoreRequest) {
 	name := tokenStatePrefix + request.From.String()
 	token := wire.Encode(restoreRequest)
-	if g.acceptance.remainingCount > 0 && g.store.State(name) == nil {
-		isMember := slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.config.FindSlot(request.From) >= 0 })
-		if isMember || len(g.store.StateNames(tokenStatePrefix)) < maxTokenCount {
-			g.store.SetState(name, token)
-		}
+	isMember := slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.config.FindSlot(request.From) >= 0 })
+	if isMember {
+		g.restoreRequesters.Add(request.From, g.env.Now())
+	}
+	if g.acceptance.remainingCount > 0 && g.store.State(name) == nil && (isMember || len(g.store.StateNames(tokenStatePrefix)) < maxTokenCount) {
+		g.store.SetState(name, token)
 	}
 	if !bytes.Equal(g.store.State(name), token) {
 		request.Reply(&message.RestoreReply{})
@@ -234,7 +266,7 @@ func (g *Manager) handleRestoreRequest(request *rpc.Request, restoreRequest *mes
 
 // expireAcceptance runs once per timing.batch.
 func (g *Manager) expireAcceptance() {
-	isLagging := func(m *membership) bool { return !m.caughtUp && !m.isReplaced() }
+	isLagging := func(m *membership) bool { return (!m.caughtUp || m.isRolledBack()) && !m.isReplaced() }
 	if g.acceptance.remainingCount == 0 || g.acceptance.isPending() || slices.ContainsFunc(g.memberships, isLagging) {
 		return
 	}

@@ -26,9 +26,11 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
 		return
 	}
-	if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
-		g.completeView(v)
-	}
+	g.screenConfig(config, identity.ID{}, func() {
+		if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
+			g.completeView(v)
+		}
+	})
 }
 
 // learnCurrentConfig asks other groups for the configuration that holds the first key of prefix.
@@ -169,12 +171,15 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 		options := rpc.CallOptions{Timeout: roundTimeout, ReplySize: descriptionReplySize}
 		rpc.Call(g.transport, from, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
 			delete(g.describing, tag)
-			if err == nil && message.NewTag(description.Config.Hash()) == tag && g.verifyDescription(description) == nil {
+			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {
+				return
+			}
+			g.screenConfig(description.Config, from.ID, func() {
 				if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
 					g.ignoredTags.Add(tag, g.env.Now())
 					g.countEarlyInvitations(v)
 				}
-			}
+			})
 		})
 	})
 }
@@ -240,7 +245,7 @@ func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
 
 func (g *Manager) handleDescription(request *rpc.Request, description *message.Description) {
 	if g.verifyDescription(description) == nil {
-		g.applyDescription(description)
+		g.screenConfig(description.Config, request.From, func() { g.applyDescription(description) })
 		request.Reply(&message.Ack{})
 	}
 }

@@ -22,7 +22,7 @@ func (v *view) isProvenRecovery() bool {
 
 // acceptsWrites reports whether a member that votes may give ordinary acknowledgements.
 func (m *membership) acceptsWrites() bool {
-	return (m.isOpen() || m.state < stateActive && m.isProvenRecovery()) && m.pausedAt == 0 && !m.config.IsListExhausted()
+	return (m.isOpen() || m.state < stateActive && m.isProvenRecovery()) && m.pausedAt == 0 && !m.config.IsListExhausted() && !m.isRolledBack()
 }
 
 // precedesConfig reports whether this process, which now joins v, started before v could save a write.

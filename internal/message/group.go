@@ -93,11 +93,14 @@ const (
 	TransitionMerge
 	TransitionOrder
 	TransitionStrictOrder
+	// TransitionRestore reserves or takes the generation of a group that was restored from backups.
+	TransitionRestore
 )
 
 // Proposal holds the inputs from which every member derives the same next configuration.
 type Proposal struct {
 	Transition Transition
+	// ListNumber names the candidate list. In a TransitionRestore it is the generation.
 	ListNumber uint64
 	// Vacant are the slots whose members a majority suspects.
 	Vacant ring.Slots
