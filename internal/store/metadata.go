@@ -32,8 +32,8 @@ func readPathMetadata(path string) (fileMetadata, error) {
 	return readMetadata(file)
 }
 
-// readEvidence pairs inode numbers, which are reused, with a time. The marker's birth time survives a change of
-// owner or mode. The change time of the lock file, which the store never writes, exists on every file system.
+// readEvidence pairs inode numbers, which are reused, with a time. The birth times of the marker and the header survive
+// a change of owner or mode. The change time of the lock file, which the store never writes, exists on every file system.
 func (d *FileDisk) readEvidence() (Evidence, error) {
 	lock, lockErr := readPathMetadata(d.lock.Path())
 	marker, markerErr := readPathMetadata(d.marker.getPath())
@@ -45,7 +45,7 @@ func (d *FileDisk) readEvidence() (Evidence, error) {
 		IsWrittenOnce: header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
 	}
 	if !marker.createdAt.IsZero() {
-		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d", marker.inode, marker.createdAt.UnixNano())
+		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d %d", marker.inode, marker.createdAt.UnixNano(), header.createdAt.UnixNano())
 	}
 	if lock.changedAt.After(marker.changedAt) && header.modifiedAt.Sub(lock.changedAt) > maxTimestampSkew {
 		// The files were restored for a rollback, and a release without markers has run on them since.
