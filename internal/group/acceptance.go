@@ -36,8 +36,8 @@ const (
 
 var (
 	// ErrBackupRefused means that the groups of a peer were not restored together with it.
-	ErrBackupRefused = errors.New("this peer's backup was accepted, but no majority of its group was restored with it " +
-		"(if its range is unavailable, replace the other members' directories by copies, and accept all again)")
+	ErrBackupRefused = errors.New("this peer's backup was accepted, but no majority of its group confirms that it was restored too " +
+		"(members of release 770dcd6 confirm nothing; if its range is unavailable, replace the other members' directories by copies, and accept all again)")
 	// ErrNewIdentityHasSlots means that a return to the dormant identity would take a member from other groups.
 	ErrNewIdentityHasSlots = errors.New("the peer has taken slots under its new identity, which their groups may need: " +
 		"run it with --role client until its status shows no slots, stop it, and accept the backup again")

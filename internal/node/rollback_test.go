@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // backUpNetwork stops all daemons, takes their backups and starts them again. The result stops all
@@ -223,4 +226,33 @@ func TestAcceptedBackupsDoNotRollBackANewerGroupThatServes(t *testing.T) {
 	n.restartPeers(restored)
 	n.RunFor(10 * time.Minute)
 	n.requireAllSaved()
+}
+
+func TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority(t *testing.T) {
+	for _, isLaterPeerRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("later peer running: ", isLaterPeerRunning), func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, disableResizes)
+			restored := slices.Clone(n.peers[:4])
+			restore := n.backUpNetwork(restored)
+			n.addPeers(1)
+			n.advanceHistory(n.peers[7:])
+			restore()
+			if n.addPeers(3); isLaterPeerRunning {
+				n.restartPeers(n.peers[7:8])
+				n.RunFor(2 * time.Minute)
+			}
+			n.restartPeers(restored)
+			n.RunFor(30 * time.Minute)
+			err := n.recoverRange(keyspace.Prefix{}, 0)
+			if isLaterPeerRunning {
+				knownbug.ExpectFailure(t, "the restored majority is not recovered", func(t require.TestingT) {
+					require.NoError(t, err, "the restored majority is not recovered")
+				})
+				return
+			}
+			require.NoError(t, err)
+			n.writeWhenWritable(5 * time.Minute)
+			n.requireAllSaved()
+		})
+	}
 }
