@@ -2,12 +2,33 @@
 
 A model tester of the operator's tools found it. One peer that had joined after the backup came online. Its configurations had higher epochs than the restored ones, so the members dropped those.
 
-A restore starts a second history with the same numbers, and nothing in a proof tells the two apart. The manual relied on deleting route caches, which the operator cannot do for users.
+**Cause.** A restore starts a second history with the same numbers, and nothing in a proof told the two apart. The manual relied on deleting route caches, which the operator cannot do for users.
 
-The restore has a further step, a replacement of the supervisor's key. It revokes every countersignature of the abandoned history, at peers and in route caches, and the supervisor signs the restored
-configurations again. A higher generation for each range was rejected: it needs a new kind of transition, and would come only after the members have started.
+**First attempt: a step in the manual.** A replacement of the supervisor's key revokes every countersignature of the abandoned history. But nothing enforced it, and it needed the root key. A chain of the members' own
+signatures from a configuration in the backup stayed valid. And the next model tester showed that later peers kept their abandoned memberships, accepted invitations and never joined, which stopped both ranges of its ring.
 
-Limits: the product cannot enforce the step, since `accept-backup` has no root key. A peer that stopped with a chain of steps from a configuration in the backup, before any countersignature, can still
-prove its successor until that group's next epoch: `TestKeyReplacementExcludesAChainFromTheBackup` is expected to fail.
+**Fix** (`internal/group/rollback.go`, `spec/rollback.pml`). The restored history outranks the abandoned one, so every existing rule discards the right proofs, at peers, clients and the supervisor.
 
-Test: `TestKeyReplacementExcludesTheConfigurationsThatARestoreHasUndone`, which checks the procedure. The tester's script passes with the step added. Cost: a restore needs the root key.
+| Rule | Without it |
+|---|---|
+| A restored group decides a generation from the clock, in seconds | A fixed increment would tie with an earlier restore of the same backup, and lose to a reopening |
+| It first reserves that generation for one epoch | A decision that the signers of a recovery had missed would outrank the recovery |
+| Its members acknowledge no write until then | An abandoned proof, or a replayed decision, could hide those writes |
+| Until then they take an unknown later configuration only from a restored member, or if it serves | Later peers that are online at the start would win the race |
+| Other members vote for it once more than f have asked them to confirm a restore | A restored majority below a quorum, or its recovery, could never write |
+
+The supervisor takes no part. It may adopt an abandoned configuration at first, and replaces it like any outranked one. A newer group that serves has every write of the backup, so the members yield to it.
+
+Rejected on paper: refusing `accept-backup` until the key is replaced, which leaves the chain and the later peers' memberships; and a recovery in place of the two epochs, which needs an order from a supervisor that may hold the wrong history.
+
+**Tests** in `internal/node`, each seen to fail without the fix: `TestLaterPeersDoNotDisplaceARestoredNetwork`, `TestDecisionFromAfterTheBackupDoesNotDisplaceARestoredGroup`, `TestSecondRestoreOfOneBackupOutranksTheFirst`,
+`TestRestoredGroupSavesNoWriteBeforeItsNewGeneration`, `TestRestoredMajorityTakesANewGenerationWithOtherMembers` and `TestRestoredGroupTakesANewGenerationBesideWrongClocks`.
+The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTheBackup`, which restored nothing. The first tester's script passes without a key replacement, with both kinds of read, and so does the second tester's.
+
+**Cost.** Writes resume a quarter of a heartbeat and two epochs later. They need a quorum on this release, whose clocks agree to within a day. There is one new kind of proposal, and each later configuration is 7 bytes longer.
+
+**What remains.**
+
+- A restored group without a quorum needs a recovery, which a supervisor that has adopted an abandoned configuration refuses (`TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority`). The key replacement prevents that.
+- A proposer's clock can be wrong by a day. The generation then fails to outrank a reopening or another restore of that day.
+- A quorum of later peers that hears from nobody serves like [the old members of a reopened range](old-members-after-reopening.md).

@@ -55,7 +55,7 @@ func TestJointAcknowledgementsEndWhenEitherMembershipMovesOn(t *testing.T) {
 		"frozen in the successor":   {stateFrozen, stateFrozen, false},
 		"promised in the successor": {stateFrozen, statePromised, false},
 	} {
-		m := &membership{state: test.state}
+		m := &membership{services: new(services), state: test.state}
 		m.joint, m.successors = &replica.Joint{Continuing: 1}, []*view{{member: &membership{state: test.successorState}}}
 		require.Equal(t, test.isJoint, m.findJoint() != nil, name)
 	}

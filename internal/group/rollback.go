@@ -46,7 +46,7 @@ func (m *membership) chooseRestoreGeneration() uint32 {
 
 // deriveRestore returns the successor that reserves or takes generation, or nil if that is no valid step.
 func (m *membership) deriveRestore(generation uint64) *ring.Config {
-	next := draftSuccessor(m.config, ring.OriginChange)
+	next := DeriveMembers(m.config, nil, new(message.Proposal))
 	switch {
 	case m.config.AwaitsRestoreGeneration():
 		next.Generation = m.config.RestoreGeneration()

@@ -7,46 +7,60 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/knownbug"
-	"pollen.example/pollen/internal/wire"
 )
 
-// earlierVoteProbeReply has the encoding of release 770dcd6.
-type earlierVoteProbeReply struct{ message.VoteProbeReply }
+// earlierReleaseCaller receives each VoteProbeReply as if it had the encoding of release 770dcd6.
+type earlierReleaseCaller struct{ rpc.Transport }
 
-func (m *earlierVoteProbeReply) Code(c *wire.Codec) {
-	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled)
-	wire.Uint(c, &m.SuspectCount)
-	wire.Uint(c, &m.UnixMilliseconds)
+func (c earlierReleaseCaller) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	return c.Transport.Call(to, m, options, func(reply message.Message, err error) {
+		if probeReply, isProbeReply := reply.(*message.VoteProbeReply); isProbeReply {
+			probeReply.IsFromEarlierRelease = true
+		}
+		onReply(reply, err)
+	})
 }
 
-// startEarlierMembers starts the stopped peers as stubs that answer a VoteProbe like release 770dcd6, and ignore a RestoreRequest like it.
-func (n *testNetwork) startEarlierMembers(peers []*testPeer, isVoting bool) {
-	for _, peer := range peers {
-		host := n.AddHost("earlier", peer.host.Address())
-		stub, err := node.New(node.Options{Env: host, Network: n.parameters, Key: peer.key})
+// startMixedReleases starts the first upgradedCount peers. The others become stubs that answer a VoteProbe and
+// ignore a RestoreRequest, like release 770dcd6.
+func (n *testNetwork) startMixedReleases(upgradedCount int, areStubsVoting bool) {
+	for index, peer := range n.peers {
+		peer.host = n.AddHost("peer", peer.host.Address())
+		options := node.Options{Env: peer.host, Network: n.parameters, Key: peer.key}
+		var err error
+		if index < upgradedCount {
+			peer.disk.SetEnv(peer.host)
+			options.Store, err = store.Open(peer.disk)
+			require.NoError(n.t, err)
+			options.WrapTransport = func(t rpc.Transport) rpc.Transport { return earlierReleaseCaller{t} }
+		}
+		peer.Node, err = node.New(options)
 		require.NoError(n.t, err)
-		mux := new(rpc.Mux)
-		rpc.Handle(mux, func(request *rpc.Request, _ *message.VoteProbe) {
-			request.Reply(&earlierVoteProbeReply{message.VoteProbeReply{CanRead: isVoting, CanWrite: isVoting}})
-		})
-		stub.Transport.SetHandler(mux.Dispatch)
-		host.SetReceiver(stub.Receive)
+		peer.host.SetReceiver(peer.Receive)
+		if index >= upgradedCount {
+			mux := new(rpc.Mux)
+			rpc.Handle(mux, func(request *rpc.Request, _ *message.VoteProbe) {
+				request.Reply(&message.VoteProbeReply{CanRead: areStubsVoting, CanWrite: areStubsVoting})
+			})
+			peer.Transport.SetHandler(mux.Dispatch)
+		}
 	}
 }
 
-// Such a member does not vote after a restore, and neither after a restart.
+// A member of that release does not vote after a restore, and neither after a restart.
 func TestMembersOfAnEarlierReleaseRefuseARestore(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0)
 	n.restoreWholeNetwork()
-	upgraded := n.peers[:3]
-	n.startEarlierMembers(n.peers[3:], false)
-	n.restartPeers(upgraded)
+	n.startMixedReleases(3, false)
 	n.RunFor(time.Minute)
-	for _, peer := range upgraded {
+	for _, peer := range n.peers[:3] {
 		require.True(t, isBackupRefused(peer))
 	}
 }
@@ -55,8 +69,7 @@ func TestUpgradedPeerKeepsItsIdentityInARestoreBesideAnEarlierRelease(t *testing
 	n := startNetwork(t, 4, 4, 0)
 	n.restoreWholeNetwork()
 	// That release votes once a quorum of accepted members has started.
-	n.startEarlierMembers(n.peers[1:], true)
-	n.startPeer(n.peers[0])
+	n.startMixedReleases(1, true)
 	n.RunFor(time.Minute)
 	knownbug.ExpectFailure(t, "the backup is refused", func(t require.TestingT) {
 		require.False(t, isBackupRefused(n.peers[0]), "the backup is refused")
