@@ -44,8 +44,6 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 			}
 		},
 	})
-	if summary.Write(os.Stdout); len(summary.Failures) > 0 {
-		return fmt.Errorf("%d of %d seeds failed", len(summary.Failures), summary.SeedCount)
-	}
-	return ctx.Err()
+	summary.Write(os.Stdout)
+	return cmp.Or(summary.Check(), ctx.Err())
 }

@@ -15,8 +15,12 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// operatorInterval is the time between two looks of the operator at the status.
-const operatorInterval = 10 * heartbeat
+const (
+	// operatorInterval is the time between two looks of the operator at the status.
+	operatorInterval = 10 * heartbeat
+	// registrationDelay is the time that a peer needs to register and pass its probation.
+	registrationDelay = 2 * heartbeat
+)
 
 // productSupervisor is the durable state of the product's supervisor. It samples fairly, so a run
 // with it has no more colluders in all than one group tolerates.
@@ -24,15 +28,14 @@ type productSupervisor struct {
 	key  *identity.Key
 	disk *store.MemoryDisk
 	// oldImage is a copy of the disk from after the creation of the ring, or nil.
-	oldImage    *store.Snapshot
-	minListSize int
+	oldImage *store.Snapshot
 	// restoredListNumber is above the numbers of the lists from before the latest restore. It is zero without one.
 	restoredListNumber uint64
 }
 
 // createProductRing starts the product's supervisor, and runs without faults until the ring exists.
 func (r *run) createProductRing(key *identity.Key) {
-	r.product = &productSupervisor{key: key, disk: store.NewMemoryDisk(r.control), minListSize: r.groupSize}
+	r.product = &productSupervisor{key: key, disk: store.NewMemoryDisk(r.control)}
 	r.startProductSupervisor(coordinator.AllowGenesis)
 	r.isCalm = true
 	r.waitUntil(convergenceTimeout, func() bool { return len(r.monitor.ListCurrent()) == 1<<r.genesisDepth })
@@ -70,15 +73,24 @@ func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
 	}
 }
 
-// recordListSize notes a list for which faults have left the product's supervisor fewer peers than a group. It cannot
-// tell that from a small network, in which the colluders' share is beyond the assumptions.
+// recordListSize notes the group size that the faults explain for a short list of the product's supervisor. A group may
+// shrink to the number of peers that run. A partition is no reason to shrink.
 func (r *run) recordListSize(m message.Message) {
 	assignment, isAssignment := m.(*message.Assignment)
-	if !isAssignment || r.product == nil || assignment.List == nil || assignment.List.Verify(r.ring) != nil {
+	if !isAssignment || r.product == nil || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
 		return
 	}
-	r.product.minListSize = min(r.product.minListSize, int(assignment.List.Size))
-	r.monitor.SetGroupLimits(r.product.minListSize, r.colluderSlots)
+	settled := slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.lastDownAt+registrationDelay })
+	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(settled))))
+}
+
+// recordDownMachines sets lastDownAt.
+func (r *run) recordDownMachines() {
+	for _, m := range r.machines {
+		if !m.isRunning() {
+			m.lastDownAt = r.network.Now()
+		}
+	}
 }
 
 // crashSupervisor restarts the product's supervisor from its disk, or from its key alone.

@@ -90,6 +90,18 @@ func (s *Summary) add(result Result) {
 	report.AddCounts(s.FaultCounts, result.FaultCounts)
 }
 
+// Check returns an error if a seed has failed, or if more seeds than chance explains have ended in the open bug or
+// were excused. A defect can look like either. Each is under 1 in 200 seeds of a correct build.
+func (s *Summary) Check() error {
+	switch limit := 6 + s.SeedCount/100; {
+	case len(s.Failures) > 0:
+		return fmt.Errorf("%d of %d seeds failed", len(s.Failures), s.SeedCount)
+	case len(s.OpenBugs)+len(s.Excused) > limit:
+		return fmt.Errorf("%d of %d seeds ended in the open bug and %d were excused, expected at most %d in all", len(s.OpenBugs), s.SeedCount, len(s.Excused), limit)
+	}
+	return nil
+}
+
 // Write prints the summary.
 func (s *Summary) Write(output io.Writer) {
 	fmt.Fprintf(output, "seeds: %d, failed: %d %v\n", s.SeedCount, len(s.Failures), s.Failures)

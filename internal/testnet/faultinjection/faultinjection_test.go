@@ -34,7 +34,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 
 	// A campaign that exercises nothing, or excuses everything, would pass too.
 	assert.Less(t, summary.OutsideCount, seedCount/3)
-	assert.Less(t, len(summary.OpenBugs)+len(summary.Excused), seedCount/20)
+	assert.NoError(t, summary.Check())
 	assert.Greater(t, min(summary.ReadCount, summary.WriteCount), 20*seedCount)
 	for _, origin := range []ring.Origin{ring.OriginChange, ring.OriginSplit, ring.OriginMerge, ring.OriginRecovery} {
 		assert.Positive(t, summary.ConfigCounts[origin], "active configurations of origin %d", origin)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
@@ -43,7 +44,11 @@ type machine struct {
 	id identity.ID
 	// peer is nil while the machine is down.
 	peer *simulate.Peer
+	// lastDownAt is the time of the latest sweep at which the machine was down or paused.
+	lastDownAt time.Duration
 }
+
+func (m *machine) isRunning() bool { return m.peer != nil && m.peer.Host.IsRunning() }
 
 func (m *machine) getAddress() netip.AddrPort { return virtual.MakeAddress(m.index) }
 
@@ -77,16 +82,35 @@ func (r *run) startNetwork() {
 		m := &machine{index: index, isColluder: index >= honestCount, disk: store.NewMemoryDisk(r.control)}
 		m.disk.SyncDelay = pickRandom(r.random, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
 		r.machines = append(r.machines, m)
-		if r.isGrowing && !m.isColluder && index >= minGroupSize {
+	}
+	r.startMachines(r.machines[:honestCount], r.machines[honestCount:])
+	if r.supervisorHost = host; r.hasProductSupervisor {
+		r.createProductRing(key)
+	} else {
+		r.supervisor = startSupervisor(r, host, key)
+	}
+}
+
+// startMachines starts all machines, or at first only minGroupSize honest ones in a growing ring. A colluder
+// joins that as soon as every group has grown enough to tolerate it.
+func (r *run) startMachines(honest, colluders []*machine) {
+	for rank, m := range honest {
+		if r.isGrowing && rank >= minGroupSize {
 			r.repairAfter(2*heartbeat+r.drawDuration(faultDuration/2), func() { r.start(m) })
 		} else {
 			r.start(m)
 		}
 	}
-	if r.supervisorHost = host; r.hasProductSupervisor {
-		r.createProductRing(key)
-	} else {
-		r.supervisor = startSupervisor(r, host, key)
+	for rank, m := range colluders {
+		if !r.isGrowing || rank == 0 {
+			r.start(m)
+			continue
+		}
+		env.Repeat(r.control, sweepInterval, func() {
+			if configs := r.monitor.ListCurrent(); len(configs) > 0 && !slices.ContainsFunc(configs, func(c *ring.Config) bool { return c.Size() <= 3*(rank+1) }) {
+				r.start(m)
+			}
+		})
 	}
 }
 
@@ -156,7 +180,7 @@ func (r *run) collectTacticCounts(m *machine) {
 
 // listRunning returns the machines that are neither down nor paused.
 func (r *run) listRunning() []*machine {
-	return slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.peer == nil || !m.peer.Host.IsRunning() })
+	return slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return !m.isRunning() })
 }
 
 // pickHonest returns a random running honest machine, or nil.

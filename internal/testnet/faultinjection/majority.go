@@ -25,11 +25,11 @@ func (r *run) listDependentConfigs(id identity.ID) []*ring.Config {
 
 func (r *run) isNeededForMajority(m *machine) bool { return len(r.listDependentConfigs(m.id)) > 0 }
 
-// eraseIdentity records that id never returns. Only a majority that this takes from an existing configuration is an excuse.
+// eraseIdentity records that id never returns. Only a majority that this takes from an existing configuration excuses unavailability.
 func (r *run) eraseIdentity(id identity.ID) {
 	for _, config := range r.listDependentConfigs(id) {
 		if !r.erasedIDs[id] && r.countSurvivors(config) == config.Majority() {
-			r.monitor.ReportBrokenAssumption(config.Prefix, "%s has less than a majority of honest members left", config.Ref)
+			r.monitor.ReportLostMajority(config.Prefix, "%s has less than a majority of honest members left", config.Ref)
 		}
 	}
 	r.erasedIDs[id] = true

@@ -89,9 +89,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
-	if r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0 {
-		r.isGrowing, r.colluderSlots = true, min(r.colluderSlots, 1)
-	}
+	r.isGrowing = r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0
 	if r.hasExpiry && r.certificateLifetime != 0 && !slices.Contains(r.tactics, "pruned_answer") {
 		// Its occasion is too rare for a random subset of the tactics.
 		r.tactics = append(r.tactics, "pruned_answer")
@@ -133,6 +131,7 @@ func (r *run) runPhases() {
 func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {
 	for deadline := r.network.Now() + timeout; r.network.Now() < deadline && r.monitor.Findings().Violation == ""; {
 		r.network.RunFor(sweepInterval)
+		r.recordDownMachines()
 		if r.monitor.Sweep(); isDone() {
 			return
 		}

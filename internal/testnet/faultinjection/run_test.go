@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
@@ -91,4 +92,51 @@ func TestOnlyASuccessorWithoutAMajorityIsTheOpenBug(t *testing.T) {
 		require.Equal(t, erasedCount == 1, findings.IsFailure(), name)
 		require.Empty(t, findings.ExcusedViolation, name)
 	}
+}
+
+func TestLostMajorityExcusesNoWrongAnswer(t *testing.T) {
+	r := newRun(1, nil)
+	r.groupSize, r.genesisDepth, r.colluderSlots = 4, 0, 0
+	r.startNetwork()
+	r.waitUntil(faultDuration, func() bool { return len(r.monitor.ListConverged()) > 0 })
+	for _, member := range r.monitor.ListCurrent()[0].Members[1:] {
+		r.eraseIdentity(member.ID)
+	}
+	r.monitor.RecordSaved(keyspace.Key{}, record.Version{Sequence: 1})
+	require.Contains(t, r.monitor.Findings().BrokenAssumption, "honest members left")
+	require.Contains(t, r.monitor.Findings().Violation, "saved write lost")
+}
+
+func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
+	for name, hasLostPeers := range map[string]bool{"all peers run": false, "only the new members run": true} {
+		r := newRun(1, nil)
+		r.groupSize, r.genesisDepth, r.colluderSlots, r.hasProductSupervisor, r.tactics = 7, 0, 2, true, nil
+		r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots)
+		r.startNetwork()
+		r.waitUntil(2*registrationDelay, func() bool { return false })
+		// The last machines are the colluders.
+		dropped, kept := r.machines[:len(r.machines)-minGroupSize], r.machines[len(r.machines)-minGroupSize:]
+		config := &ring.Config{Ref: ring.Ref{Epoch: 9}, NetworkID: r.ring.ID, ListNumber: 1 << 62}
+		list := &ring.CandidateList{Number: config.ListNumber, Size: minGroupSize}
+		for _, m := range kept {
+			config.Members = append(config.Members, m.getContact().ToMember())
+		}
+		for index := range list.ReserveStart() {
+			list.Candidates = append(list.Candidates, kept[index%len(kept)].getContact())
+		}
+		list.Sign(r.ring.ID, r.product.key)
+		for _, m := range dropped {
+			if hasLostPeers {
+				r.crash(m)
+			}
+		}
+		r.recordListSize(&message.Assignment{List: list})
+		r.monitor.CheckFaultLimit(config)
+		require.Equal(t, !hasLostPeers, r.monitor.Findings().IsFailure(), name)
+	}
+}
+
+func TestManyOpenBugsFailACampaign(t *testing.T) {
+	require.NoError(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 50)}).Check())
+	require.ErrorContains(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 150)}).Check(), "150 of 10000 seeds ended in the open bug")
 }

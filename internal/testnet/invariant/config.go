@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"cmp"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
@@ -106,9 +107,14 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 			m.excuseWrongAnswers(predecessor.Prefix, "%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
 		}
 	}
-	switch faultyCount := m.countFaulty(config.Config); {
+	m.CheckFaultLimit(config.Config)
+}
+
+// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption or as a violation.
+func (m *Monitor) CheckFaultLimit(config *ring.Config) {
+	switch faultyCount := m.countFaulty(config); {
 	case faultyCount <= computeFaultLimit(config.Size()):
-	case m.areFaultsInjected(config.Config):
+	case m.areFaultsInjected(config):
 		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	default:
 		m.recordViolation(config.Prefix, "weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
@@ -116,10 +122,11 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 }
 
 // areFaultsInjected reports whether config would be beyond its fault limit even if the product had
-// given it a full size and no colluders beyond those of its lists.
+// given it the size that the faults allow, and no colluders beyond those of its lists.
 func (m *Monitor) areFaultsInjected(config *ring.Config) bool {
 	oldDiskCount := CountMembers(config, func(id identity.ID) bool { return m.oldDisks[id] })
-	return m.groupSize == 0 || min(m.countFaulty(config), m.colluderLimit+oldDiskCount) > computeFaultLimit(m.groupSize)
+	groupSize := cmp.Or(m.shortListSizes[config.ListNumber], m.groupSize)
+	return groupSize == 0 || min(m.countFaulty(config), m.colluderLimit+oldDiskCount) > computeFaultLimit(groupSize)
 }
 
 // computeFaultLimit does not call ring.Config.FaultLimit, so that a defect there excuses nothing.

@@ -1,9 +1,9 @@
 // Package invariant checks the safety of a simulated network from the state of all its peers, and
 // tells a violation of the protocol from a run that has left the protocol's assumptions.
 //
-// A range leaves the assumptions if it is reopened, if a configuration has more faulty members than it
-// tolerates, or if a fault takes its honest majority. A recovery with too many faulty members excuses
-// only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
+// A range leaves the assumptions if it is reopened, or if a configuration has more faulty members than it
+// tolerates. A fault that takes its honest majority excuses only unavailability, and a recovery with too
+// many faulty members only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
 // restarted from an old disk image.
 package invariant
 
@@ -48,6 +48,8 @@ type Monitor struct {
 	excusedPrefixes, lostPrefixes []keyspace.Prefix
 	// groupSize and colluderLimit are set by SetGroupLimits.
 	groupSize, colluderLimit int
+	// shortListSizes holds the sizes that AllowShortList has set, by list number.
+	shortListSizes map[uint64]int
 
 	peers     []*peer
 	peersByID map[identity.ID]*peer
@@ -77,7 +79,7 @@ func NewMonitor(getTime func() time.Duration) *Monitor {
 		getTime: getTime, findings: Findings{ConfigCounts: map[ring.Origin]int{}},
 		peersByID: map[identity.ID]*peer{}, colluders: map[identity.ID]bool{}, oldDisks: map[identity.ID]bool{},
 		configs: map[ring.Hash]*observedConfig{}, successors: map[ring.Hash][]*observedConfig{},
-		saved: map[keyspace.Key]record.Version{},
+		saved: map[keyspace.Key]record.Version{}, shortListSizes: map[uint64]int{},
 	}
 }
 
@@ -109,6 +111,12 @@ func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 // configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
 func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int) {
 	m.groupSize, m.colluderLimit = groupSize, colluderLimit
+}
+
+// AllowShortList declares that the faults alone leave only groupSize peers for the configurations of the list listNumber.
+// The first call for a list counts.
+func (m *Monitor) AllowShortList(listNumber uint64, groupSize int) {
+	m.shortListSizes[listNumber] = cmp.Or(m.shortListSizes[listNumber], groupSize)
 }
 
 // MarkOldDisk counts id against the fault limit from now on, because its disk has lost synced data.
@@ -177,6 +185,12 @@ func (m *Monitor) recordUnavailability(finding *string, prefix keyspace.Prefix, 
 func (m *Monitor) ReportBrokenAssumption(prefix keyspace.Prefix, format string, arguments ...any) {
 	m.markLost(prefix)
 	m.excuseWrongAnswers(prefix, format, arguments...)
+}
+
+// ReportLostMajority records that the range prefix need not serve again. Its answers must still be right.
+func (m *Monitor) ReportLostMajority(prefix keyspace.Prefix, format string, arguments ...any) {
+	m.markLost(prefix)
+	m.findings.BrokenAssumption = cmp.Or(m.findings.BrokenAssumption, m.describe(format, arguments...))
 }
 
 func (m *Monitor) excuseWrongAnswers(prefix keyspace.Prefix, format string, arguments ...any) {
