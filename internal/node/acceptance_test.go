@@ -100,6 +100,15 @@ func TestRefusedHalfOfAGroupResumesOnceTheOtherHalfIsCopiedToo(t *testing.T) {
 	n.requireAllSaved()
 }
 
+// isSignerOf reports whether update has a statement of p. A distributor also forwards those of other members.
+func (p *testPeer) isSignerOf(update *message.Update) bool {
+	return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
+		return slices.ContainsFunc(p.Groups.Statuses(), func(status group.Status) bool {
+			return message.NewTag(status.Config.Hash()) == update.Tag && status.Slot == int(statement.Slot)
+		})
+	})
+}
+
 func TestBackupOfAMinorityIsRefused(t *testing.T) {
 	for name, prepare := range map[string]func(n *testNetwork) (restored []*testPeer){
 		"running network": func(n *testNetwork) []*testPeer { return n.peers[:3] },
@@ -133,7 +142,9 @@ func TestBackupOfAMinorityIsRefused(t *testing.T) {
 			n.acceptBackups(restored)
 			n.isWithheld = func(peer *testPeer, m message.Message) bool {
 				update, isUpdate := m.(*message.Update)
-				require.False(t, isUpdate && len(update.Statements) > 0 && slices.Contains(restored, peer), "an unconfirmed identity has signed")
+				if isUpdate && slices.Contains(restored, peer) {
+					require.False(t, peer.isSignerOf(update), "an unconfirmed identity has signed")
+				}
 				return false
 			}
 			n.restartPeers(restored)

@@ -16,8 +16,8 @@ import (
 func TestFailuresShareAnEpoch(t *testing.T) {
 	const groupSize = 3 * ring.ListsPerTerm
 	n := startNetwork(t, groupSize+12, groupSize, 0)
-	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Second)[0]
+	// The first list comes at a random time, and would end the batch early. The next one is an interval away.
+	config := n.waitUntilHealthy(2*n.parameters.Timing.ListInterval, func(configs []*ring.Config) bool { return configs[0].Epoch > 1 })[0]
 	requireOneEpoch := func(timeout time.Duration, reason string) {
 		next := n.waitUntilHealthy(timeout)[0]
 		require.Equal(t, config.Epoch+1, next.Epoch, reason)

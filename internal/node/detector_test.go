@@ -25,7 +25,7 @@ func (n *testNetwork) countDatagrams(messageName string) (datagramCount int) {
 }
 
 func TestRepliesSlowerThanTheProbeTimeoutEvictNobody(t *testing.T) {
-	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
+	n := startNetwork(t, 70, ring.MaxGroupSize, 0, disableRotation)
 	n.RunFor(time.Minute)
 	config := n.waitUntilHealthy(time.Second)[0]
 	n.setDelay(3500 * time.Millisecond)

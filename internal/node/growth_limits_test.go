@@ -36,7 +36,7 @@ func TestKnownBugNewMemberCopiesTombstonesOfAnyAge(t *testing.T) {
 // In a recovery, any one survivor may be the last honest holder of a saved write.
 func TestKnownBugOneSurvivorAddsAnyNumberOfRecordsInARecovery(t *testing.T) {
 	const injectedCount = 4000
-	n := startNetwork(t, 14, 7, 0, disableResizes)
+	n := startNetwork(t, 14, 7, 0, disableResizes, disableRotation)
 	n.RunFor(time.Minute)
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
 	colluder, honest := members[3:4], members[4]

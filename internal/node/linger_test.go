@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -42,7 +43,11 @@ func TestFormerMemberThatAloneHoldsTheActivationPassesItOn(t *testing.T) {
 			require.Empty(t, n.listHealthyGroups())
 
 			isCutOff = false
-			require.Equal(t, next.Ref, n.waitUntilHealthy(30 * time.Second)[0].Ref)
+			require.True(t, n.RunUntil(30*time.Second, func() bool {
+				return n.hasMembership(func(status group.Status) bool { return status.Config.Ref == next.Ref && status.State == "active" })
+			}))
+			// The former member tells one member. Each of the others pulls from random ones, which has no fixed bound.
+			require.Equal(t, next.Ref, n.waitUntilHealthy(3 * time.Minute)[0].Ref)
 			n.RunFor(time.Minute)
 			require.Empty(t, former.Groups.Statuses())
 			n.serveFor(time.Second)

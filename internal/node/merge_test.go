@@ -92,7 +92,8 @@ func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
 			// The lower half does not learn the predecessors of the upper half.
 			return m.Tag == message.NewTag(halves[1].Hash())
 		}
-		return carriesCheckpointVote(m)
+		// The lower half may change its members before it decides the merge.
+		return carriesCheckpointVote(m) && n.hasMembership(func(status group.Status) bool { return status.Config.Prefix.Length == 0 })
 	}
 	n.sendDecision(halves[1], func(next *ring.Config) { next.Origin = ring.OriginMergeRelease })
 	require.True(t, n.RunUntil(3*time.Minute, func() bool { return request != nil }))

@@ -271,6 +271,8 @@ func TestDelayedDuplicatesOfCertifiedRequestsChangeNothing(t *testing.T) {
 	r.exerciseBurst()
 	r.exerciseCertification()
 	r.replayRequests(listRequestTypes(t, "../certified/*/*.go"))
+	// TestKnownBugReplayedNoncesMakeCertifiedReadsFallBack covers the origins from the time of the replay.
+	r.RunFor(2 * r.parameters.Timing.Lease)
 	r.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 
