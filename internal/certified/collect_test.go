@@ -302,6 +302,31 @@ func TestFaultyProposalsPauseTheTurnsForALimitedTime(t *testing.T) {
 	f.requireSequence("a", 0, 10*lifetime)
 }
 
+func TestProposalOfAStandbyPausesTheTurns(t *testing.T) {
+	f := newFixture(t)
+	measureTakeover := func(isStandbyAtWork bool) time.Duration {
+		f.listProposers()
+		f.proposers = nil
+		require.True(t, f.RunUntil(lifetime, func() bool { return len(f.proposers) > 0 }))
+		members := slices.Concat(f.members[f.proposers[0]:], f.members[:f.proposers[0]])
+		// The collector fails just after its round, and the first standby starts none by itself.
+		f.RunFor(500 * time.Millisecond)
+		members[0].configs, members[1].configs, f.proposers = nil, nil, nil
+		failedAt := f.Now()
+		if f.RunFor(f.network.Timing.GetCertificatePeriod(lifetime)); isStandbyAtWork {
+			proposal := new(message.StateProposal)
+			proposal.Claim.Ref = f.config.Ref
+			for _, member := range members[2:] {
+				members[1].transport.Send(member.getContact(), proposal)
+			}
+		}
+		require.True(t, f.RunUntil(2*lifetime, func() bool { return len(f.proposers) > 0 }))
+		members[0].configs, members[1].configs = members[2].configs, members[2].configs
+		return f.Now() - failedAt
+	}
+	require.InDelta(t, 1.2, (measureTakeover(true) - measureTakeover(false)).Seconds(), 0.1)
+}
+
 func TestCheckpointIsTheBaseOfTheFirstProposal(t *testing.T) {
 	f := newFixture(t)
 	f.replaceMembers((f.listProposers()[0] + 3) % groupSize)

@@ -59,7 +59,9 @@ func (c *cluster) loseVersionAfterRead(runBetween func(reader *testPeer, members
 
 func TestReaderKeepsAVersionThatAllMembersHaveLost(t *testing.T) {
 	c := newCluster(t)
-	c.requireRecord(c.loseVersionAfterRead(c.readOtherKeys))
+	reader, unsynced := c.loseVersionAfterRead(c.readOtherKeys)
+	c.requireRecord(reader, unsynced)
+	require.Greater(t, c.put(reader, record.Record{Name: "presence"}).Sequence, unsynced.Sequence)
 }
 
 func TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 const (
@@ -144,4 +145,22 @@ func TestWatchDeliversNoPushedValueAfterItsExpiry(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		require.Equal(t, expected, *results)
 	}
+}
+
+// A quorum of 16 has 11 votes, of which 6 may be honest. That is no majority, so the reader needs more.
+func TestExpiryNeedsNoCheckBesideFaultLimitLiars(t *testing.T) {
+	c := newCluster(t)
+	members, saved, checkCount := c.addMembers(16), c.signExpiring(1, testLifetime), 0
+	proof := c.startGroup("*", 1, members)
+	c.storeRecord(saved, members)
+	for _, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			if read, isRead := request.Message.(*message.Read); isRead && read.Deadline != 0 {
+				checkCount++
+			}
+			return false
+		}
+	}
+	c.requireTimelyExpiry(saved, members[:5], proof)
+	knownbug.ExpectFailure(t, "reads with a deadline", func(t require.TestingT) { require.Zero(t, checkCount, "reads with a deadline") })
 }

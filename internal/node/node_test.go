@@ -110,14 +110,18 @@ func TestSupervisorRecoversASingleGroup(t *testing.T) {
 }
 
 func TestLostRangeIsUnavailableUntilItsDisksReturn(t *testing.T) {
-	n := startNetwork(t, 12, 10, 0)
-	victims := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:7]
-	crashPeers(victims)
-	n.RunFor(20 * time.Minute)
-	require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
-	n.restartPeers(victims)
-	n.waitUntilHealthy(2 * time.Minute)
-	n.requireAllSaved()
+	for name, victimCount := range map[string]int{"half": 5, "all but f": 7} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 12, 10, 0)
+			victims := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:victimCount]
+			crashPeers(victims)
+			n.RunFor(20 * time.Minute)
+			require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+			n.restartPeers(victims)
+			n.waitUntilHealthy(2 * time.Minute)
+			n.requireAllSaved()
+		})
+	}
 }
 
 func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {

@@ -18,6 +18,9 @@ import (
 
 func disableResizes(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour }
 
+// disableRotation postpones the first list after the genesis, which otherwise ends terms at a random time from 225 s on.
+func disableRotation(timing *ring.Timing) { timing.ListInterval = 24 * time.Hour }
+
 func countRunning(peers []*testPeer) (runningCount int) {
 	for _, peer := range peers {
 		if peer.host.IsRunning() {
@@ -92,7 +95,8 @@ func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 60, 16, 2, disableResizes, func(timing *ring.Timing) { timing.Lease = time.Minute })
 			n.RunFor(time.Minute)
-			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])[:insideCount]
+			stalled := n.waitUntilHealthy(time.Second)[0]
+			members := n.listMembers(stalled)[:insideCount]
 			isInside := map[netip.AddrPort]bool{n.supervisorHost.Address(): true}
 			for _, peer := range n.peers {
 				isInside[peer.host.Address()] = slices.Contains(members, peer) || len(peer.Groups.Proofs()) == 0 && peer.index%2 == 0
@@ -110,6 +114,16 @@ func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
 			}
 			n.RunFor(3 * time.Minute)
 			require.Equal(t, insideCount > 8, hasRequested, "only a majority requests an order")
+			// The supervisor must not rely on that restraint.
+			request := n.signRequest(stalled, buildRecovery(stalled))
+			request.Reports = buildCertificate(slices.DeleteFunc(n.signAsMembers(stalled, request.Reports.Claim), func(s *ring.Statement) bool {
+				return !isInside[stalled.Members[s.Slot].Address]
+			}))
+			env.Repeat(members[0].host, time.Second, func() { members[0].Transport.Send(n.parameters.Supervisor, request) })
+			n.RunFor(3 * time.Minute)
+			for _, peer := range members {
+				require.Zero(t, peer.Groups.Counters().Recoveries)
+			}
 			require.Zero(t, n.supervisor.Proofs()[0].Config().Generation)
 		})
 	}
@@ -148,12 +162,31 @@ func TestSupervisorWaitsForTheArbiterAndThenExcludesARivalOrder(t *testing.T) {
 	require.Equal(t, stalled.Quorum(), route.Steps[0].Recovery.Order.Threshold(stalled), "all members answer")
 }
 
+// waitUntilActive runs until peers are all active in one recovered configuration, which may have vacant slots, and returns it.
+func (n *testNetwork) waitUntilActive(timeout time.Duration, peers []*testPeer) *ring.Config {
+	n.t.Helper()
+	for deadline := n.Now() + timeout; n.Now() < deadline; n.RunFor(time.Second) {
+		activeCounts := map[ring.Ref]int{}
+		for _, peer := range peers {
+			for _, status := range peer.Groups.Statuses() {
+				if status.State != "active" || status.Config.Generation == 0 {
+					continue
+				}
+				if activeCounts[status.Config.Ref]++; activeCounts[status.Config.Ref] == len(peers) {
+					return status.Config
+				}
+			}
+		}
+	}
+	require.FailNow(n.t, "the peers are not all active in a recovered configuration", "after %s", timeout)
+	return nil
+}
+
 func TestSingleGroupWithoutSparePeersShrinksInItsRecovery(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0)
 	n.RunFor(time.Minute)
 	crashPeers(n.peers[:7])
-	require.True(t, n.RunUntil(time.Minute, func() bool { return n.supervisor.Proofs()[0].Config().Generation > 0 }))
-	recovered := n.supervisor.Proofs()[0].Config()
+	recovered := n.waitUntilActive(time.Minute, n.peers[7:])
 	require.Equal(t, 10, recovered.Size())
 	require.Equal(t, 3, recovered.FaultLimit(), "a recovery from 9 of 16 members tolerates 3 faulty ones")
 	n.serveFor(time.Second)

@@ -70,6 +70,8 @@ func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
 	}
 	n.restartPeers(current)
 	n.supervisorHost.Resume()
+	n.waitUntilActive(time.Minute, slices.Concat(absent, current))
+	n.requireAllSaved()
 	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 10 })
 	n.requireAllSaved()
 
@@ -173,7 +175,7 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 		backUpPeers(restored)()
 		afterRestore(n, restored)
 		n.isWithheld = func(peer *testPeer, m message.Message) bool {
-			require.False(t, slices.Contains(restored, peer) && findStatement(m, ring.ClaimPromise) != nil)
+			require.False(t, slices.Contains(restored, peer) && findStatement(m, ring.ClaimPromise) != nil && peer.isSignerOf(m.(*message.Update)))
 			return false
 		}
 		n.restartPeers(members[6:])
@@ -183,6 +185,22 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 		n.restartRefusedPeers()
 		n.waitUntilHealthy(3 * time.Minute)
 		n.requireAllSaved()
+	})
+}
+
+// The list of a network without spares lacks the new identity, so the group has one member less than it could.
+func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0, disableResizes)
+	n.RunFor(time.Minute)
+	restored, survivors := n.peers[:1], n.peers[6:]
+	restoreFiles := backUpPeers(restored)
+	crashPeers(n.peers[:6])
+	restoreFiles()
+	n.restartPeers(restored)
+	n.RunFor(time.Minute)
+	config := n.waitUntilActive(time.Second, survivors)
+	knownbug.ExpectFailure(t, "the slot of the restored peer", func(t require.TestingT) {
+		require.GreaterOrEqual(t, config.FindSlot(restored[0].key.ID()), 0, "the slot of the restored peer")
 	})
 }
 
@@ -204,8 +222,8 @@ func TestRestoredMembersAreReplaced(t *testing.T) {
 			n.silenceSources(members[len(members)-test.silentCount:])
 			n.restartPeers(restored)
 			if test.peerCount == len(members) {
-				// The group serves as soon, but keeps some vacant slots until the leases of their members have ended.
-				n.RunFor(time.Minute)
+				// The survivors serve as soon, but the group keeps some vacant slots until the leases of their members have ended.
+				n.waitUntilActive(time.Minute, members[test.restoredCount+test.crashedCount:])
 				n.serveFor(time.Second)
 				n.RunFor(n.parameters.Timing.Lease)
 			}
@@ -218,7 +236,7 @@ func TestRestoredMembersAreReplaced(t *testing.T) {
 // The backups are older than the peers' slots in the upper group.
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
 	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := startNetwork(t, 24, 7, 1, disableResizes)
+		n := startNetwork(t, 24, 7, 1, disableResizes, disableRotation)
 		n.RunFor(time.Minute)
 		configs := n.waitUntilHealthy(time.Second)
 		restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:2]

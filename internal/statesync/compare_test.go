@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -43,6 +44,15 @@ func TestComparisonCostFollowsTheDifference(t *testing.T) {
 		require.LessOrEqual(t, source.RequestCount, test.maxRequestCount)
 		require.Less(t, int(byteCount-previousBytes), test.maxByteCount)
 	}
+}
+
+func TestComparisonOfEqualStoresCostsUnder500Bytes(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 10_000, 1, 0)
+	source, local := g.AddPeer(records...), g.AddPeer(records...)
+	_, err := runComparison(g, local, source, statesync.Comparison{})
+	require.NoError(t, err)
+	_, byteCount := g.CountTraffic()
+	knownbug.ExpectFailure(t, `is not less than "500"`, func(t require.TestingT) { require.Less(t, int(byteCount), 500) })
 }
 
 func TestComparisonOfRandomStoresIsExactUnderLoss(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -195,4 +196,41 @@ func TestCancelledMergeSendsNothingMore(t *testing.T) {
 	sources[0].RequestCount = 0
 	g.RunFor(time.Minute)
 	require.Zero(t, sources[0].RequestCount)
+}
+
+func TestMergeContinuesAfterATimeout(t *testing.T) {
+	const stallDuration = 30 * time.Second
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 100, 1, 10)
+	sources, member := g.AddPeers(1, records...), g.AddPeer(records[1:]...)
+	stallEnd, replyCount := g.Now()+stallDuration, 0
+	// The only source falls silent after its first reply.
+	sources[0].EditReply = func(_, reply message.Message) message.Message {
+		if replyCount++; replyCount > 1 && g.Now() < stallEnd {
+			return nil
+		}
+		return reply
+	}
+	require.InDelta(t, 1.5*stallDuration.Seconds(), runMerge(g, member, describeMerge(sources)).Seconds(), stallDuration.Seconds()/2)
+	member.RequireHolds(records...)
+}
+
+func TestLargeDifferenceNeedsMoreThanFaultLimitSources(t *testing.T) {
+	for aheadCount, expectedCount := range map[int]int{faultLimit: 0, faultLimit + 1: 100} {
+		g := syncgroup.New(t, 1)
+		sources, member := g.AddPeers(groupSize), g.AddPeer()
+		syncgroup.PutRecords(sources[:aheadCount], syncgroup.SignRecords(t, 100, 1, 10)...)
+		runMerge(g, member, describeMerge(sources))
+		require.Equal(t, expectedCount, member.CountRecords(), "%d sources are ahead", aheadCount)
+	}
+}
+
+// A quorum lacks each of these records, so none was saved.
+func TestMergeRefutesEachKeySeparately(t *testing.T) {
+	g := syncgroup.New(t, 1)
+	sources, member := g.AddPeers(groupSize), g.AddPeer()
+	for index, r := range syncgroup.SignRecords(t, groupSize, 1, 10) {
+		syncgroup.PutRecords(sources[index:index+1], r)
+	}
+	runMerge(g, member, describeMerge(sources))
+	knownbug.ExpectFailure(t, "but was 43", func(t require.TestingT) { require.Zero(t, member.CountRecords()) })
 }

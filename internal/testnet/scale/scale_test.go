@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 
@@ -41,7 +42,9 @@ func TestCertifiedReadsNeedFewerDatagramsThanAQuorum(t *testing.T) {
 		t.Logf("lifetime %s: %.0f datagrams for each lookup", certificateLifetime, result.Steady.Datagrams)
 		return float64(result.Steady.Datagrams)
 	}
-	assert.Less(t, countDatagrams(4*time.Second), countDatagrams(0)*4/5)
+	certifiedCount := countDatagrams(4 * time.Second)
+	assert.Less(t, certifiedCount, countDatagrams(0)*4/5)
+	knownbug.ExpectFailure(t, `is not less than "64"`, func(t require.TestingT) { require.Less(t, certifiedCount, float64(s.Pollen.GroupSize)) })
 }
 
 func TestPeerWithATokenSendsNoPadding(t *testing.T) {
