@@ -23,6 +23,9 @@ It still signs no short list for a group of which at most f members answer. Safe
 | Members refuse a short list until their own is exhausted | They would disagree on the list, and so on every proposal |
 | Former candidates in every list | Each rotation in a network without spare peers would first invite all that have left |
 
+**A bug that the fix exposed**, found by another model developer on other seeds: after a minute, an epoch took whichever candidate the search had reached, and so rotated a running member out for a departed peer.
+Any list with many departed peers could do that. The epoch waits while the search advances, unless many slots are vacant and a candidate has answered (`TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne`).
+
 **Tests.** All of `internal/node/isolated_supervisor_test.go`. Before the fix, it fails with 7, 9 and 10 members reached, and with both restarts of the supervisor.
 
 **Cost.** After a real decline, the first shrinking epoch or recovery waits until the departed peers have failed their invitations. Members of 770dcd6 try them one by one, and may give one a slot meanwhile.

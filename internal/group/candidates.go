@@ -14,9 +14,11 @@ import (
 
 // candidateSet tracks the invitations to the candidates of one list, by list index.
 type candidateSet struct {
-	list    *ring.CandidateList
-	states  map[uint16]*candidateState
-	resetAt time.Duration
+	list   *ring.CandidateList
+	states map[uint16]*candidateState
+	// advancedAt is when states was last reset, or the reports first skipped skippedCount candidates.
+	advancedAt   time.Duration
+	skippedCount int
 }
 
 type candidateState struct {
@@ -30,10 +32,13 @@ type candidateState struct {
 // overdue ones are skipped, so that a run of failed candidates is found at once. It returns
 // the number of chosen candidates that have not copied the range, and whether all have answered.
 func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *message.Proposal, chosen []uint16) (laggingCount int, haveAnswered bool) {
-	// With no candidate left, the failed ones get another chance after each batch interval.
+	// With no candidate left, the failed ones get another chance a batch interval after the search.
 	needsCandidates := m.lacksCandidates || list != nil && m.config.Size() < int(list.Size)
-	if m.candidates.list != list || needsCandidates && m.env.Now()-m.candidates.resetAt > m.timing.batch {
-		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, resetAt: m.env.Now()}
+	if m.candidates.list != list || needsCandidates && m.env.Now()-m.candidates.advancedAt > m.timing.batch {
+		m.candidates = candidateSet{list: list, states: map[uint16]*candidateState{}, advancedAt: m.env.Now()}
+	}
+	if len(proposal.Skipped) > m.candidates.skippedCount {
+		m.candidates.skippedCount, m.candidates.advancedAt = len(proposal.Skipped), m.env.Now()
 	}
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
@@ -70,6 +75,12 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		}
 	}
 	return laggingCount, haveAnswered
+}
+
+// isSkippingCandidates reports whether the search for running candidates advances, although the invitations and reports of its
+// next step take time.
+func (m *membership) isSkippingCandidates() bool {
+	return m.env.Now()-m.candidates.advancedAt < overload.ExtendTimeout(m.transport, 3*m.timing.probe, overload.Fallback)
 }
 
 // probeNextCandidates invites count candidates beyond those that filled has chosen, without a copy, unless the chosen have answered.

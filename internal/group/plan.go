@@ -104,6 +104,9 @@ func (m *membership) reviewPlan() {
 		m.scheduleTick(m.timing.overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.debounce)
+	case !hasTransition && !haveAnswered && m.isSkippingCandidates() && (!m.hasManyVacancies(proposal) || m.countAnswered(uncapped.chosen) == 0):
+		// The timeout would give slots, also those of running members, to candidates that have left.
+		m.scheduleTick(m.timing.overdue)
 	case hasTransition || isUrgent && areCopied || remaining <= 0:
 		m.dueSince = now
 	default:

@@ -93,3 +93,18 @@ func TestGroupShrinksOnceItsFormerCandidatesHaveLeft(t *testing.T) {
 	require.Equal(t, 14, n.waitUntilHealthy(time.Minute)[0].Size())
 	n.serveFor(time.Second)
 }
+
+func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
+	n := startNetwork(t, 110, 16, 0, disableResizes)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	config := n.waitUntilHealthy(time.Minute)[0]
+	spares := n.listSparePeers(config)
+	departed := spares[:len(spares)-1]
+	crashPeers(departed)
+	n.sendList(config, ring.ResizeNone, spares)
+	n.inspectProvenConfigs(10*time.Minute, func(proven *ring.Config) {
+		require.Zero(t, countMembers(proven, departed), "a departed candidate has received a slot")
+	})
+	require.Equal(t, 1, countMembers(n.waitUntilHealthy(time.Second)[0], spares))
+}
