@@ -103,6 +103,9 @@ func (p *Permits) ReportRefusals(refusalCount int) {
 
 // Release ends or withdraws the claims. It is idempotent.
 func (p *Permits) Release(succeeded bool) {
+	if p.ofRange != nil {
+		p.ofRange.pauseGrants(succeeded, p.signal.GetLoadDelay())
+	}
 	p.ofRange.release(succeeded)
 	p.ofClient.release(succeeded)
 }

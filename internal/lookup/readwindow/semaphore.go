@@ -13,6 +13,14 @@ const minRejectionLength = 1024
 // lateDivisor gives the part of its timeout after which a waiting read is late.
 const lateDivisor = 4
 
+// A window of one read is still too large if many clients share a group. Each further congested round doubles the
+// pause before the next, which is a multiple of the load signal: a range that is merely unavailable causes none.
+const (
+	minPauseFactor = 8
+	maxPauseFactor = 128
+	maxPause       = 8 * time.Second
+)
+
 // semaphore is a congestion window of reads. Its capacity halves when a read meets congestion, and grows
 // with each that succeeds without. The excess of an overload thus waits in the client, where it costs nothing.
 //
@@ -26,13 +34,16 @@ type semaphore struct {
 	// waiting and late are in order of arrival. The newest of late is admitted first.
 	waiting, late []*permit
 	isScheduled   bool
+	// pauseFactor is zero unless the capacity is 1. No read starts before resumesAt.
+	pauseFactor int
+	resumesAt   time.Duration
 }
 
 func newSemaphore(e env.Env, maxCapacity int) semaphore {
 	return semaphore{env: e, maxCapacity: maxCapacity, capacity: maxCapacity}
 }
 
-// permit is one read's claim on a semaphore. The methods of a nil permit do nothing.
+// permit is one read's claim on a semaphore. A nil permit ignores reportCongestion and release.
 type permit struct {
 	semaphore *semaphore
 	onGranted func()
@@ -49,7 +60,7 @@ type permit struct {
 func (s *semaphore) acquire(deadline time.Duration, onGranted func()) *permit {
 	now := s.env.Now()
 	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, congestionMemory) {
-		s.capacity = s.maxCapacity
+		s.capacity, s.pauseFactor, s.resumesAt = s.maxCapacity, 0, 0
 	}
 	p := &permit{semaphore: s, lateAt: now + (deadline-now)/lateDivisor, onGranted: onGranted, initialGrantCount: s.grantCount}
 	s.waiting = append(s.waiting, p)
@@ -68,6 +79,27 @@ func (p *permit) reportCongestion() {
 	}
 }
 
+// pauseGrants delays the next round after that of p. It precedes the release of p.
+func (p *permit) pauseGrants(succeeded bool, loadDelay time.Duration) {
+	if p.isReleased || p.grantedAt == 0 {
+		return
+	}
+	s := p.semaphore
+	switch {
+	case loadDelay == 0 || succeeded && !p.isCongested:
+		if s.pauseFactor /= 2; s.pauseFactor < minPauseFactor {
+			s.pauseFactor = 0
+		}
+	case p.isCongested && s.capacity == 1:
+		s.pauseFactor = min(max(2*s.pauseFactor, minPauseFactor), maxPauseFactor)
+	}
+	if pause := min(time.Duration(s.pauseFactor)*loadDelay, maxPause); pause > 0 {
+		pause = env.AddJitter(s.env, pause)
+		s.resumesAt = s.env.Now() + pause
+		s.env.After(pause, s.scheduleGrants)
+	}
+}
+
 // release ends or withdraws the claim. It is idempotent.
 func (p *permit) release(succeeded bool) {
 	if p == nil || p.isReleased {
@@ -78,7 +110,7 @@ func (p *permit) release(succeeded bool) {
 		s.succeededAt = s.env.Now()
 	}
 	if p.grantedAt != 0 {
-		if s.used--; succeeded && !p.isCongested {
+		if s.used--; succeeded && !p.isCongested && s.pauseFactor == 0 {
 			s.capacity = min(s.capacity+1, s.maxCapacity)
 		}
 	}
@@ -94,7 +126,7 @@ func (s *semaphore) scheduleGrants() {
 }
 
 func (s *semaphore) grant() {
-	for s.sortOutLate(); s.used < s.capacity && len(s.waiting)+len(s.late) > 0; s.sortOutLate() {
+	for s.sortOutLate(); s.used < s.capacity && s.env.Now() >= s.resumesAt && len(s.waiting)+len(s.late) > 0; s.sortOutLate() {
 		var p *permit
 		if len(s.waiting) > 0 {
 			p, s.waiting = s.waiting[0], s.waiting[1:]

@@ -47,3 +47,31 @@ func TestLateReadsAreRejectedOnlyIfTheQueueOutlastsTheirTimeout(t *testing.T) {
 		require.LessOrEqual(t, rejectedCount, readCount-minRejectionLength)
 	}
 }
+
+func TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised(t *testing.T) {
+	const loadDelay = 100 * time.Millisecond
+	c := virtual.New(1)
+	window := newSemaphore(c.AddHost("client", virtual.MakeAddress(1)), MaxRangeReads)
+	c.RunFor(time.Second)
+	// runRounds runs count rounds in a row, and returns the wait of the last.
+	runRounds := func(count int, succeeded bool, loadDelay time.Duration) (wait time.Duration) {
+		for range count {
+			queuedAt, isGranted := c.Now(), false
+			claim := window.acquire(c.Now()+time.Minute, func() { isGranted = true })
+			require.True(t, c.RunUntil(time.Minute, func() bool { return isGranted }))
+			wait = c.Now() - queuedAt
+			if c.RunFor(time.Millisecond); !succeeded {
+				claim.reportCongestion()
+			}
+			claim.pauseGrants(succeeded, loadDelay)
+			claim.release(succeeded)
+		}
+		return wait
+	}
+	require.Zero(t, runRounds(20, false, 0), "an unavailable range")
+	require.InEpsilon(t, minPauseFactor*loadDelay, runRounds(2, false, loadDelay), 0.25)
+	require.InEpsilon(t, maxPause, runRounds(20, false, loadDelay), 0.25)
+	require.Zero(t, runRounds(6, true, loadDelay), "successes end the pauses")
+	runRounds(20, false, loadDelay)
+	require.Zero(t, runRounds(2, false, 0), "the end of the load ends the pauses")
+}

@@ -68,11 +68,13 @@ func TestSavedWritesReturnAfterAnOverloadWithChurn(t *testing.T) {
 	require.True(t, result.Check.Passed(), result.Check.Examples)
 }
 
-// 9 of the 16 members crash. With free computation, the group replaces them in time.
-func TestKnownBugSaturatedGroupReplacesNobodyAndLosesItsMajority(t *testing.T) {
-	check := runOverload(t, "saturated_storm", 30).Check
-	require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
-	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.Zero(t, check.LostWrites, "unreadable saved writes") })
+// 9 of the 16 members crash, so the group keeps its majority only by replacing some during the overload.
+func TestSaturatedGroupReplacesItsDeadMembers(t *testing.T) {
+	result := runOverload(t, "saturated_storm", 30)
+	require.Less(t, float64(result.Lookups.SuccessShare), 0.5, "the surge is no overload")
+	require.Positive(t, result.AuditedKeys)
+	require.Zero(t, result.Check.LostWrites, "unreadable saved writes")
+	require.True(t, result.Check.Passed(), result.Check.Examples)
 }
 
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
