@@ -28,6 +28,8 @@ type clockQuery struct {
 	call       *collection.Call
 	deadline   uint64
 	isDecisive func(*collection.Tally) bool
+	// startedAt is when the first request was built. Every vote is cast after it.
+	startedAt clockReading
 	// attempt counts the earlier queries that were not decisive.
 	attempt int
 	// isAwaitingLateVotes is set once a quorum has voted without a decision.
@@ -61,23 +63,26 @@ func (r *read) startExpiryCheck(held quorum.Candidate) {
 		attempt = r.check.attempt + 1
 	}
 	r.check = &clockQuery{attempt: attempt, deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.Advance}
-	r.check.ask(r.client, r.call.Key, r.call.Deadline, r.call.Trace)
+	// It runs under the permit of the read, because waiting for another one could deadlock.
+	r.check.createCall(r.client, r.call.Key, r.call.Deadline, r.call.Trace).StartNamed()
 	r.call.AddCleanup(r.check.call.Stop)
 }
 
-// ask starts the query in the group of key. It runs under the permit of its read or write, because
-// waiting for another one could deadlock.
-func (x *clockQuery) ask(c *Client, key keyspace.Key, callDeadline time.Duration, trace tracing.Tracer) {
+// createCall returns the call of the query in the group of key. The votes differ, so that must name
+// the members: a forwarder would look for equal ones.
+func (x *clockQuery) createCall(c *Client, key keyspace.Key, callDeadline time.Duration, trace tracing.Tracer) *collection.Call {
 	// An adjacent key has the same members and no record, so their votes differ only by their clocks.
 	key[len(key)-1] ^= byte(1 + c.env.Random().IntN(255))
 	x.client, x.call = c, c.collector.NewCall(x, key, callDeadline, trace)
-	// The votes differ, so the query names the members: a forwarder would look for equal ones.
-	x.call.StartNamed()
+	return x.call
 }
 
 func (*clockQuery) AcceptRoute(*routing.Route) {}
 
 func (x *clockQuery) BuildQuery(header message.QueryHeader, _ bool) message.Query {
+	if x.startedAt == (clockReading{}) {
+		x.startedAt = x.client.readClocks()
+	}
 	return &message.Read{QueryHeader: header, Key: x.call.Key, Deadline: x.deadline}
 }
 

@@ -98,18 +98,17 @@ func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onD
 // queryNetworkTime makes one query. It asks more members than a quorum unless isSufficient holds for their
 // median. The median of the result may be unusable.
 func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, attempt int, isSufficient func(quorum.MedianTime) bool, onDone func(timeSample, error)) env.Cancel {
-	startedAt := c.readClocks()
 	query := &clockQuery{attempt: attempt, deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && isSufficient(t.FindMedianTime()) }}
 	query.onDone = func() {
 		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
-		earliest, endedAt := query.result.FindMedianTime(), c.readClocks()
+		earliest, startedAt, endedAt := query.result.FindMedianTime(), query.startedAt, c.readClocks()
 		width, now := time.Second+min(endedAt.since(startedAt), maxTimeVoteAge), endedAt.wall
 		if now.Before(earliest.Time) || now.After(earliest.Add(width)) {
 			now = earliest.Add(width / 2)
 		}
 		onDone(timeSample{now, earliest, startedAt, endedAt}, nil)
 	}
-	query.ask(c, key, deadline, nil)
+	query.createCall(c, key, deadline, nil).QueueNamed()
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
 	return query.call.Stop
 }

@@ -131,6 +131,9 @@ func (c *Call) StartNamed() {
 	c.start(nil)
 }
 
+// QueueNamed is StartNamed once the windows of the range and of the client have capacity.
+func (c *Call) QueueNamed() { c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartNamed) }
+
 // UseBroadcast makes c ask all members, each of which needs latency besides the round trip.
 func (c *Call) UseBroadcast(latency time.Duration) {
 	c.policy = policy{isBroadcast: true, maxBackoffStep: writeBackoffStep, latency: latency}
