@@ -64,7 +64,7 @@ func (r *read) startExpiryCheck(held quorum.Candidate) {
 	}
 	r.check = &clockQuery{attempt: attempt, deadline: held.Record.ExpiresAt, isDecisive: isDecisive, onDone: r.call.Advance}
 	// It runs under the permit of the read, because waiting for another one could deadlock.
-	r.check.createCall(r.client, r.call.Key, r.call.Deadline, r.call.Trace).StartNamed()
+	r.check.createCall(r.client, r.call.Key, r.call.Deadline, r.call.Trace).StartWithoutPermit()
 	r.call.AddCleanup(r.check.call.Stop)
 }
 

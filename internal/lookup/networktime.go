@@ -108,7 +108,7 @@ func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, atte
 		}
 		onDone(timeSample{now, earliest, startedAt, endedAt}, nil)
 	}
-	query.createCall(c, key, deadline, nil).QueueNamed()
+	query.createCall(c, key, deadline, nil).StartNamedRead()
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
 	return query.call.Stop
 }

@@ -92,7 +92,7 @@ type Call struct {
 	valueSources map[identity.ID]int
 	hedger       *fanout.Hedger
 	locator      locator
-	// permits are those of the current round of a read.
+	// permits are those of the current round.
 	permits readwindow.Permits
 	// fastestReply is the shortest time from a direct query to its vote, or zero. Faulty members cannot
 	// delay it if an honest one was asked.
@@ -125,14 +125,21 @@ func (c *Call) StartRead() {
 	})
 }
 
-// StartNamed starts c without a permit, and never leaves the choice of members to a forwarder.
-func (c *Call) StartNamed() {
+// StartWithoutPermit starts c at once, and never leaves the choice of members to a forwarder.
+func (c *Call) StartWithoutPermit() {
 	c.policy.probeCount = 0
 	c.start(nil)
 }
 
-// QueueNamed is StartNamed once the windows of the range and of the client have capacity.
-func (c *Call) QueueNamed() { c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartNamed) }
+// StartNamedRead is StartWithoutPermit once the read windows have capacity.
+func (c *Call) StartNamedRead() {
+	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
+}
+
+// StartNamed is StartWithoutPermit once the write window of the range has capacity.
+func (c *Call) StartNamed() {
+	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
+}
 
 // UseBroadcast makes c ask all members, each of which needs latency besides the round trip.
 func (c *Call) UseBroadcast(latency time.Duration) {
@@ -254,8 +261,8 @@ func (c *Call) startBackoff() {
 	})
 }
 
-// scheduleRound backs off, and runs startRound after delay. A read frees its permits meanwhile, so a
-// retry competes with new reads instead of adding to them.
+// scheduleRound backs off, and runs startRound after delay. The call frees its permits meanwhile, so a
+// retry competes with new calls instead of adding to them.
 func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
 	c.permits.ReportCongestion()
 	c.permits.Release(false)
@@ -265,7 +272,11 @@ func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
 			return
 		}
 		c.cancelBackoff = func() { c.permits.Release(false) }
-		c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
+		acquire := c.collector.windows.Acquire
+		if c.policy.isBroadcast {
+			acquire = c.collector.windows.AcquireForWrite
+		}
+		acquire(&c.permits, c.Key, c.Deadline, func() {
 			c.cancelBackoff = nil
 			startRound()
 		})

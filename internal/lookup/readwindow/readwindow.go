@@ -1,4 +1,4 @@
-// Package readwindow limits the reads that one client runs at once, in each range and in all.
+// Package readwindow limits the reads that one client runs at once, in each range and in all. Under load it limits the writes too.
 package readwindow
 
 import (
@@ -17,6 +17,8 @@ const (
 	MaxReads = 256
 	// MaxRangeReads of them may be in one range, so that a range without a quorum cannot delay the others.
 	MaxRangeReads = 40
+	// maxRangeWrites exceeds the writes that the write queue starts in one range.
+	maxRangeWrites = 1024
 	// maxRanges limits the ranges whose windows a client remembers.
 	maxRanges = 1024
 	// congestionMemory is how long an idle window keeps a reduced capacity.
@@ -29,42 +31,46 @@ type Set struct {
 	signal overload.Signal
 	router *routing.Router
 	client semaphore
-	ranges *lru.Cache[keyspace.Prefix, *semaphore]
+	ranges *lru.Cache[keyspace.Prefix, *rangeWindows]
 }
+
+// rangeWindows are separate, because a range serves reads while a handoff pauses its writes.
+type rangeWindows struct{ reads, writes semaphore }
 
 // NewSet returns windows at their full capacity.
 func NewSet(e env.Env, signal overload.Signal, router *routing.Router) *Set {
-	return &Set{env: e, signal: signal, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *semaphore](maxRanges)}
+	return &Set{env: e, signal: signal, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *rangeWindows](maxRanges)}
 }
 
-func (s *Set) openRange(route *routing.Route) *semaphore {
-	window, found := s.ranges.Get(route.Config.Prefix)
+func (s *Set) openRange(route *routing.Route) *rangeWindows {
+	windows, found := s.ranges.Get(route.Config.Prefix)
 	if !found {
-		window = new(newSemaphore(s.env, MaxRangeReads))
-		s.ranges.Add(route.Config.Prefix, window)
+		windows = &rangeWindows{newSemaphore(s.env, MaxRangeReads), newSemaphore(s.env, maxRangeWrites)}
+		s.ranges.Add(route.Config.Prefix, windows)
 	}
-	return window
+	return windows
 }
 
 // CountRunning returns the number of reads that hold a permit for the range of route.
-func (s *Set) CountRunning(route *routing.Route) int { return s.openRange(route).used }
+func (s *Set) CountRunning(route *routing.Route) int { return s.openRange(route).reads.used }
 
 // GetCapacity returns how many reads of the range of key may run at once. That is MaxRangeReads if
 // none has succeeded within maxSilence.
 func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {
 	if route := s.router.FindRoute(key); route != nil {
-		if window := s.openRange(route); env.IsRecent(window.succeededAt, s.env.Now(), maxSilence) {
+		if window := &s.openRange(route).reads; env.IsRecent(window.succeededAt, s.env.Now(), maxSilence) {
 			return min(window.capacity, s.client.capacity)
 		}
 	}
 	return MaxRangeReads
 }
 
-// Permits are the claims of one round of a read on the windows of its range and of the client. The
+// Permits are the claims of one round of a call on the windows of its range and of the client. The
 // methods of the zero value do nothing.
 type Permits struct {
 	signal            overload.Signal
 	ofRange, ofClient *permit
+	isWrite           bool
 }
 
 // Acquire fills p, and runs onGranted later, once the range of key and the client have capacity.
@@ -72,9 +78,19 @@ func (s *Set) Acquire(p *Permits, key keyspace.Key, deadline time.Duration, onGr
 	*p = Permits{signal: s.signal}
 	acquireOfClient := func() { p.ofClient = s.client.acquire(deadline, onGranted) }
 	if route := s.router.FindRoute(key); route != nil {
-		p.ofRange = s.openRange(route).acquire(deadline, acquireOfClient)
+		p.ofRange = s.openRange(route).reads.acquire(deadline, acquireOfClient)
 	} else {
 		acquireOfClient()
+	}
+}
+
+// AcquireForWrite fills p, and runs onGranted once the range of key has capacity, or at once without its route.
+func (s *Set) AcquireForWrite(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
+	*p = Permits{signal: s.signal, isWrite: true}
+	if route := s.router.FindRoute(key); route != nil {
+		p.ofRange = s.openRange(route).writes.acquire(deadline, onGranted)
+	} else {
+		onGranted()
 	}
 }
 
@@ -86,10 +102,14 @@ func (p *Permits) AllowRejection(onRejected func()) {
 	}
 }
 
-// ReportCongestion handles refusals or a failed round. They slow the reads of other ranges only while the
-// load signal, which is a median over many peers, is raised.
+// ReportCongestion handles refusals or a failed round. They slow writes, and the reads of other ranges, only while
+// the load signal, which is a median over many peers, is raised.
 func (p *Permits) ReportCongestion() {
-	if p.ofRange.reportCongestion(); p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
+	isLoaded := p.signal != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin
+	if isLoaded || !p.isWrite {
+		p.ofRange.reportCongestion()
+	}
+	if isLoaded {
 		p.ofClient.reportCongestion()
 	}
 }
