@@ -11,11 +11,13 @@ package statesync
 import (
 	"crypto/sha256"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
@@ -91,11 +93,13 @@ type Service struct {
 	published  map[message.CheckpointRoot]*publication
 	copies     map[keyspace.Prefix]*rangeCopy
 	summarizer *Summarizer
+	// replyBudgets holds the bucket of replyRate for each source.
+	replyBudgets *lru.Cache[netip.Prefix, ratelimit.Bucket]
 }
 
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
-	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}, NewSummarizer()}
+	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}, NewSummarizer(), lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets)}
 	rpc.Handle(s.Mux, s.handleSummaryRequest)
 	rpc.Handle(s.Mux, s.handleBatchRequest)
 	return s

@@ -39,3 +39,22 @@ func TestOneAddressCannotForceUnlimitedSketchComputations(t *testing.T) {
 	require.Less(t, servedCount, cycleCount/2)
 	require.True(t, requestSketch(virtual.MakeAddress(101), keyspace.Prefix{}))
 }
+
+func TestOneAddressCannotForceUnlimitedReplies(t *testing.T) {
+	records := syncgroup.SignRecords(t, 5000, 1, 0)
+	batchRequest := new(message.RecordBatchRequest)
+	for _, r := range records[:message.MaxKeyCount] {
+		batchRequest.Keys = append(batchRequest.Keys, r.Key())
+	}
+	for name, m := range map[string]message.Message{"records": batchRequest, "subtrees": &message.SummaryRequest{Subtrees: make([]keyspace.Prefix, 1)}} {
+		source := syncgroup.New(t, 1).AddPeer(records...)
+		countReplies := func(from netip.AddrPort, requestCount int) (replyCount int) {
+			for range requestCount {
+				source.Mux.Dispatch(&rpc.Request{Address: from, Message: m, Reply: func(message.Message) { replyCount++ }})
+			}
+			return replyCount
+		}
+		require.Less(t, countReplies(virtual.MakeAddress(100), 40_000), 20_000, name)
+		require.Equal(t, 1000, countReplies(virtual.MakeAddress(101), 1000), name)
+	}
+}

@@ -33,6 +33,13 @@ const (
 // sketchRate counts the entries that one source can have hashed into new sketches, instead of bytes.
 var sketchRate = ratelimit.ByteRate{PerSecond: 200_000, Burst: 2_000_000}
 
+// replyRate limits the subtree summaries and records that one source can have built. It exceeds any home upload,
+// so it stops only a source whose replies the uplink discards.
+var replyRate = ratelimit.ByteRate{PerSecond: 16 << 20, Burst: 32 << 20}
+
+// A request costs at least minReplyCost bytes, and a record recordReadCost besides its value.
+const minReplyCost, recordReadCost = 2 << 10, 256
+
 type publication struct {
 	index store.Index
 	hints []Entry
@@ -70,6 +77,9 @@ func (s *Service) GetSourceState(request *rpc.Request, scope Scope, prefix keysp
 }
 
 func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryRequest) {
+	if !s.admitReply(request) {
+		return
+	}
 	published, sourceState := s.selectIndex(request, m)
 	// A busy source starts no further download of a root. Those that it serves finish sooner, and become sources.
 	startsDownload := m.Root != nil && m.SymbolEnd > 0 && m.SymbolStart == 0
@@ -81,7 +91,21 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 	if summary.SourceState = sourceState; len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix || len(summary.Symbols) > 0 && m.SymbolStart == 0 {
 		summary.Hints = published.hints
 	}
+	s.chargeReply(request, len(message.Encode(summary)))
 	request.Reply(summary)
+}
+
+// admitReply reports whether the source of request is within replyRate. Other requests get no reply, and are retransmitted.
+func (s *Service) admitReply(request *rpc.Request) bool {
+	budget, _ := s.replyBudgets.Get(ratelimit.GetSource(request.Address))
+	return budget.GetBacklog(s.Env.Now()) <= replyRate.ComputeCost(replyRate.Burst)
+}
+
+func (s *Service) chargeReply(request *rpc.Request, byteCount int) {
+	source := ratelimit.GetSource(request.Address)
+	budget, _ := s.replyBudgets.Get(source)
+	budget.Charge(s.Env.Now(), replyRate.ComputeCost(max(byteCount, minReplyCost)))
+	s.replyBudgets.Add(source, budget)
 }
 
 // admitSketch charges a sketch that is not cached to the source of request, which chooses the prefix.
@@ -150,15 +174,23 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 
 // handleBatchRequest needs no source state: records are public and certify themselves.
 func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatchRequest) {
+	if !s.admitReply(request) {
+		return
+	}
 	var batch message.RecordBatch
 	for index, key := range m.Keys {
 		if isFull(batch) {
 			break
 		}
-		if r, _ := s.Store.Get(key); r != nil && (index >= len(m.MinSequences) || r.Sequence >= m.MinSequences[index]) {
+		// The index decides, so that a record that is left out costs no disk read.
+		if entry, _ := s.Store.Lookup(key); index < len(m.MinSequences) && entry.Version.Sequence < m.MinSequences[index] {
+			continue
+		}
+		if r, _ := s.Store.Get(key); r != nil {
 			batch.Records = append(batch.Records, r)
 		}
 	}
+	s.chargeReply(request, message.CountValueBytes(batch.Records)+len(batch.Records)*recordReadCost)
 	if m.Bulk {
 		request.Reply(&message.BulkRecordBatch{RecordBatch: batch})
 	} else {

@@ -216,3 +216,12 @@ func TestOnlyStateTransfersWaitInALongQueue(t *testing.T) {
 		assert.Equal(t, expected, p.admitTransfer(x), class)
 	}
 }
+
+func TestCallThatNeverLeftTheUplinkIsNoFailureOfThePeer(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(0)
+	offerLoad(n, client, 2*time.Second, getLocalLabel(message.GetType(&message.Ping{})).flow)
+	result := n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: 300 * time.Millisecond})
+	assert.ErrorIs(t, result.err, rpc.ErrOverloaded)
+	assert.Zero(t, client.GetLink(server.Self()).FailureCount)
+}

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -34,7 +35,7 @@ func buildSignedMessage(network *ring.Network, request *rpc.Request, origin time
 // ServeTokens issues tokens at the supervisor, to the peers that isAdmitted accepts.
 func ServeTokens(mux *rpc.Mux, network *ring.Network, key *identity.Key, isAdmitted func(identity.ID) bool) {
 	rpc.Handle(mux, func(request *rpc.Request, m *message.TokenRequest) {
-		if !request.Verified || !request.Address.IsValid() || !isAdmitted(request.From) {
+		if !request.Verified || !request.Address.IsValid() || !isAdmitted(request.From) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 			request.Reply(&message.Ack{})
 			return
 		}
