@@ -77,6 +77,32 @@ func TestSaturatedGroupReplacesItsDeadMembers(t *testing.T) {
 	require.True(t, result.Check.Passed(), result.Check.Examples)
 }
 
+// A put asks for the time and reads before it writes. A blob is only written.
+func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
+	for name, isBlob := range map[string]bool{"puts": false, "blobs": true} {
+		t.Run(name, func(t *testing.T) {
+			result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
+				s.Events, s.Records.Kinds[0].IsBlob = s.Events[:1], isBlob
+				if s.Load.LookupRate, s.Load.WriteRate = 0.01, 0.06; isBlob {
+					s.Load.CreateShare = 1
+				}
+			})
+			share := float64(result.Writes.SuccessShare)
+			t.Log("share of saved writes:", share)
+			require.Less(t, share, 0.5, "the surge is no overload")
+			require.Greater(t, share, 0.015)
+			require.True(t, result.Check.Passed(), result.Check.Examples)
+		})
+	}
+}
+
+// 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
+func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
+	check := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Events[1].Duration = 90 * time.Second }).Check
+	require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
+	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.Zero(t, check.LostWrites, "unreadable saved writes") })
+}
+
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
 	expectMissedLimit(t, runOverload(t, "saturated_uplinks", 0), "min_lookup_success_share")
 }
