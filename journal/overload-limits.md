@@ -13,6 +13,10 @@ tuning was out of scope. Each scenario holds its limits without its trigger (see
 After a partition of a fifth of the peers on that core, 64% and 17% of the lookups succeeded from 15 to 45 s after its end (seeds 1 and 2), and seed 3 held. Seed 1 served all lookups again 90 s after it. The
 lasting collapse of `machine_faults` did not show at this size. The case depends on the seed, so it is no test.
 
+The [pauses of overloaded clients](unreadable-writes-after-overload.md) did not fix K14 or K15. With those of reads, 2%, 9% and 25% succeeded in K14's worst 20 s, against 1%, 3% and 20% just before, and 25 to 32% in K15's
+window, against 21 to 27%. K15's logins ask for more lookups than that core can answer within their timeout. With 256 real processes on one core (`one_core_overload.py`, one run each), over 99% of the
+operations succeeded from 20 s after the resume, with and without the pauses. Both runs still failed the script: 313 and 1,432 lookups had no result in time, and one window had a p99 over 2 s. In the second, three groups had lost their quorum.
+
 The onset of a hot key did not reproduce with 128 peers, groups of 16 and 512 lookups a second (p99 0.5 s). The slow minutes after the supervisor's return were not tried.
 
 K16, lookups without a result by their timeout, did not reproduce: no simulation above had one. A starved event loop does run its timers late, but the Go API ends a call without it.

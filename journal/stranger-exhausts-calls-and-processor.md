@@ -16,4 +16,20 @@ budget, just when processors are busy.
 
 **Cost.** Relayed requests share one sketch budget, and so do the peers of one machine.
 
-**Not done.** The other handlers were not audited. Subtree summaries and record batches still run without admission, at up to 16 kB each.
+## The audit of all handlers
+
+A model developer then read every handler for work that precedes admission. None of these was shown on real processes.
+
+| Work for any sender | Fix |
+|---|---|
+| Subtree summaries and record batches of 16 kB, which the uplink then discards | Each source has a budget of 16 MB/s, above any home upload. Relayed requests share one |
+| 64 disk reads for an empty batch, by a high minimum sequence | The index decides first |
+| Signature checks of statements, descriptions, assignments, orders and reservations; replies with proofs | Strangers pass the admission rule. The supervisor and the members of related configurations need not |
+| The supervisor's signature of an address token | The admission rule |
+| A call that the local uplink never sent ended as a timeout, and counted against the peer | It ends as a local overload, which starts no suspicion and excludes nobody from the registry |
+
+The other handlers already ask for admission or a budget, answer only members, or do constant work.
+
+**Tests.** `TestOneAddressCannotForceUnlimitedReplies`, `TestBusyMemberVerifiesFewProofsOfAStrangerAndAllOfAMember` and `TestCallThatNeverLeftTheUplinkIsNoFailureOfThePeer` fail without the fixes.
+
+**Limits.** A faulty member of the same group is bound only by the 2,000 requests a second of its link. The supervisor's probes take a full call table for silence, but other peers cannot fill the quarter that they use.

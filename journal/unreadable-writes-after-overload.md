@@ -1,14 +1,35 @@
 # Saved writes are unreadable after an overload (K3)
 
-Three overloaded runs on real processes ended with 317, 1,142 and 3,084 unreadable keys, and nobody checked whether they came back. A model developer tried it in simulation, with 40 or 48 peers
-on one slow core, groups of 16, a surge and a storm. Those three runs were not repeated, so which of the two cases below they met is unknown.
+**Found by** three overloaded runs on real processes, which ended with 317, 1,142 and 3,084 unreadable keys. A model developer reduced them to a simulation: 40 peers on one slow core, a group of 16,
+and 15 times the load while 9 members crash in 150 s. The group made no epoch, lost its majority, and all 120 keys stayed unreadable. The three real runs were not repeated.
 
 **Where each group keeps a majority, every key returns.** The audit is itself a load: it retries all keys at once. On a core 40 times as slow, it read none of 960 keys in 20 minutes. With
-computation made free at the start of the audit, it read all 960 within 40 s (seeds 1 to 3, 20% crashed), as it did with certified reads and 30% crashed (seeds 1 to 3, 16 times as slow).
-Test: `TestSavedWritesReturnAfterAnOverloadWithChurn`, which leaves a bare majority.
+computation made free at the start of the audit, it read all 960 within 40 s. Test: `TestSavedWritesReturnAfterAnOverloadWithChurn`, which leaves a bare majority.
 
-**Open: a group whose processors are saturated replaces nobody.** Crashes that it would otherwise absorb then add up. When 9 of 16 members crashed within 150 s, the group made no epoch and
-all 120 keys stayed unreadable (seeds 1 to 3). With a core 30 times as fast it made 8 epochs and lost nothing. In a run with 40% crashed, the two ranges that stayed unavailable had 6 and 8 members left.
-Such a range needs its missing peers or the operator. Test: `TestKnownBugSaturatedGroupReplacesNobodyAndLosesItsMajority`.
+**Cause.** The clients never slowed down enough. A read window cannot fall below one, and 40 clients with one read each sent 350 queries a second to a group that could receive about 200. Receiving and dropping
+them took all its time, its receive queues grew to 19 s, and pings and reports waited in the same queues. The time queries of puts, and all writes, had no congestion window at all.
 
-No fix was tried. In the simulation all peers share the core, and a datagram costs time before any policy can refuse it. Home peers share no processor.
+**Fix.** Load is shed in the client, where it costs nothing.
+
+- At a window of one, each further congested round doubles a pause before the next, from 8 to 128 times the load signal and up to about 8 s. A success halves it. Without a load signal there is no pause.
+- Time queries wait in the read window. Their age counts from their first request, or else the wait would make each sample too old.
+- Writes have a window of their own in each range, which shrinks only while the load signal is raised.
+
+| Surge, with 9 crashes in 150 s | Runs that lost the majority, before | After |
+|---|---|---|
+| Lookups | 3 of 3 | 0 of 15 |
+| Puts | 4 of 4, with only the first change | 3 of 15 |
+
+Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. Without crashes, saved puts and blobs rose from under 0.5% to over 4.5%.
+
+**Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
+
+**Cost.** A client whose own link has a standing queue takes a range's outage for an overload, and resumes up to 10 s after its end. A time query can wait behind the client's reads.
+
+**Wrong guesses.**
+
+- Maintenance only needs priority at the member. Exempting its messages from the limit on the wait for the processor saved none of 5 runs by itself, and none more of 15 with the fix. The queue is in the kernel, before any policy.
+- A pause that grows with failed rounds, up to 2 s, and ends at the first success. Each success released the whole backlog again.
+
+**Open.** Probes wait longer under load, so that slow members are not evicted, and the first replacement starts about 30 s later. With the 9 crashes within 90 s, 6 of 6 runs lose the majority, and none with
+free computation. Test: `TestKnownBugSaturatedGroupDetectsAFastStormTooLate`. Clients of 770dcd6 do not pause, and nor does a crowd in which each client reads only once.
