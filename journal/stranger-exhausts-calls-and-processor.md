@@ -26,7 +26,7 @@ A model developer then read every handler for work that precedes admission. None
 | 64 disk reads for an empty batch, by a high minimum sequence | The index decides first |
 | Signature checks of statements, descriptions, assignments, orders and reservations; replies with proofs | Strangers pass the admission rule. The supervisor and the members of related configurations need not |
 | The supervisor's signature of an address token | The admission rule |
-| A call that the local uplink never sent ended as a timeout, and counted against the peer | It ends as a local overload, which starts no suspicion and excludes nobody from the registry |
+| A call that the local uplink never sent ended as a timeout, and counted against the peer | It ends as a local overload, which starts no suspicion, skips no candidate and excludes nobody from the registry |
 
 The other handlers already ask for admission or a budget, answer only members, or do constant work.
 

@@ -6,8 +6,8 @@ and 15 times the load while 9 members crash in 150 s. The group made no epoch, l
 **Where each group keeps a majority, every key returns.** The audit is itself a load: it retries all keys at once. On a core 40 times as slow, it read none of 960 keys in 20 minutes. With
 computation made free at the start of the audit, it read all 960 within 40 s. Test: `TestSavedWritesReturnAfterAnOverloadWithChurn`, which leaves a bare majority.
 
-**Cause.** The clients never slowed down enough. A read window cannot fall below one, and 40 clients with one read each sent 350 queries a second to a group that could receive about 200. Receiving and dropping
-them took all its time, its receive queues grew to 19 s, and pings and reports waited in the same queues. The time queries of puts, and all writes, had no congestion window at all.
+**Cause.** The clients never slowed down enough. A read window cannot fall below one, and 40 clients with one read each sent 350 queries a second. Receiving and dropping
+them took all the time of the members, whose receive queues grew to 19 s, and pings and reports waited in the same queues. The time queries of puts, and all writes, had no congestion window at all.
 
 **Fix.** Load is shed in the client, where it costs nothing.
 
@@ -29,7 +29,7 @@ Lookups that succeed in that surge rose from 0.1% to 13%, which is about the cap
 **Wrong guesses.**
 
 - Maintenance only needs priority at the member. Exempting its messages from the limit on the wait for the processor saved none of 5 runs by itself, and none more of 15 with the fix. The queue is in the kernel, before any policy.
-- A pause that grows with failed rounds, up to 2 s, and ends at the first success. Each success released the whole backlog again.
+- A pause that grows with failed rounds, up to 2 s, and ends at the first success. The queues shrank, but under 1% of the lookups succeeded, and the group was still lost.
 
 **Open.** Probes wait longer under load, so that slow members are not evicted, and the first replacement starts about 30 s later. With the 9 crashes within 90 s, 6 of 6 runs lose the majority, and none with
 free computation. Test: `TestKnownBugSaturatedGroupDetectsAFastStormTooLate`. Clients of 770dcd6 do not pause, and nor does a crowd in which each client reads only once.

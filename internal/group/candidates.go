@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -138,7 +139,10 @@ func (m *membership) invite(index uint16, defersCopy bool) {
 	m.scheduleTick(m.timing.overdue + m.timing.debounce)
 	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: overload.ExtendTimeout(m.transport, m.timing.probe, overload.Fallback)}
 	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag, DefersCopy: defersCopy}, options, func(status *message.LearnerStatus, err error) {
-		state.pending, state.answered, state.failed = false, err == nil, err != nil
+		if state.pending = false; errors.Is(err, rpc.ErrOverloaded) {
+			return
+		}
+		state.answered, state.failed = err == nil, err != nil
 		state.copied = err == nil && (status.Copied || state.copied)
 		m.scheduleTick(m.timing.debounce)
 	})
