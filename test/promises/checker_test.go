@@ -79,7 +79,25 @@ func (o operation) isAnswer() bool {
 	return !o.IsWrite && (o.Outcome == outcomeOK || o.Outcome == outcomeNotFound)
 }
 
+// getPeerName returns the daemon that served o, or the name of another kind of client.
+func (o operation) getPeerName() string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(o.Client, "watch-"), "#")
+	return name
+}
+
 type interval struct{ Start, End time.Duration }
+
+func (o operation) isWithin(i interval) bool { return i.Start <= o.Start && o.End <= i.End }
+
+func (o operation) overlapsInterval(i interval) bool { return i.Start <= o.End && o.Start <= i.End }
+
+// isolation is the time for which a partition leaves the daemons Peers fewer than a majority of any group.
+type isolation struct {
+	interval
+	Peers []string
+	// NoQuorum is the part of it in which no datagram reaches them, and their certificates have expired.
+	NoQuorum interval
+}
 
 // history is everything that a run recorded.
 type history struct {
@@ -89,7 +107,8 @@ type history struct {
 	// NoQuorum holds the intervals in which fewer peers ran than a majority of one group.
 	NoQuorum []interval
 	// Outages holds the intervals from a loss of more than f members until every group had healed.
-	Outages []interval
+	Outages    []interval
+	Isolations []isolation
 }
 
 // violation is an operation that breaks a promise.
@@ -121,16 +140,22 @@ type reportFunc func(promise, format string, arguments ...any)
 
 // checkOutcome checks that o succeeded only with a quorum, and that a get failed only without one.
 func (h history) checkOutcome(o operation, report reportFunc) {
-	hadNoQuorum := slices.ContainsFunc(h.NoQuorum, func(i interval) bool { return i.Start <= o.Start && o.End <= i.End })
-	overlapsOutage := slices.ContainsFunc(h.Outages, func(i interval) bool { return i.Start <= o.End && o.Start <= i.End })
+	hadNoQuorum, overlapsOutage := slices.ContainsFunc(h.NoQuorum, o.isWithin), slices.ContainsFunc(h.Outages, o.overlapsInterval)
+	for _, i := range h.Isolations {
+		if slices.Contains(i.Peers, o.getPeerName()) {
+			// A blob never changes, so any copy of it is the latest.
+			isBlobCopy := o.isBlob() && !o.IsWrite && o.Outcome == outcomeOK
+			hadNoQuorum, overlapsOutage = hadNoQuorum || o.isWithin(i.NoQuorum) && !isBlobCopy, overlapsOutage || o.overlapsInterval(i.interval)
+		}
+	}
 	hasExpired := o.IsWrite && !o.IsPresigned && o.ExpiresAt != 0 && h.StartedAt.Add(o.End).Unix() >= o.ExpiresAt
 	switch {
 	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged && !hasExpired:
 		report("API", "the response is not documented for this request")
 	case o.isSaved() && hadNoQuorum:
-		report("P1", "saved while less than a majority ran")
+		report("P1", "saved while less than a majority was reachable")
 	case o.isAnswer() && hadNoQuorum:
-		report("P4", "answered while less than a majority ran")
+		report("P4", "answered while less than a majority was reachable")
 	case o.IsAudit && !o.isAnswer():
 		report("P2", "the key is unreadable after the last fault")
 	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage:

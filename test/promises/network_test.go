@@ -43,8 +43,9 @@ type process struct {
 	APIURL        string   `json:"api_url"`
 	APIToken      string   `json:"api_token"`
 
-	isDown       bool
-	restartCount atomic.Int64
+	// isCutOff is set while waitUntilHealed must not count the process, because of a partition.
+	isDown, isCutOff bool
+	restartCount     atomic.Int64
 	// isTerminating is set from SIGTERM until the restart.
 	isTerminating atomic.Bool
 }
@@ -217,7 +218,7 @@ func (n *network) waitUntilHealed() (groups map[string][]*process) {
 		members, memberCounts := map[slot][]*process{}, map[slot]int{}
 		groups = map[string][]*process{}
 		for _, p := range n.peers {
-			if p.isDown {
+			if p.isDown || p.isCutOff {
 				continue
 			}
 			slots, err := p.fetchSlots()

@@ -107,6 +107,12 @@ func (h *history) getIntervals(index int) []interval {
 	return []interval{{h.Operations[index].Start, h.Operations[index].End}}
 }
 
+// isolatePeer cuts the daemon name off during the operation at index.
+func (h *history) isolatePeer(name string, index int) {
+	during := h.getIntervals(index)[0]
+	h.Isolations = []isolation{{during, []string{name}, during}}
+}
+
 func listPromises(violations []violation) (promises []string) {
 	for _, v := range violations {
 		promises = append(promises, v.Promise)
@@ -126,6 +132,10 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.setFailure(getOfSecond, outcomeUnavailable)
 	h.Outages = h.getIntervals(getOfSecond)
 	assert.Empty(t, checkHistory(h), "a get may fail during an outage")
+
+	h.Outages = nil
+	h.isolatePeer("a", getOfSecond)
+	assert.Empty(t, checkHistory(h), "a get may fail at a daemon that is cut off")
 
 	h = buildValidHistory()
 	h.setExpiry(45)
@@ -153,6 +163,7 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		plant         func(h *history)
 	}{
 		{"P1", "saved without a majority", func(h *history) { h.NoQuorum = h.getIntervals(secondPut) }},
+		{"P1", "saved by a daemon that is cut off", func(h *history) { h.isolatePeer("w", secondPut) }},
 		{"P1", "replay saved", func(h *history) {
 			h.copyRecord(forgedPut, firstPut)
 			h.Operations[forgedPut].IsForged, h.Operations[forgedPut].Outcome = false, outcomeOK
@@ -172,6 +183,11 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"P4", "false not found", func(h *history) { h.setFailure(getOfSecond, outcomeNotFound) }},
 		{"P4", "answered without a majority", func(h *history) { h.NoQuorum = h.getIntervals(earlyGet) }},
 		{"P6", "unavailable with a quorum", func(h *history) { h.setFailure(getOfSecond, outcomeUnavailable) }},
+		{"P4", "answered by a daemon that is cut off", func(h *history) { h.isolatePeer("a", getOfSecond) }},
+		{"P6", "unavailable while another daemon is cut off", func(h *history) {
+			h.setFailure(getOfSecond, outcomeUnavailable)
+			h.isolatePeer("b", getOfSecond)
+		}},
 		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
 		{"expiry", "value after its expiry", func(h *history) { h.setExpiry(45) }},
 		{"expiry", "unsaved value after its expiry", func(h *history) {

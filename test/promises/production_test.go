@@ -208,9 +208,11 @@ func getProductionLifetime(t *testing.T) time.Duration {
 func prepareProductionRun(t *testing.T, lifetime time.Duration) *productionRun {
 	n := prepareNetwork(t, productionGroupSize)
 	n.certificateLifetime, n.maxVacancyCount = lifetime, 3
-	// A random loopback address keeps the fixed ports of concurrent runs apart.
-	return &productionRun{run: newRun(n), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))}
+	return &productionRun{run: newRun(n), host: chooseHost()}
 }
+
+// chooseHost returns a random loopback address, which keeps the fixed ports of concurrent runs apart.
+func chooseHost() string { return fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)) }
 
 func TestPromisesHoldInProduction(t *testing.T) {
 	lifetime := getProductionLifetime(t)

@@ -213,9 +213,14 @@ func (r *run) checkRun() {
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func getRoundCount(t *testing.T) int {
 	roundCount, err := strconv.Atoi(cmp.Or(os.Getenv("POLLEN_PROMISE_ROUNDS"), "1"))
 	require.NoError(t, err, "POLLEN_PROMISE_ROUNDS")
+	return roundCount
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	roundCount := getRoundCount(t)
 	r := newRun(startLocalNetwork(t))
 	r.waitUntilHealed()
 	r.injectFaults(r.listLocalFaults(), roundCount)

@@ -5,7 +5,6 @@ package promises
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -38,7 +37,7 @@ certificate_lifetime = '2s'
 type upgradeRun struct{ productionRun }
 
 func prepareUpgradeRun(t *testing.T) *upgradeRun {
-	r := &upgradeRun{productionRun{run: newRun(prepareNetwork(t, groupSize)), host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250))}}
+	r := &upgradeRun{productionRun{run: newRun(prepareNetwork(t, groupSize)), host: chooseHost()}}
 	r.certificateLifetime, r.supervisor = 2*time.Second, r.buildProcess("supervisor", "supervisor")
 	for index := range groupSize {
 		r.peers = append(r.peers, r.buildProcess("peer", fmt.Sprint("peer-", index)))
@@ -51,14 +50,14 @@ func prepareUpgradeRun(t *testing.T) *upgradeRun {
 	return r
 }
 
-func (r *upgradeRun) editNetworkFile(pattern, replacement string) {
+func (r *productionRun) editNetworkFile(pattern, replacement string) {
 	content, err := os.ReadFile(r.filePath)
 	require.NoError(r.t, err)
 	require.Regexp(r.t, pattern, string(content))
 	require.NoError(r.t, os.WriteFile(r.filePath, regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement)), 0o600))
 }
 
-func (r *upgradeRun) startProcesses() {
+func (r *productionRun) startProcesses() {
 	processes := append([]*process{r.supervisor}, r.peers...)
 	r.t.Cleanup(func() { r.killProcesses(slices.DeleteFunc(processes, func(p *process) bool { return p.isDown })...) })
 	r.restartProcesses(processes...)
@@ -167,7 +166,7 @@ func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
 	}, 1)
 }
 
-func (r *upgradeRun) waitForCertifiedRead(pollenPath string) {
+func (r *run) waitForCertifiedRead(pollenPath string) {
 	r.waitUntil(func() error {
 		trace, _ := exec.Command(pollenPath, "get", "--network", r.filePath, "--trace", r.formatOwner()+"/absent").CombinedOutput() // The key is not found.
 		if !strings.Contains(string(trace), "has certified") {
