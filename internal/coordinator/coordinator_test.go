@@ -70,18 +70,18 @@ func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
 func TestRingFollowsPopulation(t *testing.T) {
 	// Each split waits for random rotation, so the duration of the growth depends on the seed.
 	var c *cluster
-	var durations []time.Duration
-	for seed := uint64(5); seed > 0; seed-- {
+	const seedCount = 5
+	var totalDuration time.Duration
+	for seed := uint64(seedCount); seed > 0; seed-- {
 		c = newSeededCluster(t, seed, 12, 0)
 		c.addPeers(12)
 		c.waitForRing(10*time.Second, 1, 8)
 		startedAt := c.Now()
 		c.addPeers(48)
 		c.waitForRing(5*time.Minute, 8, 8)
-		durations = append(durations, c.Now()-startedAt)
+		totalDuration += c.Now() - startedAt
 	}
-	slices.Sort(durations)
-	require.Less(t, durations[len(durations)/2], 3*time.Minute)
+	require.Less(t, totalDuration/seedCount, 3*time.Minute)
 	c.removePeers(12, 3*time.Second)
 	c.RunFor(time.Minute)
 	require.Len(t, c.supervisor.Proofs(), 8, "a loss of 20% must not merge groups")
