@@ -221,6 +221,8 @@ func TestOperatorReopensLostRange(t *testing.T) {
 		c.killPeer(c.findPeer(member.ID))
 	}
 	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
+	// A sample reuses the answers of the last 10 s, and a reopening refuses one with too many dead peers.
+	c.RunFor(10 * time.Second)
 	ref, err := c.reopenRange(lost.Prefix)
 	require.NoError(t, err)
 	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })

@@ -13,10 +13,13 @@ import (
 )
 
 func (n *testNetwork) findHealthyGroup(prefix keyspace.Prefix) *ring.Config {
-	configs := n.listHealthyGroups()
-	index := slices.IndexFunc(configs, func(config *ring.Config) bool { return config.Prefix == prefix })
-	require.GreaterOrEqual(n.t, index, 0, "%s is not healthy", prefix)
-	return configs[index]
+	var configs []*ring.Config
+	// The group may be in a handoff, which takes a few round trips.
+	require.True(n.t, n.RunUntil(time.Second, func() bool {
+		configs = slices.DeleteFunc(n.listHealthyGroups(), func(config *ring.Config) bool { return config.Prefix != prefix })
+		return len(configs) > 0
+	}), "%s is not healthy", prefix)
+	return configs[0]
 }
 
 func TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf(t *testing.T) {

@@ -264,7 +264,7 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 }
 
 func TestDelayedDuplicatesOfCertifiedRequestsChangeNothing(t *testing.T) {
-	r := startRecording(startNetwork(t, 14, 7, 0, func(timing *ring.Timing) {
+	r := startRecording(startNetwork(t, 14, 7, 0, disableRotation, func(timing *ring.Timing) {
 		timing.CertificateLifetime, timing.Lease = certificateLifetime, time.Minute
 	}))
 	r.exerciseLookups()
