@@ -27,14 +27,27 @@ A reservation now makes an epoch due for 20 s, and is otherwise proposed in the 
 Those holders also refused a later request that could follow their reservation, as a model tester suspected; they accept one (`TestArbiterOrdersARecoveryThatFollowsItsUndecidedReservation`). We also feared that an unordered reservation
 would bind a later, different failure. It did not in a test or on real processes, because a group that has been stalled decides a new epoch anyway.
 
-**What remains.** The reservation lives in the arbiter's members until they decide it. If the arbiter is itself recovered on the other side of a partition before that, only colluders carry it over (`WEAK_RECOVERED_ARBITER`,
-`TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival`).
-A fork then needs an even split with bridging colluders in two neighbouring groups, and both tests for a partition to pass. The window closes when the arbiter decides the order, or is recovered on the supervisor's side. Closing it altogether needs reservations along every stalled group up to one with a quorum, which we did not build.
+**A second fix, for a recovered arbiter.** The reservation lives in the arbiter's members until they decide it. If the arbiter was itself recovered on the other side of a partition before that, only colluders carried it over, and it ordered a rival.
+A group whose proof contains a recovery now votes only for reserved orders. The supervisor stores each reserved order, and withholds the countersignature of a recovered arbiter until that has reserved it again (`spec/recovered_arbiter.pml`).
+Sending both at once would not do, because a bridging colluder passes on only the countersignature. An arbiter with over f members of 770dcd6 gets it anyway.
+
+One of two recoveries had to go. With the far side dead, the supervisor should recover a range beside a stalled arbiter. With the near side and the supervisor dead, the recovered arbiter should. Each side of a bridged partition sees one of those runs.
+
+| Option, on paper | Verdict |
+|---|---|
+| Reservations along every stalled group, up to one with a quorum | One group without a majority would send all stalled groups before it to the operator. A second recovery of the arbiter would still lose the reservation |
+| The recovered arbiter orders only with 40 promises | Nine colluders could still fork the range |
+| The recovered arbiter waits for the supervisor | Chosen |
+
+**What remains.** A supervisor that loses its directory forgets the order, and countersigns at once (`WEAK_LOST_STORE`, `TestKnownBugRestoredSupervisorLetsARecoveredArbiterOrderARival`). It cannot withhold every countersignature instead: groups would never get a list again.
 A supervisor that is restored from a disk image is not detected, like any peer.
 
-**Tests.** `TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup`, and all of `internal/node/reservation_test.go`.
+**Tests.** `TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup`, all of `internal/node/reservation_test.go`, and `TestArbiterThatIsRecoveredWithoutItsReservationOrdersNoRival`, which fails without either half of the second fix.
 
 **Cost.** One more round trip and fsync before the supervisor's order, and one more epoch of the arbiter after it. In simulation, with four groups of 32 that all stall, every group was whole after 27, 28, 26 and 43 s
 instead of 26, 26, 25 and 34 s. In a fifth seed all were active after 31 s, but one had a failed member for four more minutes, against 29 s before.
  A range whose arbiter has lost its majority waits for that group's repair, or for the operator.
 So does one whose arbiter mostly runs 770dcd6, which ignores reservations. After a restore, each group depends on its arbiter or the operator until its next list, 5 to 15 minutes.
+
+While the supervisor is unreachable, a range waits if its arbiter has been recovered since (`TestKnownBugArbiterThatIsRecoveredInASupervisorOutageRecoversNoNeighbour`). After an instant loss of 20%, 24% or 30% of the peers, that is
+0.003%, 0.16% or 7% of the ranges (computed). A gradual storm stalls no group.

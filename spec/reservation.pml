@@ -6,8 +6,8 @@
  *
  * Checked: the supervisor and the arbiter never order different plans, and the supervisor never orders two.
  *
- * RESTORED lets the supervisor lose its store. It then orders nothing for this configuration. WEAK_RECOVERED_ARBITER
- * is a case that remains open: a recovery replaces the members that hold the reservation, and keeps only the colluder.
+ * RESTORED lets the supervisor lose its store. It then orders nothing for this configuration.
+ * recovered_arbiter.pml covers a recovery of the arbiter itself.
  */
 #define HONEST 6
 #define QUORUM 5
@@ -17,8 +17,8 @@
 #define MAJORITY 4
 #endif
 
-#if defined(WEAK_VOLATILE_RESERVATION) || defined(WEAK_RECOVERED_ARBITER)
-#define RESERVATION_COUNT 1 /* It keeps their searches short. */
+#ifdef WEAK_VOLATILE_RESERVATION
+#define RESERVATION_COUNT 1 /* It keeps the search short. */
 #else
 #define RESERVATION_COUNT 2
 #endif
@@ -103,9 +103,6 @@ end:	do
 	:: d_step { reserved < RESERVATION_COUNT && MAY_SIGN -> reserved++ }
 #ifdef RESTORED
 	:: has_forgotten = true
-#endif
-#ifdef WEAK_RECOVERED_ARBITER
-	:: d_step { held[2] == 0 -> held[3] = 0; held[4] = 0; held[5] = 0; sort_members() }
 #endif
 	od
 }

@@ -28,8 +28,10 @@ type arbitration struct {
 
 	// recoveryOrderedAt is the time of the latest order.
 	recoveryOrderedAt time.Duration
-	// latestReservation is the last one that was sent to this group as an arbiter, or nil.
-	latestReservation *ring.Reservation
+	// pendingReservation is the last one that was sent to this group as an arbiter, until it has succeeded or failed.
+	pendingReservation *ring.Reservation
+	// reservationRenewedAt is when renewReservations last sent one.
+	reservationRenewedAt time.Duration
 }
 
 // getOrderTimeout returns the time that an arbiter gets to order a recovery, and that an order gets

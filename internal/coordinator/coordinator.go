@@ -94,6 +94,8 @@ type Supervisor struct {
 	groups table
 	// anchors have distinct prefixes.
 	anchors []*ring.Config
+	// reservedOrders is indexed by the first key of the arbiter.
+	reservedOrders map[keyspace.Key]*reservedOrder
 	// reopenings holds the ranges for which Reopen runs.
 	reopenings map[keyspace.Prefix]bool
 	dismissals ratelimit.Bucket
@@ -176,6 +178,7 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 func (s *Supervisor) reviewGroups() {
 	s.reviewGenesis()
 	s.refreshSummaries()
+	s.renewReservations()
 	if !s.refill.isActive {
 		s.reviewResizes()
 		s.reviewLists()

@@ -65,7 +65,7 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	}
 	s.removeAnchors(s.groups.isCovered)
 	s.counters.Countersignatures++
-	s.syncGroup(g, func() { s.router.Add(proof) })
+	s.syncGroup(g, func() { s.publishProof(g, proof) })
 	return g, displaced
 }
 
@@ -164,7 +164,9 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 			assignment.List = g.expandList()
 		}
 	}
-	s.sendWhenDurable(g, func() { request.Reply(assignment) })
+	if s.findLostOrder(g) == nil {
+		s.sendWhenDurable(g, func() { request.Reply(assignment) })
+	}
 }
 
 func (s *Supervisor) isSilent(g *group) bool {

@@ -56,11 +56,20 @@ func (s *Supervisor) reserveOrder(request *ring.RecoveryRequest, isStrict bool, 
 		return
 	}
 	config, reservation := arbiter.config(), ring.SignReservation(s.key, request, s.allocateListNumber(), isStrict)
-	arbiter.latestReservation = reservation
+	arbiter.pendingReservation = reservation
 	var replyCount, reservedCount, rivalCount int
 	finish := func(err error) {
-		if s.findArbiter(request) != arbiter || arbiter.latestReservation != reservation {
+		isReplaced := arbiter.pendingReservation != reservation
+		if !isReplaced {
+			arbiter.pendingReservation = nil
+		}
+		switch {
+		case isReplaced || s.findArbiter(request) != arbiter:
 			err = errReplaced
+		case err == nil && arbiter.ref.Generation != config.Generation:
+			err = fmt.Errorf("%w: %s has been recovered", errNotReserved, config.Ref)
+		case err == nil:
+			s.recordReservation(arbiter, &reservedOrder{*request, isStrict, config.Generation})
 		}
 		onDone(err)
 	}

@@ -10,12 +10,13 @@ import (
 
 // Names of the state entries in the store. The registry and the lists are not stored.
 const (
-	genesisStateName     = "supervisor/allow-genesis"
-	listNumberStateName  = "supervisor/list-number"
-	groupStatePrefix     = "supervisor/group/"
-	orderStatePrefix     = "supervisor/order/"
-	dismissalStatePrefix = "supervisor/dismissal/"
-	anchorStatePrefix    = "supervisor/anchor/"
+	genesisStateName         = "supervisor/allow-genesis"
+	listNumberStateName      = "supervisor/list-number"
+	groupStatePrefix         = "supervisor/group/"
+	orderStatePrefix         = "supervisor/order/"
+	reservedOrderStatePrefix = "supervisor/reserved-order/"
+	dismissalStatePrefix     = "supervisor/dismissal/"
+	anchorStatePrefix        = "supervisor/anchor/"
 
 	stateFormatVersion = 1
 )
@@ -86,6 +87,9 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 }
 
 func (s *Supervisor) restore() error {
+	if err := s.restoreReservedOrders(); err != nil {
+		return err
+	}
 	names := s.store.StateNames(groupStatePrefix)
 	if s.genesis.isAllowed = s.store.State(genesisStateName) != nil; s.genesis.isAllowed {
 		// Configurations beside the mark come from an interrupted genesis and were never sent.
@@ -135,7 +139,7 @@ func (s *Supervisor) restoreGroup(name string) error {
 	}
 	g, _ := s.storeProof(ring.Countersign(s.key, config))
 	g.isRestored = true
-	s.router.Add(g.proof)
+	s.publishProof(g, g.proof)
 	if len(config.Predecessors) == 0 {
 		s.deliverToAll(g)
 	}

@@ -38,6 +38,10 @@ func (m *membership) allowsOrder(isStrict bool) bool {
 	if reservation := m.findBindingReservation(); reservation != nil {
 		return isStrict == reservation.Strict
 	}
+	if m.proof.Base.Generation < m.config.Generation {
+		// A recovery may have lost a reservation. The supervisor renews that before it countersigns (spec/recovered_arbiter.pml).
+		return false
+	}
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
 	return !env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch) && m.arbiter.AllowsOrder(isStrict)
 }

@@ -13,7 +13,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
@@ -222,37 +221,6 @@ func TestReservationThatTooFewMembersHoldCausesFewEpochsAndNoStall(t *testing.T)
 			require.False(t, r.hasMembership(func(status group.Status) bool { return status.Stalled }))
 		})
 	}
-}
-
-// One colluder of seven has reserved the order. It then lets the other side of a partition recover the arbiter.
-func TestKnownBugArbiterThatIsRecoveredWithoutItsReservationOrdersARival(t *testing.T) {
-	r := startRivalRequests(t)
-	members := r.listMembers(r.arbiter)
-	farSide, colluder, nearSide := members[:3], members[3], members[4:]
-	image := colluder.disk.Snapshot()
-	crashPeers(farSide)
-	r.withholdStatements(ring.ClaimPromise)
-	r.requestFromSupervisor(r.first)
-	require.True(t, r.RunUntil(time.Minute, r.hasPromised))
-	r.supervisorHost.Kill()
-	crashPeers(slices.Concat(r.listMembers(r.stalled), nearSide, []*testPeer{colluder}))
-	colluder.disk.Restore(image)
-	r.isWithheld, r.isCallDropped = nil, nil
-	r.restartPeers(members[:4])
-	r.addPeers(3)
-	r.RunFor(time.Second)
-	plan := buildRecovery(r.arbiter)
-	plan.Config.Members = toMembers(slices.Concat(members[:4], r.peers[14:]))
-	r.sendOrder(plan)
-	r.RunFor(30 * time.Second)
-	r.sendToRange(r.arbiter.Prefix.FirstKey(), r.second)
-	r.RunFor(30 * time.Second)
-
-	recovered := colluder.Groups.Proofs()[0].Config()
-	require.Positive(t, recovered.Generation)
-	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
-		require.False(t, r.first.IsRivalOf(recovered.Order), "%s has ordered a rival", recovered.Ref)
-	})
 }
 
 func TestArbiterOrdersARecoveryThatFollowsItsUndecidedReservation(t *testing.T) {

@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"encoding/hex"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+// The recovery of an arbiter can lose a reservation that it has not decided. So a recovered arbiter orders nothing unreserved
+// until it has a countersignature, and gets none until it holds the reservation again. See spec/recovered_arbiter.pml.
+
+// reservedOrder is the latest order that the supervisor has reserved with an arbiter.
+type reservedOrder struct {
+	request  ring.RecoveryRequest
+	isStrict bool
+	// generation is that of the arbiter's latest configuration that has reserved it.
+	generation uint32
+}
+
+// Code implements wire.Value.
+func (o *reservedOrder) Code(c *wire.Codec) {
+	o.request.Code(c)
+	c.Flags(&o.isStrict)
+	wire.Uint(c, &o.generation)
+}
+
+// saveReservedOrder replaces the entry of the arbiter of order.
+func (s *Supervisor) saveReservedOrder(order *reservedOrder) {
+	key := order.request.Config.Prefix.NextKey()
+	s.reservedOrders[key] = order
+	s.writeState(reservedOrderStatePrefix+hex.EncodeToString(key[:]), order)
+}
+
+func (s *Supervisor) restoreReservedOrders() error {
+	s.reservedOrders = map[keyspace.Key]*reservedOrder{}
+	for _, name := range s.store.StateNames(reservedOrderStatePrefix) {
+		order := new(reservedOrder)
+		if err := s.readState(name, order); err != nil {
+			return err
+		}
+		s.reservedOrders[order.request.Config.Prefix.NextKey()] = order
+	}
+	return nil
+}
+
+// findLostOrder returns the order whose reservation g may have lost in a recovery, or nil. While there is one, the proof
+// of g stays with the supervisor, and so does its list, which travels with that.
+func (s *Supervisor) findLostOrder(g *group) *reservedOrder {
+	order := s.reservedOrders[g.prefix().FirstKey()]
+	if order == nil || order.generation >= g.ref.Generation || g.prefix().Overlaps(order.request.Config.Prefix) || !order.request.CanFollow(g.config().Order) {
+		return nil
+	}
+	return order
+}
+
+// publishProof gives the router the countersigned proof of g, unless findLostOrder withholds it.
+func (s *Supervisor) publishProof(g *group, proof *ring.Proof) {
+	if s.findLostOrder(g) == nil {
+		s.router.Add(proof)
+	}
+}
+
+// renewReservations reserves each lost order again, unless that would replace a reservation in progress.
+func (s *Supervisor) renewReservations() {
+	for _, g := range s.groups {
+		order := s.findLostOrder(g)
+		if order == nil || g.pendingReservation != nil || !env.TryStartInterval(s.env, &g.reservationRenewedAt, s.network.Timing.Heartbeat/4) {
+			continue
+		}
+		config := g.config()
+		s.reserveOrder(&order.request, order.isStrict, func(err error) {
+			if err != nil {
+				s.excuseEarlierRelease(g, config, order)
+			}
+		})
+	}
+}
+
+// excuseEarlierRelease stops withholding the proof of g if too many members of config ignore reservations.
+func (s *Supervisor) excuseEarlierRelease(g *group, config *ring.Config, order *reservedOrder) {
+	isEarlier := func(reply message.Message) bool {
+		probeReply, isProbeReply := reply.(*message.VoteProbeReply)
+		return isProbeReply && probeReply.IsFromEarlierRelease
+	}
+	s.filterMembers(config, &message.VoteProbe{Ref: config.Ref}, isEarlier, func(earlier ring.Slots) {
+		if earlier.Count() > config.FaultLimit() && s.findLostOrder(g) == order {
+			s.recordReservation(g, &reservedOrder{order.request, order.isStrict, config.Generation})
+		}
+	})
+}
+
+// recordReservation saves order, which arbiter has reserved, and sends what findLostOrder has withheld.
+func (s *Supervisor) recordReservation(arbiter *group, order *reservedOrder) {
+	wasWithheld := s.findLostOrder(arbiter) != nil
+	if s.saveReservedOrder(order); !wasWithheld {
+		return
+	}
+	proof := arbiter.proof
+	s.syncGroup(arbiter, func() { s.publishProof(arbiter, proof) })
+	if arbiter.list != nil {
+		s.deliverList(arbiter)
+	}
+}
