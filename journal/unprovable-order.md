@@ -7,6 +7,7 @@
 **Cause.** To exclude a rival order of the arbiter, the supervisor asked for the promises of all but f of the members that answered it: here a quorum. All members promised, which ended their votes, and neither side could collect that many.
 
 **Fix.** It asks for no more promises than the request has signers, who evidently reach each other. [The reservation](rival-orders.md) excludes the rival.
+We modelled that only afterwards: `BRIDGED` in `spec/threshold.pml` holds, and has a counterexample without the reservation.
 
 **Test.** `TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne`.
 

@@ -132,7 +132,10 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 	}
 	needsRecovery := p.answerCount < p.config.Quorum() || p.stalledCount > p.config.FaultLimit()
 	// In a stalled handoff, the request comes from the predecessor, which no probe asks.
-	isRequestDeclined := diagnosis.isOutage() && env.IsRecent(g.requestDeclinedAt, now, 2*s.getOrderTimeout())
+	isRequestDeclined := env.IsRecent(g.requestDeclinedAt, now, 2*s.getOrderTimeout()) && g.requestDeclinedAt >= g.learnedAt
+	if isRequestDeclined && p.isFull() && diagnosis.Health == HealthOK {
+		diagnosis = Diagnosis{Health: HealthDegraded, Cause: "The range serves, but its group cannot complete a handoff."}
+	}
 	if (needsRecovery && !s.knowsEveryOrder(p.config) || isRequestDeclined) && p.isFull() && diagnosis.Health != HealthUnknown {
 		diagnosis.NextStep = suggestRepairAfterRestore(p)
 	}
@@ -144,7 +147,7 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
 	}
-	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum()
+	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum() || isRequestDeclined
 	if p.lacksWriteQuorum() || p.hasUnknownSuccessor() {
 		h.nextProbeAt = min(h.nextProbeAt, now+s.network.Timing.Heartbeat/2)
 		s.crawlRange(g.prefix())

@@ -60,11 +60,7 @@ func (m *membership) startTakeover() {
 			}
 		}))
 	}
-	m.cancelTakeover = func() {
-		for _, cancel := range cancels {
-			cancel()
-		}
-	}
+	m.cancelTakeover = func() { cancelAll(cancels) }
 }
 
 // takeOverFrom stores a checkpoint of predecessor. A recovery has no quorum that could sign one, so
@@ -95,30 +91,56 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	return m.manager.mergeSources(merge, onDone)
 }
 
-// isLate reports whether enough other members have finished their takeover.
-func (m *membership) isLate() bool {
-	return m.isActive() || m.pool.ListPresent(ring.ClaimReady).Count() > m.config.FaultLimit()
-}
-
-// startLateTakeover merges the state of one honest ready member, which includes that of the
-// predecessors. Checkpoints are kept only for a while, and in memory. An active configuration has
-// enough ready members even if FaultLimit of them have failed.
-func (m *membership) startLateTakeover() {
+// listLateMerges returns the merges of ready members that include an honest one, whose state includes that of the predecessors.
+//
+// A recovery from fewer than a majority leaves few ready members, and one departure could stop all copies for good. It also tolerates
+// few faulty members of its predecessor, so most of the survivors that it needs suffice. See spec/threshold.pml.
+func (m *membership) listLateMerges() []statesync.Merge {
 	merge := statesync.Merge{
 		Sources: m.config, BuildScope: func() statesync.Scope { return buildCopyScope(m.view) },
 		Prefix: m.config.Prefix, Threshold: m.config.FaultLimit() + 1, Grace: m.timing.grace,
 	}
-	m.cancelLateTakeover = m.manager.startAfterCopy(merge.Prefix, merge.Sources, merge.BuildScope, func() env.Cancel {
-		// A checkpoint costs far less, so it gets time first.
-		var cancel env.Cancel
-		cancel = overload.StartTimer(m.env, m.transport, m.timing.grace, overload.Reply, func() {
-			cancel = m.transfers.Merge(merge, func() {
-				m.finishTakeover()
-				m.manager.advance()
-			})
-		})
-		return func() { cancel() }
+	merges := []statesync.Merge{merge}
+	if m.config.Origin != ring.OriginRecovery || !m.isComplete() {
+		return merges
+	}
+	if stalled := m.predecessors[0].config; m.order.Threshold(stalled) < stalled.Majority() {
+		merge.Excluded, merge.Threshold = listNewcomers(stalled, m.config), m.order.Threshold(stalled)/2+1
+		merge.SpareCount, merge.IsUnlimited = m.config.Size()-merge.Excluded.Count()-merge.Threshold, true
+		merges = append(merges, merge)
+	}
+	return merges
+}
+
+// isLate reports whether enough other members have finished their takeover.
+func (m *membership) isLate() bool {
+	return m.isActive() || slices.ContainsFunc(m.listLateMerges(), func(merge statesync.Merge) bool {
+		return (m.pool.ListPresent(ring.ClaimReady) &^ merge.Excluded).Count() >= merge.Threshold
 	})
+}
+
+// startLateTakeover ends with the first of listLateMerges. Checkpoints are kept only for a while, and in memory.
+// An active configuration has enough ready members even if FaultLimit of them have failed.
+func (m *membership) startLateTakeover() {
+	m.cancelLateTakeover = m.manager.startAfterCopy(m.config.Prefix, m.config, func() statesync.Scope { return buildCopyScope(m.view) }, func() env.Cancel {
+		// A checkpoint costs far less, so it gets time first.
+		var cancels []env.Cancel
+		cancels = append(cancels, overload.StartTimer(m.env, m.transport, m.timing.grace, overload.Reply, func() {
+			for _, merge := range m.listLateMerges() {
+				cancels = append(cancels, m.transfers.Merge(merge, func() {
+					m.finishTakeover()
+					m.manager.advance()
+				}))
+			}
+		}))
+		return func() { cancelAll(cancels) }
+	})
+}
+
+func cancelAll(cancels []env.Cancel) {
+	for _, cancel := range cancels {
+		cancel()
+	}
 }
 
 // finishTakeover makes the member ready. A restarted process may have acknowledged writes in

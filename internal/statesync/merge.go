@@ -40,6 +40,8 @@ type Merge struct {
 	Sources    *ring.Config
 	BuildScope func() Scope
 	Prefix     keyspace.Prefix
+	// Excluded are the members of Sources that are not asked.
+	Excluded ring.Slots
 	// The merge ends when it has Threshold + SpareCount running sources, or Grace after it has
 	// Threshold sources of any state.
 	Threshold, SpareCount int
@@ -101,7 +103,7 @@ func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
 		Merge: options, service: s, onDone: onDone, startedAt: s.Env.Now() - options.Age,
 		sources: make([]mergeSource, options.Sources.Size()), requestCounts: map[keyspace.Key]int{},
 	}
-	for slot := range j.sources {
+	for slot := range (options.Sources.AllSlots() &^ options.Excluded).All() {
 		j.compareSource(slot)
 	}
 	return j.stop
