@@ -34,7 +34,7 @@ type VoteProbeReply struct {
 	VotesPartially bool
 	// IsResigning reports that the peer asks to be replaced, and holds no lease.
 	IsResigning bool
-	// IsFromEarlierRelease is set by decoding a reply that lacks the previous two fields.
+	// IsFromEarlierRelease stands for a reply that lacks the previous two fields.
 	IsFromEarlierRelease bool
 }
 
@@ -43,7 +43,7 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
-	if c.HasMore() {
+	if !m.IsFromEarlierRelease && c.HasMore() {
 		c.Flags(&m.VotesPartially, &m.IsResigning)
 	} else {
 		m.IsFromEarlierRelease = true

@@ -1,90 +1,101 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// earlierReleaseCaller receives each VoteProbeReply as if it had the encoding of release 770dcd6.
-type earlierReleaseCaller struct{ rpc.Transport }
-
-func (c earlierReleaseCaller) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	return c.Transport.Call(to, m, options, func(reply message.Message, err error) {
-		if probeReply, isProbeReply := reply.(*message.VoteProbeReply); isProbeReply {
-			probeReply.IsFromEarlierRelease = true
+// SetHandler lets a peer stand in for build 770dcd6. That ignores reservations, answers probes with fewer fields, and
+// shrinks no group of a ring that has several.
+func (w withholder) SetHandler(handler func(*rpc.Request)) {
+	w.Transport.SetHandler(func(request *rpc.Request) {
+		if w.peer == nil || !w.peer.isEarlierRelease {
+			handler(request)
+			return
 		}
-		onReply(reply, err)
+		switch m := request.Message.(type) {
+		case *message.ReservationRequest:
+			return
+		case *message.Assignment:
+			if m.List != nil && m.List.Prefix.Length > 0 && int(m.List.Size) < w.network.parameters.GroupSize {
+				m.List = nil
+			}
+		case *message.VoteProbe:
+			sendReply := request.Reply
+			request.Reply = func(reply message.Message) {
+				reply.(*message.VoteProbeReply).IsFromEarlierRelease = true
+				sendReply(reply)
+			}
+		}
+		handler(request)
 	})
 }
 
-// startMixedReleases starts the first upgradedCount peers. The others become stubs that answer a VoteProbe and
-// ignore a RestoreRequest, like release 770dcd6.
-func (n *testNetwork) startMixedReleases(upgradedCount int, areStubsVoting bool) {
-	for index, peer := range n.peers {
-		peer.host = n.AddHost("peer", peer.host.Address())
-		options := node.Options{Env: peer.host, Network: n.parameters, Key: peer.key}
-		var err error
-		if index < upgradedCount {
-			peer.disk.SetEnv(peer.host)
-			options.Store, err = store.Open(peer.disk)
-			require.NoError(n.t, err)
-			options.WrapTransport = func(t rpc.Transport) rpc.Transport { return earlierReleaseCaller{t} }
-		}
-		peer.Node, err = node.New(options)
-		require.NoError(n.t, err)
-		peer.host.SetReceiver(peer.Receive)
-		if index >= upgradedCount {
-			mux := new(rpc.Mux)
-			rpc.Handle(mux, func(request *rpc.Request, _ *message.VoteProbe) {
-				request.Reply(&message.VoteProbeReply{CanRead: areStubsVoting, CanWrite: areStubsVoting})
-			})
-			peer.Transport.SetHandler(mux.Dispatch)
-		}
+func setEarlierRelease(peers []*testPeer, isEarlierRelease bool) {
+	for _, peer := range peers {
+		peer.isEarlierRelease = isEarlierRelease
 	}
 }
 
-// A member of that release does not vote after a restore, and neither after a restart.
-func TestMembersOfAnEarlierReleaseRefuseARestore(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0)
-	n.restoreWholeNetwork()
-	n.startMixedReleases(3, false)
+func TestKnownBugSupervisorOrdersNothingBesideAnArbiterOfAnEarlierRelease(t *testing.T) {
+	n := startNetwork(t, 60, 10, 1, disableResizes)
 	n.RunFor(time.Minute)
-	for _, peer := range n.peers[:3] {
-		require.True(t, isBackupRefused(peer))
+	configs := n.waitUntilHealthy(time.Second)
+	setEarlierRelease(n.peers, true)
+	for _, config := range configs {
+		crashPeers(n.listMembers(config)[:4])
 	}
+	n.RunFor(5 * time.Minute)
+	generation := n.findMaxGeneration()
+	knownbug.ExpectFailure(t, "was recovered", func(t require.TestingT) { require.Positive(t, generation, "no group was recovered") })
+	require.NoError(t, n.recoverRange(configs[0].Prefix, 0))
+	n.waitUntilHealthy(3 * time.Minute)
+	n.requireAllSaved()
 }
 
-func TestUpgradedPeerKeepsItsIdentityInARestoreBesideAnEarlierRelease(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	n.restoreWholeNetwork()
-	// That release votes once a quorum of accepted members has started.
-	n.startMixedReleases(1, true)
-	n.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "the backup is refused", func(t require.TestingT) {
-		require.False(t, isBackupRefused(n.peers[0]), "the backup is refused")
-	})
+func TestRecoveredArbiterOfAnEarlierReleaseGetsItsCountersignature(t *testing.T) {
+	r := startRivalRequests(t)
+	member := r.recoverArbiterWithoutReservation()
+	setEarlierRelease(r.peers, true)
+	r.restartSupervisor()
+	require.True(t, r.RunUntil(2*time.Minute, func() bool { return len(member.Groups.Proofs()[0].Steps) == 0 }))
 }
 
-func TestHalfOfAGroupResumesAfterItsDirectoriesAreCopied(t *testing.T) {
-	n := startNetwork(t, 10, 10, 0)
-	n.RunFor(2 * time.Second)
-	crashPeers(n.peers)
-	backUpPeers(n.peers[:5])()
-	n.acceptBackups(n.peers)
-	n.restartPeers(n.peers)
+// Build 770dcd6 signs only the plan that removes every unfilled slot, so half of the survivors would not sign a larger one.
+func TestRecoveryPlanOfASingleGroupIsThatOfAnEarlierReleaseOnceItsListIsShort(t *testing.T) {
+	n := startNetwork(t, 16, 16, 0, shortenLeases)
 	n.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "the copies are refused", func(t require.TestingT) {
-		require.False(t, slices.ContainsFunc(n.peers, isBackupRefused), "the copies are refused")
-	})
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		request, isRequest := m.(*message.OrderRequest)
+		return isRequest && request.Config.Size() > 10
+	}
+	crashPeers(n.peers[:6])
+	require.Equal(t, 10, n.waitUntilHealthy(5 * time.Minute)[0].Size())
+	n.serveFor(time.Second)
+}
+
+func TestKnownBugMixedGroupOfALargerRingCannotShrink(t *testing.T) {
+	n := startNetwork(t, 16, 16, 1, disableResizes, shortenLeases)
+	n.RunFor(time.Minute)
+	setEarlierRelease(n.peers[:5], true)
+	n.isCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isAnnouncement := m.(*message.Announcement)
+		_, isListRequest := m.(*message.ListRequest)
+		return peer.isEarlierRelease && (isAnnouncement || isListRequest)
+	}
+	crashPeers(n.peers[10:])
+	n.RunFor(10 * time.Minute)
+	n.expectUnreadable()
+	setEarlierRelease(n.peers, false)
+	crashPeers(n.peers[:5])
+	n.restartPeers(n.peers[:5])
+	n.waitUntilHealthy(5 * time.Minute)
+	n.requireAllSaved()
 }

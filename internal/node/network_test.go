@@ -60,6 +60,8 @@ type testPeer struct {
 	key   *identity.Key
 	host  *virtual.Host
 	disk  *store.MemoryDisk
+	// isEarlierRelease makes the peer behave like build 770dcd6, as far as withholder.SetHandler emulates that.
+	isEarlierRelease bool
 }
 
 const recordCount = 24
