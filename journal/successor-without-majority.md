@@ -14,7 +14,8 @@ and we removed it: their successors were locked while all members ran, and decid
 just before or after the prevotes; the removed rule would have avoided one of them. In the seventh, an ordered successor had a majority only with its colluders.
 
 **What remains has no fix.** Members can fail after they have answered. A decided successor answers reads once it is ready, and an ordered one saves writes from its proof on, possibly on members that are now all missing. The survivors see
-the same as in a run in which it never served, so any rule that leaves it out loses a write in one of the two runs (`spec/ordered_successor.pml`). The range stays unavailable until a majority of the successor returns, the operator
+the same as in a run in which it never served, so any rule that leaves it out loses a write in one of the two runs (`spec/ordered_successor.pml`). A decided successor saves nothing alone, but its ready members would answer with old values after the recovery.
+Only 22 honest promises among them prevent that, which with 11 colluders is the same majority. The range stays unavailable until a majority of the successor returns, the operator
 accepts fewer promises, or reopens it. `TestKnownBugMajorityStaysUnavailableWithoutAMajorityOfItsOrderedSuccessor` shows that, and that nothing is lost when the members return.
 
 **Cost.** None in a full group with ordinary changes, where 43 − 4 members are a majority. Small and growing groups wait for the answers to their invitations.

@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// The attacker has 5% of the peers. It cuts off an honest member until that is replaced, if the first candidate of its slot
+// colludes. That looks like a crash, and skips no candidate.
+func TestKnownBugAttackerThatCutsOffChosenMembersCapturesTheirGroup(t *testing.T) {
+	n := startNetwork(t, 400, 16, 0, disableResizes)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	config, random := n.waitUntilHealthy(time.Second)[0], rand.New(rand.NewPCG(1, 1))
+	colluders := n.listSparePeers(config)[:20]
+	for listCount := 0; listCount < 16*ring.ListsPerTerm && countMembers(config, colluders) <= config.FaultLimit(); listCount++ {
+		candidates, previous := slices.Clone(n.peers), config
+		random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		n.sendList(config, ring.ResizeNone, candidates[:112])
+		config = n.waitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })[0]
+		for _, member := range n.listMembers(config) {
+			next := candidates[config.FindSlot(member.key.ID())*ring.CandidatesPerSlot]
+			if !slices.Contains(colluders, member) && slices.Contains(colluders, next) && config.FindSlot(next.key.ID()) < 0 {
+				n.dropPackets(func(from, to netip.AddrPort) bool {
+					return from == member.host.Address() || to == member.host.Address()
+				})
+				config = n.waitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(member.key.ID()) < 0 })[0]
+				n.endPartition()
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "colluders in", func(t require.TestingT) {
+		require.LessOrEqual(t, countMembers(config, colluders), config.FaultLimit(), "colluders in %s", config.Ref)
+	})
+}
