@@ -7,7 +7,8 @@ and the supervisor, and a peer can lose its port.
 
 **Fix.** `fileio.ReplaceCache` uses `Replace` whenever the content changes.
 
-**Test.** None in the project: only a power loss shows a missing sync. The tester's run was not repeated.
+**Test.** `TestSavedPortIsSyncedBeforeItsRename` and `TestRouteCacheIsSyncedExceptAtTheExit` make `fsync` fail on their own thread with a seccomp filter, so a file that is synced first never gets its name.
+Both fail without the syncs, and the second also if the save at exit is synced. The tester's run was not repeated.
 
 **Cost.** Two syncs when a cache changes. A model tester then found that `pollen get` waited for them beyond its timeout on a slow disk. So the save at exit is not synced,
 and a power loss within seconds of an exit can still damage the route cache.

@@ -16,6 +16,10 @@ These five have the same bits in both runs, and receive the same messages. In th
 | Clocks | The downtime of the two runs can be equal |
 | A counter in hardware | Home peers cannot rely on one, and virtual ones are restored with the image |
 
+**Can the peers that saw a member's later state expose it?** Only those that run. The second run has D and E off, and the first forbids waiting for them, since two of seven may be gone for good. The writer may have exited.
+An accusation would also need a signed counter in each acknowledgement, or any colluder could evict a member. Witnesses that do run need no accusation: a catch-up waits up to 5 s for a quorum of members that have not
+restarted, and merges their records meanwhile. `TestMembersFromDiskImagesCatchUpFromARunningMinority` restores five of seven, and reads old values if that wait is removed.
+
 Such a member counts against the fault limit. It still catches up before it votes, so harm needs more than f of them and colluders together.
 The same holds for a directory that is used again after a copy of it has resumed its identity through `accept-backup`.
 

@@ -6,6 +6,7 @@ A model tester of the operator's tools found it. One peer that had joined after 
 
 **First attempt: a step in the manual.** A replacement of the supervisor's key revokes every countersignature of the abandoned history. But nothing enforced it, and it needed the root key. A chain of the members' own
 signatures from a configuration in the backup stayed valid. And the next model tester showed that later peers kept their abandoned memberships, accepted invitations and never joined, which stopped both ranges of its ring.
+A quorum of them also kept serving its abandoned group, and the writes that it saved were lost.
 
 **Fix** (`internal/group/rollback.go`, `spec/rollback.pml`). The restored history outranks the abandoned one, so every existing rule discards the right proofs, at peers, clients and the supervisor.
 
@@ -23,7 +24,7 @@ Rejected on paper: refusing `accept-backup` until the key is replaced, which lea
 
 **Tests** in `internal/node`, each seen to fail without the fix: `TestLaterPeersDoNotDisplaceARestoredNetwork`, `TestDecisionFromAfterTheBackupDoesNotDisplaceARestoredGroup`, `TestSecondRestoreOfOneBackupOutranksTheFirst`,
 `TestRestoredGroupSavesNoWriteBeforeItsNewGeneration`, `TestRestoredMajorityTakesANewGenerationWithOtherMembers` and `TestRestoredGroupTakesANewGenerationBesideWrongClocks`.
-The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTheBackup`, which restored nothing. The first tester's script passes without a key replacement, with both kinds of read, and so does the second tester's.
+The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTheBackup`, which restored nothing. The first tester's script passes without a key replacement, with both kinds of read, and so do the second tester's two.
 
 **Cost.** Writes resume a quarter of a heartbeat and two epochs later. They need a quorum on this release, whose clocks agree to within a day. There is one new kind of proposal, and each later configuration is 7 bytes longer.
 

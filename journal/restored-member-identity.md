@@ -41,7 +41,7 @@ Two model testers then attacked the change:
 |---|---|---|
 | Once the new identities held slots elsewhere, the command silently did nothing, and the dead range stayed dead | A peer takes no slot elsewhere while a former range does not serve. If it has one anyway, the command refuses and names the remedy | `TestCopiesOfAnUnavailableGroupTakeNoSlotElsewhere`, `TestLateAcceptanceWaitsUntilTheNewIdentityHasNoSlot` |
 | One group's confirmation resumed the identity in all groups, which gave a stale quorum in another (its lead) | Each range confirms for itself | `TestConfirmationOfOneGroupFormsNoStaleQuorumInAnother` |
-| Peers of 770dcd6 ignore the request, so a mixed group waited for ever | Such a member counts as a refusal, so a restore needs this release on a majority. We first let it confirm if it held the configuration without voting. The next tester got old values that way, since every restarted member does | The testers' scripts, since they need both builds |
+| Peers of 770dcd6 ignore the request, so a mixed group waited for ever | Such a member counts as a refusal, so a restore needs this release on a majority. We first let it confirm if it held the configuration without voting. The next tester got old values that way, since every restarted member does | `TestMembersOfAnEarlierReleaseRefuseARestore`, with stubs for that release. It fails with either earlier rule |
 | Moving the peers of a small group one by one stopped it, although each was ready | A peer is ready only once its groups have replaced its former identity | `TestCopiesAreOriginalsAfterARestart` |
 | A restarted peer was ready while its old slot was `retired` and its new one still caught up | The old slot counts only if this process has caught up in it | `TestPeerIsNotReadyUntilItVotesInEverySlot` |
 | The command also hid the restore of a supervisor | It refuses that directory | `TestBackupOfASupervisorIsNotAccepted` |
@@ -60,6 +60,8 @@ and `TestBackupOfAMinorityIsRefused`.
 - A whole network can be restored only where a majority of each group has a backup.
 - A peer whose backup is refused exits once. Two message kinds are new, and the disk format is unchanged.
 
-**What remains.** In a network without spare peers and with short intervals, a moved peer can be ready once its group has shrunk, so that the next move costs the quorum for some seconds.
+**What remains.** A member of 770dcd6 that votes after a restore of the whole network cannot be told from one that was never restored, so an upgraded minority is refused and takes new identities
+(`TestUpgradedPeerKeepsItsIdentityInARestoreBesideAnEarlierRelease`, expected to fail). So is exactly half of a group (`TestHalfOfAGroupResumesAfterItsDirectoriesAreCopied`).
+In a network without spare peers and with short intervals, a moved peer can be ready once its group has shrunk, so that the next move costs the quorum for some seconds.
 A restore of a majority is a rollback that the operator has declared. Whoever kept proofs or signatures from after the backup can still disturb the restored network.
 A peer that first joins within an hour of such a restore can have one restore of its own confirmed in that hour.

@@ -37,6 +37,9 @@ type healthProbe struct {
 	// partialCount is the number of members that give only partial votes.
 	partialCount                        int
 	newerCount, stalledCount, passCount int
+	// entryCount is the number of answers that satisfy isClientEntry.
+	entryCount int
+	needsEntry bool
 }
 
 func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
@@ -56,7 +59,9 @@ func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
 
 func (p *healthProbe) isFull() bool { return p.askedCount == p.config.Size() }
 
-func (p *healthProbe) hasPassed() bool { return 4*p.passCount >= 3*p.askedCount }
+func (p *healthProbe) hasPassed() bool {
+	return 4*p.passCount >= 3*p.askedCount && (p.entryCount > 0 || !p.needsEntry)
+}
 
 func (p *healthProbe) lacksWriteQuorum() bool { return p.isFull() && p.writerCount < p.config.Quorum() }
 
@@ -89,7 +94,7 @@ func (s *Supervisor) startHealthProbes() {
 		if g := s.groups[s.prober.cursor]; !g.health.isProbing && s.env.Now() >= g.health.nextProbeAt {
 			budget--
 			g.health.isProbing, g.health.nextProbeAt = true, s.env.Now()+s.network.Timing.Heartbeat
-			s.extendProbe(g, &healthProbe{config: g.config(), slots: s.env.Random().Perm(g.config().Size())}, sampleSizes[0])
+			s.extendProbe(g, s.newHealthProbe(g), sampleSizes[0])
 		}
 	}
 }
@@ -104,9 +109,12 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 	}
 	request, options := &message.VoteProbe{Ref: p.config.Ref}, rpc.CallOptions{Timeout: probeTimeout}
 	for _, slot := range slots {
-		rpc.Call(s.Transport, s.findContact(p.config, slot), request, options, func(reply *message.VoteProbeReply, err error) {
+		contact := s.findContact(p.config, slot)
+		rpc.Call(s.Transport, contact, request, options, func(reply *message.VoteProbeReply, err error) {
 			if s.prober.callCount--; err == nil {
-				p.addReply(reply)
+				if p.addReply(reply); isClientEntry(p.config, slot, contact) {
+					p.entryCount++
+				}
 				s.refill.noteResponse(p.config.Members[slot].ID, reply, s.env.Now())
 				s.peerClocks.addSample(reply.UnixMilliseconds, s.env.Now())
 			}
@@ -126,7 +134,7 @@ func (s *Supervisor) advanceProbe(g *group, p *healthProbe) {
 	switch {
 	case p.isFull():
 		s.prober.fullProbeCount--
-		s.recordHealth(g, p, diagnoseGroup(p, g.health.lastProbe))
+		s.recordHealth(g, p, diagnoseClientReach(p, diagnoseGroup(p, g.health.lastProbe)))
 	case p.hasPassed() && !g.health.needsFullProbe:
 		s.recordHealth(g, p, Diagnosis{Health: HealthOK})
 	case hasCapacity:

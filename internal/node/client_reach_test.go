@@ -1,0 +1,72 @@
+package node_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func (n *testNetwork) getFirstHealth() string { return n.supervisor.Status().Groups[0].Health }
+
+// startRelayedGroup returns a network whose peers are public, but have all restarted as relayed. None is left to dial another back.
+func startRelayedGroup(t *testing.T) *recorder {
+	r := startRecording(startNetwork(t, 4, 4, 0))
+	for _, peer := range r.peers {
+		r.stores[peer].SetState("node/relayed", []byte{1})
+		r.stores[peer].Sync(func() {})
+		r.firewalled[peer.host.Address()] = false
+	}
+	r.RunFor(time.Second)
+	for _, peer := range r.peers {
+		r.restartPeer(peer)
+	}
+	r.RunFor(20 * time.Minute)
+	r.client.Router.Add(r.supervisor.Proofs()[0])
+	return r
+}
+
+func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
+	r := startRelayedGroup(t)
+	require.Error(t, r.get(buildName(0)).Err)
+	require.Equal(t, coordinator.HealthUnavailable, r.getFirstHealth())
+
+	// A new peer claims its address untested.
+	r.firewalled[r.makeAddress(2+len(r.peers))] = false
+	r.addPeers(1)
+	r.restartPeer(r.peers[4])
+	require.True(t, r.RunUntil(time.Hour, func() bool { return r.getFirstHealth() == coordinator.HealthOK }))
+	r.requireAllSaved()
+}
+
+func TestPublicPeersThatAllRestartAsRelayedClaimAnAddress(t *testing.T) {
+	err := startRelayedGroup(t).get(buildName(0)).Err
+	knownbug.ExpectFailure(t, "no member has an address", func(t require.TestingT) { require.NoError(t, err, "no member has an address") })
+}
+
+// The members have declared public addresses, and their firewalls pass only the hosts that they have contacted.
+func TestHealthShowsThatFirewallsKeepNewClientsOut(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	contacted := map[[2]netip.AddrPort]bool{}
+	isFiltering := false
+	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		contacted[[2]netip.AddrPort{packet.From, packet.To}] = true
+		isMember := slices.ContainsFunc(n.peers, func(peer *testPeer) bool { return peer.host.Address() == packet.To })
+		if !isFiltering || !isMember || contacted[[2]netip.AddrPort{packet.To, packet.From}] {
+			n.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	n.RunFor(time.Minute)
+	isFiltering = true
+	n.RunFor(2 * time.Minute)
+	require.Error(t, n.get(buildName(0)).Err)
+	knownbug.ExpectFailure(t, "health hides the outage", func(t require.TestingT) {
+		require.NotEqual(t, coordinator.HealthOK, n.getFirstHealth(), "health hides the outage")
+	})
+}
