@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // Both groups are due to split. The first one keeps announcing itself, and ignores its order.
-func TestKnownBugIgnoredOrderDelaysTheSplitsOfOtherGroups(t *testing.T) {
+func TestIgnoredOrderDelaysOtherSplitsByOneListInterval(t *testing.T) {
 	clock, s := startLargeRing(t, 1)
 	registryCounts := s.registryCounts
 	s.network.Timing.ResizeDelay = 0
@@ -28,9 +27,10 @@ func TestKnownBugIgnoredOrderDelaysTheSplitsOfOtherGroups(t *testing.T) {
 			s.reviewResizes()
 		}
 	}
-	reviewFor(3 * s.network.Timing.ListInterval)
+	reviewFor(s.network.Timing.ListInterval)
+	require.Equal(t, ring.ResizeNone, s.groups[1].order, "one split at a time")
+	reviewFor(3 * time.Minute)
 	require.Equal(t, ring.ResizeSplit, s.groups[0].order)
 	require.Equal(t, ring.ResizeSplit, s.groups[1].pressure)
-	order := s.groups[1].order
-	knownbug.ExpectFailure(t, "order of the second group", func(t require.TestingT) { require.Equal(t, ring.ResizeSplit, order, "order of the second group") })
+	require.Equal(t, ring.ResizeSplit, s.groups[1].order, "order of the second group")
 }

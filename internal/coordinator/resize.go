@@ -36,6 +36,8 @@ const (
 	// orderLifetimeLists is the number of list intervals after which an order that a group has
 	// not carried out is withdrawn, so that stalled groups do not block the others.
 	orderLifetimeLists = 4
+	// minSplitHeartbeats is the least time for which an order to split counts against the limit.
+	minSplitHeartbeats = 15
 )
 
 func (s *Supervisor) reviewResizes() {
@@ -50,7 +52,7 @@ func (s *Supervisor) reviewResizes() {
 		hasPreparedMerge = hasPreparedMerge || g.config().MergePrepared
 	}
 	for _, g := range s.groups {
-		if s.updateOrder(g, hasPreparedMerge && s.isCommittedToMerge(g)); g.order != ring.ResizeNone {
+		if s.updateOrder(g, hasPreparedMerge && s.isCommittedToMerge(g)); s.isOrderInProgress(g) {
 			openCount++
 		}
 	}
@@ -64,6 +66,13 @@ func (s *Supervisor) reviewResizes() {
 			openCount += s.issueOrder(g, countPeerSlots)
 		}
 	}
+}
+
+// isOrderInProgress reports whether the order of g counts against the limit. A split moves no data, so one
+// that has not happened within a list interval is being ignored, and must not delay the others.
+func (s *Supervisor) isOrderInProgress(g *group) bool {
+	splitTimeout := max(s.network.Timing.ListInterval, minSplitHeartbeats*s.network.Timing.Heartbeat)
+	return g.order != ring.ResizeNone && (g.order != ring.ResizeSplit || s.env.Now()-g.orderedAt <= splitTimeout)
 }
 
 func (s *Supervisor) updatePressure(g *group) {
