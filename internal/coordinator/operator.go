@@ -40,7 +40,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		switch {
 		case request == nil:
 			s.noteRecoveryAttempt(config, threshold, answerCount, false)
-			fail(ErrNotStalled)
+			fail(s.admitRestoredSurvivors(config, threshold))
 		case request.Reports.Signers.Count() < min(threshold, config.Majority()):
 			signerCount := request.Reports.Signers.Count()
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
@@ -62,6 +62,16 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			})
 		}
 	})
+}
+
+// admitRestoredSurvivors lets threshold members of config that were restored from backups request a recovery, although
+// they are no majority. It returns the error of the operator's present attempt.
+func (s *Supervisor) admitRestoredSurvivors(config *ring.Config, threshold int) error {
+	if threshold >= config.Majority() {
+		return ErrNotStalled
+	}
+	s.callAllMembers(config, &message.RecoveryStatusRequest{Prefix: config.Prefix, PromiseCount: uint8(threshold)}, func([]message.Message) {})
+	return fmt.Errorf("%w; if the survivors were restored from backups, repeat the command in %s", ErrNotStalled, requestHeartbeats*s.network.Timing.Heartbeat)
 }
 
 // pollMembers passes to onDone the number of members of config that answer, and their best valid

@@ -94,12 +94,13 @@ func AcceptBackup(s *store.Store) error {
 	}
 	deleteAcceptance(s)
 	s.EncodeState(acceptanceStateName, stateFormatVersion, &acceptance{remainingCount: acceptanceIntervalCount})
+	writeCanary(s)
 	s.MarkOriginal()
 	return nil
 }
 
 func deleteAcceptance(s *store.Store) {
-	for _, name := range s.StateNames(acceptanceStateName) {
+	for _, name := range append(s.StateNames(acceptanceStateName), canaryStateName) {
 		s.SetState(name, nil)
 	}
 }
@@ -109,6 +110,7 @@ func (g *Manager) startAcceptance() error {
 	if err := g.readState(acceptanceStateName, &g.acceptance); err != nil || g.acceptance.remainingCount == 0 {
 		return err
 	}
+	writeCanary(g.store)
 	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
@@ -225,6 +227,19 @@ func (g *Manager) reviewConfirmations() {
 	}
 	if isRefused && g.acceptance.isPending() {
 		g.store.MarkRestored()
+	}
+}
+
+// confirmSurvivors resumes the identity in prefix if the operator recovers it from promiseCount members, and that many were
+// restored. Like any such recovery, that relies on the other members being gone, so a quorum must not have answered.
+func (g *Manager) confirmSurvivors(prefix keyspace.Prefix, promiseCount int) {
+	config := g.findConfirmingConfig(prefix.FirstKey())
+	if config == nil || !g.acceptance.awaitsConfirmation(config.Prefix) || g.store.IsRestored() {
+		return
+	}
+	restoredCount := g.countReplies(config, true)
+	if restoredCount >= max(promiseCount, config.MinPromises()) && restoredCount+g.countReplies(config, false) < config.Quorum() {
+		g.confirmRange(config.Prefix)
 	}
 }
 

@@ -81,10 +81,16 @@ func (m *ReservationReply) Code(c *wire.Codec) { c.Flags(&m.IsReserved, &m.HasRi
 // RecoveryStatusRequest asks a member, for the operator, whether its group is stalled.
 type RecoveryStatusRequest struct {
 	Prefix keyspace.Prefix
+	// PromiseCount, unless it is zero, says that the operator has given up all but that many members.
+	PromiseCount uint8
 }
 
 // Code implements wire.Value.
-func (m *RecoveryStatusRequest) Code(c *wire.Codec) { m.Prefix.Code(c) }
+func (m *RecoveryStatusRequest) Code(c *wire.Codec) {
+	if m.Prefix.Code(c); c.HasMore() {
+		wire.Uint(c, &m.PromiseCount)
+	}
+}
 
 // RecoveryStatus answers RecoveryStatusRequest. Request is nil unless enough members have signed one plan.
 type RecoveryStatus struct {

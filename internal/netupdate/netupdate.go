@@ -42,6 +42,8 @@ type Options struct {
 	// SampleContacts returns up to count random peers. It is nil for a client, which contacts only
 	// the peers that its lookups use.
 	SampleContacts func(count int) []ring.Contact
+	// HasClientRole, if set, reports whether the peer does not register, and so never calls SearchForSupervisor.
+	HasClientRole func() bool
 	// OnUpdate runs after an update has changed the network.
 	OnUpdate func()
 }
@@ -69,10 +71,6 @@ type Service struct {
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Service {
 	s := &Service{Transport: t, env: e, network: network, options: options}
 	s.bootstrapCursor = int(t.Self()[0])
-	if !s.isClient() {
-		// All peers lose a stopped supervisor at once.
-		s.nextBootstrapCheckAt = e.Now() + s.getBootstrapCheckInterval()*time.Duration(t.Self()[1])/256
-	}
 	network.OnInvalidSignature = func() { s.hasRejectedSignature.Store(true) }
 	rpc.Handle(mux, s.handleRevision)
 	return s
@@ -87,7 +85,7 @@ func (s *Service) Call(to ring.Contact, m message.Message, options rpc.CallOptio
 	if now := s.env.Now(); !env.IsRecent(s.checkedAt, now, interval) {
 		s.checkedPeers, s.checkedAt = nil, max(now, 1)
 		s.hasRejectedSignature.Store(false)
-		if s.isClient() {
+		if s.isClient() || s.options.HasClientRole != nil && s.options.HasClientRole() {
 			s.checkBootstrapPeer()
 		}
 	}

@@ -256,3 +256,23 @@ func TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningClientWritesAgainAfterARestoreHasUndoneAReopening(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	restored := slices.Clone(n.peers)
+	restore := n.backUpNetwork(restored)
+	crashPeers(restored)
+	n.addPeers(4)
+	n.RunFor(30 * time.Minute)
+	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	n.waitUntilHealthy(5 * time.Minute)
+	n.RunFor(time.Minute)
+	require.NoError(t, n.put(buildName(0)))
+
+	restore()
+	n.restartPeers(restored)
+	n.RunFor(time.Minute)
+	require.NoError(t, n.put(buildName(1)))
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "the key of the undone era", func(t require.TestingT) { require.NoError(t, err, "the key of the undone era") })
+}

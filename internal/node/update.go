@@ -22,6 +22,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 		options.OnNetworkUpdate()
 	}}
 	if options.Store != nil {
+		updateOptions.HasClientRole = func() bool { return n.isClientOnly }
 		updateOptions.SampleContacts = func(count int) []ring.Contact {
 			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count))
 			if len(n.Router.Routes()) == 0 {
