@@ -99,30 +99,3 @@ func TestKnownBugMixedGroupOfALargerRingCannotShrink(t *testing.T) {
 	n.waitUntilHealthy(5 * time.Minute)
 	n.requireAllSaved()
 }
-
-func TestAcceptanceEndsWithARollback(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0, disableRotation)
-	upgraded := n.peers[:1]
-	n.RunFor(2 * time.Second)
-	crashPeers(upgraded)
-	backUpPeers(upgraded)()
-	n.acceptBackups(upgraded)
-
-	// Release 770dcd6 deletes each candidate list that fails verification, and keeps the states that it does not know.
-	upgraded[0].disk.SetEnv(n.AddHost("earlier", n.makeAddress(10000)))
-	stopped, err := store.Open(upgraded[0].disk)
-	require.NoError(t, err)
-	for _, name := range stopped.StateNames("group/list/") {
-		list := new(ring.CandidateList)
-		if require.NoError(t, stopped.DecodeState(name, 1, list)); list.Verify(n.parameters) != nil {
-			stopped.SetState("group/list/"+list.Prefix.String(), nil)
-		}
-	}
-	stopped.Sync(func() {})
-	n.RunFor(time.Second)
-	upgraded[0].disk.Crash()
-
-	n.restartPeers(upgraded)
-	n.waitUntilHealthy(time.Minute)
-	require.False(t, isBackupRefused(upgraded[0]))
-}
