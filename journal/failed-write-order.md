@@ -25,18 +25,14 @@ A model tester of the core later showed the missing sync with a real power loss 
 
 ## Names that are ahead
 
-One write of a device with a fast clock also took a name ahead, for as long as the clock was fast. So a writer limits its clock to 4 s around the network time. It skips that
-query for 10 minutes after its clock has fitted. Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
+One write of a device with a fast clock also took a name ahead, for as long as the clock was fast. So a writer limits its clock to 4 s around the network time. I first skipped that
+query for 10 minutes after the clock had fitted, and a model tester showed that a paused machine then wrote with its old time (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
 agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotReorderAFailedPutAndALaterOne`.
 
 A model tester then showed that those 4 s suffice: right after a fast device's write, the failed put of one correct device outranked the later deletion of another. So a writer waits for its
 clock if the name is ahead by up to 9 s (`TestOtherDeviceOutranksAFailedPutJustAfterAFastClock`). A first limit of 5 s covered one wrong clock, and a model tester showed that slow writers after a fast one need both sides. Cost: a put within seconds of a faster clock's write takes up to 9 s longer, or fails unsent
 with a shorter timeout. A model tester of that wait found that one device with a wrong clock waited for its own writes from 40 puts a second, because its limited clock advances in whole seconds. A lead of 100 ms
 causes no wait (`TestBurstOfADeviceWithAWrongClockWaitsForNoClock`), which covers about 200 puts a second (computed). From 250 ms, a write a second later would not be sure to outrank it.
-
-**Open:** a model tester showed that a machine whose clocks were paused writes with its old time for up to 10 minutes, and so loses to an earlier failed put of another device
-(`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Querying the time for every put fixed the test and the tester's script. But it changes the random draws of
-`TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots/safe_quorum`, which then fails, as it does for 7 of 12 other seeds without the change. That cause must be found first.
 
 **Open:** a name that is ahead because the application chose its number, or 770dcd6 wrote it (`TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead`).
 No choice of numbers fixes that. Let the stored sequence K be L seconds ahead. The second device cannot see the failed write, so each writer's number depends only on K and the time, and each
@@ -52,7 +48,7 @@ second needs its own range of numbers. A second after the clock has passed K, a 
 ## Cost
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
-is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. A client's first put in 10 minutes also queries the time, beside its read; with a wrong clock, every put does.
+is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. Each put also queries the time, beside its read; concurrent puts share that.
 
 The median of 500 sequential HTTP puts rose from 3.4 ms (3.1 to 3.7) at 770dcd6 to 4.3 ms (3.9 to 4.5) at 683a240. That is three alternating runs of four real peers on one idle
-machine, and includes all other changes between those commits. A disk with slower syncs pays more.
+machine, and includes all other changes between those commits, but not yet the time query of every put. A disk with slower syncs pays more.

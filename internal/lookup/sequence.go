@@ -56,24 +56,19 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	r := &reservation{client: c, key: key, deadline: c.computeDeadline(timeout), onDone: onDone, queryCount: 1}
+	r := &reservation{client: c, key: key, deadline: c.computeDeadline(timeout), onDone: onDone, queryCount: 2}
 	r.cancelRead = c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
 		if r.seen = seen; errors.Is(seen.Err, ErrReopened) {
 			seen.Err = nil
 		}
 		r.finishQuery(seen.Err)
 	})
-	if _, isRecent := c.estimateNetworkTime(); !isRecent || !c.latestTimeSample.time.Equal(c.latestTimeSample.endedAt.wall) {
-		r.queryCount++
-		r.cancelSample = c.sequenceTimeQueries.awaitSample(key, r.deadline, func(sample timeSample, err error) {
-			// Even a disputed median lies between two correct clocks, unless more than f are wrong.
-			r.networkTime = sample.time.Truncate(time.Second)
-			if err == nil && sample.median.IsExact() && sample.endedAt.since(sample.startedAt) <= maxTimeVoteAge {
-				c.latestTimeSample = sample
-			}
-			r.finishQuery(err)
-		})
-	}
+	// An earlier measurement would miss a pause of all local clocks.
+	r.cancelSample = c.sequenceTimeQueries.awaitSample(key, r.deadline, func(sample timeSample, err error) {
+		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
+		r.networkTime = sample.time.Truncate(time.Second)
+		r.finishQuery(err)
+	})
 	return r.stop
 }
 
@@ -87,8 +82,7 @@ type reservation struct {
 	queryCount                           int
 	cancelRead, cancelSample, cancelWait env.Cancel
 	seen                                 observation
-	// networkTime is zero if a recent measurement has shown that the local clock is correct.
-	networkTime time.Time
+	networkTime                          time.Time
 }
 
 func (r *reservation) stop() {
@@ -115,9 +109,6 @@ func (r *reservation) findKnown() uint64 {
 
 // readClock limits the local clock instead of replacing it, which keeps the exact order of two clocks that agree.
 func (r *reservation) readClock() uint64 {
-	if r.networkTime.IsZero() {
-		return convertToSequence(r.client.env.WallTime())
-	}
 	earliest, latest := convertToSequence(r.networkTime.Add(-maxClockError)), convertToSequence(r.networkTime.Add(maxClockError))
 	return min(max(convertToSequence(r.client.env.WallTime()), earliest), latest)
 }
@@ -136,9 +127,7 @@ func (r *reservation) waitForClock() {
 			r.onDone(0, fmt.Errorf("%w: key %.8s: timeout in a wait of %s for the time of its last write, whose clock was faster", ErrUnavailable, r.key, wait))
 			return
 		}
-		if !r.networkTime.IsZero() {
-			r.networkTime = r.networkTime.Add(wait)
-		}
+		r.networkTime = r.networkTime.Add(wait)
 		r.onDone(r.reserveNext())
 	})
 }

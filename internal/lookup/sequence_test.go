@@ -112,10 +112,7 @@ func TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice(t *testing.T) {
 	failed := c.failPut(laptop, members, "pointer")
 	c.RunFor(10 * time.Second)
 	paused.Resume()
-	later := c.put(paused, record.Record{Name: "pointer"})
-	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
-		require.Greater(t, later.Sequence, failed.Sequence, "the failed put outranks the later one")
-	})
+	require.Greater(t, c.put(paused, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
 }
 
 func TestPutIsNotSentOnceItsCallerHasGivenUp(t *testing.T) {
