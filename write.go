@@ -108,7 +108,7 @@ func (c *Client) startDraft(ctx context.Context, operation string, subject any, 
 	draft.ExpiresAt = chosen.at
 	internalDraft := draft.toInternal()
 	return c.startWrite(ctx, operation, subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.Lifetime, options.RequiresLive = chosen.lifetime, chosen.requiresLive
+		options.Lifetime, options.RequiresLive, options.Condition = chosen.lifetime, chosen.requiresLive, daemon.GetCondition(ctx)
 		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
 	})
 }
@@ -144,9 +144,19 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 }
 
 // GetNextSequence returns the sequence number that [Client.Put] would choose, for a record to be
-// signed elsewhere. Each call returns a higher one.
+// signed elsewhere. Each call returns a higher one. If several devices write the name, prefer [Client.ProposeSequence].
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
 	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).ReserveSequence)
+}
+
+// ProposeSequence is [Client.GetNextSequence], but another device's later write outranks the record even if
+// its write fails while the name is ahead of the clock. For such a name, ballot is a draft that the owner
+// must sign and publish before it uses sequence. If that fails with ErrSuperseded, call ProposeSequence again.
+func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence uint64, ballot *Record, err error) {
+	proposal, err := queryGroup(ctx, c, "propose sequence of", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(lookup.Proposal, error)) env.Cancel {
+		return client.ProposeSequence(identity.ID(address.Owner), key, timeout, onDone)
+	})
+	return proposal.Sequence, newRecord(proposal.Ballot), err
 }
 
 // GetNetworkTime returns the time by which a record at address expires, to within about a second:

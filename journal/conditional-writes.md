@@ -5,10 +5,35 @@ The project's study of [shared lists](shared-lists.md) lost 107 of 503 updates w
 The check was a read, and any write could follow it. A peer runs the writes of each address one at a time, from the check until the write is stored, so conditional
 requests through one peer lose no update (`TestConditionalWritesThroughOnePeerLoseNoUpdate`). The comment warns against the pattern.
 
-**Open across devices** (`TestConditionalWritesOfTwoDevicesLoseNoUpdate`). Options, on paper:
+## Across devices: ballots
+
+A key is a register that keeps its highest version, and two such registers suffice for Paxos. The second one, the ballot, is an ordinary record under a derived name, so members
+and formats are unchanged. The writer stores its sequence there, reads the name and checks its condition, writes, and reads the ballot again. If that is still its own, every
+writer with a higher ballot reads after the write. Every lower one is outranked, even if it lands late.
+
+`spec/ballot.pml` checks that for three writers, and finds a counterexample for each omitted step. Tests: `TestConditionalWritesOfTwoDevicesLoseNoUpdate` and internal/lookup/ballot_test.go.
+
+Three real devices made 450 appends to one list, on four peers. With 770dcd6, 72 of 374 successful ones were lost. With ballots none of 241 was, and 17 had an unknown outcome. The result
+was alike with certified reads, and with members of 770dcd6.
 
 | Option | Why not |
 |---|---|
 | Write at the matched sequence plus 1 | The study tried it. At most one writer succeeds, but the loser can win by its hash in a repair |
-| Members compare the base version | The loser is on a minority, with an equal claim. Discarding it needs agreement for each key, and every merge of stores orders by version alone |
-| Refuse `If-Match` on writes | Breaks released programs for which it is correct, those with one peer |
+| Members compare the base version (on paper) | The loser is on a minority, with an equal claim. Discarding it needs agreement for each key, and every merge of stores orders by version alone |
+| A tombstone as the ballot (on paper) | Two writers of one sequence would sign the same record, and both get it. So the ballot has a random value, and has expired in order to take no quota |
+| Sign again after a lost ballot, to learn the outcome (on paper) | An ordinary put can land between the two, and the write then takes effect twice |
+| A random step for the sequence, as I first built it | The conditional write could then outrank an ordinary put that began up to 375 ms after it, and that it had not seen |
+
+## Cost
+
+A conditional write makes five reads and two writes in sequence, where it made two reads and one write. It needs two ranges, and its name gets one more permanent key. A write whose
+ballot is outranked between its last two reads fails with an unknown outcome. To make that rare, a writer that finds a ballot without its write first waits once.
+
+## Open
+
+**Records that are signed elsewhere** (`TestConditionalWritesOfTwoExternalSignersLoseNoUpdate`). The peer can store nothing but the one record that it was given. Let A and B have the same base, and B
+the higher sequence. B's peer passes its check, and its datagrams are delayed. A's peer sees no trace of B, as in a run without B, so it must succeed. B then reaches one member that missed A, and
+repair spreads it. Only a trace from before B's send prevents that, and members store nothing that the owner has not signed. A ballot under a key that anyone can derive would let anyone block the name.
+
+**An ordinary put of another device** that chose its sequence first, and is stored after the conditional write's last check, is replaced unseen (`TestConditionalPutReplacesNoSlowOrdinaryPut`).
+To the conditional writer it looks like a failed put, which it must outrank. So only the ordinary put could notice, by reading a ballot after every write, and each put would then depend on two ranges.

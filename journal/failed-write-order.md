@@ -26,7 +26,7 @@ A model tester of the core later showed the missing sync with a real power loss 
 ## Names that are ahead
 
 One write of a device with a fast clock also took a name ahead, for as long as the clock was fast. So a writer limits its clock to 4 s around the network time. I first skipped that
-query for 10 minutes after the clock had fitted, and a model tester showed that a paused machine then wrote with its old time (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
+query for 10 minutes after the clock had fitted, and a model tester showed that a paused machine then wrote with its old time (`TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice`). That fix waited for a membership bug which its random draws exposed. Replacing the clock with the network time would have been simpler, but votes have whole seconds, so two clocks that
 agree would have needed two seconds instead of one. Test: `TestWrongClocksDoNotReorderAFailedPutAndALaterOne`.
 
 A model tester then showed that those 4 s suffice: right after a fast device's write, the failed put of one correct device outranked the later deletion of another. So a writer waits for its
@@ -34,21 +34,39 @@ clock if the name is ahead by up to 9 s (`TestOtherDeviceOutranksAFailedPutJustA
 with a shorter timeout. A model tester of that wait found that one device with a wrong clock waited for its own writes from 40 puts a second, because its limited clock advances in whole seconds. A lead of 100 ms
 causes no wait (`TestBurstOfADeviceWithAWrongClockWaitsForNoClock`), which covers about 200 puts a second (computed). From 250 ms, a write a second later would not be sure to outrank it.
 
-**Open:** a name that is ahead because the application chose its number, or 770dcd6 wrote it (`TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead`).
+## Ballots
+
+The wait does not help a name that is ahead because the application chose its number, or 770dcd6 wrote it (`TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead`).
 No choice of numbers fixes that. Let the stored sequence K be L seconds ahead. The second device cannot see the failed write, so each writer's number depends only on K and the time, and each
 second needs its own range of numbers. A second after the clock has passed K, a write must follow the clock and outrank them all, so L ranges share 256,000 numbers. For an hour that leaves
-71 numbers for each second, and for three days less than one. Two writers in the same second then tie, which fails a put. Options, on paper:
+71 numbers for each second, and for three days less than one. Two writers in the same second then tie, which fails a put. Options:
 
-| Option | Why not |
+| Option, on paper | Why not |
 |---|---|
 | Step to the next number that equals the clock modulo 12 days | Still wrong when the clock passes K, and each write of a slower clock costs 12 days of the era |
 | Write twice, the second time above every possible failed write | A concurrent put can land between the two, so one put takes effect twice |
-| Store the chosen number under a second, reserved name before sending the record | Correct, and the one left to build. It reserves names in every owner's namespace, needs a second range and a second signature from external signers, and adds a permanent key |
+
+So the put stores its number in a [ballot](conditional-writes.md) before it sends the record, and the next writer reads that. `spec/ballot.pml` models it. The clock reaches the name one day, and a writer
+then reads no ballot. So a write with a ballot takes the very next number, and one without takes at least 128: that covers 127 consecutive failures
+(`TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName`). The JavaScript client signs the ballot that its peer proposes, and Go has `ProposeSequence`.
+
+A model tester of clients found three faults beside the wait:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A device that was 5 s fast and wrote every second made 28 of another's 40 puts time out, because each queued put waited again | A ballot replaces the wait, which remains for signers without one, and for a ballot whose range does not answer | `TestDeviceWithAFastClockDelaysNoPutOfAnother` |
+| The wait was added to a network time of whole seconds, so two equally slow clocks got different limits | The writer measures again after the wait | `TestSlowClocksKeepTheirOrderAfterAWaitForTheClock` |
+| A clock that stepped during a put was not limited | The clock is read together with the put's own time query | `TestClockStepDuringAPutDoesNotTakeItsSequenceAhead` |
+
+**Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
+signs by itself. It leaves no trace that a quorum must find, so the argument above applies, and the smallest step even loses to it every time.
 
 ## Cost
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
 is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. Each put also queries the time, beside its read; concurrent puts share that.
+
+A put of a name that is ahead makes one more read and one more write, needs the ballot's range, and adds one permanent key for that name. Overlapping puts of such a name take turns.
 
 The median of 500 sequential HTTP puts rose from 3.4 ms (3.1 to 3.7) at 770dcd6 to 4.3 ms (3.9 to 4.5) at 683a240. That is three alternating runs of four real peers on one idle
 machine, and includes all other changes between those commits, but not yet the time query of every put. A disk with slower syncs pays more.

@@ -1,12 +1,28 @@
 package daemon
 
-import "context"
+import (
+	"context"
+
+	"pollen.example/pollen/internal/lookup"
+)
 
 // The keys of the options that the HTTP API passes to a write through the public client.
 type (
 	cancelCheckKey  struct{}
+	conditionKey    struct{}
 	requiresLiveKey struct{}
 )
+
+// WithCondition returns a context that sets lookup.WriteOptions.Condition for a put or deletion.
+func WithCondition(ctx context.Context, condition func(lookup.GetResult) error) context.Context {
+	return context.WithValue(ctx, conditionKey{}, condition)
+}
+
+// GetCondition returns the function of WithCondition, or nil.
+func GetCondition(ctx context.Context) func(lookup.GetResult) error {
+	condition, _ := ctx.Value(conditionKey{}).(func(lookup.GetResult) error)
+	return condition
+}
 
 // WithRequiresLive returns a context that sets lookup.WriteOptions.RequiresLive for a signed record.
 func WithRequiresLive(ctx context.Context) context.Context {

@@ -136,7 +136,7 @@ func TestConditionalWritesThroughOnePeerLoseNoUpdate(t *testing.T) {
 	}
 }
 
-func TestConditionalWritesOfTwoDevicesLoseNoUpdate(t *testing.T) {
+func TestConditionalWritesOfTwoExternalSignersLoseNoUpdate(t *testing.T) {
 	a := newAPITest(t, pollentest.Options{})
 	statuses := a.putIfMatch(t, 2)
 	// Nearly every round shows the race.

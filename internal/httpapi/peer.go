@@ -55,7 +55,7 @@ func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 		newWriteRoute(http.MethodPut, "/v1/revocations/self/{name}", a.revokeOwnRecord, "wait"),
 		newReadRoute(http.MethodGet, "/v1/records/{owner}/{name}", a.getRecord),
 		newWriteRoute(http.MethodPut, "/v1/records/{owner}/{name}", a.putSignedRecord, "wait", "if_newer", "if_expired"),
-		newWriteRoute(http.MethodGet, "/v1/next-sequence/{owner}/{name}", a.getNextSequence, "expires_in"),
+		newWriteRoute(http.MethodGet, "/v1/next-sequence/{owner}/{name}", a.getNextSequence, "expires_in", "ballot"),
 		newWriteRoute(http.MethodPost, "/v1/blobs/self", a.postOwnBlob, "wait", "expires_in", "expires_at"),
 		newReadRoute(http.MethodGet, "/v1/blobs/{owner}/{value_hash}", a.getBlob),
 		newWriteRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", a.putSignedBlob, "wait"),

@@ -63,7 +63,7 @@ func writeValue(w http.ResponseWriter, r *http.Request, found *pollen.Record, er
 	if err != nil {
 		return err
 	}
-	if matchETag(r.Header.Values("If-None-Match"), found, weakPrefix) {
+	if matchETag(r.Header.Values("If-None-Match"), formatETag(found.Hash()), weakPrefix) {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -72,20 +72,20 @@ func writeValue(w http.ResponseWriter, r *http.Request, found *pollen.Record, er
 
 func setVersionHeaders(w http.ResponseWriter, version *pollen.Record) {
 	w.Header().Set("Cache-Control", "private, no-cache")
-	w.Header().Set("ETag", formatETag(version))
+	w.Header().Set("ETag", formatETag(version.Hash()))
 	w.Header().Set("Pollen-Sequence", strconv.FormatUint(version.Sequence, 10))
 	if !version.ExpiresAt.IsZero() {
 		w.Header().Set("Pollen-Expires-At", strconv.FormatInt(version.ExpiresAt.Unix(), 10))
 	}
 }
 
-func formatETag(version *pollen.Record) string { return `"` + version.Hash().String() + `"` }
+func formatETag(recordHash pollen.Hash) string { return `"` + recordHash.String() + `"` }
 
-// matchETag reports whether the values of an If-Match or If-None-Match header include version,
+// matchETag reports whether the values of an If-Match or If-None-Match header include etag,
 // with or without optionalPrefix.
-func matchETag(values []string, version *pollen.Record, optionalPrefix string) bool {
+func matchETag(values []string, etag, optionalPrefix string) bool {
 	for tag := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if tag = strings.TrimPrefix(strings.TrimSpace(tag), optionalPrefix); tag == "*" || tag != "" && tag == formatETag(version) {
+		if tag = strings.TrimPrefix(strings.TrimSpace(tag), optionalPrefix); tag == "*" || tag == etag {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -42,13 +41,13 @@ func runWrite(w http.ResponseWriter, r *http.Request, start func() *pollen.Pendi
 }
 
 // writeRecord answers a request in which start writes to address.
-func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address pollen.Address, start func() *pollen.PendingWrite) error {
+func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address pollen.Address, check precondition, start func() *pollen.PendingWrite) error {
 	releaseLock, err := a.writeLocks.acquireLock(r.Context(), address)
 	if err != nil {
 		return err
 	}
 	defer releaseLock()
-	if err := a.checkPreconditions(r, address); err != nil {
+	if err := a.checkPrecondition(r.Context(), address, check); err != nil {
 		return err
 	}
 	written, err := runWrite(w, r, func() *pollen.PendingWrite {
@@ -62,27 +61,6 @@ func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address po
 	}
 	setVersionHeaders(w, written)
 	return WriteJSON(w, written.Receipt())
-}
-
-// checkPreconditions evaluates the conditional headers of a write with a quorum read. No write
-// through this API comes between the read and the write, but one of another device can.
-func (a *peerAPI) checkPreconditions(r *http.Request, address pollen.Address) error {
-	required, excluded := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
-	if len(required) == 0 && len(excluded) == 0 {
-		return nil
-	}
-	current, err := a.client.Get(pollen.WithQuorum(r.Context()), address)
-	if err != nil && !errors.Is(err, pollen.ErrNotFound) {
-		return err
-	}
-	exists := err == nil
-	if len(required) > 0 && (!exists || !matchETag(required, current, "")) {
-		return NewProblem(http.StatusPreconditionFailed, "precondition_failed", "If-Match does not name the current version of %s", address)
-	}
-	if exists && matchETag(excluded, current, weakPrefix) {
-		return NewProblem(http.StatusPreconditionFailed, "precondition_failed", "If-None-Match names the current version of %s", address)
-	}
-	return nil
 }
 
 // readValue returns a body of at most limit bytes, and the expiry in the query.
@@ -99,19 +77,21 @@ func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
-	return a.writeRecord(w, r, address, func() *pollen.PendingWrite {
-		return a.client.StartPut(r.Context(), a.key, address.Name, value, expiry)
+	return a.writeRecord(w, r, address, nil, func() *pollen.PendingWrite {
+		return a.client.StartPut(withPrecondition(r, address), a.key, address.Name, value, expiry)
 	})
 }
 
 func (a *peerAPI) deleteOwnRecord(w http.ResponseWriter, r *http.Request) error {
 	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
-	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartDelete(r.Context(), a.key, address.Name) })
+	return a.writeRecord(w, r, address, nil, func() *pollen.PendingWrite {
+		return a.client.StartDelete(withPrecondition(r, address), a.key, address.Name)
+	})
 }
 
 func (a *peerAPI) revokeOwnRecord(w http.ResponseWriter, r *http.Request) error {
 	address := pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}
-	return a.writeRecord(w, r, address, func() *pollen.PendingWrite { return a.client.StartRevoke(r.Context(), a.key, address.Name) })
+	return a.writeRecord(w, r, address, parsePrecondition(r, address), func() *pollen.PendingWrite { return a.client.StartRevoke(r.Context(), a.key, address.Name) })
 }
 
 func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error {
@@ -139,7 +119,7 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	if signed.Address() != address {
 		return newBadRequest("the record is signed for %s, but the path names %s", signed.Address(), address)
 	}
-	return a.writeRecord(w, r, address, func() *pollen.PendingWrite {
+	return a.writeRecord(w, r, address, parsePrecondition(r, address), func() *pollen.PendingWrite {
 		if ifNewer == "succeed" {
 			return a.client.StartPutSigned(r.Context(), &signed)
 		}
@@ -149,8 +129,15 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 
 // nextSequence holds the fields that an application needs to sign a record itself.
 type nextSequence struct {
-	Sequence  uint64 `json:"sequence,string"`
-	ExpiresAt int64  `json:"expires_at,string,omitzero"`
+	Sequence  uint64       `json:"sequence,string"`
+	ExpiresAt int64        `json:"expires_at,string,omitzero"`
+	Ballot    *ballotDraft `json:"ballot,omitzero"`
+}
+
+// ballotDraft holds the fields of the ballot of pollen.Client.ProposeSequence that its signer cannot choose.
+type ballotDraft struct {
+	Name     string `json:"name"`
+	Sequence uint64 `json:"sequence,string"`
 }
 
 func (a *peerAPI) getNextSequence(w http.ResponseWriter, r *http.Request) error {
@@ -162,9 +149,21 @@ func (a *peerAPI) getNextSequence(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	var next nextSequence
-	if next.Sequence, err = a.client.GetNextSequence(r.Context(), address); err != nil {
+	usesBallot, err := parseChoice(r, "ballot", "false", "true")
+	if err != nil {
 		return err
+	}
+	var next nextSequence
+	var ballot *pollen.Record
+	if usesBallot == "true" {
+		next.Sequence, ballot, err = a.client.ProposeSequence(r.Context(), address)
+	} else {
+		next.Sequence, err = a.client.GetNextSequence(r.Context(), address)
+	}
+	if err != nil {
+		return err
+	} else if ballot != nil {
+		next.Ballot = &ballotDraft{ballot.Name, ballot.Sequence}
 	}
 	if lifetime > 0 {
 		now, err := a.client.GetNetworkTime(r.Context(), address)

@@ -119,7 +119,7 @@ func (b *batch) AcceptRoute(target *routing.Route) {
 		b.write.Records = append(b.write.Records, e.record)
 	}
 	b.write.RequiresLive = b.job.requiresLive(b.entries[0].record)
-	b.isLogging = !b.client.sent.add(b.entries, b.handleLogged)
+	b.isLogging = !b.job.isBallot && !b.client.sent.add(b.entries, b.handleLogged)
 }
 
 func (b *batch) handleLogged(err error) {
@@ -237,6 +237,10 @@ func (b *batch) fail(err error) {
 // handleQuorum runs when a quorum of t holds the records of b, or newer versions.
 func (b *batch) handleQuorum(t *collection.Tally, outcome quorum.WriteOutcome) {
 	b.releaseWindow(true)
+	if b.job.isBallot {
+		b.finishBallot(outcome)
+		return
+	}
 	for _, e := range b.entries {
 		b.client.markCovered(e)
 	}

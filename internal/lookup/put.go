@@ -29,6 +29,7 @@ type put struct {
 	// queryCount is the number of queries that must end before draft is complete.
 	queryCount    int
 	timeSample    timeSample
+	ballot        ballotState
 	cancels       []env.Cancel
 	cancelTimeout env.Cancel
 	releaseWindow func(succeeded bool)
@@ -86,14 +87,10 @@ func (p *put) completeDraft(queueErr error) {
 	}
 	// Each further step has its own timeout, with a more specific error.
 	p.cancelTimeout()
-	timeout := p.client.getRemainingTime(p.deadline)
 	p.queryCount = 1
 	if !p.draft.IsFinal() {
 		p.queryCount++
-		p.cancels = append(p.cancels, p.client.ReserveSequence(p.key, timeout, func(sequence uint64, err error) {
-			p.draft.Sequence = sequence
-			p.finishQuery(err)
-		}))
+		p.proposeSequence()
 	}
 	if p.needsTimeQuery() {
 		p.startTimeQuery()
@@ -144,16 +141,20 @@ func (p *put) signAndWrite() {
 		return
 	}
 	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, timeSample: p.timeSample, onDone: func(err error) { p.finish(signed, err) }}
-	job.options.IsReserved = true
-	job.options.OnStored = func(commitWait time.Duration) {
-		p.leaveQueues(true)
-		if p.options.OnStored != nil {
-			p.options.OnStored(commitWait)
-		}
+	job.options.IsReserved, job.options.OnStored = true, p.handleStored
+	if p.options.Condition != nil && !signed.IsFinal() {
+		job.confirm = p.confirmBallot
 	}
 	p.cancels = append(p.cancels, job.stop)
 	// A lifetime has changed the key of a blob.
 	job.startBatch([]entry{{record: signed, key: signed.Key()}})
+}
+
+func (p *put) handleStored(commitWait time.Duration) {
+	p.leaveQueues(true)
+	if p.options.OnStored != nil {
+		p.options.OnStored(commitWait)
+	}
 }
 
 // leaveQueues frees the window, and starts the next Put of the key. It is idempotent.

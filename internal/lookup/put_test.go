@@ -3,6 +3,7 @@ package lookup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,11 +47,12 @@ func (c *cluster) runPut(p *testPeer, draft record.Record, options WriteOptions)
 	return outcome
 }
 
+// dropWrites lets ballots pass, so that a put gets as far as sending its record.
 func dropWrites(members []*testPeer, isDropping bool) {
 	for _, p := range members {
 		p.intercept = func(request *rpc.Request) bool {
-			_, isWrite := request.Message.(*message.Write)
-			return isWrite && isDropping
+			write, isWrite := request.Message.(*message.Write)
+			return isWrite && isDropping && !strings.HasPrefix(write.Records[0].Name, ballotPrefix)
 		}
 	}
 }

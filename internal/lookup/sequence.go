@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 )
@@ -33,6 +34,8 @@ const (
 	toleratedLead = 100 << clockShift
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
+	// minStep exceeds the number of consecutive failed writes with a ballot that a write without one outranks.
+	minStep = residueCount
 	// maxReservations limits the keys with an unsent sequence that a client remembers.
 	maxReservations = 32 << 10
 )
@@ -56,33 +59,67 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	r := &reservation{client: c, key: key, deadline: c.computeDeadline(timeout), onDone: onDone, queryCount: 2}
-	r.cancelRead = c.readQuorum(key, GetOptions{Timeout: timeout, isForWrite: true}, func(seen observation) {
-		if r.seen = seen; errors.Is(seen.Err, ErrReopened) {
-			seen.Err = nil
-		}
-		r.finishQuery(seen.Err)
-	})
-	// An earlier measurement would miss a pause of all local clocks.
-	r.cancelSample = c.sequenceTimeQueries.awaitSample(key, r.deadline, func(sample timeSample, err error) {
-		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
-		r.networkTime = sample.time.Truncate(time.Second)
-		r.finishQuery(err)
-	})
-	return r.stop
+	r := &reservation{client: c, key: key, onDone: func(proposal Proposal, err error) { onDone(proposal.Sequence, err) }}
+	return r.start(timeout)
 }
 
-// reservation is one ReserveSequence.
+// ProposeSequence is ReserveSequence for a caller that can sign a ballot as owner.
+func (c *Client) ProposeSequence(owner identity.ID, key keyspace.Key, timeout time.Duration, onDone func(Proposal, error)) env.Cancel {
+	r := &reservation{client: c, key: key, owner: &owner, onDone: onDone}
+	return r.start(timeout)
+}
+
+// reservation is one ReserveSequence or ProposeSequence.
 type reservation struct {
-	client   *Client
-	key      keyspace.Key
-	deadline time.Duration
-	onDone   func(uint64, error)
+	client *Client
+	key    keyspace.Key
+	// owner is nil if the caller stores no ballot.
+	owner *identity.ID
+	// condition is that of WriteOptions. If it is set, the proposal always has a ballot.
+	condition func(GetResult) error
+	deadline  time.Duration
+	onDone    func(Proposal, error)
 
 	queryCount                           int
 	cancelRead, cancelSample, cancelWait env.Cancel
 	seen                                 observation
-	networkTime                          time.Time
+	// clock is the time as a sequence offset.
+	clock uint64
+}
+
+func (r *reservation) start(timeout time.Duration) env.Cancel {
+	c := r.client
+	r.deadline, r.queryCount = c.computeDeadline(timeout), 2
+	r.cancelRead = c.readForWrite(r.key, r.condition, r.deadline, func(seen observation) {
+		r.seen = seen
+		r.finishQuery(seen.Err)
+	})
+	r.sampleClock()
+	return r.stop
+}
+
+// sampleClock limits the local clock instead of replacing it, which keeps the exact order of two clocks that
+// agree. An earlier or extrapolated measurement would miss a pause, and give two such clocks different limits.
+func (r *reservation) sampleClock() {
+	r.cancelSample = r.client.sequenceTimeQueries.awaitSample(r.key, r.deadline, func(sample timeSample, err error) {
+		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
+		earliest, latest := convertToSequence(sample.median.Add(-maxClockError)), convertToSequence(sample.median.Add(maxClockError))
+		r.clock = min(max(convertToSequence(sample.endedAt.wall), earliest), latest)
+		r.finishQuery(err)
+	})
+}
+
+// readForWrite finds the version that a write must outrank. If condition is set, it gets the result
+// of an ordinary quorum read, and its error becomes that of the observation.
+func (c *Client) readForWrite(key keyspace.Key, condition func(GetResult) error, deadline time.Duration, onDone func(observation)) env.Cancel {
+	return c.readQuorum(key, GetOptions{Timeout: c.getRemainingTime(deadline), isForWrite: condition == nil}, func(seen observation) {
+		if condition == nil && errors.Is(seen.Err, ErrReopened) {
+			seen.Err = nil
+		} else if condition != nil && seen.Err == nil {
+			seen.Err = condition(seen.GetResult)
+		}
+		onDone(seen)
+	})
 }
 
 func (r *reservation) stop() {
@@ -91,12 +128,16 @@ func (r *reservation) stop() {
 	r.cancelWait.Stop()
 }
 
+func (r *reservation) finish(proposal Proposal, err error) {
+	r.stop()
+	r.onDone(proposal, err)
+}
+
 func (r *reservation) finishQuery(err error) {
 	if r.queryCount--; err != nil {
-		r.stop()
-		r.onDone(0, err)
+		r.finish(Proposal{}, err)
 	} else if r.queryCount == 0 {
-		r.waitForClock()
+		r.selectOrder()
 	}
 }
 
@@ -107,42 +148,61 @@ func (r *reservation) findKnown() uint64 {
 	return max(getVersion(r.seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence, reserved, c.sent.highest[slot])
 }
 
-// readClock limits the local clock instead of replacing it, which keeps the exact order of two clocks that agree.
-func (r *reservation) readClock() uint64 {
-	earliest, latest := convertToSequence(r.networkTime.Add(-maxClockError)), convertToSequence(r.networkTime.Add(maxClockError))
-	return min(max(convertToSequence(r.client.env.WallTime()), earliest), latest)
+// measureExcess returns how many milliseconds known is beyond the reach of the random steps, or zero
+// if the clock still orders a failed write and a later one of another device.
+func (r *reservation) measureExcess(known uint64) uint64 {
+	if offset, limit := known&maxEraOffset, r.clock+maxSequenceLead; offset > limit+toleratedLead && known != record.RevocationSequence {
+		return (offset - limit) >> clockShift
+	}
+	return 0
 }
 
-// waitForClock delays the reservation while a faster clock has taken the key slightly ahead. Until then,
-// no sequence would order a failed write and a later one of another device.
-func (r *reservation) waitForClock() {
-	known, limit, e := r.findKnown()&maxEraOffset, r.readClock()+maxSequenceLead, r.client.env
-	if known <= limit+toleratedLead || (known-limit)>>clockShift > uint64(maxClockWait.Milliseconds()) {
-		r.onDone(r.reserveNext())
+// selectOrder decides what orders the write after failed ones: the clock, or for a key that is ahead, a
+// ballot or a wait for the clock, whichever is available first.
+func (r *reservation) selectOrder() {
+	excessMilliseconds := r.measureExcess(r.findKnown())
+	canWait := r.condition == nil && excessMilliseconds <= uint64(maxClockWait.Milliseconds())
+	if canWait && excessMilliseconds == 0 || !canWait && r.owner == nil {
+		r.finish(r.reserveNext(r.findKnown(), false))
 		return
 	}
-	wait := time.Duration((known-limit)>>clockShift)*time.Millisecond + clockWaitMargin
+	if r.owner != nil {
+		r.readBallot()
+	}
+	if canWait {
+		r.waitForClock(time.Duration(excessMilliseconds)*time.Millisecond + clockWaitMargin)
+	}
+}
+
+func (r *reservation) waitForClock(wait time.Duration) {
+	e := r.client.env
 	r.cancelWait = e.After(min(wait, max(r.deadline-e.Now(), 0)), func() {
 		if e.Now() >= r.deadline {
-			r.onDone(0, fmt.Errorf("%w: key %.8s: timeout in a wait of %s for the time of its last write, whose clock was faster", ErrUnavailable, r.key, wait))
-			return
+			r.finish(Proposal{}, fmt.Errorf("%w: key %.8s: timeout in a wait of %s for the time of its last write, whose clock was faster", ErrUnavailable, r.key, wait))
+		} else {
+			r.cancelRead.Stop()
+			r.queryCount = 1
+			r.sampleClock()
 		}
-		r.networkTime = r.networkTime.Add(wait)
-		r.onDone(r.reserveNext())
 	})
 }
 
-func (r *reservation) reserveNext() (uint64, error) {
-	c, known := r.client, r.findKnown()
+// reserveNext returns a sequence above known. A ballot prevents ties, so it takes no random step. A write
+// without a ballot that chooses its sequence later then outranks it, by the clock or by minStep.
+func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error) {
+	c := r.client
 	if known == record.RevocationSequence {
-		return 0, errWriteRevoked
+		return Proposal{}, errWriteRevoked
 	}
-	sequence := c.chooseSequence(known, r.seen.era, r.readClock(), r.key)
+	sequence := c.chooseSequence(known, r.seen.era, r.clock, r.key)
 	if sequence == known {
-		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
+		return Proposal{}, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
+	}
+	if hasBallot {
+		sequence = max(known, sequence&^maxEraOffset+r.clock) + 1
 	}
 	c.markReserved(r.key, sequence)
-	return sequence, nil
+	return Proposal{Sequence: sequence}, nil
 }
 
 // chooseSequence returns a number above known, if its era has one. It follows clock, so that it
@@ -158,7 +218,7 @@ func (c *Client) chooseSequence(known uint64, era uint16, clock uint64, key keys
 	} else {
 		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
 	}
-	step := 1 + c.env.Random().Uint64N(maxStep+1)
+	step := minStep + c.env.Random().Uint64N(maxStep+1)
 	step += (c.deriveResidue(key) - base - step) % residueCount
 	return base + min(step, eraStart+maxEraOffset-base)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/knownbug"
@@ -140,9 +141,7 @@ func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
 			lostCount++
 		}
 	}
-	knownbug.ExpectFailure(t, "failed puts outrank the later put", func(t require.TestingT) {
-		require.Zero(t, lostCount, "failed puts outrank the later put")
-	})
+	require.Zero(t, lostCount, "failed puts outrank the later put")
 }
 
 func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
@@ -194,6 +193,43 @@ func checkOrderAfterAFastClock(t *testing.T, offset time.Duration) {
 			require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "case %d", index)
 		}
 	}
+}
+
+func (c *cluster) reserveSequence(p *testPeer, key keyspace.Key) uint64 {
+	return await(c, func(onDone func(uint64)) {
+		p.client.ReserveSequence(key, time.Minute, func(sequence uint64, err error) {
+			require.NoError(c.t, err)
+			onDone(sequence)
+		})
+	})
+}
+
+func TestSlowClocksKeepTheirOrderAfterAWaitForTheClock(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	correct, first, second := c.addReader(proof), c.addReader(proof), c.addReader(proof)
+	setLoopbackDelay(append(members, first, second)...)
+	first.SetClockOffset(-time.Hour)
+	second.SetClockOffset(-time.Hour)
+	for index := range 100 {
+		key := c.put(correct, record.Record{Name: fmt.Sprint("pointer", index)}).Key()
+		c.RunFor(time.Duration(index) * 10 * time.Millisecond)
+		earlier := c.reserveSequence(first, key)
+		c.RunFor(time.Second)
+		require.Greater(t, c.reserveSequence(second, key), earlier, "case %d", index)
+	}
+}
+
+func TestClockStepDuringAPutDoesNotTakeItsSequenceAhead(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	c.put(writer, record.Record{Name: "pointer"})
+	outcome := c.startPut(writer, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
+	c.RunFor(10 * time.Millisecond)
+	writer.SetClockOffset(time.Hour)
+	c.awaitPuts(outcome)
+	require.Less(t, outcome.attempts[0].Sequence, convertToSequence(c.WallTime().Add(maxClockError+time.Second)))
 }
 
 func TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed(t *testing.T) {

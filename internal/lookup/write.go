@@ -27,6 +27,9 @@ type WriteOptions struct {
 	// CheckCancelled, if set, returns an error once the caller may have given up. A Put calls it after it has
 	// chosen its sequence: one from after the failure could outrank the caller's later writes.
 	CheckCancelled func() error
+	// Condition, if set, gets the version that a Put would replace, and returns an error to refuse the Put. No
+	// other Put with a Condition comes between that version and the write. A blob or revocation ignores it.
+	Condition func(current GetResult) error
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
 	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,
@@ -47,14 +50,18 @@ type writeJob struct {
 	options  WriteOptions
 	deadline time.Duration
 	// isPut says that the caller holds the write window.
-	isPut  bool
-	onDone func(error)
+	isPut bool
+	// isBallot says that the only record is a ballot. It must be the newest one, and only quorum reads need to find it.
+	isBallot bool
+	// confirm, if set, runs when a quorum has the records, which count as stored only if it succeeds.
+	confirm func(onDone func(error)) env.Cancel
+	onDone  func(error)
 
 	// timeSample is set if a record needs an expiry check.
 	timeSample timeSample
 
 	batches []*batch
-	// cancelStep cancels the query for the network time, or the commit wait.
+	// cancelStep cancels the query for the network time, confirm, or the commit wait.
 	cancelStep env.Cancel
 	// effectCount is the number of sent records that may be or become the latest version.
 	effectCount int
@@ -146,7 +153,14 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
 			j.startBatch(part)
 		}
 	}
-	if len(j.batches) == 0 {
+	switch {
+	case len(j.batches) > 0:
+	case j.err == nil && j.confirm != nil:
+		j.cancelStep = j.confirm(func(err error) {
+			j.err = err
+			j.startCommitWait()
+		})
+	default:
 		j.startCommitWait()
 	}
 }
@@ -158,7 +172,7 @@ func (j *writeJob) startCommitWait() {
 	if isStored && wait > 0 && j.savedAt > j.deadline {
 		j.err = fmt.Errorf("%w: a quorum has stored the write, but its commit wait of %s exceeds the timeout", ErrUnavailable, wait.Round(time.Millisecond))
 	}
-	if j.err != nil && j.effectCount > 0 {
+	if j.err != nil && j.effectCount > 0 && !j.isBallot {
 		j.err = fmt.Errorf("%w; %w", j.err, ErrOutcomeUnknown)
 	}
 	j.cancelStep = j.client.env.After(min(wait, max(j.deadline-now, 0)), func() { j.onDone(j.err) })

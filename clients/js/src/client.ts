@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 
+import { type NextSequence, reserveWithBallot } from "./ballot.js";
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
@@ -274,7 +275,11 @@ export class PollenClient {
     return this.#enqueueWrite(key, draft.name, deadline, async () => {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
       if (!key) return this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline);
-      const next = await this.#reserveSequence(key.owner, draft.name, deadline, lifetime);
+      const next = await reserveWithBallot(
+        deadline,
+        () => this.#reserveSequence(key.owner, draft.name, deadline, { ...lifetime, ballot: "true" }),
+        (ballot) => this.#storeSigned(key.sign(this.networkId, ballot), deadline),
+      );
       const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
       const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };
       return this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
@@ -316,7 +321,7 @@ export class PollenClient {
 
   #reserveSequence(owner: string, name: string, deadline: Deadline, query?: ApiRequest["query"]) {
     const path = `/v1/next-sequence/${encodePath(this.#normalizeOwner(owner), name)}`;
-    return this.#connection.callJson<{ sequence: string; expires_at?: string }>({ method: "GET", path, query }, deadline);
+    return this.#connection.callJson<NextSequence>({ method: "GET", path, query }, deadline);
   }
 
   #normalizeAddress(address: string): string {

@@ -148,6 +148,24 @@ test("shares a key with the command line and with a second device", async () => 
   assert.equal(runProgram("pollen", "get", ...networkFlags, `${owner}/shared`), first.sequence > second.sequence ? "0" : "1");
 });
 
+test("outranks another device's unsent put of a name that is ahead", async () => {
+  const key = new OwnerKey();
+  await writer.publish(key.sign(writer.networkId, { name: "ahead", sequence: BigInt(Date.now() + 3_600_000) << 8n }));
+  const sign = key.sign.bind(key);
+  for (let round = 0; round < 12; round++) {
+    let unsent = 0n;
+    key.sign = (networkId, draft) => {
+      if (draft.name !== "ahead") return sign(networkId, draft);
+      unsent = draft.sequence;
+      throw new Error("interrupted");
+    };
+    await assert.rejects(writer.put("ahead", "failed", { key }), /interrupted/);
+    key.sign = sign;
+    assert.ok((await reader.startPut("ahead", "later", { key }).stored).sequence > unsent);
+  }
+  await Promise.all([writer, reader].flatMap((client) => [1, 2, 3].map((value) => client.put("ahead", `${value}`, { key }))));
+});
+
 test("reports the cause of a failure", async () => {
   const key = new OwnerKey();
   await writer.publish(key.sign(writer.networkId, { name: "old", sequence: 5n }));
@@ -294,6 +312,18 @@ test("asks the peer to refuse an expired record only for a lifetime", async (t) 
     await assert.rejects(client.put("a", "x", { key: new OwnerKey(), ...expiry }), { code: "unavailable" });
   }
   assert.deepEqual(queries, ["if_newer=succeed&if_expired=fail", "if_newer=succeed&if_expired=succeed"]);
+});
+
+test("signs no other name as a ballot, and knows the outcome of a put whose ballot has failed", async (t) => {
+  const ballot = { name: "presence", sequence: "1" };
+  const client = await connectToFakePeer(t, ({ method }, response) =>
+    method === "GET"
+      ? response.end(JSON.stringify({ sequence: "1", ballot }))
+      : response.writeHead(503).end(JSON.stringify({ code: "unavailable", outcome_unknown: true })),
+  );
+  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "invalid" });
+  ballot.name = ".pollen/ballot/0/00";
+  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "unavailable", outcomeUnknown: false });
 });
 
 test("verifies each receipt", async (t) => {

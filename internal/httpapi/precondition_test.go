@@ -1,0 +1,68 @@
+package httpapi_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/peer"
+	"pollen.example/pollen/pollentest"
+)
+
+// callDevice sends a request for the name "list", and returns the status, the ETag and the body.
+func callDevice(t *testing.T, device *peer.Peer, method, body string, header http.Header) (status int, etag, text string) {
+	baseURL, token := device.API()
+	request := httptest.NewRequestWithContext(t.Context(), method, baseURL+"/v1/records/self/list", strings.NewReader(body))
+	request.Header = header
+	request.Header.Set("Authorization", "Bearer "+token)
+	answer, err := http.DefaultTransport.RoundTrip(request)
+	if !assert.NoError(t, err) {
+		return 0, "", ""
+	}
+	defer answer.Body.Close()
+	data, err := io.ReadAll(answer.Body)
+	assert.NoError(t, err)
+	return answer.StatusCode, answer.Header.Get("ETag"), string(data)
+}
+
+func TestConditionalWritesOfTwoDevicesLoseNoUpdate(t *testing.T) {
+	t.Parallel()
+	network, key := pollentest.New(t, pollentest.Options{}), pollen.GenerateKey()
+	devices := make([]*peer.Peer, 2)
+	for index := range devices {
+		device, err := peer.Start(network.Network, peer.Options{DataDirectory: t.TempDir(), APIAddress: httpapi.DefaultAddress, APIKey: key, ClientOnly: true})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
+		devices[index] = device
+	}
+	condition, savedCount := http.Header{"If-None-Match": {"*"}}, 0
+	for round := range 30 {
+		values, statuses, bodies := []string{"first", "second"}, make([]int, 2), make([]string, 2)
+		var writers sync.WaitGroup
+		for index, device := range devices {
+			writers.Go(func() {
+				statuses[index], _, bodies[index] = callDevice(t, device, http.MethodPut, values[index], condition.Clone())
+			})
+		}
+		writers.Wait()
+		_, etag, value := callDevice(t, devices[round%2], http.MethodGet, "", http.Header{})
+		for index, status := range statuses {
+			if status == http.StatusOK {
+				require.Equal(t, values[index], value, "statuses %v", statuses)
+				savedCount++
+			} else if status != http.StatusPreconditionFailed {
+				require.Contains(t, bodies[index], `"outcome_unknown":true`)
+			}
+		}
+		condition = http.Header{"If-Match": {etag}}
+	}
+	require.Positive(t, savedCount)
+}

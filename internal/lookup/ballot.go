@@ -1,0 +1,169 @@
+package lookup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
+)
+
+// A ballot is the prepare phase of Paxos as an ordinary record, under a name derived from the key that it
+// orders. Its sequence has the same offset in its own era as that of the write. A writer sends nothing
+// until a quorum has acknowledged its ballot, so the next writer finds the sequence even of a write that
+// failed. Members acknowledge one record for each sequence, so no two writers get the same one.
+// spec/ballot.pml is the model.
+
+const (
+	ballotPrefix = ".pollen/ballot/"
+	// ballotExpiry has passed, so a ballot does not count as a live record of its range.
+	ballotExpiry = 1
+	// A put that yields to another writer waits for one to 1 + maxBackoffFactor times the duration of its attempt.
+	firstBackoffFactor, maxBackoffFactor = 2, 4
+)
+
+// errPreempted says that another writer has the same or a higher ballot.
+var errPreempted = fmt.Errorf("%w: another device is writing the same name", ErrUnavailable)
+
+// Proposal is the result of ProposeSequence.
+type Proposal struct {
+	Sequence uint64
+	// Ballot is nil, or a draft that the caller must sign and Write before it uses Sequence. After
+	// ErrSuperseded, it needs another Proposal.
+	Ballot *record.Record
+
+	// isContended says that the write of the previous ballot is still running, or has failed.
+	isContended bool
+}
+
+func deriveBallotName(key keyspace.Key, era uint16) string {
+	return fmt.Sprintf("%s%d/%x", ballotPrefix, era, key[:])
+}
+
+// readBallot ends r with a sequence above the latest ballot, and the next ballot.
+func (r *reservation) readBallot() {
+	c, name := r.client, deriveBallotName(r.key, r.seen.era)
+	r.cancelRead = c.readForWrite(record.DeriveKey(*r.owner, name), nil, r.deadline, func(seen observation) {
+		if seen.Err != nil {
+			r.finish(Proposal{}, fmt.Errorf("read the ballot of key %.8s: %w", r.key, seen.Err))
+			return
+		}
+		latest := moveToEra(getVersion(seen.Record).Sequence, r.seen.era)
+		proposal, err := r.reserveNext(max(r.findKnown(), latest), true)
+		if err == nil {
+			// Two writers of one sequence must sign different ballots.
+			nonce := binary.BigEndian.AppendUint64(nil, c.env.Random().Uint64())
+			proposal.Ballot = &record.Record{Owner: *r.owner, Name: name, Sequence: moveToEra(proposal.Sequence, seen.era), ExpiresAt: ballotExpiry, Value: nonce}
+			proposal.isContended = seen.Record != nil && latest > getVersion(r.seen.Record).Sequence
+		}
+		r.finish(proposal, err)
+	})
+}
+
+func moveToEra(sequence uint64, era uint16) uint64 {
+	return uint64(era)<<record.EraShift | sequence&maxEraOffset
+}
+
+// ballotState is the progress of a put towards its sequence.
+type ballotState struct {
+	// signed is the ballot of the present attempt.
+	signed    *record.Record
+	startedAt time.Duration
+	// retryCount counts the earlier attempts, and hasYielded says that the last one sent no ballot.
+	retryCount int
+	hasYielded bool
+}
+
+// proposeSequence makes one attempt to set the sequence of the draft. The last one calls finishQuery.
+func (p *put) proposeSequence() {
+	p.ballot.startedAt = p.client.env.Now()
+	r := &reservation{client: p.client, key: p.key, owner: &p.draft.Owner, condition: p.options.Condition, onDone: func(proposal Proposal, err error) {
+		p.draft.Sequence = proposal.Sequence
+		// A higher ballot would leave a running conditional write with an unknown outcome.
+		p.ballot.hasYielded = proposal.isContended && p.options.Condition != nil && !p.ballot.hasYielded
+		switch {
+		case proposal.Ballot == nil:
+			p.finishAttempt(err)
+		case p.ballot.hasYielded:
+			p.finishAttempt(errPreempted)
+		default:
+			p.storeBallot(*proposal.Ballot)
+		}
+	}}
+	p.cancels = append(p.cancels, r.start(p.client.getRemainingTime(p.deadline)))
+}
+
+func (p *put) storeBallot(draft record.Record) {
+	signed, err := record.Sign(draft, p.client.network.ID, p.owner)
+	if err != nil {
+		p.finishAttempt(err)
+		return
+	}
+	p.ballot.signed = signed
+	job := &writeJob{client: p.client, deadline: p.deadline, isPut: true, isBallot: true, onDone: func(err error) {
+		switch {
+		case errors.Is(err, ErrSuperseded):
+			p.finishAttempt(errPreempted)
+		case err != nil:
+			p.finishAttempt(fmt.Errorf("store the ballot of key %.8s: %w", p.key, err))
+		case p.options.Condition != nil:
+			p.checkCondition()
+		default:
+			p.finishAttempt(nil)
+		}
+	}}
+	p.cancels = append(p.cancels, job.stop)
+	job.startBatch([]entry{{record: signed, key: signed.Key()}})
+}
+
+// finishBallot ends the batch of a ballot. Below a newer one, another writer may have got the same sequence.
+func (b *batch) finishBallot(outcome quorum.WriteOutcome) {
+	var err error
+	if outcome != quorum.WriteSaved {
+		err = ErrSuperseded
+	}
+	b.job.replaceBatch(b, err)
+}
+
+// checkCondition repeats the read after the ballot is stored, when it finds every successful write with a lower one.
+func (p *put) checkCondition() {
+	p.cancels = append(p.cancels, p.client.readForWrite(p.key, p.options.Condition, p.deadline, func(seen observation) {
+		switch {
+		case seen.Err != nil:
+			p.finishAttempt(seen.Err)
+		case getVersion(seen.Record).Sequence >= p.draft.Sequence:
+			p.finishAttempt(errPreempted)
+		default:
+			// Only the confirmation after the write is necessary, but a failure here still allows another attempt.
+			p.cancels = append(p.cancels, p.confirmBallot(p.finishAttempt))
+		}
+	}))
+}
+
+// confirmBallot fails unless the ballot of p is still the highest. Each writer of a higher one then reads what p has stored so far.
+func (p *put) confirmBallot(onDone func(error)) env.Cancel {
+	return p.client.readForWrite(p.ballot.signed.Key(), nil, p.deadline, func(seen observation) {
+		if seen.Err == nil && getVersion(seen.Record) != p.ballot.signed.Version() {
+			seen.Err = errPreempted
+		}
+		onDone(seen.Err)
+	})
+}
+
+// finishAttempt repeats a preempted attempt after a random delay. The record is not signed yet, so that has no effect on the key.
+func (p *put) finishAttempt(err error) {
+	if !errors.Is(err, errPreempted) {
+		p.finishQuery(err)
+		return
+	}
+	e := p.client.env
+	duration := max(e.Now()-p.ballot.startedAt, minWriteLatency)
+	delay := duration + time.Duration(e.Random().Int64N(int64(ratelimit.ComputeBackoff(firstBackoffFactor*duration, maxBackoffFactor*duration, p.ballot.retryCount))))
+	p.ballot.retryCount++
+	p.cancels = append(p.cancels, e.After(min(delay, p.client.getRemainingTime(p.deadline)/2), p.proposeSequence))
+}

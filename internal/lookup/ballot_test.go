@@ -1,0 +1,302 @@
+package lookup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+var errChanged = errors.New("the version has changed")
+
+// requireVersion returns the options of a put that may replace only base.
+func requireVersion(base *record.Record) WriteOptions {
+	return WriteOptions{Condition: func(current GetResult) error {
+		if getVersion(current.Record) != getVersion(base) {
+			return errChanged
+		}
+		return nil
+	}}
+}
+
+// startAppends makes device append count distinct items to the list, each by a read and a conditional put.
+func (c *cluster) startAppends(device *testPeer, count int, onResult func(item string, err error)) {
+	if count == 0 {
+		return
+	}
+	item := fmt.Sprintf("%s.%d,", device.Name(), count)
+	finish := func(_ *record.Record, err error) {
+		onResult(item, err)
+		c.startAppends(device, count-1, onResult)
+	}
+	device.client.Get(record.DeriveKey(c.owner.ID(), "list"), GetOptions{}, func(found GetResult) {
+		if found.Err != nil {
+			finish(nil, found.Err)
+			return
+		}
+		device.client.Put(c.owner, record.Record{Name: "list", Value: slices.Concat(found.Record.Value, []byte(item))}, requireVersion(found.Record), finish)
+	})
+}
+
+func TestConditionalPutsLoseNoUpdateUnderFaults(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("lead ", lead), func(t *testing.T) {
+			c := newCluster(t)
+			members := c.addMembers(7)
+			proof := c.startGroup("*", 1, members)
+			initial := c.signValue("list", convertToSequence(c.WallTime().Add(lead)))
+			c.storeRecord(initial, members)
+			c.lossShare = 0.05
+			// Some writes reach a member up to 3 s late, which can be after their writer has failed.
+			for _, p := range members {
+				p.intercept = func(request *rpc.Request) bool {
+					_, isWrite := request.Message.(*message.Write)
+					if isWrite = isWrite && c.Random().IntN(3) == 0; isWrite {
+						p.After(time.Duration(c.Random().Int64N(int64(3*time.Second))), func() { p.mux.Dispatch(request) })
+					}
+					return isWrite
+				}
+			}
+			const deviceCount, appendCount = 4, 60
+			results := map[string]error{}
+			for index := range deviceCount {
+				device := c.addReader(proof)
+				device.SetClockOffset(time.Duration(index-1) * 2 * time.Second)
+				c.startAppends(device, appendCount, func(item string, err error) { results[item] = err })
+			}
+			require.True(t, c.RunUntil(time.Hour, func() bool { return len(results) == deviceCount*appendCount }))
+			c.RunFor(time.Minute)
+			// Repair spreads the newest version that any member holds.
+			var newest *record.Record
+			for _, p := range members {
+				stored, err := p.store.Get(initial.Key())
+				require.NoError(t, err)
+				if getVersion(stored).Compare(getVersion(newest)) > 0 {
+					newest = stored
+				}
+			}
+			savedCount, unknownCount := 0, 0
+			for item, err := range results {
+				if errors.Is(err, ErrOutcomeUnknown) {
+					unknownCount++
+					continue
+				} else if err == nil {
+					savedCount++
+				}
+				require.Equal(t, err == nil, strings.Contains(string(newest.Value), item), "item %s with error %v", item, err)
+			}
+			t.Logf("%d saved and %d unknown of %d", savedCount, unknownCount, len(results))
+			require.Greater(t, savedCount, appendCount/2)
+		})
+	}
+}
+
+func TestOneOfSimultaneousConditionalPutsSucceeds(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(7))
+	devices := []*testPeer{c.addReader(proof), c.addReader(proof), c.addReader(proof), c.addReader(proof)}
+	var base *record.Record
+	for range 30 {
+		var outcomes []*putOutcome
+		for _, device := range devices {
+			// Equal values must not count as one write.
+			outcomes = append(outcomes, c.startPut(device, c.owner, record.Record{Name: "counter"}, requireVersion(base)))
+		}
+		c.awaitPuts(outcomes...)
+		outcomes = slices.DeleteFunc(outcomes, func(outcome *putOutcome) bool {
+			return errors.Is(outcome.err, errChanged) && len(outcome.attempts) == 0
+		})
+		require.Len(t, outcomes, 1)
+		require.NoError(t, outcomes[0].err)
+		base = outcomes[0].attempts[0]
+	}
+}
+
+func TestConditionalPutFailsIfItsBallotIsPreemptedAfterItsCheck(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	log := newMemorySequenceLog()
+	log.delay = 5 * time.Second
+	slow, other := c.startWriter(proof, log), c.addReader(proof)
+	late := c.startPut(slow, c.owner, record.Record{Name: "counter", Value: []byte("late")}, requireVersion(nil))
+	c.RunFor(2 * time.Second)
+	winner := c.runPut(other, record.Record{Name: "counter"}, requireVersion(nil))
+	require.NoError(t, winner.err)
+	c.awaitPuts(late)
+	require.ErrorIs(t, late.err, ErrOutcomeUnknown)
+	require.Zero(t, late.storedAt)
+	c.requireRecord(c.addReader(proof), winner.attempts[0])
+}
+
+// overlapWithOrdinaryPut makes a conditional put send its record after an ordinary put is saved. The ordinary one starts
+// startDelay after it, and sends its record sendDelay later. The result is whether the conditional put replaced it unseen.
+func (c *cluster) overlapWithOrdinaryPut(proof *ring.Proof, name string, startDelay, sendDelay time.Duration) bool {
+	conditionalLog, ordinaryLog := newMemorySequenceLog(), newMemorySequenceLog()
+	conditionalLog.delay, ordinaryLog.delay = 5*time.Second, sendDelay
+	first, second := c.startWriter(proof, conditionalLog), c.startWriter(proof, ordinaryLog)
+	setLoopbackDelay(first, second)
+	var conditional, ordinary *putOutcome
+	first.After(time.Second, func() { conditional = c.startPut(first, c.owner, record.Record{Name: name}, requireVersion(nil)) })
+	second.After(time.Second+startDelay, func() { ordinary = c.startPut(second, c.owner, record.Record{Name: name}, WriteOptions{}) })
+	c.RunFor(time.Minute)
+	require.NoError(c.t, ordinary.err)
+	return conditional.err == nil && compareVersions(conditional.attempts[0], ordinary.attempts[0]) > 0
+}
+
+func TestConditionalPutReplacesNoOrdinaryPutThatStartsAfterIt(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	for index := range 16 {
+		require.False(t, c.overlapWithOrdinaryPut(proof, fmt.Sprint("list", index), 10*time.Millisecond, 2*time.Second))
+	}
+}
+
+func TestConditionalPutReplacesNoSlowOrdinaryPut(t *testing.T) {
+	c := newCluster(t)
+	isReplaced := c.overlapWithOrdinaryPut(c.startGroup("*", 1, c.addMembers(4)), "list", -time.Second, 3*time.Second)
+	knownbug.ExpectFailure(t, "the ordinary put is lost", func(t require.TestingT) { require.False(t, isReplaced, "the ordinary put is lost") })
+}
+
+func TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	failedSequence := c.reserveSequence(c.addReader(proof), stored.Key())
+	c.RunFor(time.Minute)
+	later := c.put(c.addReader(proof), record.Record{Name: stored.Name})
+	knownbug.ExpectFailure(t, "the failed write outranks the later one", func(t require.TestingT) {
+		require.Greater(t, later.Sequence, failedSequence, "the failed write outranks the later one")
+	})
+}
+
+func TestConditionalPutOutranksAFailedOneAtOnce(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	fast, other := c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(time.Hour)
+	dropWrites(members, true)
+	options := requireVersion(nil)
+	options.Timeout = 1500 * time.Millisecond
+	failed := c.runPut(fast, record.Record{Name: "counter"}, options)
+	require.ErrorIs(t, failed.err, ErrOutcomeUnknown)
+	c.RunFor(200 * time.Millisecond)
+	dropWrites(members, false)
+	later := c.runPut(other, record.Record{Name: "counter"}, requireVersion(nil))
+	require.NoError(t, later.err)
+	require.Greater(t, later.attempts[0].Sequence, failed.attempts[0].Sequence)
+}
+
+func TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, phone := c.addReader(proof), c.addReader(proof)
+	for index := range 16 {
+		name, aheadAt := fmt.Sprint("pointer", index), c.WallTime().Add(3*time.Minute)
+		c.storeRecord(c.signValue(name, convertToSequence(aheadAt)), members)
+		var failed *record.Record
+		for range 100 {
+			failed = c.failPut(laptop, members, name)
+		}
+		c.RunFor(aheadAt.Sub(c.WallTime()) - time.Duration(600+index*25)*time.Millisecond)
+		require.Greater(t, c.put(phone, record.Record{Name: name}).Sequence, failed.Sequence, "case %d", index)
+	}
+}
+
+func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(16)
+	proof := c.startGroup("*", 1, members)
+	c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour))), members)
+	for range 10 {
+		var outcomes []*putOutcome
+		for range 8 {
+			outcomes = append(outcomes, c.startPut(c.addReader(proof), c.owner, record.Record{Name: "pointer"}, WriteOptions{}))
+		}
+		c.awaitPuts(outcomes...)
+		for _, outcome := range outcomes {
+			require.NoError(t, outcome.err)
+		}
+	}
+}
+
+// findNameApartFromBallot returns a name in the range of lower whose ballot is in the other half of the ring.
+func (c *cluster) findNameApartFromBallot(lower keyspace.Prefix) string {
+	for index := 0; ; index++ {
+		name := fmt.Sprint("pointer", index)
+		if key := record.DeriveKey(c.owner.ID(), name); lower.Contains(key) && !lower.Contains(record.DeriveKey(c.owner.ID(), deriveBallotName(key, 0))) {
+			return name
+		}
+	}
+}
+
+func TestOnlyNamesThatAreFarAheadDependOnTheRangeOfTheirBallot(t *testing.T) {
+	c := newCluster(t)
+	members, others := c.addMembers(4), c.addMembers(4)
+	lower := c.startGroup("0", 1, members)
+	writer := c.addReader(lower, c.startGroup("1", 1, others))
+	killPeers(others)
+	draft := record.Record{Name: c.findNameApartFromBallot(lower.Config().Prefix)}
+	setLoopbackDelay(append(members, writer)...)
+	for range 300 {
+		c.put(writer, draft)
+	}
+	c.storeRecord(c.signValue(draft.Name, convertToSequence(c.WallTime().Add(4*time.Second))), members)
+	c.put(writer, draft)
+	c.storeRecord(c.signValue(draft.Name, convertToSequence(c.WallTime().Add(time.Hour))), members)
+	failed := c.runPut(writer, draft, WriteOptions{})
+	require.ErrorIs(t, failed.err, ErrUnavailable)
+	require.NotErrorIs(t, failed.err, ErrOutcomeUnknown)
+}
+
+func TestBallotInAReopenedRangeOrdersFailedPuts(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	lower := c.startGroup("0", 1, members)
+	upper := c.startGroup("1", 1, c.addMembers(4), func(config *ring.Config) { config.Era = 3 })
+	name := c.findNameApartFromBallot(lower.Config().Prefix)
+	c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
+	failed := c.failPut(c.addReader(lower, upper), members, name)
+	require.Equal(t, failed.Sequence+1, c.put(c.addReader(lower, upper), record.Record{Name: name}).Sequence)
+}
+
+func TestDeviceWithAFastClockDelaysNoPutOfAnother(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	fast, correct := c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(time.Hour)
+	var outcomes []*putOutcome
+	for index := range 80 {
+		outcomes = append(outcomes, c.startPut([]*testPeer{fast, correct}[index%2], c.owner, record.Record{Name: "pointer"}, WriteOptions{}))
+		c.RunFor(500 * time.Millisecond)
+	}
+	c.awaitPuts(outcomes...)
+	for _, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+	}
+}
+
+func TestReservationWithoutABallotWaitsForAFastClock(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	fast, signer := c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(time.Hour)
+	key := c.put(fast, record.Record{Name: "pointer"}).Key()
+	sequence := c.reserveSequence(signer, key)
+	require.Less(t, sequence, convertToSequence(c.WallTime().Add(time.Second)))
+}
