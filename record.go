@@ -84,7 +84,9 @@ func (r *Record) Receipt() Receipt { return Receipt{r.Owner, r.Name, r.Sequence,
 
 // Verify checks the fields and the owner's signature. A Client verifies what it returns, so only
 // records from other sources need it. It does not show that r is the latest version.
-func (r *Record) Verify(network *Network) error { return r.toInternal().Verify(network.getRawID()) }
+func (r *Record) Verify(network *Network) error {
+	return r.toInternal().VerifyAuthorship(network.getRawID())
+}
 
 // newRecord returns a deep copy of r, or nil.
 func newRecord(r *record.Record) *Record {

@@ -94,10 +94,7 @@ func (c *Client) prepareEntries(records []*record.Record) ([]entry, error) {
 		if r.Pruned {
 			return nil, fmt.Errorf("record %d: %w: it is pruned", index, record.ErrInvalid)
 		}
-		if r.Owner.HasSmallOrder() {
-			return nil, fmt.Errorf("record %d: %w: owner %s has small order, so anyone can sign for it", index, record.ErrInvalid, r.Owner)
-		}
-		if err := r.Verify(c.network.ID); err != nil {
+		if err := r.VerifyAuthorship(c.network.ID); err != nil {
 			return nil, fmt.Errorf("record %d: %w", index, err)
 		}
 		entries[index] = entry{record: r, key: r.Key()}

@@ -13,3 +13,11 @@ func (r *Record) VerifyForKey(networkID [32]byte, key keyspace.Key) error {
 	}
 	return r.Verify(networkID)
 }
+
+// VerifyAuthorship is Verify, but also refuses an owner that needs no secret key. Stores may hold such records.
+func (r *Record) VerifyAuthorship(networkID [32]byte) error {
+	if r.Owner.HasSmallOrder() {
+		return fmt.Errorf("%w: owner %s has small order, so anyone can sign for it", ErrInvalid, r.Owner)
+	}
+	return r.Verify(networkID)
+}

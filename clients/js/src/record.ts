@@ -138,6 +138,10 @@ export function verifyRecord(networkId: string, record: SignedRecord): void {
     isSignatureValid(decodeOwner(record.owner), buildSignedMessage(networkId, record), record.signature),
     `signature does not match owner ${record.owner} in this network`,
   );
+  requireValid(
+    !ed25519.Point.fromBytes(decodeOwner(record.owner), true).isSmallOrder(),
+    `owner ${record.owner} has small order, so anyone can sign for it`,
+  );
 }
 
 /** Applies the rules of ZIP 215, as peers do. OpenSSL is much faster, but accepts only a subset of those signatures. */

@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { mkdir, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import * as ed25519 from "@noble/ed25519";
+
 import { OwnerKey, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "../dist/index.js";
+import { buildSignedMessage } from "../dist/record.js";
 
 const vectors = JSON.parse(await readFile(new URL("../../../testdata/record_vectors.json", import.meta.url), "utf8"));
 const key = new OwnerKey(Buffer.from(vectors.seed, "hex"));
@@ -25,10 +29,20 @@ for (const vector of vectors.invalid) {
 }
 
 test("accepts a signature that is valid only with the cofactor, as peers do", () => {
+  const { scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(key.exportSeed());
+  const pointOfOrder4 = Buffer.alloc(32);
   for (let sequence = 1n; sequence <= 16n; sequence++) {
     const record = key.sign(vectors.network_id, { name: "a", sequence });
-    verifyRecord(vectors.network_id, { ...record, owner: "a".repeat(52), signature: Buffer.alloc(64) });
+    const hash = createHash("sha512").update(pointOfOrder4).update(pointBytes).update(buildSignedMessage(vectors.network_id, record));
+    const response = (BigInt(`0x${hash.digest().reverse().toString("hex")}`) * scalar) % ed25519.Point.CURVE().n;
+    const signature = Buffer.concat([pointOfOrder4, Buffer.from(response.toString(16).padStart(64, "0"), "hex").reverse()]);
+    verifyRecord(vectors.network_id, { ...record, signature });
   }
+});
+
+test("rejects an owner for which anyone can sign", () => {
+  const record = { ...key.sign(vectors.network_id, { name: "a", sequence: 1n }), owner: "a".repeat(52), signature: Buffer.alloc(64) };
+  assert.throws(() => verifyRecord(vectors.network_id, record), { code: "invalid", message: /small order/ });
 });
 
 test("refuses to sign invalid drafts", () => {
