@@ -38,7 +38,8 @@ func applyOptions(options []PutOption) (chosen expiry, err error) {
 
 // WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
 // It needs no correct local clock. The minimum is one second, and zero means never. The lifetime counts
-// from a moment during the call, and the write fails with ErrUnavailable instead of outlasting it.
+// from a moment during the call, and the write fails with ErrUnavailable if it ends before a quorum has
+// stored the value. It includes the commit wait.
 func WithLifetime(lifetime time.Duration) PutOption {
 	return func(e *expiry) { *e = expiry{lifetime: lifetime} }
 }
@@ -108,7 +109,7 @@ func (c *Client) startDraft(ctx context.Context, operation string, subject any, 
 	draft.ExpiresAt = chosen.at
 	internalDraft := draft.toInternal()
 	return c.startWrite(ctx, operation, subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.Lifetime, options.RequiresLive, options.Condition = chosen.lifetime, chosen.requiresLive, daemon.GetCondition(ctx)
+		options.Lifetime, options.RequiresLive, options.Condition = chosen.lifetime, chosen.requiresLive || daemon.RequiresLive(ctx), daemon.GetCondition(ctx)
 		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
 	})
 }

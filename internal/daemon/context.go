@@ -24,7 +24,7 @@ func GetCondition(ctx context.Context) func(lookup.GetResult) error {
 	return condition
 }
 
-// WithRequiresLive returns a context that sets lookup.WriteOptions.RequiresLive for a signed record.
+// WithRequiresLive returns a context that sets lookup.WriteOptions.RequiresLive for a record with an absolute expiry.
 func WithRequiresLive(ctx context.Context) context.Context {
 	return context.WithValue(ctx, requiresLiveKey{}, true)
 }

@@ -94,6 +94,20 @@ func (a *peerAPI) revokeOwnRecord(w http.ResponseWriter, r *http.Request) error 
 	return a.writeRecord(w, r, address, parsePrecondition(r, address), func() *pollen.PendingWrite { return a.client.StartRevoke(r.Context(), a.key, address.Name) })
 }
 
+// withExpiryCheck applies the query parameter if_expired to the write of handler.
+func withExpiryCheck(handler Handler) Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		ifExpired, err := parseChoice(r, "if_expired", "succeed", "fail")
+		if err != nil {
+			return err
+		}
+		if ifExpired == "fail" {
+			r = r.WithContext(daemon.WithRequiresLive(r.Context()))
+		}
+		return handler(w, r)
+	}
+}
+
 func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error {
 	address, err := a.parsePathAddress(r)
 	if err != nil {
@@ -102,13 +116,6 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	ifNewer, err := parseChoice(r, "if_newer", "fail", "succeed")
 	if err != nil {
 		return err
-	}
-	ifExpired, err := parseChoice(r, "if_expired", "succeed", "fail")
-	if err != nil {
-		return err
-	}
-	if ifExpired == "fail" {
-		r = r.WithContext(daemon.WithRequiresLive(r.Context()))
 	}
 	var signed pollen.Record
 	if err := ReadJSON(r, maxSignedRecordSize, &signed); err != nil {

@@ -60,6 +60,12 @@ export interface BlobAddress {
   expiresAt?: Date;
 }
 
+/** The expiry in a blob's address. If it is the end of a lifetime, the blob is not sent after it. */
+interface BlobExpiry {
+  address: Pick<BlobAddress, "expiresAt">;
+  isLifetime: boolean;
+}
+
 export type BlobReadOptions = ReadOptions & Pick<BlobAddress, "expiresAt">;
 
 /** Reads and writes records through a local `pollen peer`. An address is OWNER/NAME, and OWNER may be "self". */
@@ -169,15 +175,9 @@ export class PollenClient {
   }
 
   startPutBlob(value: Uint8Array | string, { key, ...options }: PutOptions = {}): PendingWrite<BlobAddress> {
-    return startWrite(options, async (deadline) => {
-      const body = Buffer.from(value);
-      const expiry = await this.#resolveExpiry(options, deadline);
-      const draft = { kind: "blob", name: "", value: body, sequence: 1n, expiresAt: encodeTime(expiry.expiresAt) } as const;
-      const { value: receipt, savedInMs } = await (key
-        ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
-        : this.#storeOwn({ method: "POST", path: "/v1/blobs/self", query: encodeExpiry(expiry) }, draft, deadline));
-      return { value: { owner: receipt.owner, valueHash: computeHash(body), ...expiry }, savedInMs };
-    });
+    return startWrite(options, async (deadline) =>
+      this.#storeBlob(key, Buffer.from(value), await this.#resolveExpiry(options, deadline), deadline),
+    );
   }
 
   startPublish(record: SignedRecord, options?: RequestOptions): PendingWrite<void> {
@@ -199,14 +199,10 @@ export class PollenClient {
     const getOptions = shareTimeout(options);
     const body = Buffer.from(value);
     const expiry = await this.#resolveExpiry({ lifetimeMs, expiresAt }, new Deadline(options));
-    const startMs = performance.now();
-    const valueHash = await writeTree(body, (chunk) => {
-      if (performance.now() - startMs >= (lifetimeMs ?? Infinity)) {
-        throw new PollenError("unavailable", `the lifetime of ${lifetimeMs} ms ended before the value was stored`);
-      }
-      return this.startPutBlob(chunk, { ...getOptions(), ...expiry });
-    });
-    return { owner: options.key?.owner ?? this.owner, valueHash, ...expiry };
+    const valueHash = await writeTree(body, (chunk) =>
+      startWrite(getOptions(), (deadline) => this.#storeBlob(options.key, Buffer.from(chunk), expiry, deadline)),
+    );
+    return { owner: options.key?.owner ?? this.owner, valueHash, ...expiry.address };
   }
 
   /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" or "expired" if there is none. */
@@ -240,12 +236,22 @@ export class PollenClient {
   }
 
   /** Returns the expiry of a blob's address, which is a whole second of the network's time. */
-  async #resolveExpiry(options: PutOptions, deadline: Deadline): Promise<Pick<BlobAddress, "expiresAt">> {
+  async #resolveExpiry(options: PutOptions, deadline: Deadline): Promise<BlobExpiry> {
     const query = encodeExpiry(options);
-    if (!query) return {};
-    // The name only selects the group to ask.
-    const { expires_at } = query.expires_in ? await this.#reserveSequence("self", randomUUID(), deadline, query) : query;
-    return { expiresAt: new Date(Number(expires_at) * 1000) };
+    const isLifetime = query?.expires_in !== undefined;
+    if (!query) return { address: {}, isLifetime };
+    // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
+    const { expires_at } = isLifetime ? await this.#reserveSequence("self", randomUUID(), deadline, { ...query, ballot: "true" }) : query;
+    return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, isLifetime };
+  }
+
+  async #storeBlob(key: OwnerKey | undefined, value: Buffer, { address, isLifetime }: BlobExpiry, deadline: Deadline): Promise<StoredWrite<BlobAddress>> {
+    const draft = { kind: "blob", name: "", value, sequence: 1n, expiresAt: encodeTime(address.expiresAt) } as const;
+    const query = { if_expired: isLifetime ? "fail" : "succeed" };
+    const { value: receipt, savedInMs } = await (key
+      ? this.#storeSigned(key.sign(this.networkId, draft), deadline, query)
+      : this.#storeOwn({ method: "POST", path: "/v1/blobs/self", query: { ...query, ...encodeExpiry(address) } }, draft, deadline));
+    return { value: { owner: receipt.owner, valueHash: computeHash(value), ...address }, savedInMs };
   }
 
   async #store(request: ApiRequest, expected: ExpectedRecord, deadline: Deadline): Promise<StoredWrite<Receipt>> {

@@ -286,18 +286,19 @@ test("reports a watch as unavailable if its peer keeps ending it", { timeout: 60
   await results.return();
 });
 
-test("fails a large value that outlasts its lifetime", async (t) => {
+test("fails a blob or a large value that outlasts its lifetime", async (t) => {
+  // The real peer gets each write with an expiry that has passed.
   const client = await connectToFakePeer(t, async (request, response) => {
     if (request.method === "GET") return response.end(JSON.stringify({ expires_at: "1000" }));
-    const address = `${writer.owner}/${createHash("sha256")
-      .update(await buffer(request))
-      .digest("hex")}@1000`;
-    response.writeHead(200, { "pollen-saved-in-ms": "1100" }).end(JSON.stringify({ address }));
+    const headers = { authorization: `Bearer ${peers[0].api_token}` };
+    const answer = await fetch(peers[0].api_url + request.url, { method: request.method, headers, body: await buffer(request) });
+    response.writeHead(answer.status, Object.fromEntries(answer.headers)).end(await answer.text());
   });
-  await assert.rejects(client.putLargeValue(Buffer.alloc(5000), { lifetimeMs: 1000 }), {
-    code: "unavailable",
-    message: /lifetime/,
-  });
+  const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: false };
+  for (const key of [undefined, new OwnerKey()]) {
+    await assert.rejects(client.putBlob("x", { key, lifetimeMs: 60_000 }), expected);
+    for (const size of [1, 5000]) await assert.rejects(client.putLargeValue(Buffer.alloc(size), { key, lifetimeMs: 60_000 }), expected);
+  }
 });
 
 test("asks the peer to refuse an expired record only for a lifetime", async (t) => {
