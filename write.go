@@ -145,13 +145,14 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 }
 
 // GetNextSequence returns the sequence number that [Client.Put] would choose, for a record to be
-// signed elsewhere. Each call returns a higher one. If several devices write the name, prefer [Client.ProposeSequence].
+// signed elsewhere. Each call returns a higher one, with a cache or data directory also after a restart.
+// If several devices write the name, prefer [Client.ProposeSequence].
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
 	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).ReserveSequence)
 }
 
-// ProposeSequence is [Client.GetNextSequence], but another device's later write outranks the record even if
-// its write fails while the name is ahead of the clock. For such a name, ballot is a draft that the owner
+// ProposeSequence is [Client.GetNextSequence] for a record that c publishes at once. Another device's later write
+// outranks that even if its write fails while the name is ahead of the clock. For such a name, ballot is a draft that the owner
 // must sign and publish before it uses sequence. If that fails with ErrSuperseded, call ProposeSequence again.
 func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence uint64, ballot *Record, err error) {
 	proposal, err := queryGroup(ctx, c, "propose sequence of", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(lookup.Proposal, error)) env.Cancel {

@@ -2,10 +2,14 @@ package lookup
 
 import (
 	"errors"
+	"fmt"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 )
+
+// reservationRetention exceeds the time in which the slowest limited clock passes a sequence of the fastest one.
+const reservationRetention = 2 * maxClockWait
 
 // ErrSequenceNotSaved accompanies ErrUnavailable for a write that was not sent because its SequenceLog failed.
 var ErrSequenceNotSaved = errors.New("sequence number not saved in the data or cache directory")
@@ -62,6 +66,40 @@ func (s *sentSequences) add(entries []entry, onDurable func(error)) (isDurable b
 		onDurable(err)
 	})
 	return false
+}
+
+// logSequence passes sequence to onDone once the reservations after a restart outrank it. Its write may never
+// come, or come through another client, so the log keeps it only until every limited clock has passed it.
+func (r *reservation) logSequence(sequence uint64, onDone func(uint64, error)) {
+	e, sent, reserved := r.client.env, &r.client.sent, SentSequence{r.key, sequence}
+	isPending := true
+	finish := func(err error) {
+		if !isPending {
+			return
+		}
+		if r.stop(); err != nil {
+			onDone(0, fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrSequenceNotSaved, err))
+		} else {
+			onDone(sequence, nil)
+		}
+	}
+	cancelTimeout := e.After(r.client.getRemainingTime(r.deadline), func() { finish(errors.New("timeout")) })
+	r.cancelWait = func() {
+		isPending = false
+		cancelTimeout()
+	}
+	sent.log.Add([]SentSequence{reserved}, func(err error) {
+		if err == nil && r.measureExcess(sequence) > 0 {
+			sent.keepHighest(reserved)
+		} else {
+			e.After(reservationRetention, func() {
+				if sent.highest[newKeyInEra(r.key, sequence)] != sequence {
+					sent.log.Remove(reserved)
+				}
+			})
+		}
+		finish(err)
+	})
 }
 
 // keepHighest keeps the higher of logged and the present entry of its key, and removes the other from the log.

@@ -59,11 +59,19 @@ func newKeyInEra(key keyspace.Key, sequence uint64) keyInEra {
 // ReserveSequence passes a sequence number to onDone that outranks every stored version of key, and
 // every earlier write and reservation of this client, whatever its outcome. A certificate could lack a stored version.
 func (c *Client) ReserveSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
-	r := &reservation{client: c, key: key, onDone: func(proposal Proposal, err error) { onDone(proposal.Sequence, err) }}
+	r := &reservation{client: c, key: key}
+	r.onDone = func(proposal Proposal, err error) {
+		if err != nil || c.sent.log == nil {
+			onDone(proposal.Sequence, err)
+		} else {
+			r.logSequence(proposal.Sequence, onDone)
+		}
+	}
 	return r.start(timeout)
 }
 
-// ProposeSequence is ReserveSequence for a caller that can sign a ballot as owner.
+// ProposeSequence is ReserveSequence for a caller that writes at once, and can sign a ballot as owner. Only
+// its write saves the sequence for a restart.
 func (c *Client) ProposeSequence(owner identity.ID, key keyspace.Key, timeout time.Duration, onDone func(Proposal, error)) env.Cancel {
 	r := &reservation{client: c, key: key, owner: &owner, onDone: onDone}
 	return r.start(timeout)

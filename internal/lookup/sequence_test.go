@@ -276,6 +276,38 @@ func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {
 	}
 }
 
+func TestReservationAfterARestartIsHigher(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	for index := range 16 {
+		log, stored := newMemorySequenceLog(), c.signValue(fmt.Sprint("pointer", index), convertToSequence(c.WallTime().Add(time.Hour)))
+		log.delay = time.Millisecond
+		first, isAhead := c.startWriter(proof, log), index%2 == 0
+		if isAhead {
+			c.storeRecord(stored, members)
+		}
+		first.SetClockOffset(time.Hour)
+		before := c.reserveSequence(first, stored.Key())
+		if isAhead {
+			c.RunFor(time.Minute)
+		}
+		first.Kill()
+		require.Greater(t, c.reserveSequence(c.startWriter(proof, log), stored.Key()), before, "case %d", index)
+	}
+}
+
+func TestSequenceLogForgetsAnUnusedReservationButNoFailedWrite(t *testing.T) {
+	c := newCluster(t)
+	members, log := c.addMembers(4), newMemorySequenceLog()
+	writer, key := c.startWriter(c.startGroup("*", 1, members), log), record.DeriveKey(c.owner.ID(), "pointer")
+	failed := c.signValue("pointer", c.reserveSequence(writer, key))
+	c.reserveSequence(writer, key)
+	dropWrites(members, true)
+	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
+	require.Equal(t, map[SentSequence]bool{{key, failed.Sequence}: true}, log.sequences)
+}
+
 func TestSequenceLogKeepsOneEntryForRepeatedFailures(t *testing.T) {
 	c := newCluster(t)
 	members, log := c.addMembers(4), newMemorySequenceLog()
