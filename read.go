@@ -13,9 +13,6 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// maxBatchConcurrency limits the lookups of one GetBatch that are in progress. The client's other reads wait behind those.
-const maxBatchConcurrency = 256
-
 // Result is the outcome of reading one address: Record and Err are those of [Client.Get].
 type Result struct {
 	Address Address
@@ -92,18 +89,11 @@ func (c *Client) GetBatch(ctx context.Context, addresses []Address) []Result {
 	for index, address := range addresses {
 		keys[index] = address.deriveKey()
 	}
-	queue := newBatchQueue(keys)
-	var workers sync.WaitGroup
-	for range min(len(addresses), maxBatchConcurrency) {
-		workers.Go(func() {
-			for index, hasNext := queue.startNext(); hasNext; index, hasNext = queue.startNext() {
-				found, err := c.Get(ctx, addresses[index])
-				results[index] = Result{addresses[index], found, err}
-				queue.markFinished(keys[index])
-			}
-		})
-	}
-	workers.Wait()
+	runBatch(ctx, keys, func(ctx context.Context, index int) error {
+		found, err := c.Get(ctx, addresses[index])
+		results[index] = Result{addresses[index], found, err}
+		return err
+	})
 	return results
 }
 

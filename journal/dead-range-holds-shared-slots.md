@@ -16,5 +16,8 @@ out behind the batch, and that a 3 s outage had half of 2,000 certified reads re
 
 **Tests.** `TestUnavailableRangeDoesNotFailTheRestOfABatch`, `TestUnavailableRangesStarveNoKeyOfABatch` and `TestUnavailableRangeDoesNotDelayWatchesOfAnother`.
 
-**Open.** If 256 addresses of a batch are spread over as many unavailable ranges, they still hold every slot: `TestWideOutageOfALargeRingStarvesNoKeyOfABatch`. Several dead ranges can delay a
-watch's read by one timeout.
+**Many unavailable ranges** still held every slot, because their keys are mixed with the others. So if no lookup of a batch has ended for 2 s while others wait, it cancels the running ones and repeats them last.
+A congested uplink still yields results, and so loses no work. The 2 s double after a round without any result, which a slow link needs. Tests: `TestWideOutageOfALargeRingStarvesNoKeyOfABatch` and
+`TestBatchOfSlowLookupsEnds`. They also check the limit of 256, whose absence starved the other calls. Cost: such lookups count as cancelled in the metrics, and a link on which each takes over 2 s wastes its first round.
+
+**Limits.** A batch gets past 256 unavailable addresses in every 2 s, so 10 s suffice for about 1,000. Several dead ranges can delay a watch's read by one timeout.
