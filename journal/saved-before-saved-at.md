@@ -6,6 +6,6 @@
 
 **Fix.** A successful write also waits for `SavedAt`.
 
-**Test.** Only that test, which shows it by chance. We did not reproduce it.
+**Test.** `TestSavedReturnsNoEarlierThanSavedAt` ends a write early on purpose. We did not reproduce the failure with a real timer.
 
 **Cost.** At most the duration of one turn for each write.

@@ -88,6 +88,27 @@ func TestWatchDeliversTheExpiryAfterAFailedTimeQuery(t *testing.T) {
 	}
 }
 
+func TestWatchBacksOffWhileTheClocksHaveNoMajority(t *testing.T) {
+	c := newCluster(t)
+	members, saved := c.addMembers(4), c.signExpiring(1, 40*time.Minute)
+	watcher, queryCount := c.addReader(c.startGroup("*", 1, members)), 0
+	c.storeRecord(saved, members)
+	members[0].SetClockOffset(-time.Minute)
+	members[1].SetClockOffset(-time.Minute)
+	members[2].intercept = func(request *rpc.Request) bool {
+		if read, isRead := request.Message.(*message.Read); isRead && read.Deadline == message.DeadlineNow {
+			queryCount++
+		}
+		return false
+	}
+	results := c.startWatch(watcher)
+	c.RunFor(30 * time.Minute)
+	require.Less(t, queryCount, 100)
+	// The watch learns of the expiry without the time, when three clocks have reached it.
+	c.RunFor(12 * time.Minute)
+	require.Equal(t, GetResult{Record: saved, Expired: true}, (*results)[len(*results)-1])
+}
+
 func TestMajorityOfWrongClocksDecidesNoExpiry(t *testing.T) {
 	c := newCluster(t)
 	members, saved := c.addMembers(64), c.signExpiring(1, time.Hour)

@@ -18,12 +18,15 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 )
 
 const (
+	// A failed measurement of the network time is repeated after minTimeRetryDelay, which doubles up to maxTimeRetryDelay.
+	minTimeRetryDelay, maxTimeRetryDelay = time.Second, 5 * time.Minute
 	// The intervals of each key grow with the number of keys, which limits a client's idle traffic.
 	minPollInterval, pollIntervalPerKey = time.Minute, 15 * time.Second
 	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
@@ -78,9 +81,10 @@ type Set struct {
 	// last started a test of the connection.
 	repliedAt, testedAt time.Duration
 	// relays is nil while no key has subscriptions.
-	relays          *relaySet
-	serial          uint64
-	isMeasuringTime bool
+	relays           *relaySet
+	serial           uint64
+	isMeasuringTime  bool
+	timeFailureCount int
 }
 
 // NewSet returns an empty Set. Its HandleNotification must receive the client's notifications.
@@ -164,15 +168,26 @@ func (s *Set) allocateSerial() uint64 {
 func (s *Set) getNetworkTime(key keyspace.Key) (now time.Time, isRecent bool) {
 	if now, isRecent = s.reader.EstimateNetworkTime(); !isRecent && !s.isMeasuringTime {
 		s.isMeasuringTime = true
-		s.reader.GetNetworkTime(key, 0, func(time.Time, error) {
-			// After a timeout, a random watch that needs the time measures again, so probably in another range.
-			s.isMeasuringTime = false
-			for _, index := range s.env.Random().Perm(len(s.watches)) {
-				s.watches[index].scheduleExpiry()
+		s.reader.GetNetworkTime(key, 0, func(_ time.Time, err error) {
+			if err == nil {
+				s.timeFailureCount = 0
+				s.endMeasurement()
+				return
 			}
+			// The clocks of a group can disagree for days.
+			s.env.After(ratelimit.ComputeBackoff(minTimeRetryDelay, maxTimeRetryDelay, s.timeFailureCount), s.endMeasurement)
+			s.timeFailureCount++
 		})
 	}
 	return now, isRecent
+}
+
+// endMeasurement renews the expiry timers. After a failure, a random watch that needs the time measures again, so probably in another range.
+func (s *Set) endMeasurement() {
+	s.isMeasuringTime = false
+	for _, index := range s.env.Random().Perm(len(s.watches)) {
+		s.watches[index].scheduleExpiry()
+	}
 }
 
 // reportDisconnection tells all listeners that they may miss updates.

@@ -241,16 +241,27 @@ export class PollenClient {
     const isLifetime = query?.expires_in !== undefined;
     if (!query) return { address: {}, isLifetime };
     // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
-    const { expires_at } = isLifetime ? await this.#reserveSequence("self", randomUUID(), deadline, { ...query, ballot: "true" }) : query;
+    const { expires_at } = isLifetime
+      ? await this.#reserveSequence("self", randomUUID(), deadline, { ...query, ballot: "true" })
+      : query;
     return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, isLifetime };
   }
 
-  async #storeBlob(key: OwnerKey | undefined, value: Buffer, { address, isLifetime }: BlobExpiry, deadline: Deadline): Promise<StoredWrite<BlobAddress>> {
+  async #storeBlob(
+    key: OwnerKey | undefined,
+    value: Buffer,
+    { address, isLifetime }: BlobExpiry,
+    deadline: Deadline,
+  ): Promise<StoredWrite<BlobAddress>> {
     const draft = { kind: "blob", name: "", value, sequence: 1n, expiresAt: encodeTime(address.expiresAt) } as const;
     const query = { if_expired: isLifetime ? "fail" : "succeed" };
     const { value: receipt, savedInMs } = await (key
       ? this.#storeSigned(key.sign(this.networkId, draft), deadline, query)
-      : this.#storeOwn({ method: "POST", path: "/v1/blobs/self", query: { ...query, ...encodeExpiry(address) } }, draft, deadline));
+      : this.#storeOwn(
+          { method: "POST", path: "/v1/blobs/self", query: { ...query, ...encodeExpiry(address) } },
+          draft,
+          deadline,
+        ));
     return { value: { owner: receipt.owner, valueHash: computeHash(value), ...address }, savedInMs };
   }
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
-import { createHash, createHmac, randomBytes } from "node:crypto";
+import { createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -259,6 +259,20 @@ test("reads the rest of a batch while one of its requests waits", async (t) => {
   assert.deepEqual([results[0].outcome, results[1000].outcome], ["unavailable", "not_found"]);
 });
 
+test("leaves its peer capacity for other calls during a long batch", async (t) => {
+  let runningCount = 0;
+  let maxRunningCount = 0;
+  const client = await connectToFakePeer(t, async (request, response) => {
+    const { addresses } = JSON.parse(String(await buffer(request)));
+    maxRunningCount = Math.max(maxRunningCount, (runningCount += addresses.length));
+    await sleep(50);
+    runningCount -= addresses.length;
+    response.end(JSON.stringify({ results: addresses.map(() => ({ outcome: "not_found" })) }));
+  });
+  const results = await client.getBatch(Array(12_000).fill("self/a"), { timeoutMs: 600_000 });
+  assert.deepEqual([results.length, maxRunningCount], [12_000, 1000]);
+});
+
 test(
   "applies the timeout and the signal to the files of the data directory",
   { skip: process.platform === "win32" },
@@ -292,12 +306,13 @@ test("fails a blob or a large value that outlasts its lifetime", async (t) => {
     if (request.method === "GET") return response.end(JSON.stringify({ expires_at: "1000" }));
     const headers = { authorization: `Bearer ${peers[0].api_token}` };
     const answer = await fetch(peers[0].api_url + request.url, { method: request.method, headers, body: await buffer(request) });
-    response.writeHead(answer.status, Object.fromEntries(answer.headers)).end(await answer.text());
+    response.writeHead(answer.status, { "pollen-saved-in-ms": "0" }).end(await answer.text());
   });
   const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: false };
   for (const key of [undefined, new OwnerKey()]) {
     await assert.rejects(client.putBlob("x", { key, lifetimeMs: 60_000 }), expected);
-    for (const size of [1, 5000]) await assert.rejects(client.putLargeValue(Buffer.alloc(size), { key, lifetimeMs: 60_000 }), expected);
+    for (const size of [1, 5000])
+      await assert.rejects(client.putLargeValue(Buffer.alloc(size), { key, lifetimeMs: 60_000 }), expected);
   }
 });
 

@@ -33,7 +33,10 @@ test("accepts a signature that is valid only with the cofactor, as peers do", ()
   const pointOfOrder4 = Buffer.alloc(32);
   for (let sequence = 1n; sequence <= 16n; sequence++) {
     const record = key.sign(vectors.network_id, { name: "a", sequence });
-    const hash = createHash("sha512").update(pointOfOrder4).update(pointBytes).update(buildSignedMessage(vectors.network_id, record));
+    const hash = createHash("sha512")
+      .update(pointOfOrder4)
+      .update(pointBytes)
+      .update(buildSignedMessage(vectors.network_id, record));
     const response = (BigInt(`0x${hash.digest().reverse().toString("hex")}`) * scalar) % ed25519.Point.CURVE().n;
     const signature = Buffer.concat([pointOfOrder4, Buffer.from(response.toString(16).padStart(64, "0"), "hex").reverse()]);
     verifyRecord(vectors.network_id, { ...record, signature });
@@ -41,7 +44,11 @@ test("accepts a signature that is valid only with the cofactor, as peers do", ()
 });
 
 test("rejects an owner for which anyone can sign", () => {
-  const record = { ...key.sign(vectors.network_id, { name: "a", sequence: 1n }), owner: "a".repeat(52), signature: Buffer.alloc(64) };
+  const record = {
+    ...key.sign(vectors.network_id, { name: "a", sequence: 1n }),
+    owner: "a".repeat(52),
+    signature: Buffer.alloc(64),
+  };
   assert.throws(() => verifyRecord(vectors.network_id, record), { code: "invalid", message: /small order/ });
 });
 
