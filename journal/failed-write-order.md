@@ -50,16 +50,23 @@ So the put stores its number in a [ballot](conditional-writes.md) before it send
 then reads no ballot. So a write with a ballot takes the very next number, and one without takes at least 128: that covers 127 consecutive failures
 (`TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName`). The JavaScript client signs the ballot that its peer proposes, and Go has `ProposeSequence`.
 
-A model tester of clients found three faults beside the wait:
+A model tester of clients found four faults in the wait and the limit:
 
 | Fault | Fix | Test |
 |---|---|---|
 | A device that was 5 s fast and wrote every second made 28 of another's 40 puts time out, because each queued put waited again | A ballot replaces the wait, which remains for signers without one, and for a ballot whose range does not answer | `TestDeviceWithAFastClockDelaysNoPutOfAnother` |
 | The wait was added to a network time of whole seconds, so two equally slow clocks got different limits | The writer measures again after the wait | `TestSlowClocksKeepTheirOrderAfterAWaitForTheClock` |
 | A clock that stepped during a put was not limited | The clock is read together with the put's own time query | `TestClockStepDuringAPutDoesNotTakeItsSequenceAhead` |
+| Two clocks that agreed and were 10 s fast got different limits from two quorums of skewed members | A writer whose clock is beyond the limit uses a ballot if the votes disagree. A clock that another quorum might accept is not limited | `TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers` |
+
+That last fix is the dearest. In 400 simulated seconds of `calm.toml` with 130 peers, quorum reads and five times its writes, where about a third of the clocks are that wrong, it raised a write from 517 / 960 ms to
+570 / 1,380 ms at p50 / p99, and the mean upload by 4% (one run each). The names of such devices get one more key. A group whose clocks agree pays nothing. The disagreement is estimated from one quorum, so members
+that it lacks can exceed it. The alternative, to wait out the disagreement before each send, would cost those devices seconds.
+
+The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
-signs by itself. It leaves no trace that a quorum must find, so the argument above applies, and the smallest step even loses to it every time.
+signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the smallest step even loses to it every time.
 
 ## Cost
 

@@ -264,6 +264,27 @@ func TestOnlyNamesThatAreFarAheadDependOnTheRangeOfTheirBallot(t *testing.T) {
 	require.NotErrorIs(t, failed.err, ErrOutcomeUnknown)
 }
 
+func TestNameThatIsAheadCanBeDeletedFromAFullRange(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	writer, stored := c.addReader(proof), c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	for _, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			write, isWrite := request.Message.(*message.Write)
+			isNewKey := isWrite && write.Records[0].Name != stored.Name
+			if isNewKey {
+				request.Reply(message.PackVoteReply(message.VoteReply{Vote: message.Vote{Status: message.VoteFull, Ref: proof.Config().Ref}}, nil))
+			}
+			return isNewKey
+		}
+	}
+	deletion := record.Record{Name: stored.Name, Kind: record.KindTombstone}
+	require.ErrorIs(t, c.runPut(writer, deletion, requireVersion(stored)).err, ErrQuota)
+	c.requireRecord(writer, c.put(writer, deletion))
+}
+
 func TestBallotInAReopenedRangeOrdersFailedPuts(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
@@ -273,6 +294,32 @@ func TestBallotInAReopenedRangeOrdersFailedPuts(t *testing.T) {
 	c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
 	failed := c.failPut(c.addReader(lower, upper), members, name)
 	require.Equal(t, failed.Sequence+1, c.put(c.addReader(lower, upper), record.Record{Name: name}).Sequence)
+}
+
+func TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	for index, p := range members {
+		p.SetClockOffset(time.Duration(index/2*4-2) * time.Second)
+	}
+	for offset := -12 * time.Second; offset <= 12*time.Second; offset += time.Second {
+		name, laptop, phone := fmt.Sprint("pointer", offset), c.addReader(proof), c.addReader(proof)
+		laptop.SetClockOffset(offset)
+		phone.SetClockOffset(offset)
+		// The median of the laptop's quorum is 4 s later than that of the phone's.
+		members[0].Pause()
+		dropWrites(members, true)
+		failed := c.startPut(laptop, c.owner, record.Record{Name: name}, WriteOptions{})
+		require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+		laptop.Kill()
+		members[0].Resume()
+		c.RunFor(time.Second)
+		members[3].Pause()
+		dropWrites(members, false)
+		require.Greater(t, c.put(phone, record.Record{Name: name}).Sequence, failed.attempts[0].Sequence, "offset %s", offset)
+		members[3].Resume()
+	}
 }
 
 func TestDeviceWithAFastClockDelaysNoPutOfAnother(t *testing.T) {

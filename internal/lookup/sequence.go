@@ -93,6 +93,8 @@ type reservation struct {
 	seen                                 observation
 	// clock is the time as a sequence offset.
 	clock uint64
+	// isClockInDoubt says that another device with the same clock may have got another limit for it.
+	isClockInDoubt bool
 }
 
 func (r *reservation) start(timeout time.Duration) env.Cancel {
@@ -111,8 +113,13 @@ func (r *reservation) start(timeout time.Duration) env.Cancel {
 func (r *reservation) sampleClock() {
 	r.cancelSample = r.client.sequenceTimeQueries.awaitSample(r.key, r.deadline, func(sample timeSample, err error) {
 		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
-		earliest, latest := convertToSequence(sample.median.Add(-maxClockError)), convertToSequence(sample.median.Add(maxClockError))
-		r.clock = min(max(convertToSequence(sample.endedAt.wall), earliest), latest)
+		clockError, deviation := sample.endedAt.wall.Sub(sample.median.Time), sample.median.EstimateDeviation()
+		r.isClockInDoubt = deviation > 0 && clockError.Abs() > maxClockError
+		// A clock that another quorum may leave as it is must not be limited, because its writer stores no ballot.
+		if clockError.Abs() > maxClockError+deviation {
+			clockError = min(max(clockError, -maxClockError), maxClockError)
+		}
+		r.clock = convertToSequence(sample.median.Add(clockError))
 		r.finishQuery(err)
 	})
 }
@@ -169,7 +176,8 @@ func (r *reservation) measureExcess(known uint64) uint64 {
 // ballot or a wait for the clock, whichever is available first.
 func (r *reservation) selectOrder() {
 	excessMilliseconds := r.measureExcess(r.findKnown())
-	canWait := r.condition == nil && excessMilliseconds <= uint64(maxClockWait.Milliseconds())
+	needsBallot := r.owner != nil && (r.condition != nil || r.isClockInDoubt)
+	canWait := !needsBallot && excessMilliseconds <= uint64(maxClockWait.Milliseconds())
 	if canWait && excessMilliseconds == 0 || !canWait && r.owner == nil {
 		r.finish(r.reserveNext(r.findKnown(), false))
 		return

@@ -32,6 +32,14 @@ func ComputeMedianTime(times []time.Time, config *ring.Config) MedianTime {
 // IsExact reports whether m needs no further clocks.
 func (m MedianTime) IsExact() bool { return m.uncertainty <= maxExactUncertainty }
 
+// EstimateDeviation returns how far the median of another quorum may be from m, or zero if the clocks differ only by their rounding.
+func (m MedianTime) EstimateDeviation() time.Duration {
+	if m.uncertainty <= time.Second {
+		return 0
+	}
+	return min(m.uncertainty, maxUsableUncertainty)
+}
+
 // IsUsable reports whether m may count as the network time if no further member answers.
 func (m MedianTime) IsUsable() bool { return m.uncertainty <= maxUsableUncertainty }
 
