@@ -4,6 +4,9 @@
  * one record, which a member gets with its takeover, and a client writes another. Members take over, restart
  * and freeze at any time. A restart may restore an empty data directory.
  *
+ * ORDINARY_HANDOFF is an active successor of an agreement. Joint acknowledgements in its predecessor may have
+ * saved the new record, so that takes no complete vote, and a member may still be pruning for the checkpoint.
+ *
  * Checked: no read misses either saved record, no rival of the old record is saved, and the sources of
  * the next handoff hold the new one.
  */
@@ -41,7 +44,11 @@ byte complete, holders, acknowledged, complete_acknowledged, restored, frozen, s
 #else
 #define can_decide(set) is_decisive(voters & (set), voters & (set) & complete)
 #endif
+#ifdef ORDINARY_HANDOFF
+#define is_saved (count_votes(acknowledged) >= QUORUM)
+#else
 #define is_saved is_decisive(acknowledged, complete_acknowledged)
+#endif
 
 active [5] proctype run_member() {
 end:	do
@@ -49,6 +56,9 @@ end:	do
 	:: d_step { has(writers); add(holders); add(acknowledged); complete_acknowledged = complete_acknowledged | (complete & (1 << _pid)) }
 	:: d_step { has(voters); add(restored); remove(holders); remove(complete) }
 	:: d_step { has(voters & ~restored); add(frozen); snapshot_holders = snapshot_holders | (holders & (1 << _pid)) }
+#ifdef WEAK_PARTIAL_VOTER_DISCARDS
+	:: d_step { has(voters & ~complete); remove(holders) }
+#endif
 	/* Members without the old record vote for its absence, and acknowledge a rival with its sequence. */
 	:: assert(!can_decide(~complete))
 	:: assert(!is_saved || !can_decide(~holders) && count_votes(frozen & ~snapshot_holders) < QUORUM)

@@ -114,7 +114,7 @@ func (m *membership) updateCheckpointOffer() {
 // no longer knows its joint acknowledgements.
 func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
 	return m.joint != nil && !m.joint.Keys[key] && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
-		return other.config.Supersedes(m.config.Ref) && (other.ready || !slices.Contains(m.successors, other.view))
+		return other.config.Supersedes(m.config.Ref) && (other.ready || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
 }
 

@@ -9,20 +9,22 @@ import (
 // A recovered configuration serves before its newcomers have copied the range, because its proof already
 // shows that no predecessor has a quorum. A newcomer gives partial votes, which vouch only for its own
 // acknowledgements. It is a source for those after a freeze or a promise, like any member. Agreement and
-// certificates still need a quorum of ready members. spec/partial.pml checks that.
+// certificates still need a quorum of ready members. A member that is late in an ordinary handoff does the same
+// once the predecessor has retired, or else each slow copy would cost a vote. spec/partial.pml checks that.
 
 // votesPartially reports whether the member may give partial votes now.
 func (m *membership) votesPartially() bool {
-	return m.state == stateCatchingUp && m.isProvenRecovery() && m.isFirstProcess
+	return m.state == stateCatchingUp && m.allowsPartialVotes() && m.isFirstProcess
 }
 
-func (v *view) isProvenRecovery() bool {
-	return v.config.Origin == ring.OriginRecovery && v.proof != nil
+// allowsPartialVotes reports whether v is a proven recovery, or an ordinary successor whose predecessor has retired.
+func (v *view) allowsPartialVotes() bool {
+	return v.proof != nil && (v.config.Origin == ring.OriginRecovery || v.config.Origin == ring.OriginChange && v.isActive())
 }
 
 // acceptsWrites reports whether a member that votes may give ordinary acknowledgements.
 func (m *membership) acceptsWrites() bool {
-	return (m.isOpen() || m.state < stateActive && m.isProvenRecovery()) && m.pausedAt == 0 && !m.config.IsListExhausted() && !m.isRolledBack()
+	return (m.isOpen() || m.state < stateActive && m.allowsPartialVotes()) && m.pausedAt == 0 && !m.config.IsListExhausted() && !m.isRolledBack()
 }
 
 // precedesConfig reports whether this process, which now joins v, started before v could save a write.

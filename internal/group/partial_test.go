@@ -10,7 +10,8 @@ import (
 
 func TestConditionsOfPartialVotes(t *testing.T) {
 	for name, disqualify := range map[string]func(*membership){
-		"ordinary handoff": func(m *membership) { m.config.Origin = ring.OriginChange },
+		"ordinary handoff": func(m *membership) { m.config.Origin, m.config.Predecessors = ring.OriginChange, make([]ring.Hash, 1) },
+		"active merge":     func(m *membership) { m.config.Origin, m.activation = ring.OriginMerge, make([]*ring.Certificate, 1) },
 		"unproven order":   func(m *membership) { m.proof = nil },
 		"frozen":           func(m *membership) { m.state = stateFrozen },
 		"promised":         func(m *membership) { m.state = statePromised },

@@ -58,7 +58,7 @@ func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
 }
 
 // Five colluders take part in the rotation, but answer no client. A read then needs every honest member of the successor.
-func TestKnownBugSlowNewMemberCostsTheQuorumBesideSilentColluders(t *testing.T) {
+func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
 	n, members := startGroupOf16(t)
 	config := n.waitUntilHealthy(time.Second)[0]
 	spares := n.listSparePeers(config)
@@ -75,7 +75,8 @@ func TestKnownBugSlowNewMemberCostsTheQuorumBesideSilentColluders(t *testing.T) 
 	for deadline := n.Now() + 20*time.Minute; n.Now() < deadline; n.RunFor(time.Second) {
 		maxDuration = max(maxDuration, n.measureRead(n.client, 10*time.Minute))
 	}
-	expectSlowRead(t, maxDuration)
+	require.Greater(t, n.waitUntilHealthy(10 * time.Minute)[0].Epoch, config.Epoch)
+	require.LessOrEqual(t, maxDuration, promisedLatency)
 }
 
 // The supervisor signs no list until the peers have had half a lease to register.

@@ -16,6 +16,17 @@ func (p *testPeer) votesPartially() bool {
 	return found && membership.IsPartial
 }
 
+// delayCopies holds back the requests of peers for records until duration has passed.
+func (n *testNetwork) delayCopies(peers []*testPeer, duration time.Duration) {
+	resumeAt := n.Now() + duration
+	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(peers, peer) {
+			return max(resumeAt-n.Now(), 0)
+		}
+		return 0
+	}
+}
+
 // recoverWithoutCopies crashes 7 of 16 members of a large range, and runs for a minute in which no copy ends.
 func recoverWithoutCopies(t *testing.T) (n *testNetwork, newcomers []*testPeer) {
 	n = startNetwork(t, 40, 16, 0, disableResizes)
@@ -26,13 +37,7 @@ func recoverWithoutCopies(t *testing.T) (n *testNetwork, newcomers []*testPeer) 
 	crashPeers(spares)
 	n.restartPeers(spares)
 	n.RunFor(time.Minute)
-	copiesResumeAt := n.Now() + 80*time.Second
-	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
-		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(spares, peer) {
-			return max(copiesResumeAt-n.Now(), 0)
-		}
-		return 0
-	}
+	n.delayCopies(spares, 80*time.Second)
 	crashPeers(members[:7])
 	n.RunFor(time.Minute)
 	newcomers = slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.votesPartially() })
@@ -65,5 +70,22 @@ func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
 	restoreFiles()
 	n.restartPeers(restarted)
 	require.False(t, n.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(restarted, (*testPeer).votesPartially) }))
+	n.requireAllSaved()
+}
+
+// The new member's acknowledgement completes the quorum of each write, while its copy is delayed.
+func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes, disableRotation)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members, spares := n.listMembers(config), n.listSparePeers(config)
+	n.RunFor(time.Minute)
+	n.delayCopies(spares, 3*time.Minute)
+	crashPeers(members[:1])
+	require.True(t, n.RunUntil(3*time.Minute, func() bool { return slices.ContainsFunc(spares, (*testPeer).votesPartially) }))
+	crashPeers(members[1:6])
+	n.writeAll()
+	n.requireAllSaved()
+	require.True(t, slices.ContainsFunc(spares, (*testPeer).votesPartially))
+	n.waitUntilHealthy(5 * time.Minute)
 	n.requireAllSaved()
 }
