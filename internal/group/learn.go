@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -159,6 +160,15 @@ func (g *Manager) join(v *view) *membership {
 
 // requestDescription fetches the configuration tag from a peer, unless it arrives by itself.
 func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
+	if source, isPending := g.describing[tag]; isPending && source != from.ID {
+		// A new member is told only once, so a silent source must not hide the other senders.
+		overload.StartTimer(g.env, g.transport, 2*fastTick, overload.Fallback, func() {
+			if g.describing[tag] == source {
+				delete(g.describing, tag)
+				g.requestDescription(tag, from)
+			}
+		})
+	}
 	if !g.mayDescribe(tag, from.ID) {
 		return
 	}

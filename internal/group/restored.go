@@ -114,9 +114,20 @@ func (g *Manager) reviewDormantIdentity() {
 	for _, key := range keys {
 		g.router.Resolve(key, true, func(route *ring.Proof, err error) {
 			if err == nil {
-				retention.CheckServing(g.transport, route.Config(), func() { g.isReplacedAt[key] = route.Config().FindSlot(g.dormantID) < 0 })
+				retention.CheckServing(g.transport, route.Config(), func() { g.checkReplacement(key, route.Config()) })
 			}
 		})
+	}
+}
+
+// checkReplacement records that config serves key. The dormant identity counts as replaced once config lacks it and
+// has a vote to spare, because an operator who moves several peers then stops the next.
+func (g *Manager) checkReplacement(key keyspace.Key, config *ring.Config) {
+	if _, wasServing := g.isReplacedAt[key]; !wasServing {
+		g.isReplacedAt[key] = false
+	}
+	if config.FindSlot(g.dormantID) < 0 {
+		retention.CheckMembersServing(g.transport, config, config.AllSlots(), min(config.Quorum()+1, config.Size()), func() { g.isReplacedAt[key] = true })
 	}
 }
 
@@ -152,6 +163,6 @@ func (g *Manager) screenInvitation(request *rpc.Request, invitation *message.Inv
 type dormancy struct {
 	dormantID       identity.ID
 	dormantPrefixes []keyspace.Prefix
-	// isReplacedAt has an entry for each of listRangeKeys whose range has been seen to serve. It is true if its group lacked dormantID.
+	// isReplacedAt has an entry for each of listRangeKeys whose range has been seen to serve. checkReplacement sets it to true.
 	isReplacedAt map[keyspace.Key]bool
 }

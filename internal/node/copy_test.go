@@ -29,6 +29,7 @@ func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 	require.True(t, n.RunUntil(15*time.Second, func() bool { return isCopied }))
 }
 
+// A restarted process may have lost acknowledgements, so it gives no partial vote either.
 func TestLateMemberStoresWritesWithoutVoting(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
@@ -37,6 +38,10 @@ func TestLateMemberStoresWritesWithoutVoting(t *testing.T) {
 	n.limitMergeSources(late, nil)
 	members[0].Leave()
 	n.RunFor(20 * time.Second)
+	require.True(t, late.votesPartially())
+	crashPeers([]*testPeer{late})
+	n.startPeer(late)
+	n.RunFor(5 * time.Second)
 	require.NoError(t, n.put("new"))
 	n.RunFor(time.Second)
 	require.EqualValues(t, recordCount+1, late.Status().RecordCount)

@@ -136,8 +136,13 @@ func (c *Collector) hasEra(entry store.Entry) bool {
 
 // CheckServing calls onServing if more than half of the monitors of config say that it serves.
 func CheckServing(transport rpc.Transport, config *ring.Config, onServing func()) {
-	request, missingCount := &message.HealthRequest{Tag: message.NewTag(config.Hash())}, config.Monitors().Count()/2+1
-	for slot := range config.Monitors().All() {
+	CheckMembersServing(transport, config, config.Monitors(), config.Monitors().Count()/2+1, onServing)
+}
+
+// CheckMembersServing calls onServing if minCount of the members in slots say that config serves.
+func CheckMembersServing(transport rpc.Transport, config *ring.Config, slots ring.Slots, minCount int, onServing func()) {
+	request, missingCount := &message.HealthRequest{Tag: message.NewTag(config.Hash())}, minCount
+	for slot := range slots.All() {
 		rpc.Call(transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout, Once: true}, func(reply *message.HealthReply, err error) {
 			if err != nil || !reply.IsServing {
 				return
