@@ -53,16 +53,19 @@ type health struct {
 	probedAt, checkedAt time.Duration
 	// slowAt is when the peer last turned out to be alive after an overdue probe.
 	slowAt time.Duration
+	// syncDelay is that of the peer's latest SlowDisk, which arrived at syncDelayAt.
+	syncDelay, syncDelayAt time.Duration
 	// The peer has been watched without a gap from watchedSince to watchedAt.
 	watchedSince, watchedAt time.Duration
 }
 
 func (h *health) isSuspect() bool { return h.suspectSince != 0 }
 
-// New returns a Detector, which handles the departures in mux.
+// New returns a Detector, which handles the departures and the reports of slow disks in mux.
 func New(options Options, mux *rpc.Mux) *Detector {
 	d := &Detector{options: options, peers: map[identity.ID]*health{}}
 	rpc.Handle(mux, d.handleDeparture)
+	rpc.Handle(mux, d.handleSlowDisk)
 	lifetime := 3 * options.Heartbeat
 	env.Repeat(options.Env, lifetime, func() {
 		maps.DeleteFunc(d.peers, func(_ identity.ID, peer *health) bool { return options.Env.Now()-peer.watchedAt > lifetime })

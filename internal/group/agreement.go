@@ -36,7 +36,7 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 }
 
 func (m *membership) startRoundTimer(round uint64) {
-	timeout := overload.ExtendTimeout(m.transport, roundTimeout*time.Duration(1+min(round, 9))/2+roundSyncCount*m.manager.disk.syncDelay, overload.Fallback)
+	timeout := overload.ExtendTimeout(m.transport, roundTimeout*time.Duration(1+min(round, 9))/2+roundSyncCount*m.getSyncDelay(), overload.Fallback)
 	if (m.listVacantSlots() | m.detector.ListSuspects(m.config)).Has(m.config.FindProposer(round)) {
 		timeout = 0
 	}

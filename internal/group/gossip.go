@@ -18,7 +18,7 @@ func (m *membership) publish(claim ring.Claim) {
 	m.save()
 	startedAt := m.env.Now()
 	m.store.Sync(func() {
-		m.manager.disk.syncDelay = min(m.env.Now()-startedAt, maxSyncDelay)
+		m.recordSyncDelay(m.env.Now() - startedAt)
 		if !m.dropped {
 			m.push(ring.SignStatement(m.key, m.hash, m.slot, claim))
 			m.manager.advance()

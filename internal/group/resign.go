@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -44,6 +45,20 @@ func (g *Manager) checkDisk() {
 		g.env.Logger().Warn("the disk completes no write: giving up all slots until it does", "error", g.store.Err())
 		g.scheduleReviews()
 	}
+}
+
+// recordSyncDelay keeps the time for which a statement has waited for the disk. It tells the other members of a long
+// one, or else those with fast disks would take the wait for a stall.
+func (m *membership) recordSyncDelay(delay time.Duration) {
+	m.manager.disk.syncDelay = min(delay, maxSyncDelay)
+	if delay > m.timing.overdue {
+		m.sendToMembers([]*ring.Config{m.config}, &message.SlowDisk{DelayMillis: uint16(m.manager.disk.syncDelay.Milliseconds())})
+	}
+}
+
+// getSyncDelay returns the time for which each step waits for the local disk, or for those that every quorum needs.
+func (m *membership) getSyncDelay() time.Duration {
+	return max(m.manager.disk.syncDelay, min(m.detector.GetQuorumSyncDelay(m.config), maxSyncDelay))
 }
 
 // IsResigning reports whether the peer must hold no slot, because its disk has failed or it withdraws.

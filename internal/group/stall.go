@@ -57,7 +57,7 @@ func (m *membership) detectStall() bool {
 	}
 	// Every step waits for the disks, and so would those of a recovery, during which reads fail.
 	isOverdue := func(since, timeout time.Duration) bool {
-		return hasLasted(since, timeout+stallSyncCount*m.manager.disk.syncDelay)
+		return hasLasted(since, timeout+stallSyncCount*m.getSyncDelay())
 	}
 	switch {
 	case m.promised != nil && m.promised.proof == nil:

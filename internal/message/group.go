@@ -18,6 +18,7 @@ func init() {
 	register[Invitation](70, "invitation", PriorityMembership)
 	register[LearnerStatus](71, "learner_status", PriorityMembership)
 	register[Departure](72, "departure", PriorityMembership)
+	register[SlowDisk](73, "slow_disk", PriorityMembership)
 }
 
 // Limits of an Update.
@@ -260,3 +261,9 @@ type Departure struct{}
 
 // Code implements wire.Value.
 func (*Departure) Code(*wire.Codec) {}
+
+// SlowDisk tells the other members, one-way, how long the sender's latest statement waited for its disk.
+type SlowDisk struct{ DelayMillis uint16 }
+
+// Code implements wire.Value.
+func (m *SlowDisk) Code(c *wire.Codec) { wire.Uint(c, &m.DelayMillis) }

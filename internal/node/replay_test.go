@@ -208,6 +208,8 @@ func (r *recorder) exerciseMembership() {
 	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
 	// Only a peer with an accepted backup sends this.
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RestoreRequest{Token: 1})
+	// Only a member with a slow disk sends this.
+	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
 	// The arbiter may have ordered the recovery before the operator could reserve it.
 	arbiter, request := r.waitUntilHealthy(time.Minute)[2], r.signRequest(stalled, buildRecovery(stalled))
 	reservation := ring.SignReservation(supervisorKey, &request.RecoveryRequest, 1, false)

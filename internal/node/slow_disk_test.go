@@ -25,3 +25,17 @@ func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
 		})
 	}
 }
+
+// The members with fast disks are a majority, which could request a recovery, but no quorum.
+func TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery(t *testing.T) {
+	n := startNetwork(t, 24, 16, 0, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
+	first := n.waitUntilHealthy(time.Minute)[0]
+	for _, peer := range n.listMembers(first)[:7] {
+		peer.disk.SyncDelay = 16 * time.Second
+	}
+	for deadline := n.Now() + 10*time.Minute; n.Now() < deadline; n.RunFor(2 * time.Second) {
+		require.NoError(t, n.get(buildName(0)).Err, "at %s", n.Now())
+	}
+	require.Zero(t, n.findMaxGeneration())
+	require.Greater(t, n.client.Router.Routes()[0].Config().Epoch, first.Epoch)
+}
