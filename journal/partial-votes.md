@@ -13,7 +13,7 @@ A quorum does two jobs. It meets every other quorum of its configuration, which 
 configurations, which takes one honest member that has taken the range over. So a newcomer now votes from what it has, and marks the vote as partial. A read or
 write needs 43 supporting votes, of which 22 are complete. `spec/partial.pml` has counterexamples for 21, and for counting complete votes that oppose the result.
 
-- **Only after a recovery.** Its proof shows that no predecessor has a quorum, so its members may acknowledge before 43 are ready. An ordinary successor keeps 43 members anyway.
+- **Only after a recovery.** Its proof shows that no predecessor has a quorum, so its members may acknowledge before 43 are ready. An ordinary successor keeps 43 members anyway, but [later got them too](slow-new-member.md).
 - **Agreement and certificates still need 43 ready members.** Reads use quorums until then, and the supervisor reports the range as unavailable although it serves.
 - **A newcomer that restarts or was restored gives no partial vote**, since it may have lost acknowledgements. One that restarted before its invitation does.
   Otherwise few real peers would qualify. Invitations can come from members that have missed the recovery; an old disk image then counts against f, as elsewhere.

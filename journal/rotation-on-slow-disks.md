@@ -9,4 +9,14 @@ The measurement is local, so colluders cannot raise it.
 
 **Test.** `TestRotationOnVerySlowDisksNeedsNoRecovery` in `internal/node` failed with commits of 8 and 16 s.
 
-**Cost.** A stall that colluders cause is reported later by eight times the disk's delay: 0.8 s at 100 ms. If between a third and a half of the members have such disks, the others still request a recovery.
+**Cost.** A stall that colluders cause is reported later by eight times the disk's delay: 0.8 s at 100 ms.
+
+## A slow minority
+
+With between a third and a half of the disks slow, the other members were no quorum, but a majority that requested a recovery. Only the slow members knew the cause.
+
+**Fix.** A member whose statement has waited over 1.25 s sends that time to the others. Each extends its timeouts by the longest time that more than f members have reported within 5 minutes, so colluders cannot raise it.
+
+**Test.** `TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery` failed on 6 of 6 seeds, and passes on 12 of 12.
+
+**Cost.** One new message, which 770dcd6 ignores: a datagram to each member for each slow statement. Up to f slow disks beside dead or silent members can still cause a recovery.

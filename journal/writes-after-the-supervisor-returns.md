@@ -3,4 +3,5 @@
 A scenario run found it. A group that has replaced over 32 members from one list refuses writes until its next list, and a restarted supervisor signs none for half a lease, because colluders would register first.
 A model developer measured about 5 minutes 45 s from the restart to the first saved write, in a group of 16 on virtual time.
 
-It stays open. Both rules keep colluders out of the groups, so neither was shortened. Test: `TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned`.
+It stays open. Both rules keep colluders out of the groups, so neither was shortened. Peers retry every 200 s, which is the rate that a supervisor of 300,000 sustains, so even an exact test for a full registry
+would save at most a third of the wait. Faster retries in small rings were considered and not built: the same wait keeps a partial registry from shrinking their groups. Test: `TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned`.
