@@ -80,15 +80,15 @@ func (r *run) recordListSize(m message.Message) {
 	if !isAssignment || r.product == nil || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
 		return
 	}
-	settled := slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.lastDownAt+registrationDelay })
+	settled := slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.downUntil+registrationDelay })
 	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(settled))))
 }
 
-// recordDownMachines sets lastDownAt.
+// recordDownMachines updates downUntil.
 func (r *run) recordDownMachines() {
 	for _, m := range r.machines {
 		if !m.isRunning() {
-			m.lastDownAt = r.network.Now()
+			m.downUntil = max(m.downUntil, r.network.Now())
 		}
 	}
 }

@@ -35,6 +35,8 @@ var allFaults = []fault{
 	{"filter", (*run).filterSteps},
 	{"hidden_decision", (*run).hideDecision},
 	{"stall", (*run).stallGroup},
+	{"held_handoff", (*run).holdHandoff},
+	{"lost_checkpoints", (*run).loseCheckpoints},
 	{"clock_step", (*run).stepClock},
 	{"supervisor_outage", (*run).suspendSupervisor},
 	{"supervisor_crash", (*run).crashSupervisor},

@@ -44,8 +44,8 @@ type machine struct {
 	id identity.ID
 	// peer is nil while the machine is down.
 	peer *simulate.Peer
-	// lastDownAt is the time of the latest sweep at which the machine was down or paused.
-	lastDownAt time.Duration
+	// downUntil is the end of the latest time in which the machine was down, paused or only a client.
+	downUntil time.Duration
 }
 
 func (m *machine) isRunning() bool { return m.peer != nil && m.peer.Host.IsRunning() }

@@ -20,7 +20,7 @@ const (
 	maxSeedCount = "3000"
 
 	agreementPath = "internal/agreement/agreement.go"
-	lostWrite     = "saved write lost|stale read"
+	lostWrite     = "saved write lost|stale read|incomplete takeover"
 	// These match a scripted test of agreement that expected no vote.
 	unexpectedPrevote   = `Claim\(nil\)\s+actual +: \S+Kind:0x2,`
 	unexpectedPrecommit = `Claim\(nil\)\s+actual +: \S+Kind:0x3,`
@@ -33,6 +33,13 @@ type mutation struct {
 	replacements []string
 	// expectedFailure is a regular expression.
 	expectedFailure string
+}
+
+func buildVoteSumMutation(expectedFailure string) mutation {
+	return mutation{
+		"joint_and_ordinary_votes_add_up", "internal/quorum/write.go",
+		[]string{"	return ordinary\n", "	return ordinary | largest\n", "		return largest\n", "		return ordinary | largest\n"}, expectedFailure,
+	}
 }
 
 // campaignMutations are found by random faults.
@@ -61,6 +68,15 @@ var campaignMutations = []mutation{
 	{
 		"reads_after_retirement", "internal/group/lifecycle.go",
 		[]string{"m.state <= stateFrozen", "m.promised == nil"}, lostWrite,
+	},
+	buildVoteSumMutation(lostWrite),
+	{
+		"partial_votes_count_as_complete", "internal/group/manager.go",
+		[]string{"IsPartial: !best.caughtUp", "IsPartial: false"}, lostWrite,
+	},
+	{
+		"late_takeover_from_f_sources", "internal/group/takeover.go",
+		[]string{"Threshold: m.config.FaultLimit() + 1, Grace", "Threshold: m.config.FaultLimit(), Grace"}, lostWrite,
 	},
 }
 
@@ -97,10 +113,7 @@ var scriptedMutations = []struct {
 		"vote_before_fsync", "internal/group/gossip.go",
 		[]string{"m.store.Sync(func() {", "m.store.Sync(func() {}); m.env.After(0, func() {"}, "the precommit left before it was durable",
 	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
-	{mutation{
-		"joint_and_ordinary_votes_add_up", "internal/quorum/write.go",
-		[]string{"	return ordinary\n", "	return ordinary | largest\n", "		return largest\n", "		return ordinary | largest\n"}, "joint_and_ordinary_ones_do_not_add_up",
-	}, "TestWriteRule"},
+	{buildVoteSumMutation("joint_and_ordinary_ones_do_not_add_up"), "TestWriteRule"},
 	{mutation{
 		"joint_vote_of_a_departing_member", "internal/quorum/write.go",
 		[]string{"largest = equal & continuing", "largest = equal"}, "joint_ones_of_departing_members_do_not_count",

@@ -32,6 +32,10 @@ func (r *run) stallGroup() bool {
 		steps := pickRandom(r.random, stepOrder, stepPromise)
 		r.addFilterFor(duration, &filter{matches: steps.matches, receivers: allEndpoints, delay: r.drawDuration(duration / 2)})
 	}
+	if r.random.IntN(2) == 0 {
+		// The recovered group then serves with partial votes.
+		r.addFilterFor(duration+2*heartbeat, &filter{matches: stepTransfer.matches, receivers: endpointSet(r.random.Uint64() | r.random.Uint64())})
+	}
 	return true
 }
 

@@ -3,6 +3,7 @@ package invariant
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
@@ -14,6 +15,8 @@ type observedConfig struct {
 	*ring.Config
 	hash             ring.Hash
 	isActive, isHeld bool
+	// unknownAt is a time at which no peer had held the configuration yet.
+	unknownAt time.Duration
 	// isKnownActive is set if an honest member held the activation at the last sweep.
 	isKnownActive bool
 	// activeCount is the number of honest members that were active and not frozen at the last sweep.
@@ -31,6 +34,7 @@ func (m *Monitor) observePeers() {
 	for _, p := range m.peers {
 		m.observePeer(p)
 	}
+	m.observedAt = m.getTime()
 	for _, config := range m.held {
 		m.checkAssumptions(config)
 	}
@@ -65,7 +69,7 @@ func (m *Monitor) observePeer(p *peer) {
 func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 	hash := config.Hash()
 	if m.configs[hash] == nil {
-		m.configs[hash] = &observedConfig{Config: config, hash: hash}
+		m.configs[hash] = &observedConfig{Config: config, hash: hash, unknownAt: m.observedAt}
 		for _, predecessor := range config.Predecessors {
 			m.successors[predecessor] = append(m.successors[predecessor], m.configs[hash])
 		}

@@ -16,7 +16,6 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -60,8 +59,11 @@ type Monitor struct {
 	// held lists the configurations that a live peer held at the last sweep.
 	held       []*observedConfig
 	successors map[ring.Hash][]*observedConfig
+	// observedAt is the time of the last observation of all peers.
+	observedAt time.Duration
 
-	saved     map[keyspace.Key]record.Version
+	// saved holds the saved versions of each key, in ascending order.
+	saved     map[keyspace.Key][]savedVersion
 	savedKeys []keyspace.Key
 	keyCursor int
 }
@@ -79,7 +81,7 @@ func NewMonitor(getTime func() time.Duration) *Monitor {
 		getTime: getTime, findings: Findings{ConfigCounts: map[ring.Origin]int{}},
 		peersByID: map[identity.ID]*peer{}, colluders: map[identity.ID]bool{}, oldDisks: map[identity.ID]bool{},
 		configs: map[ring.Hash]*observedConfig{}, successors: map[ring.Hash][]*observedConfig{},
-		saved: map[keyspace.Key]record.Version{}, shortListSizes: map[uint64]int{},
+		saved: map[keyspace.Key][]savedVersion{}, shortListSizes: map[uint64]int{},
 	}
 }
 
