@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,13 @@ type readKindFlag struct {
 	CertificateLifetime *time.Duration `placeholder:"T" help:"Certificate lifetime, instead of the scenario's: 3.5s for certified reads, or 0 for quorum reads."`
 }
 
+func (f readKindFlag) applyReadKind(s *scenario.Scenario) error {
+	if f.CertificateLifetime != nil {
+		s.Pollen.CertificateLifetime = *f.CertificateLifetime
+	}
+	return s.Override(0, nil)
+}
+
 // scenarioArguments are common to run and simulate.
 type scenarioArguments struct {
 	readKindFlag
@@ -34,10 +42,7 @@ func (a *scenarioArguments) loadScenario() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.CertificateLifetime != nil {
-		loaded.Pollen.CertificateLifetime = *a.CertificateLifetime
-	}
-	return loaded, loaded.Override(a.Peers, a.Seed)
+	return loaded, cmp.Or(loaded.Override(a.Peers, a.Seed), a.applyReadKind(loaded))
 }
 
 // maxStartDelay rejects a start time in the wrong zone or unit.
