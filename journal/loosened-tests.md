@@ -1,0 +1,49 @@
+# Tests that were loosened after a failure (K40)
+
+**Found by** a model reviewer of the history from d1df40b to 770dcd6, and by a second one for the fixes up to 113616d.
+
+**Cause.** When a test failed, its limit, workload or assertion was changed, and the failure left no other trace.
+
+**Fix.** We put each old assertion back and ran it. One that still fails is an expected failure, with a row in the README.
+
+## Restored, and failing
+
+| Old assertion | Measured | Test |
+|---|---|---|
+| A storm at most doubles the mean upload | 4.4 times, with 128 simulated peers. The absolute limit that replaced it fails too | `TestKnownBugStormMoreThanDoublesTheUpload` |
+| A merge copies no record that a quorum lacks | It copies one from each of 43 sources | `TestMergeRefutesEachKeySeparately` |
+| Equal stores cost under 500 bytes | 563 | `TestComparisonOfEqualStoresCostsUnder500Bytes` |
+| A certified read needs under 64 datagrams | 71, the recorded cost of [22 witnesses](witness-threshold.md) | `TestCertifiedReadsNeedFewerDatagramsThanAQuorum` |
+| f wrong clocks cause no second query for an expiry | They do, since a [majority decides](expiry-majority.md) | `TestExpiryNeedsNoCheckBesideFaultLimitLiars` |
+| A restored peer is a member again within a minute, without spares | Its new identity is on no list yet | `TestRestoredPeerTakesAVacantSlotWithinAMinute` |
+
+## Restored or replaced, and passing
+
+| What was loosened | Now |
+|---|---|
+| The campaign's excuses; no scripts for seeds 2006 and 2299 | See [the excuses](campaign-excuses.md) and [the scripts](restored-member-identity.md) |
+| The pause of the collectors' turns lost its assertion | `TestProposalOfAStandbyPausesTheTurns` measures it |
+| Two deleted tests of merges | `TestMergeContinuesAfterATimeout` and `TestLargeDifferenceNeedsMoreThanFaultLimitSources`. Sessions and their callback no longer exist, so these assert what the merge stores |
+| `group_majority_loss` crashed 44 instead of 40; a lost range 7 of 10 instead of 5 | 40 again, and both 5 and 7. A reopening needs 7, because it refuses while more than f answer |
+| An idle group without a quorum evicts members that return after 50 s | That is the price of serving within a minute. `TestIdleGroupWithoutAQuorumServesBeforeItsMembersReturn` requires that gain, and every write |
+| The shrinking single group was only required to have a proof | All nine survivors are active within the old minute |
+| `TestRestoredMembersAreReplaced` and `TestRestoredMembersFormNoStaleQuorum` waited ten minutes | The survivors are active and serve every write within the old minute. The second still needs the supervisor, because four restores are four crashes |
+| The "half" partition no longer reached the supervisor's check | The test sends the half's request itself |
+| `TestReaderKeepsAVersionThatAllMembersHaveLost` lost its later put | It has it again |
+| Scenarios and the demo followed the old default | `TestScenariosGiveNoWrongAnswerWithCertifiedReads` simulates each of up to 30 minutes with groups of 16. It checks no speed. The demo takes `--certificate-lifetime` |
+| The promise check had only quorum reads | See [the promise check in CI](promise-check-in-ci.md) |
+
+## Left as they are
+
+| What was loosened | Why |
+|---|---|
+| `max_write_p99_ms` of `reference` is 5,000 | With quorum reads a stored write is saved, so `max_write_stored_p99_ms = 1000` is the old limit. It held with 128 simulated peers |
+| Growth from 12 to 60 peers within 3 minutes | The time is random: 111 to 196 s in 60 seeds, with a mean of 152. A limit on one seed fails by chance, so the test limits the mean of five |
+| No writes are required after a storm without the supervisor | The guarantees exclude them. `TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned` covers their return |
+| "Full" accepts 3 vacancies of 64 | That is the documented batch, and `TestFailuresShareAnEpoch` bounds its wait. Its harm is `TestKnownBugRestartsBesideDeadMembersStopLookups` |
+| `open_network_no_supervisor` lasts 20 minutes | Each 5 minutes keep the old limits. Only the required reconfiguration needs longer |
+| `peak_and_storm` allows missing and paused machines | It has no effect on one machine, and we could not run several |
+| The golden files may count as restored | The test copies them, and a copy must be detected. `TestBackupFromBeforeTheUpgradeIsDetected` requires that a directory upgraded in place is not |
+| `TestSupervisorTurnsCertifiedReadsOffAndOn` ends with longer epochs | The old test was wrong: an epoch of 1 s is shorter than the period of a certificate. `TestHandoffsLeaveNoGapInCertificates` covers short ones |
+| Three tests are pinned to quorum reads | Those are the default again, and each has a certified counterpart or is covered by the scenarios |
+| The measure of a write freeze | It is another quantity, not a limit. The latency of stored writes includes what it omits |
