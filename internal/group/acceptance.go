@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -114,6 +115,7 @@ func (g *Manager) startAcceptance() error {
 	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
+		g.recordRestoreTime()
 		for _, m := range g.memberships {
 			g.acceptance.backupGeneration = max(g.acceptance.backupGeneration, m.config.RestoreGeneration())
 		}
@@ -264,7 +266,7 @@ func (g *Manager) confirmRange(prefix keyspace.Prefix) {
 
 func (g *Manager) handleRestoreRequest(request *rpc.Request, restoreRequest *message.RestoreRequest) {
 	name := tokenStatePrefix + request.From.String()
-	token := wire.Encode(restoreRequest)
+	token := binary.AppendUvarint(nil, restoreRequest.Token)
 	isMember := slices.ContainsFunc(g.memberships, func(m *membership) bool { return m.config.FindSlot(request.From) >= 0 })
 	if isMember {
 		g.restoreRequesters.Add(request.From, g.env.Now())
@@ -276,7 +278,9 @@ func (g *Manager) handleRestoreRequest(request *rpc.Request, restoreRequest *mes
 		request.Reply(&message.RestoreReply{})
 		return
 	}
-	g.store.Sync(func() { request.Reply(&message.RestoreReply{IsConfirmed: true}) })
+	v := g.views[restoreRequest.Tag]
+	reply := &message.RestoreReply{IsConfirmed: true, HoldsConfig: v != nil && (v.proof != nil || v.order != nil)}
+	g.store.Sync(func() { request.Reply(reply) })
 }
 
 // expireAcceptance runs once per timing.batch.

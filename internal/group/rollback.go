@@ -1,18 +1,15 @@
 package group
 
 import (
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
 )
 
 // The restore of a whole group abandons the configurations that followed the backup. Their proofs stay valid, and would
-// displace the restored one. So its members acknowledge no write, and ignore those proofs, until the group has
+// displace the restored one. So its members acknowledge no write until the group has
 // taken a generation from the clock. That needs two epochs: the first reserves the generation, so that a recovery
 // outranks the second even if its signers have missed that decision. spec/rollback.pml checks these rules.
 
@@ -22,12 +19,12 @@ const maxGenerationSkew = int64(24 * time.Hour / time.Second)
 // isRolledBack reports whether the member waits for a generation that is newer than its backup. It does not
 // in a group of which a quorum was not restored.
 func (m *membership) isRolledBack() bool {
-	if m.acceptance.remainingCount == 0 {
-		return false
-	}
-	generation := m.config.RestoreGeneration()
-	hasNewGeneration := generation > m.acceptance.backupGeneration && m.config.Generation >= generation
-	return !hasNewGeneration && m.manager.countReplies(m.config, false) < m.config.Quorum()
+	return m.acceptance.remainingCount > 0 && !m.acceptance.hasNewGeneration(m.config) && m.manager.countReplies(m.config, false) < m.config.Quorum()
+}
+
+// hasNewGeneration reports whether config has taken a RestoreGeneration that is newer than the backup.
+func (a *acceptance) hasNewGeneration(config *ring.Config) bool {
+	return config.RestoreGeneration() > a.backupGeneration && config.Generation >= config.RestoreGeneration()
 }
 
 // needsRestoreGeneration reports whether the member asks for TransitionRestore. It first allows time to find
@@ -73,28 +70,4 @@ func (m *membership) isRestoreJustified(generation uint64) bool {
 	}
 	skew := int64(generation) - int64(m.chooseRestoreGeneration())
 	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && max(skew, -skew) <= maxGenerationSkew
-}
-
-// mayBeAbandoned reports whether config is unknown, and would displace a membership that is rolled back.
-func (g *Manager) mayBeAbandoned(config *ring.Config) bool {
-	isDisplaced := func(m *membership) bool { return m.isRolledBack() && config.Supersedes(m.config.Ref) }
-	if !slices.ContainsFunc(g.memberships, isDisplaced) {
-		return false
-	}
-	hash := config.Hash()
-	isPlanned := func(m *membership) bool { return m.recoveryPlans.Find(hash) != nil }
-	return g.views[message.NewTag(hash)] == nil && !slices.ContainsFunc(g.memberships, isPlanned)
-}
-
-// screenConfig runs onAccepted unless config may be from an abandoned history. Then it needs a sender that
-// was restored too, or config must be seen to serve. sender is zero if it is unknown.
-func (g *Manager) screenConfig(config *ring.Config, sender identity.ID, onAccepted func()) {
-	if g.acceptance.replies[sender] || !g.mayBeAbandoned(config) {
-		onAccepted()
-		return
-	}
-	if checkedAt, _ := g.screenedConfigs.Peek(config.Ref); !env.IsRecent(checkedAt, g.env.Now(), g.timing.tick/2) {
-		g.screenedConfigs.Add(config.Ref, g.env.Now())
-		retention.CheckServing(g.transport, config, onAccepted)
-	}
 }

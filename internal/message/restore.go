@@ -11,13 +11,18 @@ func init() {
 type RestoreRequest struct {
 	// Token is drawn for each restore of the sender.
 	Token uint64
+	// Tag is zero, or names a configuration for RestoreReply.HoldsConfig.
+	Tag Tag
 }
 
 // Code implements wire.Value.
-func (m *RestoreRequest) Code(c *wire.Codec) { wire.Uint(c, &m.Token) }
+func (m *RestoreRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Token)
+	m.Tag.Code(c)
+}
 
 // RestoreReply answers RestoreRequest.
-type RestoreReply struct{ IsConfirmed bool }
+type RestoreReply struct{ IsConfirmed, HoldsConfig bool }
 
 // Code implements wire.Value.
-func (m *RestoreReply) Code(c *wire.Codec) { c.Flags(&m.IsConfirmed) }
+func (m *RestoreReply) Code(c *wire.Codec) { c.Flags(&m.IsConfirmed, &m.HoldsConfig) }
