@@ -27,7 +27,7 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
 		return
 	}
-	g.screenConfig(config, identity.ID{}, func() {
+	g.screenConfig(config, func() {
 		if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
 			g.completeView(v)
 		}
@@ -125,8 +125,10 @@ func (g *Manager) applyProven(v *view) {
 // A client that learned it earlier would wait for the handoff although they still answer.
 func (s *services) publishRoute(v *view) {
 	if v.proof != nil && v.proof != v.routedProof && (v.isActive() || v.config.Origin == ring.OriginRecovery || v.certifyReady() != nil) {
-		v.routedProof = v.proof
-		s.router.Add(v.proof)
+		// A membership outlasts the revocation of its proof, which a thief may have signed.
+		if v.routedProof = v.proof; !v.hasOldSignature(s.network) || v.proof.Verify(s.network) == nil {
+			s.router.Add(v.proof)
+		}
 	}
 }
 
@@ -136,7 +138,7 @@ func (g *Manager) join(v *view) *membership {
 	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isDropped(v.config.Ref) {
 		return v.member
 	}
-	if v.proof != nil && g.FindConfig(v.config.Ref) != nil {
+	if v.proof != nil && g.FindConfig(v.config.Ref) != nil || g.mayHaveForgotten(v) {
 		return nil
 	}
 	// A configuration that a known one has replaced is joined only to be a source for it.
@@ -184,7 +186,7 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {
 				return
 			}
-			g.screenConfig(description.Config, from.ID, func() {
+			g.screenConfig(description.Config, func() {
 				if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
 					g.ignoredTags.Add(tag, g.env.Now())
 					g.countEarlyInvitations(v)
@@ -255,7 +257,7 @@ func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
 
 func (g *Manager) handleDescription(request *rpc.Request, description *message.Description) {
 	if g.verifyDescription(description) == nil {
-		g.screenConfig(description.Config, request.From, func() { g.applyDescription(description) })
+		g.screenConfig(description.Config, func() { g.applyDescription(description) })
 		request.Reply(&message.Ack{})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
@@ -63,7 +62,7 @@ func (g *Manager) mayBeAbandoned(config *ring.Config) bool {
 
 // screenConfig runs onAccepted once, unless config may be abandoned. Then config must serve, or be held by
 // an honest member that was restored too, and so has screened it or has it from its backup.
-func (g *Manager) screenConfig(config *ring.Config, _ identity.ID, onAccepted func()) {
+func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 	if !g.mayBeAbandoned(config) {
 		onAccepted()
 		return

@@ -9,7 +9,9 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -31,4 +33,35 @@ func TestPeerThatMissedAKeyReplacementAsksTheSupervisor(t *testing.T) {
 			c.readRecord(late, 0)
 		})
 	}
+}
+
+func TestRestartedMemberOfAForgedGroupDoesNotUseItsRevokedRoute(t *testing.T) {
+	c := startCluster(t)
+	host, key := c.AddHost("member", virtual.MakeAddress(1000)), makeKey(9)
+	disk := store.NewMemoryDisk(host)
+	startMember := func(network ring.Network) process {
+		disk.SetEnv(host)
+		started, err := node.New(node.Options{Env: host, Network: &network, Key: key, Store: c.openStore(disk), PublicAddress: host.Address()})
+		require.NoError(t, err)
+		host.SetReceiver(started.Receive)
+		return process{started, &network, host, key}
+	}
+	forged := &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{{ID: key.ID(), Address: host.Address()}}}
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if sender != host || packet.To == host.Address() {
+			c.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	startMember(c.original).Groups.Learn(ring.Countersign(firstKey, forged))
+	c.publishKeys(secondKey)
+	c.RunFor(2 * time.Minute)
+
+	host.Kill()
+	disk.Crash()
+	host = c.AddHost("member", host.Address())
+	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) { c.Deliver(virtual.DefaultDelay, packet) })
+	member := startMember(c.published)
+	require.NotNil(t, member.Groups.FindConfig(forged.Ref))
+	c.RunFor(10 * time.Second)
+	c.readRecord(member, 0)
 }
