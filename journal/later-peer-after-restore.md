@@ -15,10 +15,18 @@ A quorum of them also kept serving its abandoned group, and the writes that it s
 | A restored group decides a generation from the clock, in seconds | A fixed increment would tie with an earlier restore of the same backup, and lose to a reopening |
 | It first reserves that generation for one epoch | A decision that the signers of a recovery had missed would outrank the recovery |
 | Its members acknowledge no write until then | An abandoned proof, or a replayed decision, could hide those writes |
-| Until then they take an unknown later configuration only from a restored member, or if it serves | Later peers that are online at the start would win the race |
+| Restored peers screen the configurations that they learn (below) | Later peers that are online at the start would win the race |
 | Other members vote for it once more than f have asked them to confirm a restore | A restored majority below a quorum, or its recovery, could never write |
 
 The supervisor takes no part. It may adopt an abandoned configuration at first, and replaces it like any outranked one. A newer group that serves has every write of the backup, so the members yield to it.
+
+**The first screening was too narrow.** It covered only a peer's own ranges, and trusted any sender that was restored too. A third model tester broke both. A restored peer joined the abandoned configuration of another range,
+in which it had a slot but no records. It passed that on to the members of its other group. And with such empty members, the arbiter recovered the abandoned group, which answered "not found", and the real holders deleted their records.
+
+So the screening (`screening.go`) covers every range for the whole acceptance, and ignores the sender. A configuration must serve, follow one that does, or be held by more than f of its own members that were restored.
+A group that is rolled back does not count as serving. After the acceptance, the peer joins no configuration whose list predates its restore, unless it took part in the predecessor.
+`TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords` and `TestRestoredPeerPassesNoAbandonedGroupToItsOtherGroup` fail without that, and the tester's two scripts pass.
+For its hour, an accepted peer is no candidate in the recovery of an unknown group that was not restored.
 
 Rejected on paper: refusing `accept-backup` until the key is replaced, which leaves the chain and the later peers' memberships; and a recovery in place of the two epochs, which needs an order from a supervisor that may hold the wrong history.
 
