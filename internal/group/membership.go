@@ -36,6 +36,9 @@ type membership struct {
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	dropped   bool
+	// relays replace those of the configuration while it lacks monitors.
+	relays         []ring.Contact
+	relaysPingedAt time.Duration
 
 	cancelTick env.Cancel
 	nextTickAt time.Duration
@@ -137,6 +140,7 @@ func (m *membership) tick() {
 
 func (m *membership) runPeriodicChecks() {
 	m.detector.SendHeartbeats(m.config)
+	m.reviewRelays()
 	if m.isAwaitingConfirmation() {
 		m.findMovedMembers()
 		return

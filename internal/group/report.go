@@ -88,7 +88,7 @@ func (m *membership) publishReport() {
 	report := &ring.Report{
 		Suspects:         m.listReportedSuspects(),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
-		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
+		FailedCandidates: m.listSkippedCandidates(),
 		Address:          self.Address,
 		IsTranslated:     self.IsTranslated,
 		Stall:            m.stall,

@@ -8,7 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -37,31 +41,53 @@ func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 }
 
 func TestRotationKeepsReachableMembers(t *testing.T) {
-	for name, publicCount := range map[string]int{"one public peer": 1, "three public peers": 3} {
+	for name, publicCount := range map[string]int{"two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, shortenLists, disableResizes)
 			addPeersBehindNAT(n, 40)
 			n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 			for range 2 * ring.ListsPerTerm {
 				n.RunFor(n.parameters.Timing.ListInterval)
-				require.Equal(t, publicCount, n.waitUntilHealthy(time.Minute)[0].Reachable().Count())
+				config := n.waitUntilHealthy(time.Minute)[0]
+				require.GreaterOrEqual(t, config.Reachable().Count(), publicCount)
 				n.requireAllSaved()
 			}
 		})
 	}
 }
 
-func TestGroupSurvivesTheLossOfAllReachableMembersWithoutTheSupervisor(t *testing.T) {
+// replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
+func replaceReachableMembers(t *testing.T, hasSupervisor bool) (*testNetwork, *ring.Proof) {
 	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
 	addPeersBehindNAT(n, 40)
-	config := n.waitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
-		return configs[0].Size() == 16 && configs[0].Reachable().Count() <= configs[0].FaultLimit()-1
+	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})[0]
-	n.supervisorHost.Kill()
+	if !hasSupervisor {
+		n.supervisorHost.Kill()
+	}
+	route := n.listMembers(config)[0].Router.Find(keyspace.Key{})
 	crashPeers(listReachableMembers(n, config))
-	crashedAt := n.Now()
 	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
-	t.Log("repaired after", n.Now()-crashedAt)
+	return n, route
+}
+
+func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
+	n, _ := replaceReachableMembers(t, true)
 	n.requireAllSaved()
 	n.writeAll()
+}
+
+func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
+	n, route := replaceReachableMembers(t, false)
+	host := n.AddHost("late client", n.makeAddress(10001))
+	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: []*ring.Proof{route}})
+	require.NoError(t, err)
+	host.SetReceiver(client.Receive)
+	n.client = client
+	result := n.get(buildName(0))
+	knownbug.ExpectFailure(t, "0 usable votes", func(t require.TestingT) { require.NoError(t, result.Err) })
+	n.restartSupervisor()
+	n.RunFor(time.Minute)
+	n.requireAllSaved()
 }

@@ -218,11 +218,18 @@ func (c *Config) Contact(slot int) Contact {
 	if contact.IsReachable() {
 		return contact
 	}
-	monitors := slices.Collect(c.Monitors().All())
-	for index := range min(len(monitors), MaxRelays) {
-		contact.Relays = append(contact.Relays, c.Contact(monitors[(slot+index)%len(monitors)]))
+	for _, monitor := range SelectRelays(slices.Collect(c.Monitors().All()), slot) {
+		contact.Relays = append(contact.Relays, c.Contact(monitor))
 	}
 	return contact
+}
+
+// SelectRelays returns up to MaxRelays of available for the member in slot.
+func SelectRelays[T any](available []T, slot int) (relays []T) {
+	for index := range min(len(available), MaxRelays) {
+		relays = append(relays, available[(slot+index)%len(available)])
+	}
+	return relays
 }
 
 // Hash returns the digest that identifies c.

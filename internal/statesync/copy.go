@@ -18,6 +18,8 @@ const (
 	copyPassCount = 2
 	// maxCopyFailures is the number of failures after which unconfirmed or rejected records end the copy of a part.
 	maxCopyFailures = 3
+	// maxDirectListFailures is the number of failures after which any member may list a part.
+	maxDirectListFailures = 2
 )
 
 // rangeCopy copies one prefix from many members in parallel.
@@ -93,7 +95,12 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots(), sparesMonitors: 2*config.Reachable().Count() <= config.Size()}
 	}
 	picker := subscriber.picker
-	lister := picker.PickSlot(picker.untried &^ config.Reachable())
+	// A list is too long for a relay, unless the reachable members are gone or not ready.
+	var relayed ring.Slots
+	if failureCount < maxDirectListFailures {
+		relayed = picker.untried &^ config.Reachable()
+	}
+	lister := picker.PickSlot(relayed)
 	comparison := Comparison{
 		Source: config.Contact(lister), Scope: scope, Prefix: c.prefix.Extend(uint64(index), copyPartBits),
 		Base: s.Store.Snapshot(), FailureCount: failureCount,
