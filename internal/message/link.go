@@ -112,12 +112,17 @@ type RelayReply struct {
 	Accepted bool
 	// Observed is the source address of the request.
 	Observed netip.AddrPort
+	// IsFull says that the peer relays, but for too many others.
+	IsFull bool
 }
 
 // Code implements wire.Value.
 func (m *RelayReply) Code(c *wire.Codec) {
 	c.Flags(&m.Accepted)
 	c.Address(&m.Observed)
+	if c.HasMore() {
+		c.Flags(&m.IsFull)
+	}
 }
 
 // IntroductionRequest is a one-way message that asks a relay to send an Introduction to both the

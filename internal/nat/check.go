@@ -40,7 +40,7 @@ type check struct {
 	address      netip.AddrPort
 	// isDialing is true while dial-backs are awaited.
 	isDialing bool
-	// isLastResort publishes address if no relay accepts the peer.
+	// isLastResort publishes address if the network seems to have no relay.
 	isLastResort bool
 }
 
@@ -228,7 +228,7 @@ func (c *check) evaluateDialBacks() {
 	case dialedCount == 0:
 		isReachable = c.contact.IsReachable() || !c.wasDialed && !isDoubtful
 		settled = c.settled && isReachable == c.contact.IsReachable() && (!isReachable || c.address == c.contact.Address)
-		c.isLastResort = isDoubtful && len(c.contact.Relays) == 0
+		c.isLastResort = isDoubtful
 	case isReachable && settled:
 		c.confirmedAt = c.env.Now()
 	case !isReachable && c.settled && c.address == c.contact.Address:
@@ -261,8 +261,8 @@ func (c *check) selectRelays(settled bool) {
 			candidates = append(candidates, seedPeer)
 		}
 	}
-	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAcceptedAddress, func(relays []observation) {
-		if len(relays) == 0 && c.isLastResort {
+	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, c.getAcceptedAddress, func(relays []observation) {
+		if len(relays) == 0 && c.isLastResort && !c.hasMetRelay {
 			c.finishCheck(c.address, c.filterByAddress(c.address), false)
 		} else {
 			c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
@@ -270,8 +270,8 @@ func (c *check) selectRelays(settled bool) {
 	})
 }
 
-func getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
-	if !reply.Accepted {
+func (m *Monitor) getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
+	if m.hasMetRelay = m.hasMetRelay || reply.Accepted || reply.IsFull; !reply.Accepted {
 		return netip.AddrPort{}
 	}
 	return reply.Observed

@@ -46,7 +46,7 @@ func (m *Monitor) probePartner(partner observation) {
 	if m.contact.IsReachable() {
 		collectObservations(m, seedPeers, &message.Ping{}, getObservedAddress, compare)
 	} else {
-		collectObservations(m, seedPeers, &message.RelayRequest{}, getAcceptedAddress, compare)
+		collectObservations(m, seedPeers, &message.RelayRequest{}, m.getAcceptedAddress, compare)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	// A check that is inconclusive, or finds too few relays, is repeated with backoff.
 	minCheckInterval = time.Second
 	maxCheckInterval = 5 * time.Minute
-	// maxOfflineInterval limits the backoff while no seed peer answers.
+	// maxOfflineInterval limits the backoff while no seed peer answers or relays.
 	maxOfflineInterval = 15 * time.Second
 	// settledCheckInterval separates the checks of a peer whose situation is known.
 	settledCheckInterval = 30 * time.Minute
@@ -68,6 +68,8 @@ type Monitor struct {
 	mappedPort  uint16
 	// wasDialed is set once any check has had a dialer, or from the start with Options.WasRelayed.
 	wasDialed, hasLostAddress bool
+	// hasMetRelay is set once any peer has answered as a relay, which shows that the network is not new.
+	hasMetRelay bool
 	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
 	partners []observation
 
@@ -171,10 +173,13 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	} else {
 		contact.IsTranslated = m.isTranslated(address)
 	}
-	if settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays) {
+	switch {
+	case settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays):
 		m.check, m.checkInterval = nil, 0
 		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
-	} else {
+	case !contact.IsReachable() && len(contact.Relays) == 0:
+		m.retryCheck(maxOfflineInterval)
+	default:
 		m.retryCheck(maxCheckInterval)
 	}
 	hasChanged := !m.determined || !contact.Equal(m.contact)

@@ -62,5 +62,6 @@ func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayReque
 	if request.Verified {
 		client.source = ratelimit.GetSource(request.Address)
 	}
-	request.Reply(&message.RelayReply{Accepted: m.contact.IsReachable() && m.clients.admitClient(client), Observed: request.Address})
+	isAccepted := m.contact.IsReachable() && m.clients.admitClient(client)
+	request.Reply(&message.RelayReply{Accepted: isAccepted, Observed: request.Address, IsFull: m.contact.IsReachable() && !isAccepted})
 }
