@@ -26,7 +26,7 @@ const (
 	// a survey or for silent servers. A fallback after certifiedTimeout is too late for the promised 2 s.
 	raceDelay = 600 * time.Millisecond
 	// A client that had a certified answer in the last warmDuration has its bounds and witnesses. Its slow
-	// reads wait for busy monitors, which a race would load further.
+	// reads may wait for busy monitors, so they race twice as late, and not under load.
 	warmDuration = time.Minute
 	// quorumReadCost is the number of retry delays between two fallbacks of a client whose processor is busy.
 	quorumReadCost = 4
@@ -138,11 +138,7 @@ func (g *certifiedGet) askServers() {
 		return
 	}
 	if g.cancelRace == nil {
-		g.cancelRace = overload.StartTimer(c.env, c.transport, raceDelay, overload.Fallback, func() {
-			if !env.IsRecent(c.certified.answeredAt, c.env.Now(), warmDuration) && c.certified.raceBucket.Take(c.env.Now(), raceRate) {
-				g.startQuorumRead()
-			}
-		})
+		g.scheduleRace()
 	}
 	remaining := c.getRemainingTime(g.deadline)
 	g.cancelFallback = c.env.After(min(overload.ExtendTimeout(c.transport, certifiedTimeout, overload.Fallback), remaining/2), func() {
@@ -154,6 +150,21 @@ func (g *certifiedGet) askServers() {
 		OnVerdictOverdue: g.handleTimeout,
 		OnOverload:       g.recordOverload,
 	}, g.handleAnswer)
+}
+
+// scheduleRace starts a quorum read beside a slow certified one.
+func (g *certifiedGet) scheduleRace() {
+	c, delay := g.client, raceDelay
+	isWarm := env.IsRecent(c.certified.answeredAt, c.env.Now(), warmDuration)
+	if isWarm {
+		delay *= 2
+	}
+	g.cancelRace = overload.StartTimer(c.env, c.transport, delay, overload.Fallback, func() {
+		isLoaded := g.isRangeOverloaded() || c.transport.GetLoadDelay() > 0
+		if (!isWarm || !isLoaded) && c.certified.raceBucket.Take(c.env.Now(), raceRate) {
+			g.startQuorumRead()
+		}
+	})
 }
 
 // handleTimeout starts a quorum read beside the certified one, if it may.
