@@ -94,13 +94,12 @@ func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
 	require.NoError(t, n.put(buildName(0)))
 }
 
-// A client that had a certified answer in the last minute starts no quorum read before the certified one times out.
-func TestKnownBugWarmClientFallsBackTooLateFromSilentServers(t *testing.T) {
+func TestWarmClientFallsBackInTimeFromSilentServers(t *testing.T) {
 	n := startCertifiedNetwork(t)
 	client, servers := n.startClientOfOverloadedServers()
 	n.measureRead(client, lookup.DefaultTimeout)
 	require.Equal(t, lookup.CertifiedCounts{Answered: 1}, client.Client.GetCertifiedCounts())
 	n.RunFor(time.Second)
 	servers.delay = time.Hour
-	expectSlowRead(t, n.measureRead(client, lookup.DefaultTimeout))
+	require.LessOrEqual(t, n.measureRead(client, lookup.DefaultTimeout), promisedLatency)
 }
