@@ -41,4 +41,5 @@ straddle an expiry time and members are absent, a read waits until 33 agree. Wit
 and one wrong clock. A new member's first transfer of an erased record is retried once.
 
 **What remains.** 33 wrong clocks decide, and can erase values: `TestMajorityOfWrongClocksDecidesNoExpiry` is an expected failure. A client has no other source of time, and that run equals one in which
-31 clocks are wrong the other way. A member with a fast clock that cannot reach a quorum can also take a live record from a colluder without its value, and then lacks that one copy.
+31 clocks are wrong the other way, at a later time, in which the value must be reported as expired and erased. Only a trusted clock separates them. The reader's may be wrong by days. The supervisor's may be wrong or absent, and
+a veto would let that one clock keep every expired value on all disks. So no fix keeps the other promises. A member with a fast clock that cannot reach a quorum can also take a live record from a colluder without its value, and then lacks that one copy.

@@ -16,8 +16,11 @@ Smaller steps make ties likelier, and a tie fails a put. So the low 7 bits of a 
 different residues never tie (`TestContendingDevicesChooseDifferentSequences`).
 
 A model tester of this fix found 2 failed puts in 2,000 overlapping pairs, on names that a clock with an error of 1 s had just written: the steps there were narrow. I widened them, and
-later replaced that by the wait below. Ties remain likelier than the 1 in 2^18 of 770dcd6, and at worst 1 in 128 for two new clients on a hot name. That is the price of keeping
-sequences near the clock: a tie is an error that a retry settles, and a lead loses data.
+later replaced that by the wait below, which left 1 tie in 128 for two new clients on a hot name. With ballots, a lead is harmless again. So a put that follows another device's write draws from at least
+32,768 numbers (`TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed`), and a name that several devices write over 15 times a second uses ballots. Signers without ballots keep the narrow steps.
+
+**Open:** two puts can still draw one number, where 770dcd6 had 1 in 2^18 (`TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence`). They fail, and a retry settles it. On paper, members that ordered a tie by hash would
+report two records of one sequence as saved, a second signature could show a reader the two values in turn, and a ballot for every put would double the keys.
 
 I rejected one high-water mark for all names. It needs fewer syncs, but one write with a fast clock would move every name ahead.
 

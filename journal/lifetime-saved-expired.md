@@ -26,8 +26,12 @@ Tests: internal/lookup/lifetime_test.go. `TestInterruptedPutStoresNoExpiredValue
 
 ## What remains, and the cost
 
-A member with a slow clock, an older build or a colluder can accept the record of a put that paused for longer than its lifetime. Repair then spreads it, as with any
-write whose outcome is unknown, and the put reports that.
+One member that accepts the record suffices, because repair spreads it, and most groups of 64 have a slow clock. So a member also refuses by the network time that it measures for its erasures
+(`TestMemberWithASlowClockRefusesTheExpiredValueOfAPausedPut`). Its votes still follow its own clock.
+
+An older build, a colluder, or a slow member in its first two minutes still accepts it (`TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut`), and the put reports an unknown outcome. No fix is possible against a colluder. The writer
+cannot check and send in one step, so the signed record leaves it. A new member that is then offered the expired record by one source cannot tell this run from one in which it was saved in time, and that source is the only honest
+holder among those that it reaches. There it must take the record, or the older value returns.
 
 Each write with an expiry makes one more query beside its read, which concurrent writes share. A member whose clock is fast by more than the lifetime gets the record only by repair.
 The flag uses a bit that older builds ignore.

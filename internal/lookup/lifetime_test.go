@@ -124,7 +124,8 @@ func TestSignedPutOfAnExpiredRecordIsRefused(t *testing.T) {
 	require.Equal(t, GetResult{}, c.get(writer, expired.Key()))
 }
 
-func TestMemberWithASlowClockRefusesTheExpiredValueOfAPausedPut(t *testing.T) {
+// The members of this cluster measure no network time, so one with a slow clock acts like a faulty one.
+func TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut(t *testing.T) {
 	c := newCluster(t)
 	members, log := c.addMembers(4), newMemorySequenceLog()
 	writer := c.startWriter(c.startGroup("*", 1, members), log)

@@ -36,6 +36,10 @@ const (
 	residueCount = 1 << 7
 	// minStep exceeds the number of consecutive failed writes with a ballot that a write without one outranks.
 	minStep = residueCount
+	// contendedStepRange, 128 ms, makes a tie with another device unlikely. With maxSequenceLead and toleratedLead, it stays below a second.
+	contendedStepRange = 128 << clockShift
+	// maxOwnSequences limits the keys that a client can write in a burst with small steps.
+	maxOwnSequences = 1024
 	// maxReservations limits the keys with an unsent sequence that a client remembers.
 	maxReservations = 32 << 10
 )
@@ -210,7 +214,12 @@ func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error
 	if known == record.RevocationSequence {
 		return Proposal{}, errWriteRevoked
 	}
-	sequence := c.chooseSequence(known, r.seen.era, r.clock, r.key)
+	// Small steps serve only a client's own burst. After a large one, the next writer may need a ballot.
+	var minStepRange uint64
+	if own, _ := c.ownSequences.Get(r.key); own != known && r.owner != nil {
+		minStepRange = contendedStepRange
+	}
+	sequence := c.chooseSequence(known, r.seen.era, r.clock, minStepRange, r.key)
 	if sequence == known {
 		return Proposal{}, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
 	}
@@ -218,13 +227,14 @@ func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error
 		sequence = max(known, sequence&^maxEraOffset+r.clock) + 1
 	}
 	c.markReserved(r.key, sequence)
+	c.ownSequences.Add(r.key, sequence)
 	return Proposal{Sequence: sequence}, nil
 }
 
 // chooseSequence returns a number above known, if its era has one. It follows clock, so that it
 // also outranks the failed writes of other clients, which the quorum may not know. The random step and
 // residue keep two clients from choosing the same number.
-func (c *Client) chooseSequence(known uint64, era uint16, clock uint64, key keyspace.Key) uint64 {
+func (c *Client) chooseSequence(known uint64, era uint16, clock, minStepRange uint64, key keyspace.Key) uint64 {
 	eraStart := max(uint64(era), known>>record.EraShift) << record.EraShift
 	now := eraStart + clock
 	base, limit := max(known, now), now+maxSequenceLead
@@ -234,7 +244,7 @@ func (c *Client) chooseSequence(known uint64, era uint16, clock uint64, key keys
 	} else {
 		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
 	}
-	step := minStep + c.env.Random().Uint64N(maxStep+1)
+	step := minStep + c.env.Random().Uint64N(max(maxStep, minStepRange)+1)
 	step += (c.deriveResidue(key) - base - step) % residueCount
 	return base + min(step, eraStart+maxEraOffset-base)
 }

@@ -249,7 +249,40 @@ func TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed(t *testing.T) {
 		c.awaitPuts(first, second)
 		errs = append(errs, first.err, second.err)
 	}
-	knownbug.ExpectFailure(t, "has another version with sequence", func(t require.TestingT) { require.NoError(t, errors.Join(errs...)) })
+	require.NoError(t, errors.Join(errs...))
+}
+
+func TestSustainedPutsOfManyDevicesAllSucceed(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	setLoopbackDelay(members...)
+	var outcomes []*putOutcome
+	for range 8 {
+		device := c.addReader(proof)
+		setLoopbackDelay(device)
+		for index := range 100 {
+			c.After(time.Duration(index)*50*time.Millisecond, func() {
+				outcomes = append(outcomes, c.startPut(device, c.owner, record.Record{Name: "counter"}, WriteOptions{}))
+			})
+		}
+	}
+	c.RunFor(5 * time.Second)
+	c.awaitPuts(outcomes...)
+	for _, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+	}
+}
+
+func TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	outcome := c.startPut(writer, c.owner, record.Record{Name: "counter"}, WriteOptions{})
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(outcome.attempts) > 0 }))
+	c.storeRecord(c.signValue("counter", outcome.attempts[0].Sequence), members)
+	c.awaitPuts(outcome)
+	knownbug.ExpectFailure(t, "has another version with sequence", func(t require.TestingT) { require.NoError(t, outcome.err) })
 }
 
 func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {

@@ -156,7 +156,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	if err != nil {
 		return err
 	}
-	replica.New(e, messenger, mux, network.ID, n.store, n.Groups).ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
+	voter := replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
+	voter.UseNetworkTime(pruner.HasPassed)
+	voter.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),

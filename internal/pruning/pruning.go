@@ -66,6 +66,11 @@ func (p *Pruner) pruneStore() {
 	}
 }
 
+// HasPassed reports whether the latest measurement shows that the network time has reached unixSeconds.
+func (p *Pruner) HasPassed(unixSeconds uint64) bool {
+	return int64(unixSeconds) <= p.networkTime.Add(p.options.Env.Now()-p.measuredAt).Unix()
+}
+
 // computeClockStep returns how far the wall clock has moved beyond the monotonic one since the latest measurement.
 func (p *Pruner) computeClockStep() time.Duration {
 	return p.options.Env.WallTime().Sub(p.localTime.Add(p.options.Env.Now() - p.measuredAt))

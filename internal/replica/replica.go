@@ -59,6 +59,9 @@ type Replica struct {
 	store     *store.Store
 	authority Authority
 
+	// hasNetworkTimePassed may be nil.
+	hasNetworkTimePassed func(unixSeconds uint64) bool
+
 	quota         quota
 	forwarder     *forwarder
 	reads         readMeter
@@ -80,6 +83,11 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 	rpc.Handle(mux, v.handleWatchCheck)
 	rpc.Handle(mux, v.handleWriteStored)
 	return v
+}
+
+// UseNetworkTime lets a member with a slow clock refuse an expired record, if its writer asks for that. Votes follow the local clock.
+func (v *Replica) UseNetworkTime(hasPassed func(unixSeconds uint64) bool) {
+	v.hasNetworkTimePassed = hasPassed
 }
 
 // SetLimits replaces the write quotas.

@@ -120,7 +120,7 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 		}
 		return vote, v.loadRecord(conflicting.Key())
 	}
-	if write.RequiresLive && slices.ContainsFunc(change.records, func(r *record.Record) bool { return v.hasPassed(r.ExpiresAt) }) {
+	if write.RequiresLive && slices.ContainsFunc(change.records, v.mayHaveExpired) {
 		vote.Status = message.VotePaused
 		return vote, nil
 	}
@@ -128,6 +128,10 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 		vote.Status = v.applyChange(membership, change)
 	}
 	return vote, nil
+}
+
+func (v *Replica) mayHaveExpired(r *record.Record) bool {
+	return v.hasPassed(r.ExpiresAt) || r.ExpiresAt != 0 && v.hasNetworkTimePassed != nil && v.hasNetworkTimePassed(r.ExpiresAt)
 }
 
 // checkRecords returns VoteSaved if the checks that need no stored record pass.

@@ -6,6 +6,7 @@ import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
+import { decodeOwner } from "./owner.js";
 import { type ExpectedRecord, type Receipt, verifyReceipt } from "./receipt.js";
 import {
   REVOCATION_SEQUENCE,
@@ -113,8 +114,24 @@ export class PollenClient {
 
   /** Returns one result for each address, in order. Each succeeds or fails by itself. */
   async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
+    const parsed = addresses.map((address): string | Result => {
+      try {
+        return this.#normalizeAddress(address);
+      } catch (error) {
+        if (!hasCode(error, "invalid")) throw error;
+        return { address, outcome: "invalid", detail: (error as Error).message };
+      }
+    });
+    const results = await this.#lookUpAll(
+      parsed.filter((entry) => typeof entry === "string"),
+      options,
+    );
+    let position = 0;
+    return parsed.map((entry) => (typeof entry === "string" ? results[position++] : entry));
+  }
+
+  async #lookUpAll(normalized: string[], options?: ReadOptions): Promise<Result[]> {
     const deadline = new Deadline(options);
-    const normalized = addresses.map((address) => this.#normalizeAddress(address));
     if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUpInParts(normalized, options, deadline, 0);
     // One unavailable address makes its request last until the timeout. So time is kept for a second attempt of such addresses.
     const results = await this.#lookUpInParts(normalized, options, deadline, 1);
@@ -345,6 +362,7 @@ export class PollenClient {
     const [owner, ...segments] = address.split("/");
     const name = segments.join("/");
     validateName(name);
+    decodeOwner(this.#normalizeOwner(owner));
     return `${this.#normalizeOwner(owner)}/${name}`;
   }
 

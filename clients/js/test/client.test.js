@@ -139,6 +139,15 @@ test("keeps the order of a batch beyond the request limit", async () => {
   );
 });
 
+test("fails only the malformed addresses of a batch", async () => {
+  const results = await writer.getBatch(["nobody/name", "self/absent", "self/", "self/absent too"]);
+  assert.deepEqual(
+    results.map(({ outcome }) => outcome),
+    ["invalid", "not_found", "invalid", "not_found"],
+  );
+  assert.equal(results[3].address, `${writer.owner}/absent too`);
+});
+
 test("shares a key with the command line and with a second device", async () => {
   const keyFile = join(directory, "shared.key");
   const owner = runProgram("pollen", "keygen", "--key", keyFile).trim();
