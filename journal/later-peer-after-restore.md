@@ -39,5 +39,8 @@ The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTh
 **What remains.**
 
 - A restored group without a quorum needs a recovery, which a supervisor that has adopted an abandoned configuration refuses (`TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority`). The key replacement prevents that.
-- A proposer's clock can be wrong by a day. The generation then fails to outrank a reopening or another restore of that day.
+- Without a quorum on this release whose clocks agree to within a day, the group refuses writes (`TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks`). Letting it write would bring the bug back.
+  The third tester saw an epoch every few seconds then, and health that alternated with `ok`. So a group pauses between attempts, and only accepted writes end `read_only`.
+- Wrong clocks can misorder two restores, or a restore and a reopening (`TestSecondRestoreOutranksOneWithAQuorumOfFastClocks`). Nothing else orders histories that know nothing of each other. One fast proposer sufficed at first,
+  so voters allow a minute of difference, and a day only after a failed attempt (`TestSecondRestoreOutranksOneWhoseProposerHadAFastClock`).
 - A quorum of later peers that hears from nobody serves like [the old members of a reopened range](old-members-after-reopening.md).

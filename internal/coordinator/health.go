@@ -122,6 +122,10 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		h.nextProbeAt = now
 		return
 	}
+	if diagnosis.isServing() && p.lacksWriteQuorum() && h.diagnosis.Health == HealthReadOnly {
+		// A new configuration ends the outage only once it accepts writes.
+		diagnosis = h.diagnosis
+	}
 	h.isConfirmed = h.isConfirmed || diagnosis.Health == HealthOK && p.newerCount == 0 || p.readerCount-p.newerCount > p.config.FaultLimit()
 	mayBeOutdated := diagnosis.isOutage() && !h.isConfirmed
 	if (mayBeOutdated || p.hasUnknownSuccessor()) && env.IsRecent(h.proofRejectedAt, now, s.network.Timing.Lease) {

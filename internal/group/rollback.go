@@ -13,8 +13,11 @@ import (
 // taken a generation from the clock. That needs two epochs: the first reserves the generation, so that a recovery
 // outranks the second even if its signers have missed that decision. spec/rollback.pml checks these rules.
 
-// maxGenerationSkew is the largest difference, in seconds, between a proposed generation and the voter's own choice.
-const maxGenerationSkew = int64(24 * time.Hour / time.Second)
+// The largest differences between a proposed generation and the voter's own choice: at first, and after an attempt has failed.
+const (
+	maxGenerationSkew      = time.Minute
+	maxRetryGenerationSkew = 24 * time.Hour
+)
 
 // isRolledBack reports whether the member waits for a generation that is newer than its backup. It does not
 // in a group of which a quorum was not restored.
@@ -28,10 +31,19 @@ func (a *acceptance) hasNewGeneration(config *ring.Config) bool {
 }
 
 // needsRestoreGeneration reports whether the member asks for TransitionRestore. It first allows time to find
-// a newer configuration that serves, which has every write of the backup.
+// a newer configuration that serves, which has every write of the backup. After a failed attempt, it pauses.
 func (m *membership) needsRestoreGeneration() bool {
-	return m.config.AwaitsRestoreGeneration() || m.isRolledBack() && m.env.Now()-m.acceptance.startedAt >= m.timing.tick
+	if m.config.AwaitsRestoreGeneration() || !m.isRolledBack() {
+		return m.config.AwaitsRestoreGeneration()
+	}
+	if m.isRestoreRetry() {
+		return m.env.Now()-m.createdAt >= m.timing.stall
+	}
+	return m.env.Now()-m.acceptance.startedAt >= m.timing.tick
 }
+
+// isRestoreRetry reports whether this epoch is probably what an agreement has decided in place of a TransitionRestore.
+func (m *membership) isRestoreRetry() bool { return m.isFirstProcess && m.hasKeptMembers() }
 
 // chooseRestoreGeneration returns the generation that the member proposes.
 func (m *membership) chooseRestoreGeneration() uint32 {
@@ -68,6 +80,9 @@ func (m *membership) isRestoreJustified(generation uint64) bool {
 			requesterCount++
 		}
 	}
-	skew := int64(generation) - int64(m.chooseRestoreGeneration())
-	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && max(skew, -skew) <= maxGenerationSkew
+	skew, maxSkew := time.Duration(int64(generation)-int64(m.chooseRestoreGeneration()))*time.Second, maxGenerationSkew
+	if m.isRestoreRetry() {
+		maxSkew = maxRetryGenerationSkew
+	}
+	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && skew.Abs() <= maxSkew
 }

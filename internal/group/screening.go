@@ -7,7 +7,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -60,8 +59,8 @@ func (g *Manager) mayBeAbandoned(config *ring.Config) bool {
 	return g.views[message.NewTag(hash)] == nil && !isNewReopening && !slices.ContainsFunc(g.memberships, isPlanned) && !slices.ContainsFunc(config.Predecessors, g.isPastRestore)
 }
 
-// screenConfig runs onAccepted once, unless config may be abandoned. Then config must serve, or be held by
-// an honest member that was restored too, and so has screened it or has it from its backup.
+// screenConfig runs onAccepted once, unless config may be abandoned. Then an honest member of config must serve in it, or
+// hold it and have been restored too, so that it has screened it or has it from its backup.
 func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 	if !g.mayBeAbandoned(config) {
 		onAccepted()
@@ -71,7 +70,7 @@ func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 	if previous, _ := g.screenings.Peek(hash); previous != nil && env.IsRecent(previous.startedAt, g.env.Now(), g.timing.overdue) {
 		return
 	}
-	check, isAccepted, holderCount := &screening{startedAt: g.env.Now()}, false, 0
+	check, isAccepted, servingCount, holderCount := &screening{startedAt: g.env.Now()}, false, 0, 0
 	g.screenings.Add(hash, check)
 	accept := func() {
 		if !isAccepted {
@@ -79,13 +78,17 @@ func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 			onAccepted()
 		}
 	}
-	retention.CheckServing(g.transport, config, func() {
-		check.isServing = true
-		accept()
-	})
-	request := &message.RestoreRequest{Token: g.acceptance.token, Tag: message.NewTag(hash)}
+	tag, options := message.NewTag(hash), rpc.CallOptions{Timeout: callTimeout}
 	for slot := range g.listOtherSlots(config).All() {
-		rpc.Call(g.transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.RestoreReply, err error) {
+		rpc.Call(g.transport, config.Contact(slot), &message.HealthRequest{Tag: tag}, options, func(reply *message.HealthReply, err error) {
+			if err == nil && reply.IsServing {
+				if servingCount++; servingCount > config.FaultLimit() {
+					check.isServing = true
+					accept()
+				}
+			}
+		})
+		rpc.Call(g.transport, config.Contact(slot), &message.RestoreRequest{Token: g.acceptance.token, Tag: tag}, options, func(reply *message.RestoreReply, err error) {
 			if err == nil && reply.IsConfirmed && reply.HoldsConfig {
 				if holderCount++; holderCount > config.FaultLimit() {
 					accept()

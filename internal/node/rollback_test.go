@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -275,4 +276,54 @@ func TestRunningClientWritesAgainAfterARestoreHasUndoneAReopening(t *testing.T) 
 	require.NoError(t, n.put(buildName(1)))
 	err := n.put(buildName(0))
 	knownbug.ExpectFailure(t, "the key of the undone era", func(t require.TestingT) { require.NoError(t, err, "the key of the undone era") })
+}
+
+// Members of release 770dcd6 have the same effect.
+func TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes)
+	n.restoreWholeNetwork()
+	n.restartPeers(n.peers)
+	for _, peer := range n.peers[:3] {
+		peer.host.SetClockOffset(1000 * time.Hour)
+	}
+	n.RunFor(2 * time.Minute)
+	require.False(t, n.RunUntil(5*time.Minute, func() bool { return n.getFirstHealth() != coordinator.HealthReadOnly }))
+	n.requireAllSaved()
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "the group refuses writes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
+
+	for _, peer := range n.peers[:3] {
+		peer.host.SetClockOffset(0)
+	}
+	n.writeWhenWritable(2 * time.Minute)
+}
+
+// restoreTwice restores one backup twice, and returns the generations. During the first restore, the clocks of the
+// first fastCount proposers are 10 hours ahead.
+func restoreTwice(t *testing.T, fastCount uint64) (generations []uint32) {
+	n := startNetwork(t, 7, 7, 0, disableResizes)
+	restore := n.backUpNetwork(n.peers)
+	config := n.waitUntilHealthy(time.Second)[0]
+	for _, offset := range []time.Duration{10 * time.Hour, 0} {
+		restore()
+		n.restartPeers(n.peers)
+		for index := range fastCount {
+			n.peers[slices.Index(toMembers(n.peers), config.Members[config.FindProposer(1+index)])].host.SetClockOffset(offset)
+		}
+		n.writeWhenWritable(3 * time.Minute)
+		n.RunFor(time.Minute)
+		generations = append(generations, n.waitUntilHealthy(time.Minute)[0].Generation)
+	}
+	return generations
+}
+
+func TestSecondRestoreOutranksOneWhoseProposerHadAFastClock(t *testing.T) {
+	require.IsIncreasing(t, restoreTwice(t, 1))
+}
+
+func TestSecondRestoreOutranksOneWithAQuorumOfFastClocks(t *testing.T) {
+	generations := restoreTwice(t, 5)
+	knownbug.ExpectFailure(t, "the abandoned generation is higher", func(t require.TestingT) {
+		require.IsIncreasing(t, generations, "the abandoned generation is higher")
+	})
 }
