@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
@@ -55,9 +56,11 @@ type acceptance struct {
 	// backupGeneration is the highest RestoreGeneration of the memberships in the backup.
 	backupGeneration uint32
 
-	// replies holds whether each member has confirmed token. It and startedAt are not durable.
+	// replies holds whether each member has confirmed token. It and the next fields are not durable.
 	replies   map[identity.ID]bool
 	startedAt time.Duration
+	// servingRoutes holds, for each of listConfirmingKeys, the latest route that was seen to serve.
+	servingRoutes map[keyspace.Key]ring.Hash
 }
 
 // Code implements wire.Value.
@@ -112,6 +115,7 @@ func (g *Manager) startAcceptance() error {
 		return err
 	}
 	writeCanary(g.store)
+	g.acceptance.servingRoutes = map[keyspace.Key]ring.Hash{}
 	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
@@ -158,6 +162,7 @@ func (g *Manager) requestConfirmations() {
 		g.learnCurrentConfig(key.Prefix(ring.MaxDepth))
 		if config := g.findConfirmingConfig(key); config != nil {
 			configs = append(configs, config)
+			g.checkConfirmingRoute(key, config)
 		}
 	}
 	for _, m := range g.memberships {
@@ -175,6 +180,16 @@ func (g *Manager) requestConfirmations() {
 		}
 	}
 	g.reviewConfirmations()
+}
+
+// checkConfirmingRoute finds out whether config serves, unless the peer is its member. An abandoned one must not refuse.
+func (g *Manager) checkConfirmingRoute(key keyspace.Key, config *ring.Config) {
+	if g.FindConfig(config.Ref) != config && g.acceptance.servingRoutes[key] != config.Hash() {
+		retention.CheckServing(g.transport, config, func() {
+			g.acceptance.servingRoutes[key] = config.Hash()
+			g.reviewConfirmations()
+		})
+	}
 }
 
 // findConfirmingConfig returns the configuration that confirms the range of key, or nil. It prefers the newest
@@ -225,7 +240,8 @@ func (g *Manager) reviewConfirmations() {
 		if g.countReplies(config, true) >= config.Majority() {
 			g.confirmRange(config.Prefix)
 		}
-		isRefused = isRefused && config.Size()-g.countReplies(config, false) < config.Majority()
+		mayRefuse := g.FindConfig(config.Ref) == config || g.acceptance.servingRoutes[key] == config.Hash()
+		isRefused = isRefused && mayRefuse && config.Size()-g.countReplies(config, false) < config.Majority()
 	}
 	if isRefused && g.acceptance.isPending() {
 		g.store.MarkRestored()

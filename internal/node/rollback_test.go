@@ -20,12 +20,18 @@ import (
 // daemons, restores and accepts the backups, and starts the supervisor.
 func (n *testNetwork) backUpNetwork(peers []*testPeer) (restore func()) {
 	n.RunFor(2 * time.Second)
+	restore = n.backUpRunningNetwork(peers)
+	n.waitUntilHealthy(time.Minute)
+	n.writeAll()
+	return restore
+}
+
+// backUpRunningNetwork is backUpNetwork at this moment, and without later writes.
+func (n *testNetwork) backUpRunningNetwork(peers []*testPeer) (restore func()) {
 	crashPeers(n.peers)
 	restoreFiles, supervisorFiles, saved := backUpPeers(peers), n.supervisorDisk.Snapshot(), n.saved
 	n.saved = map[string]string{}
 	n.restartPeers(n.peers)
-	n.waitUntilHealthy(time.Minute)
-	n.writeAll()
 	return func() {
 		crashPeers(n.peers)
 		n.supervisorHost.Kill()
