@@ -26,6 +26,7 @@ in which it had a slot but no records. It passed that on to the members of its o
 So the screening (`screening.go`) covers every range for the whole acceptance, and ignores the sender. A configuration must serve, follow one that does, or be held by more than f of its own members that were restored.
 A group that is rolled back does not count as serving. After the acceptance, the peer joins no configuration whose list predates its restore, unless it took part in the predecessor.
 `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords` and `TestRestoredPeerPassesNoAbandonedGroupToItsOtherGroup` fail without that, and the tester's two scripts pass.
+`TestRestoredRingKeepsItsWritesBesideLaterPeers` restores seeded rings in any order. In 2 of its first 120 seeds, later peers in an abandoned route made a spare peer's backup count as refused, so only a route that serves can refuse. 260 seeds then passed.
 For its hour, an accepted peer is no candidate in the recovery of an unknown group that was not restored.
 
 Rejected on paper: refusing `accept-backup` until the key is replaced, which leaves the chain and the later peers' memberships; and a recovery in place of the two epochs, which needs an order from a supervisor that may hold the wrong history.

@@ -68,10 +68,11 @@ type quota struct {
 }
 
 // computeFill returns the share of its cap that prefix has used. Headers stay for ever, so they count
-// only as far as the range has used its burst of new keys: they slow it down, but never fill it.
-func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix) float64 {
+// only as far as the range has used its burst of new keys: they slow it down, but never fill it. A write of
+// newKeyCount keys needs room for all of them in the burst, or its debt would refuse the keys of others.
+func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix, newKeyCount int) float64 {
 	bucket, rate := q.getBucket(rateAccount{prefix: prefix, countsKeys: true}), q.limits.KeyRate
-	burstShare := float64(bucket.GetBacklog(now)) / float64(rate.Interval) / float64(rate.Burst)
+	burstShare := (float64(bucket.GetBacklog(now))/float64(rate.Interval) + float64(max(newKeyCount-1, 0))) / float64(rate.Burst)
 	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.Usage(prefix)), burstShare))
 }
 
@@ -79,10 +80,12 @@ func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.P
 // they use up at most the burst. A larger backlog would be due at the cap, as a refusal of all new keys.
 func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Prefix, keyCount int) {
 	account, rate, fill := rateAccount{prefix: prefix, countsKeys: true}, q.limits.KeyRate, q.limits.ComputeFill(s.Usage(prefix))
-	delay, bucket := time.Duration(keyCount)*rate.Interval, q.getBucket(account)
-	if fill < 1 {
-		delay = min(delay, time.Duration(rate.Burst)*rate.Interval-bucket.GetBacklog(now))
+	maxKeyCount, bucket := rate.Burst, q.getBucket(account)
+	if fill >= 1 {
+		// computeFill admits no more than that, except in the write that reaches the cap.
+		maxKeyCount++
 	}
+	delay := min(time.Duration(keyCount)*rate.Interval, time.Duration(maxKeyCount)*rate.Interval-bucket.GetBacklog(now))
 	if fill > freeFill && delay > 0 {
 		q.addDelay(now, account, delay)
 	}

@@ -190,7 +190,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
-	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix)
+	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
 	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}
