@@ -12,7 +12,7 @@ because a passing sample ends the probe, and after the reached members had resta
 
 **Fix.** The supervisor does not judge. A list below the group's size also names, at the end of its reserve, up to 320 peers of earlier samples. The group removes a slot only if nobody in its list can fill it, so its own invitations
 decide. The supervisor stores those peers, and forgets the ones that a group has shrunk without. Before its first short list it also asks the members for theirs, which covers a restore from the key.
-Lists keep their format, and members of 770dcd6 use them alike. Members invite one further candidate for each that has failed, so they pass 320 departed peers in about eight steps.
+Lists keep their format. Members invite one further candidate for each that has failed, so they pass 320 departed peers in about eight steps.
 
 It still signs no short list for a group of which at most f members answer. Safety does not rest on that, but such lists would rotate a large ring onto the few peers that it reaches.
 
@@ -26,9 +26,12 @@ It still signs no short list for a group of which at most f members answer. Safe
 **A bug that the fix exposed**, found by another model developer on other seeds: after a minute, an epoch took whichever candidate the search had reached, and so rotated a running member out for a departed peer.
 Any list with many departed peers could do that. The epoch waits while the search advances, unless many slots are vacant and a candidate has answered (`TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne`).
 
+**A regression**, found by a model tester: members of 770dcd6 gave a vacant slot to one departed peer after another, until their group lost its quorum. Peers advertise the capability `shrink`, and a group in which over f lack it
+gets no former candidates, and so no protection from a cut-off supervisor (`TestShortListNamesDepartedPeersOnlyToMembersThatCanPassThem`).
+
 **Tests.** All of `internal/node/isolated_supervisor_test.go`. Before the fix, it fails with 7, 9 and 10 members reached, and with both restarts of the supervisor.
 
-**Cost.** After a real decline, the first shrinking epoch or recovery waits until the departed peers have failed their invitations. Members of 770dcd6 try them one by one, and may give one a slot meanwhile.
+**Cost.** After a real decline, the first shrinking epoch or recovery waits until the departed peers have failed their invitations.
 
 **Limits.** Peers that have never reached the supervisor are not admitted, so a cut-off that outlasts the former candidates shrinks the group, as in [an outage](turnover-without-supervisor.md) it would lose it.
 While the supervisor reaches at least a group's worth of peers, it lists only those. A restore from the key at that time forgets the others.

@@ -14,8 +14,12 @@ import (
 // Set has one bit for each optional feature. A bit is never reused.
 type Set uint64
 
-// Certify is the ability to sign and serve state certificates.
-const Certify Set = 1 << 0
+const (
+	// Certify is the ability to sign and serve state certificates.
+	Certify Set = 1 << 0
+	// Shrink is the ability to pass any number of departed candidates before a group shrinks.
+	Shrink Set = 1 << 1
+)
 
 const (
 	maxVersionLength = 64
@@ -26,7 +30,7 @@ var (
 	// version is set by the linker.
 	version string
 
-	names          = map[Set]string{Certify: "certify"}
+	names          = map[Set]string{Certify: "certify", Shrink: "shrink"}
 	versionPattern = regexp.MustCompile(`^[\w.+()/-]+$`)
 )
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/admission"
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -68,9 +69,11 @@ func (s *Supervisor) fetchFormerCandidates(g *group, onDone func()) {
 	})
 }
 
-// extendReserve appends the former candidates that the list of g lacks, if that list lets g shrink.
+// extendReserve appends the former candidates that the list of g lacks, if that list lets g shrink. Members of
+// release 770dcd6 would give a vacant slot to one departed peer after another, so a group that needs their votes gets none.
 func (s *Supervisor) extendReserve(g *group) {
-	if g.sizeAtExtension = 0; int(g.list.Size) >= g.config().Size() {
+	g.sizeAtExtension = 0
+	if int(g.list.Size) >= g.config().Size() || s.countSupport(g.config(), capabilities.Shrink).IncapableCount > g.config().FaultLimit() {
 		return
 	}
 	g.sizeAtExtension = g.config().Size()

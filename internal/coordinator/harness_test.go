@@ -37,6 +37,8 @@ type cluster struct {
 	makeAddress func(index int) netip.AddrPort
 	// lists holds every candidate list that the supervisor pushed to a peer, by number.
 	lists map[uint64]*ring.CandidateList
+	// wrapTransport, if set, applies to the peers that are added later.
+	wrapTransport func(rpc.Transport) rpc.Transport
 }
 
 type peer struct {
@@ -120,7 +122,12 @@ func (c *cluster) addPeers(count int) {
 		require.NoError(c.t, err)
 		n, err := node.New(node.Options{
 			Env: host, Network: c.network, Key: key, Store: s, PublicAddress: host.Address(),
-			WrapTransport: func(t rpc.Transport) rpc.Transport { return listRecorder{t, c.lists} },
+			WrapTransport: func(t rpc.Transport) rpc.Transport {
+				if c.wrapTransport != nil {
+					t = c.wrapTransport(t)
+				}
+				return listRecorder{t, c.lists}
+			},
 		})
 		require.NoError(c.t, err)
 		host.SetReceiver(n.Receive)

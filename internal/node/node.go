@@ -162,7 +162,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
-		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network)},
+		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network) | capabilities.Shrink},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:      options.PublicAddress,

@@ -148,7 +148,7 @@ func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
 	r.injectFaults([]fault{
 		{"half upgraded", func() {
 			r.rollPeers(r.peers[:groupSize/2], newPath)
-			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version="old"\} 5\n.*_version\{capabilities="certify",.*\} 5\n`)
+			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="certify,shrink",.*\} 5\n.*_version\{capabilities="shrink",version="old"\} 5\n`)
 			r.waitForFeatures()
 		}},
 		{"all but one upgraded", func() {
