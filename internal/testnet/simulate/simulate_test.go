@@ -40,7 +40,8 @@ func runSmallScenario(t *testing.T, seed uint64, configureReads func(*scenario.S
 	require.Positive(t, report.WriteFreezes.Milliseconds.P50)
 	findings := backend.Findings()
 	require.Empty(t, findings.Violation)
-	require.Empty(t, findings.BrokenAssumption)
+	// The sampled colluders and the old disks exceed the fault limit in about one seed of 30. That excuses nothing here.
+	require.Empty(t, findings.ExcusedViolation)
 	require.Positive(t, findings.ConfigCounts[ring.OriginChange])
 
 	history, err := os.ReadFile(filepath.Join(directory, "history.jsonl"))
@@ -59,6 +60,20 @@ func TestSeedReproducesCertifiedReadsWithAllStrategies(t *testing.T) {
 	t.Parallel()
 	history := runSmallScenario(t, 1, useCertifiedReads, simulate.Options{})
 	require.Equal(t, history, runSmallScenario(t, 1, useCertifiedReads, simulate.Options{}))
+}
+
+// A run has too few agreements to give each of several tactics the first rank. A tactic that is named must act.
+func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
+	t.Parallel()
+	for _, tactic := range []string{"mirrored_vote", "hidden_decision"} {
+		t.Run(tactic, func(t *testing.T) {
+			t.Parallel()
+			runSmallScenario(t, 1, func(s *scenario.Scenario) {
+				useQuorumReads(s)
+				s.Attack.Strategies = []string{tactic}
+			}, simulate.Options{})
+		})
+	}
 }
 
 func TestSeedReproducesAParallelRun(t *testing.T) {
