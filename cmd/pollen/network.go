@@ -79,7 +79,7 @@ func (c *acceptBackupCommand) Run() error {
 		err = peer.AcceptBackup(network, directory)
 	}
 	if err == nil {
-		_, err = fmt.Printf("Accepted %s. Start the peer. A copy resumes its identity once a majority of its group has been restored, accepted and started.\n"+
+		_, err = fmt.Printf("Accepted %s. If the network has run since the backup, replace the supervisor's key as docs/operations.md describes. Then start the peer. A copy resumes its identity once a majority of its group has been restored, accepted and started.\n"+
 			"A directory that is no copy stays unchanged, and does not count towards that majority.\n", directory)
 	}
 	return err
