@@ -18,21 +18,22 @@ import (
 
 const mappingTimeout = 30 * time.Second
 
-// addPeersBehindNAT adds peers that receive only from public addresses to which they have recently sent.
-func addPeersBehindNAT(n *testNetwork, count int) {
-	r := startRecording(n)
-	sentAt := map[[2]netip.AddrPort]time.Duration{}
+// addHiddenPeers adds peers that receive only from public addresses to which they have recently sent. Without isTranslated,
+// they have that address on an interface, behind a firewall.
+func (n *testNetwork) addHiddenPeers(count int, isTranslated bool) {
+	isHidden, sentAt := map[netip.AddrPort]bool{}, map[[2]netip.AddrPort]time.Duration{}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		sentAt[[2]netip.AddrPort{packet.From, packet.To}] = n.Now()
 		openedAt, isMapped := sentAt[[2]netip.AddrPort{packet.To, packet.From}]
-		if !r.firewalled[packet.To] || !r.firewalled[packet.From] && isMapped && n.Now()-openedAt < mappingTimeout {
+		if !isHidden[packet.To] || !isHidden[packet.From] && isMapped && n.Now()-openedAt < mappingTimeout {
 			n.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
 	for range count {
-		r.firewalled[n.makeAddress(2+len(n.peers))] = true
-		n.addPeers(1)
-		r.restartPeer(n.peers[len(n.peers)-1])
+		peer := &testPeer{index: len(n.peers), isLocalAddress: func(netip.Addr) bool { return !isTranslated }}
+		n.peers = append(n.peers, peer)
+		n.startPeer(peer)
+		isHidden[peer.host.Address()] = true
 	}
 }
 
@@ -41,25 +42,34 @@ func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 }
 
 func TestRotationKeepsReachableMembers(t *testing.T) {
-	for name, publicCount := range map[string]int{"two public peers": 2, "three public peers": 3} {
+	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, shortenLists, disableResizes)
-			addPeersBehindNAT(n, 40)
+			n.addHiddenPeers(40, true)
 			n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 			for range 2 * ring.ListsPerTerm {
 				n.RunFor(n.parameters.Timing.ListInterval)
 				config := n.waitUntilHealthy(time.Minute)[0]
-				require.GreaterOrEqual(t, config.Reachable().Count(), publicCount)
+				require.Equal(t, publicCount, config.Reachable().Count())
 				n.requireAllSaved()
 			}
 		})
 	}
 }
 
+// Nobody can dial such peers back, and a public peer of a small network sees the same as they do.
+func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
+	n := startNetwork(t, 1, 16, 0, shortenLists, disableResizes)
+	n.addHiddenPeers(40, false)
+	n.RunFor(20 * time.Minute)
+	size := n.supervisor.Proofs()[0].Config().Size()
+	knownbug.ExpectFailure(t, "size of the group", func(t require.TestingT) { require.Equal(t, 16, size, "size of the group") })
+}
+
 // replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
 func replaceReachableMembers(t *testing.T, hasSupervisor bool) (*testNetwork, *ring.Proof) {
 	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
-	addPeersBehindNAT(n, 40)
+	n.addHiddenPeers(40, true)
 	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})[0]
@@ -80,6 +90,9 @@ func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
 
 func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
 	n, route := replaceReachableMembers(t, false)
+	n.client.Router.Add(n.listMembers(n.waitUntilHealthy(time.Second)[0])[0].Router.Find(keyspace.Key{}))
+	n.requireAllSaved()
+	n.writeAll()
 	host := n.AddHost("late client", n.makeAddress(10001))
 	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: []*ring.Proof{route}})
 	require.NoError(t, err)

@@ -62,6 +62,8 @@ type testPeer struct {
 	disk  *store.MemoryDisk
 	// isEarlierRelease makes the peer behave like build 770dcd6, as far as withholder.SetHandler emulates that.
 	isEarlierRelease bool
+	// isLocalAddress, if set, makes the peer detect its reachability.
+	isLocalAddress func(netip.Addr) bool
 }
 
 const recordCount = 24
@@ -121,11 +123,14 @@ func (n *testNetwork) startPeer(peer *testPeer) {
 	peerStore, err := store.Open(peer.disk)
 	require.NoError(n.t, err)
 	peer.key = node.LoadKey(peerStore, peer.host.Random())
-	peer.Node, err = node.New(node.Options{
-		Env: peer.host, Network: n.parameters, Key: peer.key, Store: peerStore,
-		PublicAddress: peer.host.Address(),
+	options := node.Options{
+		Env: peer.host, Network: n.parameters, Key: peer.key, Store: peerStore, IsLocalAddress: peer.isLocalAddress,
 		WrapTransport: func(t rpc.Transport) rpc.Transport { return callDelayer{withholder{t, n, peer}} },
-	})
+	}
+	if peer.isLocalAddress == nil {
+		options.PublicAddress = peer.host.Address()
+	}
+	peer.Node, err = node.New(options)
 	require.NoError(n.t, err)
 	peer.host.SetReceiver(peer.Receive)
 }
