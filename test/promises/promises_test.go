@@ -22,8 +22,8 @@ const (
 	shortFault = 1500 * time.Millisecond
 	// longFault is longer than failure detection with the heartbeat of a local network.
 	longFault = 5 * time.Second
-	// maxRoundDuration bounds the load of one round.
-	maxRoundDuration     = 10 * time.Minute
+	// maxRoundDuration bounds the load and the watches of one round. A round of production takes about half of it.
+	maxRoundDuration     = 20 * time.Minute
 	maxPrintedViolations = 10
 )
 
