@@ -62,7 +62,8 @@ func TestHealthShowsThatFirewallsKeepNewClientsOut(t *testing.T) {
 			n.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
-	n.RunFor(time.Minute)
+	// Within a lease, each member contacts the supervisor.
+	n.RunFor(n.parameters.Timing.Lease)
 	isFiltering = true
 	n.RunFor(2 * time.Minute)
 	require.Error(t, n.get(buildName(0)).Err)

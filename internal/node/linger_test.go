@@ -46,8 +46,8 @@ func TestFormerMemberThatAloneHoldsTheActivationPassesItOn(t *testing.T) {
 			require.True(t, n.RunUntil(30*time.Second, func() bool {
 				return n.hasMembership(func(status group.Status) bool { return status.Config.Ref == next.Ref && status.State == "active" })
 			}))
-			// The former member tells one member. Each of the others pulls from random ones, which has no fixed bound.
-			require.Equal(t, next.Ref, n.waitUntilHealthy(3 * time.Minute)[0].Ref)
+			// The former member tells one member, up to a heartbeat later. The others pull from random ones.
+			require.Equal(t, next.Ref, n.waitUntilHealthy(30 * time.Second)[0].Ref)
 			n.RunFor(time.Minute)
 			require.Empty(t, former.Groups.Statuses())
 			n.serveFor(time.Second)

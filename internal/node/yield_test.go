@@ -22,7 +22,7 @@ type hiddenMergeRelease struct {
 	// previous is the predecessor of upper.
 	previous *ring.Proof
 	config   *ring.Config
-	// precommits are those of round, the first in which a member precommits.
+	// precommits are those of one round: the first in which a quorum precommits, or else the latest.
 	precommits map[int]*ring.Statement
 	round      uint64
 	isPromised bool
@@ -45,7 +45,11 @@ func findStatement(m message.Message, kind ring.ClaimKind) *ring.Statement {
 
 func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 	if vote := findStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
-		if h.round = cmp.Or(h.round, vote.Round); vote.Round == h.round {
+		if vote.Round > h.round && len(h.precommits) < h.config.Quorum() {
+			h.round = vote.Round
+			clear(h.precommits)
+		}
+		if vote.Round == h.round {
 			h.precommits[int(vote.Slot)] = vote
 		}
 		return true
