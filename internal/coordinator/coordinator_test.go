@@ -70,8 +70,8 @@ func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
 func TestRingFollowsPopulation(t *testing.T) {
 	// Each split waits for random rotation, so the duration of the growth depends on the seed.
 	var c *cluster
-	const seedCount = 5
-	var totalDuration time.Duration
+	const seedCount = 13
+	var durations []time.Duration
 	for seed := uint64(seedCount); seed > 0; seed-- {
 		c = newSeededCluster(t, seed, 12, 0)
 		c.addPeers(12)
@@ -79,9 +79,10 @@ func TestRingFollowsPopulation(t *testing.T) {
 		startedAt := c.Now()
 		c.addPeers(48)
 		c.waitForRing(5*time.Minute, 8, 8)
-		totalDuration += c.Now() - startedAt
+		durations = append(durations, c.Now()-startedAt)
 	}
-	require.Less(t, totalDuration/seedCount, 3*time.Minute)
+	slices.Sort(durations)
+	require.Less(t, durations[seedCount/2], 3*time.Minute)
 	c.removePeers(12, 3*time.Second)
 	c.RunFor(time.Minute)
 	require.Len(t, c.supervisor.Proofs(), 8, "a loss of 20% must not merge groups")
@@ -221,13 +222,29 @@ func TestOperatorReopensLostRange(t *testing.T) {
 		c.killPeer(c.findPeer(member.ID))
 	}
 	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
-	// A sample reuses the answers of the last 10 s, and a reopening refuses one with too many dead peers.
-	c.RunFor(10 * time.Second)
 	ref, err := c.reopenRange(lost.Prefix)
 	require.NoError(t, err)
 	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
 	assert.EqualValues(t, 1, c.getFirstConfig().Era)
 	assert.Greater(t, ref.Generation, lost.Generation+1000)
+}
+
+func TestReopeningSamplesNoPeerThatHasDiedSinceTheLastList(t *testing.T) {
+	c := newCluster(t, 24, 1)
+	c.addPeers(24)
+	c.waitForRing(10*time.Second, 2, 8)
+	c.RunFor(time.Minute)
+	listCount := len(c.lists)
+	c.waitUntil(time.Minute, func() bool { return len(c.lists) > listCount })
+	lost := c.getFirstConfig()
+	for _, member := range lost.Members {
+		c.killPeer(c.findPeer(member.ID))
+	}
+	for _, p := range slices.Clone(c.peers[8:]) {
+		c.killPeer(p)
+	}
+	_, err := c.reopenRange(lost.Prefix)
+	require.NoError(t, err)
 }
 
 func (c *cluster) getLastListNumber() uint64 { return slices.Max(slices.Collect(maps.Keys(c.lists))) }

@@ -218,7 +218,7 @@ func (r *reopening) checkNotServing(onDone func(error)) {
 // drawMembers saves the draft as an anchor, which a restarted supervisor does not send. The disk may take
 // any time, so the checks follow.
 func (r *reopening) drawMembers() {
-	r.sampler.drawSample(r.network.GroupSize, func(drawn sample) {
+	r.sampler.drawRunning(r.network.GroupSize, func(drawn sample) {
 		if !r.mayContinue(nil) || !r.mayContinue(r.draftReopening(drawn)) {
 			return
 		}

@@ -48,12 +48,24 @@ func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampl
 // drawSample calls onDone, never before it returns, with count distinct entries, or with fewer
 // if the registry has no more that answer, or if most of a large round do not.
 func (s *sampler) drawSample(count int, onDone func(sample)) {
+	s.drawAnswering(count, (*admission.Entry).HasFreshAnswer, onDone)
+}
+
+// drawRunning is drawSample without the reuse of recent answers, for a time when many peers may just have failed.
+func (s *sampler) drawRunning(count int, onDone func(sample)) {
+	s.drawAnswering(count, func(*admission.Entry, time.Duration) bool { return false }, onDone)
+}
+
+// answerCheck reports whether an entry needs no challenge at now.
+type answerCheck func(entry *admission.Entry, now time.Duration) bool
+
+func (s *sampler) drawAnswering(count int, hasAnswer answerCheck, onDone func(sample)) {
 	draw := s.registry.NewDraw(s.env.Random())
 	var result sample
 	var runRound func(round int)
 	runRound = func(round int) {
 		batch := draw.Take(count-len(result.entries)+count/surplusDivisor, s.env.Now())
-		s.challengeAll(batch, func(answered []*admission.Entry) {
+		s.challengeAll(batch, hasAnswer, func(answered []*admission.Entry) {
 			result.entries = append(result.entries, answered...)
 			result.drawnCount, result.answerCount = result.drawnCount+len(batch), len(result.entries)
 			hasFailed := len(batch) > 2*ring.MaxGroupSize && 2*result.answerCount < result.drawnCount
@@ -68,7 +80,7 @@ func (s *sampler) drawSample(count int, onDone func(sample)) {
 	runRound(1)
 }
 
-func (s *sampler) challengeAll(entries []*admission.Entry, onDone func(answered []*admission.Entry)) {
+func (s *sampler) challengeAll(entries []*admission.Entry, hasAnswer answerCheck, onDone func(answered []*admission.Entry)) {
 	hasAnswered, pendingCount := make([]bool, len(entries)), 1
 	finishOne := func() {
 		if pendingCount--; pendingCount > 0 {
@@ -83,7 +95,7 @@ func (s *sampler) challengeAll(entries []*admission.Entry, onDone func(answered 
 		onDone(answered)
 	}
 	for index, entry := range entries {
-		if hasAnswered[index] = entry.HasFreshAnswer(s.env.Now()); !hasAnswered[index] {
+		if hasAnswered[index] = hasAnswer(entry, s.env.Now()); !hasAnswered[index] {
 			pendingCount++
 			s.challenge(entry, func(isAnswered bool) {
 				hasAnswered[index] = isAnswered
