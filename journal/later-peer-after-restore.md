@@ -29,6 +29,9 @@ A group that is rolled back does not count as serving. After the acceptance, the
 `TestRestoredRingKeepsItsWritesBesideLaterPeers` restores seeded rings in any order. In 2 of its first 120 seeds, later peers in an abandoned route made a spare peer's backup count as refused, so only a route that serves can refuse. 260 seeds then passed.
 For its hour, an accepted peer is no candidate in the recovery of an unknown group that was not restored.
 
+A fourth model tester broke that last rule. With the supervisor down since the restore, or with fast clocks, every list counted as older. Restarted survivors then refused to join their own recovery, and the range stayed dead.
+The rule spares any group that has taken its new generation, and any successor of a membership or of a copied range (`TestRestartedSurvivorsJoinTheirRecoveryLongAfterARestore`, which fails without that).
+
 The manual had dropped the key replacement with the first screening, which exposed those bugs. It is a step again, as a second defence that depends on no clock.
 
 Rejected on paper: refusing `accept-backup` until the key is replaced, which leaves the chain and the later peers' memberships; and a recovery in place of the two epochs, which needs an order from a supervisor that may hold the wrong history.

@@ -53,8 +53,8 @@ type acceptance struct {
 	remainingCount uint64
 	// confirmed holds the ranges in which the identity may act.
 	confirmed []keyspace.Prefix
-	// backupGeneration is the highest RestoreGeneration of the memberships in the backup.
-	backupGeneration uint32
+	// lastRestore has a state entry of its own.
+	lastRestore
 
 	// replies holds whether each member has confirmed token. It and the next fields are not durable.
 	replies   map[identity.ID]bool
@@ -68,7 +68,6 @@ func (a *acceptance) Code(c *wire.Codec) {
 	wire.Uint(c, &a.token)
 	wire.Uint(c, &a.remainingCount)
 	wire.Slice(c, &a.confirmed, maxConfirmedCount)
-	wire.Uint(c, &a.backupGeneration)
 }
 
 // isPending reports whether no range has confirmed the acceptance yet.
@@ -111,7 +110,8 @@ func deleteAcceptance(s *store.Store) {
 
 // startAcceptance loads the acceptance, and asks for confirmations once its token is durable.
 func (g *Manager) startAcceptance() error {
-	if err := g.readState(acceptanceStateName, &g.acceptance); err != nil || g.acceptance.remainingCount == 0 {
+	err := errors.Join(g.readState(acceptanceStateName, &g.acceptance), g.readState(lastRestoreStateName, &g.acceptance.lastRestore))
+	if err != nil || g.acceptance.remainingCount == 0 {
 		return err
 	}
 	writeCanary(g.store)
@@ -119,10 +119,7 @@ func (g *Manager) startAcceptance() error {
 	g.acceptance.replies, g.acceptance.startedAt = map[identity.ID]bool{g.key.ID(): true}, g.env.Now()
 	if g.acceptance.token == 0 {
 		g.acceptance.token = g.env.Random().Uint64() | 1
-		g.recordRestoreTime()
-		for _, m := range g.memberships {
-			g.acceptance.backupGeneration = max(g.acceptance.backupGeneration, m.config.RestoreGeneration())
-		}
+		g.recordRestore()
 		g.writeState(acceptanceStateName, &g.acceptance)
 	}
 	if g.acceptance.isPending() {

@@ -21,7 +21,8 @@ func writeCanary(s *store.Store) {
 
 // deleteOutlivedAcceptance deletes the acceptance if a release that ignores it has run since. Call it before DropRevokedLists.
 func deleteOutlivedAcceptance(s *store.Store) {
-	if s.State(canaryStateName) == nil {
+	if s.State(canaryStateName) == nil && s.State(acceptanceStateName) != nil {
 		deleteAcceptance(s)
+		s.SetState(lastRestoreStateName, nil)
 	}
 }

@@ -25,11 +25,6 @@ func (m *membership) isRolledBack() bool {
 	return m.acceptance.remainingCount > 0 && !m.acceptance.hasNewGeneration(m.config) && m.manager.countReplies(m.config, false) < m.config.Quorum()
 }
 
-// hasNewGeneration reports whether config has taken a RestoreGeneration that is newer than the backup.
-func (a *acceptance) hasNewGeneration(config *ring.Config) bool {
-	return config.RestoreGeneration() > a.backupGeneration && config.Generation >= config.RestoreGeneration()
-}
-
 // needsRestoreGeneration reports whether the member asks for TransitionRestore. It first allows time to find
 // a newer configuration that serves, which has every write of the backup. After a failed attempt, it pauses.
 func (m *membership) needsRestoreGeneration() bool {

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,14 +8,15 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/wire"
 )
 
 // A restored identity may have held a slot in any configuration that the restore has abandoned, in any range. Such a
 // configuration would displace its memberships. If the peer joined one, it would promise to a recovery as a member without
 // records. So during its acceptance, the peer learns only what belongs to the restored history, or serves without it.
 
-// restoreTimeStateName holds the clock, in Unix milliseconds, at the first start after AcceptBackup. It outlasts the acceptance.
-const restoreTimeStateName = "group/restore-time"
+// lastRestoreStateName outlasts the acceptance.
+const lastRestoreStateName = "group/last-restore"
 
 // screening is the latest check of one configuration.
 type screening struct {
@@ -24,19 +24,42 @@ type screening struct {
 	isServing bool
 }
 
-func (g *Manager) recordRestoreTime() {
-	g.store.SetState(restoreTimeStateName, binary.AppendUvarint(nil, uint64(max(0, g.env.WallTime().UnixMilli()))))
+// lastRestore is what an identity remembers of its latest restore. It is zero without one.
+type lastRestore struct {
+	// unixMilliseconds is the clock at the first start after AcceptBackup.
+	unixMilliseconds uint64
+	// backupGeneration is the highest RestoreGeneration of the memberships in the backup.
+	backupGeneration uint32
 }
 
-// getRestoreTime returns 0 for an identity that was never restored.
-func (g *Manager) getRestoreTime() uint64 {
-	unixMilliseconds, _ := binary.Uvarint(g.store.State(restoreTimeStateName))
-	return unixMilliseconds
+// Code implements wire.Value.
+func (r *lastRestore) Code(c *wire.Codec) {
+	wire.Uint(c, &r.unixMilliseconds)
+	wire.Uint(c, &r.backupGeneration)
+}
+
+// hasNewGeneration reports whether config has taken a RestoreGeneration that is newer than the backup.
+func (r *lastRestore) hasNewGeneration(config *ring.Config) bool {
+	return config.RestoreGeneration() > r.backupGeneration && config.Generation >= config.RestoreGeneration()
+}
+
+func (g *Manager) recordRestore() {
+	g.acceptance.lastRestore = lastRestore{unixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
+	for _, m := range g.memberships {
+		g.acceptance.backupGeneration = max(g.acceptance.backupGeneration, m.config.RestoreGeneration())
+	}
+	g.writeState(lastRestoreStateName, &g.acceptance.lastRestore)
 }
 
 // mayHaveForgotten reports whether the identity, whose acceptance has ended, may have been a member of v before its restore.
+// An old list number alone does not show that, because the supervisor may have been down since, or the clock wrong.
 func (g *Manager) mayHaveForgotten(v *view) bool {
-	return v.config.ListNumber < g.getRestoreTime() && g.acceptance.remainingCount == 0 && len(v.config.Predecessors) > 0 && !g.precedesConfig(v)
+	a := &g.acceptance
+	if a.remainingCount > 0 || v.config.ListNumber >= a.unixMilliseconds || a.hasNewGeneration(v.config) || len(v.config.Predecessors) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(g.memberships, func(m *membership) bool { return v.succeeds(m.view) }) &&
+		!slices.ContainsFunc(g.learners, func(l *learner) bool { return v.succeeds(l.source) })
 }
 
 // isPastRestore reports whether the configuration hash is known to be one that no abandoned configuration succeeds.
@@ -55,7 +78,7 @@ func (g *Manager) mayBeAbandoned(config *ring.Config) bool {
 	}
 	hash := config.Hash()
 	isPlanned := func(m *membership) bool { return m.recoveryPlans.Find(hash) != nil }
-	isNewReopening := config.Origin == ring.OriginReopening && config.Generation >= ring.ChooseClockGeneration(0, time.UnixMilli(int64(g.getRestoreTime())))
+	isNewReopening := config.Origin == ring.OriginReopening && config.Generation >= ring.ChooseClockGeneration(0, time.UnixMilli(int64(g.acceptance.unixMilliseconds)))
 	return g.views[message.NewTag(hash)] == nil && !isNewReopening && !slices.ContainsFunc(g.memberships, isPlanned) && !slices.ContainsFunc(config.Predecessors, g.isPastRestore)
 }
 

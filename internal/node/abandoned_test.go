@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -63,4 +64,25 @@ func TestRestoredPeerPassesNoAbandonedGroupToItsOtherGroup(t *testing.T) {
 	n.RunFor(time.Minute)
 	n.requireAllSaved()
 	n.writeAll()
+}
+
+// The supervisor is down from the restore on, so every list is older than that.
+func TestRestartedSurvivorsJoinTheirRecoveryLongAfterARestore(t *testing.T) {
+	n := startNetwork(t, 14, 7, 0, disableResizes)
+	n.RunFor(20 * time.Minute)
+	n.supervisorHost.Kill()
+	n.restoreWholeNetwork()
+	n.restartPeers(n.peers)
+	n.RunFor(70 * time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Minute)[0])
+	crashPeers(members)
+	n.restartPeers(members[:4])
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+		// Without a registration, the supervisor signs no list.
+		_, isRegistration := m.(*message.Registration)
+		return isRegistration
+	}
+	n.restartSupervisor()
+	n.waitUntilHealthy(10 * time.Minute)
+	n.requireAllSaved()
 }
