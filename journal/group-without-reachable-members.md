@@ -21,6 +21,9 @@ rotation or genesis made such a group without any fault. With two or three monit
 
 **Wrong guess.** With the first two rules the group decided a successor within 40 s, but its new members never became ready. We suspected the checkpoint; it was the copy.
 
+**A regression**, found by a model tester of the fix: candidates that were skipped in favour of a reachable one stayed skipped when that one had left, so vacancies stayed open for minutes.
+Members derive the skipped ones anew at each review (`TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT`).
+
 **Tests.** `TestRotationKeepsReachableMembers` and `TestGroupSurvivesTheLossOfAllReachableMembers`. The tester's group of 64 served again about 50 s after the loss, in one run.
 
 **Cost.** Up to four slots of a group come from the reachable peers alone, among which colluders have a larger share. With a quarter of the peers reachable, that applies to about one group in 50,000 (computed).

@@ -45,7 +45,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	}
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
-	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
+	local.Skipped = slices.Clone(proposal.Skipped)
 	m.skipHiddenCandidates(list, &local)
 	filled := assignSlots(m.config, list, &local, ring.MaxGroupSize)
 	expected := slices.Clone(filled.chosen)

@@ -11,13 +11,16 @@ import (
 // It is small, since colluders are a larger share of the reachable peers than of all.
 func getMinReachableCount(config *ring.Config) int { return max(1, min(4, (config.FaultLimit()+1)/2)) }
 
-// skipHiddenCandidates adds candidates behind NAT to proposal.Skipped and to the member's report, until the successor has enough reachable
+// skipHiddenCandidates adds the overdue candidates and those behind NAT to proposal.Skipped and to the member's report, until the successor has enough reachable
 // members. If no reachable candidate is left, it skips all that would end the term of a reachable member.
 func (m *membership) skipHiddenCandidates(list *ring.CandidateList, proposal *message.Proposal) {
 	if list == nil {
 		return
 	}
-	proposal.Skipped = append(proposal.Skipped, m.candidates.hidden...)
+	// The reachable candidate for which some were skipped may have failed since.
+	wasSkipped := func(index uint16) bool { return slices.Contains(m.candidates.hidden, index) }
+	proposal.Skipped = append(slices.DeleteFunc(proposal.Skipped, wasSkipped), m.listCandidates(m.isOverdue)...)
+	m.candidates.hidden = nil
 	for index, found := m.findHiddenChoice(list, proposal); found; index, found = m.findHiddenChoice(list, proposal) {
 		m.candidates.hidden, proposal.Skipped = append(m.candidates.hidden, index), append(proposal.Skipped, index)
 	}

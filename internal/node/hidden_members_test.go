@@ -104,3 +104,19 @@ func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.
 	n.RunFor(time.Minute)
 	n.requireAllSaved()
 }
+
+func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {
+	n := startNetwork(t, 4, 16, 0, shortenLists, disableResizes)
+	n.addHiddenPeers(26, true)
+	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+		return configs[0].Size() == 16 && configs[0].Reachable().Count() == 3
+	})[0]
+	n.supervisorHost.Kill()
+	kept := listReachableMembers(n, config)[:2]
+	crashPeers(slices.DeleteFunc(slices.Clone(n.peers[:4]), func(peer *testPeer) bool { return slices.Contains(kept, peer) }))
+	for range 3 {
+		members := n.listMembers(n.waitUntilHealthy(2 * time.Minute)[0])
+		crashPeers(slices.DeleteFunc(members, func(peer *testPeer) bool { return slices.Contains(kept, peer) })[:2])
+	}
+	n.waitUntilHealthy(2 * time.Minute)
+}

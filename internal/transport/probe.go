@@ -28,6 +28,8 @@ const (
 	// minOutageLosses is the number of lost pings, without any incoming datagram, that shows an outage. The
 	// rate is at its minimum before the last of them, so a congested uplink would have delivered one.
 	minOutageLosses = 10
+	// maxMissCount is the number of consecutive lost pings, on a link that delivers other datagrams, that shows a departure.
+	maxMissCount = 8
 )
 
 // probeState detects a queue in the local access link. Replies get no acknowledgement, so a busy peer
@@ -137,6 +139,7 @@ func (t *Endpoint) handlePingResult(round *probeRound, r *reference, rtt time.Du
 		r.baseRTT = rtt
 		t.uplink.pacer.RestoreRate()
 	}
+	t.dropIfDeparted(r, isAnswered)
 	growth := rtt - r.baseRTT
 	p.recordResult(round, r, rtt, isAnswered)
 	previousBase, isTimely := r.baseRTT, false

@@ -74,3 +74,22 @@ func TestProbeSurvivesAFullTableOfCalls(t *testing.T) {
 	require.Len(t, source.calls, maxPendingCalls)
 	require.Positive(t, source.probe.roundCount)
 }
+
+// The receiver of the upload is known only by its return address, like a peer behind NAT, so it replaces no reference.
+func TestDepartedReferencesDoNotKeepTheRateLow(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	source := n.addPeer(1000)
+	for range referenceCount {
+		reference := n.addPeer(1)
+		n.runCall(source, reference.getContact(), &message.Ping{}, rpc.CallOptions{})
+		reference.host.Kill()
+	}
+	for range 10 {
+		caller := n.addPeer(0)
+		env.Repeat(caller.host, 200*time.Millisecond, func() {
+			caller.Call(source.getContact(), newPayload(1000), rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		})
+	}
+	n.RunFor(time.Minute)
+	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
+}

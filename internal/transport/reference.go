@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type reference struct {
 	latestRTT time.Duration
 	// variation is the average difference between consecutive samples.
 	variation time.Duration
+	// missCount counts the consecutive pings that were lost while other datagrams arrived.
+	missCount int
 }
 
 // isDelayConstant reports whether rtt is late by as much as before the latest decreases of the rate.
@@ -61,5 +64,20 @@ func (p *probeState) replaceReference(now time.Duration, old *reference) {
 		p.references = append(slices.DeleteFunc(p.references, func(r *reference) bool { return r == old }), new(p.candidate))
 		p.candidate, p.replacedAt = reference{}, now
 		clear(p.pairGaps[:])
+	}
+}
+
+// dropIfDeparted removes a reference that no candidate has replaced, once only its departure explains its losses.
+// Those have lowered the rate, and no round raises it while a reference is missing.
+func (t *Endpoint) dropIfDeparted(r *reference, isAnswered bool) {
+	p := &t.probe
+	if isAnswered {
+		r.missCount = 0
+	} else if p.silentLossCount <= referenceCount {
+		r.missCount++
+	}
+	if index := slices.Index(p.references, r); index >= 0 && r.missCount >= maxMissCount {
+		p.references, p.losses, p.round = slices.Delete(p.references, index, index+1), 0, nil
+		t.uplink.pacer.RaiseRate(math.MaxInt)
 	}
 }
