@@ -131,9 +131,10 @@ func (c *Call) StartWithoutPermit() {
 	c.start(nil)
 }
 
-// StartNamedRead is StartWithoutPermit once the read windows have capacity.
+// StartNamedRead is StartWithoutPermit once the read windows have capacity. It passes the reads that wait, or else a
+// batch of them would hold up the client's writes.
 func (c *Call) StartNamedRead() {
-	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
+	c.collector.windows.AcquireFirst(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
 }
 
 // StartNamed is StartWithoutPermit once the write window of the range has capacity.

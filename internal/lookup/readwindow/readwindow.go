@@ -75,10 +75,19 @@ type Permits struct {
 
 // Acquire fills p, and runs onGranted later, once the range of key and the client have capacity.
 func (s *Set) Acquire(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
+	s.acquireForRead(p, key, deadline, onGranted, (*semaphore).acquire)
+}
+
+// AcquireFirst is Acquire ahead of the reads that wait.
+func (s *Set) AcquireFirst(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
+	s.acquireForRead(p, key, deadline, onGranted, (*semaphore).acquireFirst)
+}
+
+func (s *Set) acquireForRead(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func(), acquire func(*semaphore, time.Duration, func()) *permit) {
 	*p = Permits{signal: s.signal}
-	acquireOfClient := func() { p.ofClient = s.client.acquire(deadline, onGranted) }
+	acquireOfClient := func() { p.ofClient = acquire(&s.client, deadline, onGranted) }
 	if route := s.router.FindRoute(key); route != nil {
-		p.ofRange = s.openRange(route).reads.acquire(deadline, acquireOfClient)
+		p.ofRange = acquire(&s.openRange(route).reads, deadline, acquireOfClient)
 	} else {
 		acquireOfClient()
 	}

@@ -1,6 +1,7 @@
 package readwindow
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -65,6 +66,13 @@ func (s *semaphore) acquire(deadline time.Duration, onGranted func()) *permit {
 	p := &permit{semaphore: s, lateAt: now + (deadline-now)/lateDivisor, onGranted: onGranted, initialGrantCount: s.grantCount}
 	s.waiting = append(s.waiting, p)
 	s.scheduleGrants()
+	return p
+}
+
+// acquireFirst is acquire ahead of the claims that wait.
+func (s *semaphore) acquireFirst(deadline time.Duration, onGranted func()) *permit {
+	p := s.acquire(deadline, onGranted)
+	s.waiting = slices.Insert(s.waiting[:len(s.waiting)-1], 0, p)
 	return p
 }
 
