@@ -45,9 +45,15 @@ func (g *Manager) checkDisk() {
 		g.env.Logger().Warn("the disk completes no write: giving up all slots until it does", "error", g.store.Err())
 		g.scheduleReviews()
 	}
+	for _, m := range g.memberships {
+		// The first statement of a transition can wait for longer than the timeout of a stall.
+		if m.isBusy() && !g.disk.hasFailed && g.disk.waitTime > 0 {
+			m.recordSyncDelay(max(g.disk.waitTime, g.disk.syncDelay))
+		}
+	}
 }
 
-// recordSyncDelay keeps the time for which a statement has waited for the disk. It tells the other members of a long
+// recordSyncDelay keeps the time for which a Sync has waited for the disk. It tells the other members of a long
 // one, or else those with fast disks would take the wait for a stall.
 func (m *membership) recordSyncDelay(delay time.Duration) {
 	m.manager.disk.syncDelay = min(delay, maxSyncDelay)

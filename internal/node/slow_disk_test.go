@@ -26,16 +26,20 @@ func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
 	}
 }
 
-// The members with fast disks are a majority, which could request a recovery, but no quorum.
+// The members with fast disks are a majority, which could request a recovery, but no quorum. The longer commit outlasts the timeout of a stall.
 func TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery(t *testing.T) {
-	n := startNetwork(t, 24, 16, 0, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
-	first := n.waitUntilHealthy(time.Minute)[0]
-	for _, peer := range n.listMembers(first)[:7] {
-		peer.disk.SyncDelay = 16 * time.Second
+	for _, commitDuration := range []time.Duration{16 * time.Second, 28 * time.Second} {
+		t.Run(commitDuration.String(), func(t *testing.T) {
+			n := startNetwork(t, 24, 16, 0, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
+			first := n.waitUntilHealthy(time.Minute)[0]
+			for _, peer := range n.listMembers(first)[:7] {
+				peer.disk.SyncDelay = commitDuration
+			}
+			for deadline := n.Now() + 10*time.Minute; n.Now() < deadline; n.RunFor(2 * time.Second) {
+				require.NoError(t, n.get(buildName(0)).Err, "at %s", n.Now())
+			}
+			require.Zero(t, n.findMaxGeneration())
+			require.Greater(t, n.client.Router.Routes()[0].Config().Epoch, first.Epoch)
+		})
 	}
-	for deadline := n.Now() + 10*time.Minute; n.Now() < deadline; n.RunFor(2 * time.Second) {
-		require.NoError(t, n.get(buildName(0)).Err, "at %s", n.Now())
-	}
-	require.Zero(t, n.findMaxGeneration())
-	require.Greater(t, n.client.Router.Routes()[0].Config().Epoch, first.Epoch)
 }
