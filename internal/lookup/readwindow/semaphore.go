@@ -98,7 +98,7 @@ func (p *permit) pauseGrants(succeeded bool, loadDelay time.Duration) {
 		if s.pauseFactor /= 2; s.pauseFactor < minPauseFactor {
 			s.pauseFactor = 0
 		}
-	case p.isCongested && s.capacity == 1:
+	case !succeeded && p.isCongested && s.capacity == 1:
 		s.pauseFactor = min(max(2*s.pauseFactor, minPauseFactor), maxPauseFactor)
 	}
 	if pause := min(time.Duration(s.pauseFactor)*loadDelay, maxPause); pause > 0 {
