@@ -17,6 +17,9 @@ With between a third and a half of the disks slow, the other members were no quo
 
 **Fix.** A member whose statement has waited over 1.25 s sends that time to the others. Each extends its timeouts by the longest time that more than f members have reported within 5 minutes, so colluders cannot raise it.
 
-**Test.** `TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery` failed on 6 of 6 seeds, and passes on 12 of 12.
+That passed on virtual time, and still failed on real processes with 12 s for each fsync: the first statement waited 47 s, and the stall was reported after 40. A wait that is still going on therefore counts too.
+
+**Test.** `TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery` failed on 6 of 6 seeds without either part, and passes on 12 of 12. With 5 slow disks among 11 real peers, a group of 9, and 5 or 12 s for each fsync,
+4 of 4 runs had a recovery and failed gets before, and none of 4 after.
 
 **Cost.** One new message, which 770dcd6 ignores: a datagram to each member for each slow statement. Up to f slow disks beside dead or silent members can still cause a recovery.

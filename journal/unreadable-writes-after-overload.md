@@ -11,25 +11,27 @@ them took all the time of the members, whose receive queues grew to 19 s, and pi
 
 **Fix.** Load is shed in the client, where it costs nothing.
 
-- At a window of one, each further congested round doubles a pause before the next, from 8 to 128 times the load signal and up to about 8 s. A success halves it. Without a load signal there is no pause.
-- Time queries wait in the read window. Their age counts from their first request, or else the wait would make each sample too old.
+- At a window of one, each further failed round doubles a pause before the next, from 8 to 128 times the load signal and up to about 8 s. A success halves it. Without a load signal there is no pause.
+- Time queries wait in the read window, ahead of the reads: behind them, a batch of reads held up every write with an expiry (`TestWriteWithAnExpiryDoesNotWaitBehindQueuedReads`). Their age counts from their first request, or else the wait would make each sample too old.
 - Writes have a window of their own in each range, which shrinks only while the load signal is raised.
 
 | Surge, with 9 crashes in 150 s | Runs that lost the majority, before | After |
 |---|---|---|
-| Lookups | 3 of 3 | 0 of 15 |
-| Puts | 4 of 4, with only the first change | 3 of 15 |
+| Lookups | 3 of 3 | 0 of 12 |
+| Puts | 4 of 4, with only the first change | 3 of 12 |
 
-Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. Without crashes, saved puts and blobs rose from under 0.5% to over 4.5%.
+Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 6 and 8%, and blobs from 0.8% to between 15 and 25% (4 and 16 seeds).
+At twice that rate, blobs still fell under 1% on 2 of 9 seeds of an intermediate build. The test first used that rate, and so depended on its seed.
 
 **Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
 
-**Cost.** A client whose own link has a standing queue takes a range's outage for an overload, and resumes up to 10 s after its end. A time query can wait behind the client's reads.
+**Cost.** A client whose own link has a standing queue takes a range's outage for an overload, and resumes up to 10 s after its end.
 
 **Wrong guesses.**
 
 - Maintenance only needs priority at the member. Exempting its messages from the limit on the wait for the processor saved none of 5 runs by itself, and none more of 15 with the fix. The queue is in the kernel, before any policy.
 - A pause that grows with failed rounds, up to 2 s, and ends at the first success. The queues shrank, but under 1% of the lookups succeeded, and the group was still lost.
+- Pausing only while several reads wait would spare clients with congested links. It changed nothing for them, and cost the majority in 2 of 12 runs with a threshold of four.
 
 **Open.** Probes wait longer under load, so that slow members are not evicted, and the first replacement starts about 30 s later. With the 9 crashes within 90 s, 6 of 6 runs lose the majority, and none with
 free computation. Test: `TestKnownBugSaturatedGroupDetectsAFastStormTooLate`. Clients of 770dcd6 do not pause, and nor does a crowd in which each client reads only once.

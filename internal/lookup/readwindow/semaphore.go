@@ -14,7 +14,7 @@ const minRejectionLength = 1024
 // lateDivisor gives the part of its timeout after which a waiting read is late.
 const lateDivisor = 4
 
-// A window of one read is still too large if many clients share a group. Each further congested round doubles the
+// A window of one read is still too large if many clients share a group. Each further failed round doubles the
 // pause before the next, which is a multiple of the load signal: a range that is merely unavailable causes none.
 const (
 	minPauseFactor = 8

@@ -83,14 +83,14 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
 				s.Events, s.Records.Kinds[0].IsBlob = s.Events[:1], isBlob
-				if s.Load.LookupRate, s.Load.WriteRate = 0.01, 0.06; isBlob {
+				if s.Load.LookupRate, s.Load.WriteRate = 0.001, 0.03; isBlob {
 					s.Load.CreateShare = 1
 				}
 			})
 			share := float64(result.Writes.SuccessShare)
 			t.Log("share of saved writes:", share)
 			require.Less(t, share, 0.5, "the surge is no overload")
-			require.Greater(t, share, 0.015)
+			require.Greater(t, share, 0.03)
 			require.True(t, result.Check.Passed(), result.Check.Examples)
 		})
 	}
