@@ -169,7 +169,10 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 		n := startNetwork(t, 200, 16, 2, disableResizes)
 		n.RunFor(time.Minute)
 		n.supervisorHost.Kill()
-		members := n.listMembers(n.waitUntilHealthy(time.Second)[1])
+		configs := n.waitUntilHealthy(time.Second)
+		// These peers keep no route cache, so after a restart only a bootstrap peer leads them to the arbiter.
+		n.parameters.Bootstrap = []ring.Contact{n.listSparePeers(configs...)[0].Status().Contact}
+		members := n.listMembers(configs[1])
 		restored := members[6:8]
 		crashPeers(members)
 		backUpPeers(restored)()

@@ -252,7 +252,7 @@ func TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority(t *testing.T) {
 			n.RunFor(30 * time.Minute)
 			err := n.recoverRange(keyspace.Prefix{}, 0)
 			if isLaterPeerRunning {
-				knownbug.ExpectFailure(t, "the restored majority is not recovered", func(t require.TestingT) {
+				knownbug.ExpectFailure(t, "too few members of the group request a recovery", func(t require.TestingT) {
 					require.NoError(t, err, "the restored majority is not recovered")
 				})
 				return
@@ -281,7 +281,7 @@ func TestRunningClientWritesAgainAfterARestoreHasUndoneAReopening(t *testing.T) 
 	n.RunFor(time.Minute)
 	require.NoError(t, n.put(buildName(1)))
 	err := n.put(buildName(0))
-	knownbug.ExpectFailure(t, "the key of the undone era", func(t require.TestingT) { require.NoError(t, err, "the key of the undone era") })
+	knownbug.ExpectFailure(t, "timeout with 4 usable votes", func(t require.TestingT) { require.NoError(t, err, "the key of the undone era") })
 }
 
 // Members of release 770dcd6 have the same effect.
@@ -296,7 +296,7 @@ func TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks(t *testing.T) {
 	require.False(t, n.RunUntil(5*time.Minute, func() bool { return n.getFirstHealth() != coordinator.HealthReadOnly }))
 	n.requireAllSaved()
 	err := n.put(buildName(0))
-	knownbug.ExpectFailure(t, "the group refuses writes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
+	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
 
 	for _, peer := range n.peers[:3] {
 		peer.host.SetClockOffset(0)

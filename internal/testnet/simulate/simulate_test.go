@@ -40,7 +40,9 @@ func runSmallScenario(t *testing.T, seed uint64, configureReads func(*scenario.S
 	require.Positive(t, report.WriteFreezes.Milliseconds.P50)
 	findings := backend.Findings()
 	require.Empty(t, findings.Violation)
-	// The sampled colluders and the old disks exceed the fault limit in about one seed of 30. That excuses nothing here.
+	// The sampled colluders and the old disks exceed the fault limit in about one seed of 30. That excuses nothing here,
+	// and no other assumption may break.
+	require.Regexp(t, `^$|faulty members of 16$`, findings.BrokenAssumption)
 	require.Empty(t, findings.ExcusedViolation)
 	require.Positive(t, findings.ConfigCounts[ring.OriginChange])
 
