@@ -26,7 +26,33 @@ would only delay the same list. But a defect that made the supervisor sign short
 
 With those changes, seeds 1 to 2,500 had no failure. Nine ended in the open bug, and two broke an invariant outside the assumptions.
 
-## What remains of K42
+## The second attempt
 
-The campaign still finds the six planted bugs that it found before. We did not retry those in joint acknowledgements, partial votes and takeovers, which only scripted tests and the models catch.
-No seed runs `accept-backup`. Without restored members that keep their identity, `no_catch_up_after_restart` needs an old disk image, and was first found in seed 567.
+A model tester showed that the excuse for short lists hid [a real bug](isolated-supervisor-lists.md). A model reviewer found three more gaps.
+
+| Gap | Fix |
+|---|---|
+| Any short list excused a weakened group | A list excuses a shrink only to the number of peers that really run. Before the product's fix, 3 of 300 seeds with its supervisor then failed |
+| A lost majority excused later wrong answers | It excuses only unavailability |
+| Growing rings had at most one colluder | A further one joins as soon as every group tolerates it |
+| The command passed with any number of seeds in the open bug | Those and the excused ones may be 1% of all, plus six |
+
+**Failed attempt.** At first a colluder joined once enough honest peers had started. Groups grow more slowly than the population, so they sampled too many by chance.
+
+**Tests.** `TestShortListExcusesOnlyTheLossOfPeers`, `TestLostMajorityExcusesNoWrongAnswer` and `TestManyOpenBugsFailACampaign`.
+
+## Planted bugs (K42)
+
+New faults alone found none of three planted bugs in 50 directed seeds each: a lost write needs several stale members at once. So the monitor now checks each member. A complete vote must cover every write that was
+saved before any peer held its configuration. For joint acknowledgements, a member must also resign, so that the one that misses the decision is the one that departs.
+
+| Planted bug | First failing seed |
+|---|--:|
+| Joint and ordinary votes add up | 62 |
+| Partial votes count as complete | 43 |
+| A late member trusts f sources | 66 |
+
+`make test-mutation` requires these. Without a planted bug, seeds 1 to 1,000 had no failure; two ended in the open bug, and one was excused.
+
+We did not retry four others, which only scripted tests catch: a discarded joint key, a joint vote after the next freeze, a restarted late member that skips the catch-up, and serving before a freeze is durable.
+The first needs pruning, which ten keys never start. No seed runs `accept-backup`.

@@ -16,6 +16,7 @@
 | A certified read needs under 64 datagrams | 71, the recorded cost of [22 witnesses](witness-threshold.md) | `TestCertifiedReadsNeedFewerDatagramsThanAQuorum` |
 | f wrong clocks cause no second query for an expiry | They do, since a [majority decides](expiry-majority.md) | `TestExpiryNeedsNoCheckBesideFaultLimitLiars` |
 | A restored peer is a member again within a minute, without spares | Its new identity is on no list yet | `TestRestoredPeerTakesAVacantSlotWithinAMinute` |
+| A writer's correct clock decides its sequence, although six of seven members' clocks are hours fast | It follows their median, two hours ahead | `TestCorrectClockDecidesTheSequenceIfTheMembersClocksDisagree` |
 
 ## Restored or replaced, and passing
 
@@ -30,6 +31,11 @@
 | `TestRestoredMembersAreReplaced` and `TestRestoredMembersFormNoStaleQuorum` waited ten minutes | The survivors are active and serve every write within the old minute. The second still needs the supervisor, because four restores are four crashes |
 | The "half" partition no longer reached the supervisor's check | The test sends the half's request itself |
 | `TestReaderKeepsAVersionThatAllMembersHaveLost` lost its later put | It has it again |
+| The bound on the lead of 500 puts was deleted | `TestBurstOnANameThatIsSlightlyAheadStaysNearTheClock` |
+| Contending devices: 200 rounds and one tie, instead of 2,000 and none | `TestDevicesThatContendInABurstTieAtMostOnce` has 2,000 again. One seed of 16 has a tie, which is a listed known issue, so the test still allows one |
+| The supervisor's load test ignores late lists and failed challenges | `TestRestartOfTheSupervisorFailsNoChallengeAndDelaysNoList` requires neither on virtual time, with 64 peers. It lets a list that is due at the restart wait for a lease: 2 of 6 seeds had a gap of 1.52 intervals |
+| `popular_key` had no limit on writes | It has the usual 98%. We did not run it at its size; its last report saved 71.6% |
+| The order of copies with 6 crashed members instead of 5 | Such a group no longer waits for copies, so the test of the idle group above replaces it |
 | Scenarios and the demo followed the old default | `TestScenariosGiveNoWrongAnswerWithCertifiedReads` simulates each of up to 30 minutes with groups of 16. It checks no speed. The demo takes `--certificate-lifetime` |
 | The promise check had only quorum reads | See [the promise check in CI](promise-check-in-ci.md) |
 
@@ -38,7 +44,7 @@
 | What was loosened | Why |
 |---|---|
 | `max_write_p99_ms` of `reference` is 5,000 | With quorum reads a stored write is saved, so `max_write_stored_p99_ms = 1000` is the old limit. It held with 128 simulated peers |
-| Growth from 12 to 60 peers within 3 minutes | The time is random: 111 to 196 s in 60 seeds, with a mean of 152. A limit on one seed fails by chance, so the test limits the mean of five |
+| Growth from 12 to 60 peers within 3 minutes | The time is random: 111 to 196 s in 60 seeds, with a mean of 152. A limit on one seed fails by chance, so the test limits the median of 13. That is still weaker than the original |
 | No writes are required after a storm without the supervisor | The guarantees exclude them. `TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned` covers their return |
 | "Full" accepts 3 vacancies of 64 | That is the documented batch, and `TestFailuresShareAnEpoch` bounds its wait. Its harm is `TestKnownBugRestartsBesideDeadMembersStopLookups` |
 | `open_network_no_supervisor` lasts 20 minutes | Each 5 minutes keep the old limits. Only the required reconfiguration needs longer |
@@ -46,4 +52,7 @@
 | The golden files may count as restored | The test copies them, and a copy must be detected. `TestBackupFromBeforeTheUpgradeIsDetected` requires that a directory upgraded in place is not |
 | `TestSupervisorTurnsCertifiedReadsOffAndOn` ends with longer epochs | The old test was wrong: an epoch of 1 s is shorter than the period of a certificate. `TestHandoffsLeaveNoGapInCertificates` covers short ones |
 | Three tests are pinned to quorum reads | Those are the default again, and each has a certified counterpart or is covered by the scenarios |
+| `supervisor_outage_8h` has no limit on writes, and `adversary/certified_reads` none on latency | Both are outside those promises: a long outage, and 19% colluders |
 | The measure of a write freeze | It is another quantity, not a limit. The latency of stored writes includes what it omits |
+
+A model that wrote none of these changes checked them. It found four of our own repairs of [tests that failed by chance](tests-that-failed-by-chance.md) too lax, and one of those hid a bug.
