@@ -139,7 +139,7 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 		subject = records[0].Address()
 	}
 	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.IsReserved, options.RequiresLive = isReserved, daemon.RequiresLive(ctx)
+		options.IsReserved, options.RequiresLive, options.RequiresNewest = isReserved, daemon.RequiresLive(ctx), daemon.RequiresNewest(ctx)
 		return client.Write(signed, options, onDone)
 	})
 }
@@ -152,8 +152,8 @@ func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, 
 }
 
 // ProposeSequence is [Client.GetNextSequence] for a record that c publishes at once. Another device's later write
-// outranks that even if its write fails while the name is ahead of the clock. For such a name, ballot is a draft that the owner
-// must sign and publish before it uses sequence. If that fails with ErrSuperseded, call ProposeSequence again.
+// outranks that record even if its write fails where no clock orders the two. There, ballot is a draft that the owner
+// must sign and store with [Client.StartPutSigned] first. If that fails with ErrSuperseded, call ProposeSequence again.
 func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence uint64, ballot *Record, err error) {
 	proposal, err := queryGroup(ctx, c, "propose sequence of", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(lookup.Proposal, error)) env.Cancel {
 		return client.ProposeSequence(identity.ID(address.Owner), key, timeout, onDone)

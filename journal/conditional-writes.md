@@ -24,6 +24,13 @@ was alike with certified reads, and with members of 770dcd6.
 | Sign again after a lost ballot, to learn the outcome (on paper) | An ordinary put can land between the two, and the write then takes effect twice |
 | A random step for the sequence, as I first built it | The conditional write could then outrank an ordinary put that began up to 375 ms after it, and that it had not seen |
 
+A model tester of this fix found two faults:
+
+| Fault | Fix | Test |
+|---|---|---|
+| Writes whose ballot was in an unavailable range held the write window of their own range, and plain puts there took 8 s | The claim moves to the ballot's range meanwhile. It does not queue again, or all puts of a burst would finish last | `TestUnavailableRangeOfBallotsBlocksNoPutWithoutOne` |
+| Through one peer, a failed conditional write of a signed record replaced a later successful one whose sequence had been taken first | A conditional signed record gets 409 below any sequence that the peer has read or sent | `TestWriteThatRequiresTheNewestSequenceFailsBelowAFailedOne`, `TestConditionalWriteOfASignedRecordBelowItsBaseFails` |
+
 ## Cost
 
 A conditional write makes five reads and two writes in sequence, where it made two reads and one write. It needs two ranges, and its name gets one more permanent key. A write whose

@@ -50,8 +50,11 @@ second needs its own range of numbers. A second after the clock has passed K, a 
 | Write twice, the second time above every possible failed write | A concurrent put can land between the two, so one put takes effect twice |
 
 So the put stores its number in a [ballot](conditional-writes.md) before it sends the record, and the next writer reads that. `spec/ballot.pml` models it. The clock reaches the name one day, and a writer
-then reads no ballot. So a write with a ballot takes the very next number, and one without takes at least 128: that covers 127 consecutive failures
+then reads no ballot. So a write with a ballot takes a step of at most 1,024, or 1 after its own, and one without takes at least 4,096: that covers failures of three devices in turn, each with hundreds of retries
 (`TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName`). The JavaScript client signs the ballot that its peer proposes, and Go has `ProposeSequence`.
+
+At first every ballot took the very next number, and had to be the highest. A model tester showed that a near device then starved a far one (`TestNearDeviceStarvesNoPutOfAFarOne`). So an unconditional put proceeds below a
+higher ballot, and its random step avoids a tie.
 
 A model tester of clients found four faults in the wait and the limit:
 
@@ -69,14 +72,14 @@ that it lacks can exceed it. The alternative, to wait out the disagreement befor
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
-signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the smallest step even loses to it every time.
+signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it.
 
 ## Cost
 
 With a data or cache directory, each write of a name creates and removes an empty file, and waits for two syncs, which concurrent writes share. A directory that
 is read-only, full or hung fails those writes; the command line then names `--cache-dir` in its hint. Each put also queries the time, beside its read; concurrent puts share that.
 
-A put of a name that is ahead makes one more read and one more write, needs the ballot's range, and adds one permanent key for that name. Overlapping puts of such a name take turns.
+A put of a name that is ahead makes one more read and one more write, needs the ballot's range, and adds one permanent key for that name.
 
 The median of 500 sequential HTTP puts rose from 3.4 ms (3.1 to 3.7) at 770dcd6 to 4.3 ms (3.9 to 4.5) at 683a240. That is three alternating runs of four real peers on one idle
 machine, and includes all other changes between those commits, but not yet the time query of every put. A disk with slower syncs pays more.

@@ -10,7 +10,7 @@
  */
 #define WRITERS 3
 #define MAX_SEQUENCE 4
-/* Exceeds the number of ballots that follow one stored version. */
+/* Exceeds the sum of the steps of the ballots that follow one stored version. */
 #ifdef WEAK_NO_MINIMUM_STEP
 #define MINIMUM_STEP 1
 #else
@@ -83,12 +83,15 @@ active [WRITERS] proctype writer() {
 #ifndef WEAK_SEND_BEFORE_BALLOT_IS_STORED
 	/* Members acknowledge only the first record of a sequence, and none below a stored one. */
 end_ballot:	atomic {
-#ifdef WEAK_SHARED_BALLOT
+#if defined(AHEAD)
+		/* An unconditional write also proceeds below a higher ballot. */
+		true ->
+#elif defined(WEAK_SHARED_BALLOT)
 		sequence >= stored_ballot ->
 #else
 		sequence >= stored_ballot && !HAS(granted_ballots, sequence) ->
 #endif
-		stored_ballot = sequence; granted_ballots = granted_ballots | 1 << sequence
+		stored_ballot = MAX(stored_ballot, sequence); granted_ballots = granted_ballots | 1 << sequence
 	}
 #endif
 #if !defined(AHEAD) && !defined(WEAK_READ_BEFORE_BALLOT)
@@ -97,7 +100,7 @@ end_ballot:	atomic {
 end_send:	atomic {
 		record < sequence ->
 		assert(sequence > earlier);
-#ifndef UNCONDITIONAL
+#if !defined(UNCONDITIONAL) && !defined(AHEAD)
 		assert(!HAS(sent_records, sequence));
 #endif
 		base[sequence] = record; record = 0;

@@ -37,7 +37,7 @@ func TestMutationThatExpiresEveryRecordFailsARun(t *testing.T) {
 func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 	t.Parallel()
 	simulateAndExpect(t, 0, testnetPath, "testdata/two_devices.toml")
-	mutant := buildMutant(t, "internal/lookup/sequence.go", "c.chooseSequence(known, ", "c.chooseSequence(0, ")
+	mutant := buildMutant(t, "internal/lookup/sequence.go", "r.chooseSequence(known, ", "r.chooseSequence(0, ")
 	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
 }
 

@@ -8,10 +8,19 @@ import (
 
 // The keys of the options that the HTTP API passes to a write through the public client.
 type (
-	cancelCheckKey  struct{}
-	conditionKey    struct{}
-	requiresLiveKey struct{}
+	cancelCheckKey    struct{}
+	conditionKey      struct{}
+	requiresLiveKey   struct{}
+	requiresNewestKey struct{}
 )
+
+// WithRequiresNewest returns a context that sets lookup.WriteOptions.RequiresNewest for a signed record.
+func WithRequiresNewest(ctx context.Context) context.Context {
+	return context.WithValue(ctx, requiresNewestKey{}, true)
+}
+
+// RequiresNewest reports whether ctx comes from WithRequiresNewest.
+func RequiresNewest(ctx context.Context) bool { return ctx.Value(requiresNewestKey{}) != nil }
 
 // WithCondition returns a context that sets lookup.WriteOptions.Condition for a put or deletion.
 func WithCondition(ctx context.Context, condition func(lookup.GetResult) error) context.Context {

@@ -66,3 +66,10 @@ func TestConditionalWritesOfTwoDevicesLoseNoUpdate(t *testing.T) {
 	}
 	require.Positive(t, savedCount)
 }
+
+func TestConditionalWriteOfASignedRecordBelowItsBaseFails(t *testing.T) {
+	a, key := newAPITest(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
+	target := "/v1/records/" + key.Owner().String() + "/list?if_newer=succeed"
+	etag := a.expect(t, 200, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: 3}), nil}).header.Get("ETag")
+	a.expect(t, 409, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: 2}), []string{"If-Match", etag}})
+}

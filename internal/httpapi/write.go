@@ -126,7 +126,11 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	if signed.Address() != address {
 		return newBadRequest("the record is signed for %s, but the path names %s", signed.Address(), address)
 	}
-	return a.writeRecord(w, r, address, parsePrecondition(r, address), func() *pollen.PendingWrite {
+	check := parsePrecondition(r, address)
+	if check != nil {
+		r = r.WithContext(daemon.WithRequiresNewest(r.Context()))
+	}
+	return a.writeRecord(w, r, address, check, func() *pollen.PendingWrite {
 		if ifNewer == "succeed" {
 			return a.client.StartPutSigned(r.Context(), &signed)
 		}

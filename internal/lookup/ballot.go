@@ -16,7 +16,7 @@ import (
 // A ballot is the prepare phase of Paxos as an ordinary record, under a name derived from the key that it
 // orders. Its sequence has the same offset in its own era as that of the write. A writer sends nothing
 // until a quorum has acknowledged its ballot, so the next writer finds the sequence even of a write that
-// failed. Members acknowledge one record for each sequence, so no two writers get the same one.
+// failed. Members acknowledge one record for each sequence, so no two conditional writers get the same one.
 // spec/ballot.pml is the model.
 
 const (
@@ -33,7 +33,7 @@ var errPreempted = fmt.Errorf("%w: another device is writing the same name", Err
 // Proposal is the result of ProposeSequence.
 type Proposal struct {
 	Sequence uint64
-	// Ballot is nil, or a draft that the caller must sign and Write before it uses Sequence. After
+	// Ballot is nil, or a draft that the caller must sign and Write, with IsReserved, before it uses Sequence. After
 	// ErrSuperseded, it needs another Proposal.
 	Ballot *record.Record
 
@@ -48,7 +48,11 @@ func deriveBallotName(key keyspace.Key, era uint16) string {
 // readBallot ends r with a sequence above the latest ballot, and the next ballot.
 func (r *reservation) readBallot() {
 	c, name := r.client, deriveBallotName(r.key, r.seen.era)
-	r.cancelRead = c.readForWrite(record.DeriveKey(*r.owner, name), nil, r.deadline, func(seen observation) {
+	key := record.DeriveKey(*r.owner, name)
+	if r.onBallotRead != nil {
+		r.onBallotRead(key)
+	}
+	r.cancelRead = c.readForWrite(key, nil, r.deadline, func(seen observation) {
 		if seen.Err != nil {
 			r.finish(Proposal{}, fmt.Errorf("read the ballot of key %.8s: %w", r.key, seen.Err))
 			return
@@ -88,14 +92,25 @@ func (p *put) proposeSequence() {
 		p.ballot.hasYielded = proposal.isContended && p.options.Condition != nil && !p.ballot.hasYielded
 		switch {
 		case proposal.Ballot == nil:
+			p.moveWindowClaim(p.key)
 			p.finishAttempt(err)
 		case p.ballot.hasYielded:
+			p.moveWindowClaim(p.key)
 			p.finishAttempt(errPreempted)
 		default:
 			p.storeBallot(*proposal.Ballot)
 		}
 	}}
+	r.onBallotRead = p.moveWindowClaim
 	p.cancels = append(p.cancels, r.start(p.client.getRemainingTime(p.deadline)))
+}
+
+// moveWindowClaim counts p in the range of key, so that an unavailable range of ballots blocks no other.
+func (p *put) moveWindowClaim(key keyspace.Key) {
+	if key != p.claimedKey {
+		p.releaseWindow(false)
+		p.claimedKey, p.releaseWindow = key, p.client.writes.Continue(key, estimateSize(&p.draft))
+	}
 }
 
 func (p *put) storeBallot(draft record.Record) {
@@ -106,6 +121,7 @@ func (p *put) storeBallot(draft record.Record) {
 	}
 	p.ballot.signed = signed
 	job := &writeJob{client: p.client, deadline: p.deadline, isPut: true, isBallot: true, onDone: func(err error) {
+		p.moveWindowClaim(p.key)
 		switch {
 		case errors.Is(err, ErrSuperseded):
 			p.finishAttempt(errPreempted)
@@ -120,6 +136,8 @@ func (p *put) storeBallot(draft record.Record) {
 			p.finishAttempt(nil)
 		}
 	}}
+	// An unconditional put accepts a higher ballot, or a faster device could delay it for ever.
+	job.options.IsReserved = p.options.Condition == nil
 	p.cancels = append(p.cancels, job.stop)
 	job.startBatch([]entry{{record: signed, key: signed.Key()}})
 }
@@ -127,7 +145,7 @@ func (p *put) storeBallot(draft record.Record) {
 // finishBallot ends the batch of a ballot. Below a newer one, another writer may have got the same sequence.
 func (b *batch) finishBallot(outcome quorum.WriteOutcome) {
 	var err error
-	if outcome != quorum.WriteSaved {
+	if outcome != quorum.WriteSaved && !b.job.options.IsReserved {
 		err = ErrSuperseded
 	}
 	b.job.replaceBatch(b, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -218,6 +219,21 @@ func TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName(t *testing.
 	}
 }
 
+func TestSignerWithoutABallotOutranksAFailedPutWithOne(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, signer := c.addReader(proof), c.addReader(proof)
+	for index := range 100 {
+		stored := c.signValue(fmt.Sprint("pointer", index), convertToSequence(c.WallTime().Add(15*time.Second)))
+		c.storeRecord(stored, members)
+		stored = c.signValue(stored.Name, c.reserveSequence(signer, stored.Key()))
+		require.NoError(t, c.write(signer, stored))
+		failed := c.failPut(laptop, members, stored.Name)
+		require.Greater(t, c.reserveSequence(signer, stored.Key()), failed.Sequence, "case %d", index)
+	}
+}
+
 func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(16)
@@ -235,10 +251,64 @@ func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
 	}
 }
 
+func TestNearDeviceStarvesNoPutOfAFarOne(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Hour} {
+		c := newCluster(t)
+		members := c.addMembers(4)
+		proof := c.startGroup("*", 1, members)
+		near, far := c.addReader(proof), c.addReader(proof)
+		setLoopbackDelay(append(members, near)...)
+		far.delay = 150 * time.Millisecond
+		c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(lead))), members)
+		// Both clocks are in doubt, so both devices use ballots even without a lead.
+		for index, p := range append(members, near, far) {
+			p.SetClockOffset([]time.Duration{-3, -3, 3, 3, 60, 60}[index] * time.Second)
+		}
+		env.Repeat(near, 100*time.Millisecond, func() { c.startPut(near, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
+		for range 20 {
+			c.put(far, record.Record{Name: "pointer"})
+		}
+	}
+}
+
+func TestUnavailableRangeOfBallotsBlocksNoPutWithoutOne(t *testing.T) {
+	c := newCluster(t)
+	others := c.addMembers(4)
+	lower := c.startGroup("0", 1, c.addMembers(4))
+	writer := c.addReader(lower, c.startGroup("1", 1, others))
+	killPeers(others)
+	value := make([]byte, record.MaxValueSize)
+	for index := range 16 {
+		name := c.findNameApartFromBallot(lower.Config().Prefix, fmt.Sprint("list", index, "."))
+		c.startPut(writer, c.owner, record.Record{Name: name, Value: value}, requireVersion(nil))
+		c.RunFor(250 * time.Millisecond)
+	}
+	draft := record.Record{Name: c.findNameApartFromBallot(lower.Config().Prefix, "pointer"), Value: value}
+	require.NoError(t, c.runPut(writer, draft, WriteOptions{Timeout: 3 * time.Second}).err)
+}
+
+func TestWriteThatRequiresTheNewestSequenceFailsBelowAFailedOne(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer, failed := c.addReader(c.startGroup("*", 1, members)), c.signValue("list", 3)
+	dropWrites(members, true)
+	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
+	dropWrites(members, false)
+	write := func(r *record.Record) error {
+		return await(c, func(onDone func(error)) {
+			writer.client.Write([]*record.Record{r}, WriteOptions{IsReserved: true, RequiresNewest: true}, onDone)
+		})
+	}
+	err := write(c.signValue("list", 2))
+	require.ErrorIs(t, err, ErrSuperseded)
+	require.NotErrorIs(t, err, ErrOutcomeUnknown)
+	require.NoError(t, write(failed))
+}
+
 // findNameApartFromBallot returns a name in the range of lower whose ballot is in the other half of the ring.
-func (c *cluster) findNameApartFromBallot(lower keyspace.Prefix) string {
+func (c *cluster) findNameApartFromBallot(lower keyspace.Prefix, stem string) string {
 	for index := 0; ; index++ {
-		name := fmt.Sprint("pointer", index)
+		name := fmt.Sprint(stem, index)
 		if key := record.DeriveKey(c.owner.ID(), name); lower.Contains(key) && !lower.Contains(record.DeriveKey(c.owner.ID(), deriveBallotName(key, 0))) {
 			return name
 		}
@@ -251,7 +321,7 @@ func TestOnlyNamesThatAreFarAheadDependOnTheRangeOfTheirBallot(t *testing.T) {
 	lower := c.startGroup("0", 1, members)
 	writer := c.addReader(lower, c.startGroup("1", 1, others))
 	killPeers(others)
-	draft := record.Record{Name: c.findNameApartFromBallot(lower.Config().Prefix)}
+	draft := record.Record{Name: c.findNameApartFromBallot(lower.Config().Prefix, "pointer")}
 	setLoopbackDelay(append(members, writer)...)
 	for range 300 {
 		c.put(writer, draft)
@@ -290,10 +360,12 @@ func TestBallotInAReopenedRangeOrdersFailedPuts(t *testing.T) {
 	members := c.addMembers(4)
 	lower := c.startGroup("0", 1, members)
 	upper := c.startGroup("1", 1, c.addMembers(4), func(config *ring.Config) { config.Era = 3 })
-	name := c.findNameApartFromBallot(lower.Config().Prefix)
+	name := c.findNameApartFromBallot(lower.Config().Prefix, "pointer")
 	c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
 	failed := c.failPut(c.addReader(lower, upper), members, name)
-	require.Equal(t, failed.Sequence+1, c.put(c.addReader(lower, upper), record.Record{Name: name}).Sequence)
+	later := c.put(c.addReader(lower, upper), record.Record{Name: name})
+	require.Greater(t, later.Sequence, failed.Sequence)
+	require.LessOrEqual(t, later.Sequence, failed.Sequence+maxBallotStep)
 }
 
 func TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers(t *testing.T) {

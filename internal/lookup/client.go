@@ -68,8 +68,7 @@ type Client struct {
 	// reservations holds the highest sequence of each key that was reserved or passed to Write, until it is stored.
 	reservations *lru.Cache[keyInEra, uint64]
 	sent         sentSequences
-	// ownSequences holds the latest sequence that the client has chosen for each key.
-	ownSequences *lru.Cache[keyspace.Key, uint64]
+	ownSequences *lru.Cache[keyspace.Key, ownSequence]
 	// residueSalt is zero until deriveResidue draws it.
 	residueSalt      uint64
 	latestTimeSample timeSample
@@ -85,7 +84,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
 		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}},
-		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
+		ownSequences: lru.New[keyspace.Key, ownSequence](maxOwnSequences), puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
 	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}
 	c.sequenceTimeQueries = timeQueryPool{client: c, query: func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {

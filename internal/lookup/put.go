@@ -32,7 +32,9 @@ type put struct {
 	ballot        ballotState
 	cancels       []env.Cancel
 	cancelTimeout env.Cancel
+	// releaseWindow ends the claim on the write window, which counts in the range of claimedKey.
 	releaseWindow func(succeeded bool)
+	claimedKey    keyspace.Key
 }
 
 // Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved
@@ -76,6 +78,7 @@ func (p *put) enqueue() {
 		})
 		return
 	}
+	p.claimedKey = p.key
 	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, p.completeDraft)
 }
 

@@ -34,9 +34,10 @@ const (
 	toleratedLead = 100 << clockShift
 	// residueCount is the modulus of deriveResidue. It allows a key 2,000 writes a second without a lead.
 	residueCount = 1 << 7
-	// minStep exceeds the number of consecutive failed writes with a ballot that a write without one outranks.
-	minStep = residueCount
-	// contendedStepRange, 128 ms, makes a tie with another device unlikely. With maxSequenceLead and toleratedLead, it stays below a second.
+	// A write without a ballot outranks the failed ones with a ballot while their steps add up to less than its own.
+	// That is at least minStep, and minContendedStep, 16 ms, after a write of another client or with a ballot.
+	minStep, minContendedStep, maxBallotStep = residueCount, 16 << clockShift, 1 << 10
+	// contendedStepRange, 128 ms, makes a tie with another device unlikely. With the other leads and steps, it stays below a second.
 	contendedStepRange = 128 << clockShift
 	// maxOwnSequences limits the keys that a client can write in a burst with small steps.
 	maxOwnSequences = 1024
@@ -89,8 +90,10 @@ type reservation struct {
 	owner *identity.ID
 	// condition is that of WriteOptions. If it is set, the proposal always has a ballot.
 	condition func(GetResult) error
-	deadline  time.Duration
-	onDone    func(Proposal, error)
+	// onBallotRead, if set, runs before the reservation waits for the range of the ballot.
+	onBallotRead func(keyspace.Key)
+	deadline     time.Duration
+	onDone       func(Proposal, error)
 
 	queryCount                           int
 	cancelRead, cancelSample, cancelWait env.Cancel
@@ -207,45 +210,54 @@ func (r *reservation) waitForClock(wait time.Duration) {
 	})
 }
 
-// reserveNext returns a sequence above known. A ballot prevents ties, so it takes no random step. A write
-// without a ballot that chooses its sequence later then outranks it, by the clock or by minStep.
+// ownSequence is the latest sequence that a client has chosen for a key.
+type ownSequence struct {
+	sequence  uint64
+	hasBallot bool
+}
+
+// reserveNext returns a sequence above known, if its era has one. It follows the clock, so that it
+// also outranks the failed writes of other clients, which the quorum may not know.
 func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error) {
-	c := r.client
 	if known == record.RevocationSequence {
 		return Proposal{}, errWriteRevoked
 	}
-	// Small steps serve only a client's own burst. After a large one, the next writer may need a ballot.
-	var minStepRange uint64
-	if own, _ := c.ownSequences.Get(r.key); own != known && r.owner != nil {
-		minStepRange = contendedStepRange
-	}
-	sequence := c.chooseSequence(known, r.seen.era, r.clock, minStepRange, r.key)
+	sequence := r.chooseSequence(known, hasBallot)
 	if sequence == known {
 		return Proposal{}, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
 	}
-	if hasBallot {
-		sequence = max(known, sequence&^maxEraOffset+r.clock) + 1
-	}
-	c.markReserved(r.key, sequence)
-	c.ownSequences.Add(r.key, sequence)
+	r.client.markReserved(r.key, sequence)
+	r.client.ownSequences.Add(r.key, ownSequence{sequence, hasBallot})
 	return Proposal{Sequence: sequence}, nil
 }
 
-// chooseSequence returns a number above known, if its era has one. It follows clock, so that it
-// also outranks the failed writes of other clients, which the quorum may not know. The random step and
-// residue keep two clients from choosing the same number.
-func (c *Client) chooseSequence(known uint64, era uint16, clock, minStepRange uint64, key keyspace.Key) uint64 {
-	eraStart := max(uint64(era), known>>record.EraShift) << record.EraShift
-	now := eraStart + clock
-	base, limit := max(known, now), now+maxSequenceLead
-	var maxStep uint64
-	if base < limit {
-		maxStep = (limit - base) / 2
-	} else {
-		maxStep = min((base-limit)>>clockShift, maxStepWhileAhead)
+// chooseSequence adds a step to known or the clock. Its random part and residue keep two clients from choosing the same number.
+func (r *reservation) chooseSequence(known uint64, hasBallot bool) uint64 {
+	c, eraStart := r.client, max(uint64(r.seen.era), known>>record.EraShift)<<record.EraShift
+	base, limit := max(known, eraStart+r.clock), eraStart+r.clock+maxSequenceLead
+	own, exists := c.ownSequences.Get(r.key)
+	isOwn := exists && own.sequence == known
+	var step uint64
+	switch {
+	case hasBallot && (r.condition != nil || isOwn):
+		// An ordinary put that chooses later outranks a conditional one, and repeated failures add little.
+		step = 1
+	case hasBallot:
+		step = 1 + c.env.Random().Uint64N(maxBallotStep)
+	default:
+		least, stepRange := uint64(minStep), (limit-base)/2
+		if base >= limit {
+			stepRange = min((base-limit)>>clockShift, maxStepWhileAhead)
+		}
+		// Small steps serve only a client's own burst. After a large one, the next writer may need a ballot.
+		if !isOwn || own.hasBallot || r.measureExcess(known) > 0 {
+			if least = minContendedStep; r.owner != nil {
+				stepRange = max(stepRange, contendedStepRange)
+			}
+		}
+		step = least + c.env.Random().Uint64N(stepRange+1)
+		step += (c.deriveResidue(r.key) - base - step) % residueCount
 	}
-	step := minStep + c.env.Random().Uint64N(max(maxStep, minStepRange)+1)
-	step += (c.deriveResidue(key) - base - step) % residueCount
 	return base + min(step, eraStart+maxEraOffset-base)
 }
 

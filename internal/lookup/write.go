@@ -24,6 +24,9 @@ type WriteOptions struct {
 	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
 	// instead of being sent after its expiry. Lifetime implies it.
 	RequiresLive bool
+	// RequiresNewest makes a Write fail unsent if the client has read or sent a higher sequence. A failed write
+	// with one could replace it later.
+	RequiresNewest bool
 	// CheckCancelled, if set, returns an error once the caller may have given up. A Put calls it after it has
 	// chosen its sequence: one from after the failure could outrank the caller's later writes.
 	CheckCancelled func() error
@@ -51,7 +54,7 @@ type writeJob struct {
 	deadline time.Duration
 	// isPut says that the caller holds the write window.
 	isPut bool
-	// isBallot says that the only record is a ballot. It must be the newest one, and only quorum reads need to find it.
+	// isBallot says that the only record is a ballot. It must be the newest one unless IsReserved is set, and only quorum reads need to find it.
 	isBallot bool
 	// confirm, if set, runs when a quorum has the records, which count as stored only if it succeeds.
 	confirm func(onDone func(error)) env.Cancel
@@ -74,6 +77,9 @@ type writeJob struct {
 // does not stop the other records. Of several records of one key, only the newest is sent.
 func (c *Client) Write(records []*record.Record, options WriteOptions, onDone func(error)) env.Cancel {
 	entries, err := c.prepareEntries(records)
+	for index := 0; err == nil && options.RequiresNewest && index < len(entries); index++ {
+		err = c.checkNewest(entries[index])
+	}
 	if err != nil || len(entries) == 0 {
 		return c.env.After(0, func() { onDone(err) })
 	}
@@ -85,6 +91,17 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 	offset := c.env.Random().IntN(len(entries))
 	job.checkExpiryAndStart(slices.Concat(entries[offset:], entries[:offset]))
 	return job.stop
+}
+
+func (c *Client) checkNewest(e entry) error {
+	switch known := max(c.cache.getMinVersion(e.key).Sequence, c.sent.highest[newKeyInEra(e.key, e.record.Sequence)]); {
+	case known <= e.record.Sequence:
+		return nil
+	case known == record.RevocationSequence:
+		return errWriteRevoked
+	default:
+		return fmt.Errorf("%w: record %q has sequence %d, and a stored or failed write has %d", ErrSuperseded, e.record.Name, e.record.Sequence, known)
+	}
 }
 
 // prepareEntries verifies records and returns the newest of each key, in key order.

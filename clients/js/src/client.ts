@@ -312,7 +312,7 @@ export class PollenClient {
       const next = await reserveWithBallot(
         deadline,
         () => this.#reserveSequence(key.owner, draft.name, deadline, { ...lifetime, ballot: "true" }),
-        (ballot) => this.#storeSigned(key.sign(this.networkId, ballot), deadline),
+        (ballot) => this.#storeSigned(key.sign(this.networkId, ballot), deadline, { if_newer: "succeed" }),
       );
       const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
       const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };

@@ -115,6 +115,16 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 	return func(succeeded bool) { q.release(w, succeeded) }
 }
 
+// Continue is Enqueue for a write that has just released its claim, and goes on at once in the range of key.
+func (q *Queue) Continue(key keyspace.Key, size int) (release func(succeeded bool)) {
+	w := &queuedWrite{key: key, size: size, startedAt: q.env.Now(), expectedDuration: q.duration}
+	if route := q.findRoute(key); route != nil {
+		w.prefix = route.Config().Prefix
+	}
+	q.running = append(q.running, w)
+	return func(succeeded bool) { q.release(w, succeeded) }
+}
+
 func insertSorted(writes []*queuedWrite, w *queuedWrite) []*queuedWrite {
 	return slices.Insert(writes, sort.Search(len(writes), func(index int) bool { return writes[index].virtualEnd > w.virtualEnd }), w)
 }
