@@ -69,6 +69,13 @@ That last fix is the dearest. In 400 simulated seconds of `calm.toml` with 130 p
 570 / 1,380 ms at p50 / p99, and the mean upload by 4% (one run each). The names of such devices get one more key. A group whose clocks agree pays nothing. The disagreement is estimated from one quorum, so members
 that it lacks can exceed it. The alternative, to wait out the disagreement before each send, would cost those devices seconds.
 
+A model tester of ballots found two more:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A fast device stored only its ballot. The next writer followed that and failed, and a third, who saw no lead in the name, lost to it | A writer follows a ballot that is ahead only once the name or its clock has, which can take 9 s | `TestFailedPutInheritsNoLeadFromTheBallotOfAFasterClock` |
+| A signer without ballots waited again for each version that a watch of its peer delivered | Only the versions known at its read count | `TestWatchDoesNotProlongTheWaitOfAReservation` |
+
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that

@@ -45,28 +45,44 @@ func deriveBallotName(key keyspace.Key, era uint16) string {
 	return fmt.Sprintf("%s%d/%x", ballotPrefix, era, key[:])
 }
 
-// readBallot ends r with a sequence above the latest ballot, and the next ballot.
+// readBallot reads the ballot once, and passes it to followBallot.
 func (r *reservation) readBallot() {
-	c, name := r.client, deriveBallotName(r.key, r.seen.era)
+	name := deriveBallotName(r.key, r.seen.era)
+	if name == r.ballotName {
+		r.followBallot(clockWaitMargin)
+		return
+	}
 	key := record.DeriveKey(*r.owner, name)
 	if r.onBallotRead != nil {
 		r.onBallotRead(key)
 	}
-	r.cancelRead = c.readForWrite(key, nil, r.deadline, func(seen observation) {
-		if seen.Err != nil {
+	r.cancelRead = r.client.readForWrite(key, nil, r.deadline, func(seen observation) {
+		if r.ballot, r.ballotName = seen, name; seen.Err != nil {
 			r.finish(Proposal{}, fmt.Errorf("read the ballot of key %.8s: %w", r.key, seen.Err))
-			return
+		} else {
+			r.followBallot(0)
 		}
-		latest := moveToEra(getVersion(seen.Record).Sequence, r.seen.era)
-		proposal, err := r.reserveNext(max(r.findKnown(), latest), true)
-		if err == nil {
-			// Two writers of one sequence must sign different ballots.
-			nonce := binary.BigEndian.AppendUint64(nil, c.env.Random().Uint64())
-			proposal.Ballot = &record.Record{Owner: *r.owner, Name: name, Sequence: moveToEra(proposal.Sequence, seen.era), ExpiresAt: ballotExpiry, Value: nonce}
-			proposal.isContended = seen.Record != nil && latest > getVersion(r.seen.Record).Sequence
-		}
-		r.finish(proposal, err)
 	})
+}
+
+// followBallot ends r with a sequence above the latest ballot, and the next ballot. If a faster clock has taken only the
+// ballot ahead, a later writer would not look there. So r starts again after retryDelay, until the key or the clock has followed.
+func (r *reservation) followBallot(retryDelay time.Duration) {
+	c, stored := r.client, getVersion(r.seen.Record).Sequence
+	latest := moveToEra(getVersion(r.ballot.Record).Sequence, r.seen.era)
+	if excess := r.measureExcess(latest); excess > 0 && excess <= uint64(maxClockWait.Milliseconds()) && latest > stored+minContendedStep-maxBallotStep {
+		r.stop()
+		r.cancelWait = c.env.After(min(retryDelay, c.getRemainingTime(r.deadline)), func() { r.start(c.getRemainingTime(r.deadline)) })
+		return
+	}
+	proposal, err := r.reserveNext(max(r.findKnown(), latest), true)
+	if err == nil {
+		// Two writers of one sequence must sign different ballots.
+		nonce := binary.BigEndian.AppendUint64(nil, c.env.Random().Uint64())
+		proposal.Ballot = &record.Record{Owner: *r.owner, Name: r.ballotName, Sequence: moveToEra(proposal.Sequence, r.ballot.era), ExpiresAt: ballotExpiry, Value: nonce}
+		proposal.isContended = r.ballot.Record != nil && latest > stored
+	}
+	r.finish(proposal, err)
 }
 
 func moveToEra(sequence uint64, era uint16) uint64 {

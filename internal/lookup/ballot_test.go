@@ -184,7 +184,7 @@ func TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot(t *testing.T) 
 	})
 }
 
-func TestConditionalPutOutranksAFailedOneAtOnce(t *testing.T) {
+func TestConditionalPutOutranksAFailedOneOfAFasterClock(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	proof := c.startGroup("*", 1, members)
@@ -200,6 +200,24 @@ func TestConditionalPutOutranksAFailedOneAtOnce(t *testing.T) {
 	later := c.runPut(other, record.Record{Name: "counter"}, requireVersion(nil))
 	require.NoError(t, later.err)
 	require.Greater(t, later.attempts[0].Sequence, failed.attempts[0].Sequence)
+}
+
+func TestFailedPutInheritsNoLeadFromTheBallotOfAFasterClock(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	fast, laptop, phone := c.addReader(proof), c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(time.Minute)
+	dropWrites(members, true)
+	var failed *putOutcome
+	for _, device := range []*testPeer{fast, laptop} {
+		failed = c.startPut(device, c.owner, record.Record{Name: "list"}, requireVersion(nil))
+		require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+		device.Kill()
+	}
+	c.RunFor(time.Second)
+	dropWrites(members, false)
+	require.Greater(t, c.put(phone, record.Record{Name: "list"}).Sequence, failed.attempts[0].Sequence)
 }
 
 func TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName(t *testing.T) {
@@ -252,17 +270,23 @@ func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
 }
 
 func TestNearDeviceStarvesNoPutOfAFarOne(t *testing.T) {
-	for _, lead := range []time.Duration{0, time.Hour} {
-		c := newCluster(t)
+	for name, test := range map[string]struct {
+		lead time.Duration
+		// seconds holds the clock offsets of the members, the near device and the far one.
+		seconds []int
+	}{
+		"name is ahead": {time.Hour, make([]int, 6)}, "both clocks in doubt": {0, []int{-3, -3, 3, 3, 60, 60}}, "near clock in doubt": {0, []int{-3, -3, 3, 3, 60, -2}},
+	} {
+		t.Log(name)
+		c, lead, seconds := newCluster(t), test.lead, test.seconds
 		members := c.addMembers(4)
 		proof := c.startGroup("*", 1, members)
 		near, far := c.addReader(proof), c.addReader(proof)
 		setLoopbackDelay(append(members, near)...)
 		far.delay = 150 * time.Millisecond
 		c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(lead))), members)
-		// Both clocks are in doubt, so both devices use ballots even without a lead.
 		for index, p := range append(members, near, far) {
-			p.SetClockOffset([]time.Duration{-3, -3, 3, 3, 60, 60}[index] * time.Second)
+			p.SetClockOffset(time.Duration(seconds[index]) * time.Second)
 		}
 		env.Repeat(near, 100*time.Millisecond, func() { c.startPut(near, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
 		for range 20 {
@@ -418,4 +442,17 @@ func TestReservationWithoutABallotWaitsForAFastClock(t *testing.T) {
 	key := c.put(fast, record.Record{Name: "pointer"}).Key()
 	sequence := c.reserveSequence(signer, key)
 	require.Less(t, sequence, convertToSequence(c.WallTime().Add(time.Second)))
+}
+
+func TestWatchDoesNotProlongTheWaitOfAReservation(t *testing.T) {
+	c := newCluster(t)
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	fast, signer := c.addReader(proof), c.addReader(proof)
+	fast.SetClockOffset(3 * time.Second)
+	key := c.put(fast, record.Record{Name: "pointer"}).Key()
+	signer.client.Watch(key, func(GetResult) {})
+	env.Repeat(fast, time.Second, func() { c.startPut(fast, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
+	for range 5 {
+		c.reserveSequence(signer, key)
+	}
 }

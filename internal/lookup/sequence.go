@@ -98,6 +98,11 @@ type reservation struct {
 	queryCount                           int
 	cancelRead, cancelSample, cancelWait env.Cancel
 	seen                                 observation
+	// seenSequence is the highest that the client had read by then.
+	seenSequence uint64
+	// ballot is the result of the read of ballotName, once that is set.
+	ballot     observation
+	ballotName string
 	// clock is the time as a sequence offset.
 	clock uint64
 	// isClockInDoubt says that another device with the same clock may have got another limit for it.
@@ -108,7 +113,8 @@ func (r *reservation) start(timeout time.Duration) env.Cancel {
 	c := r.client
 	r.deadline, r.queryCount = c.computeDeadline(timeout), 2
 	r.cancelRead = c.readForWrite(r.key, r.condition, r.deadline, func(seen observation) {
-		r.seen = seen
+		// A version that the client finds after this is concurrent, and must not prolong a wait.
+		r.seen, r.seenSequence = seen, max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence)
 		r.finishQuery(seen.Err)
 	})
 	r.sampleClock()
@@ -167,7 +173,7 @@ func (r *reservation) finishQuery(err error) {
 func (r *reservation) findKnown() uint64 {
 	c, slot := r.client, keyInEra{r.key, r.seen.era}
 	reserved, _ := c.reservations.Get(slot)
-	return max(getVersion(r.seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence, reserved, c.sent.highest[slot])
+	return max(r.seenSequence, reserved, c.sent.highest[slot])
 }
 
 // measureExcess returns how many milliseconds known is beyond the reach of the random steps, or zero
@@ -189,11 +195,11 @@ func (r *reservation) selectOrder() {
 		r.finish(r.reserveNext(r.findKnown(), false))
 		return
 	}
-	if r.owner != nil {
-		r.readBallot()
-	}
 	if canWait {
 		r.waitForClock(time.Duration(excessMilliseconds)*time.Millisecond + clockWaitMargin)
+	}
+	if r.owner != nil {
+		r.readBallot()
 	}
 }
 
