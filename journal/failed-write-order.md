@@ -67,14 +67,15 @@ A model tester of clients found four faults in the wait and the limit:
 
 That last fix is the dearest. In 400 simulated seconds of `calm.toml` with 130 peers, quorum reads and five times its writes, where about a third of the clocks are that wrong, it raised a write from 517 / 960 ms to
 570 / 1,380 ms at p50 / p99, and the mean upload by 4% (one run each). The names of such devices get one more key. A group whose clocks agree pays nothing. The disagreement is estimated from one quorum, so members
-that it lacks can exceed it. The alternative, to wait out the disagreement before each send, would cost those devices seconds.
+that it lacks can exceed it. My first margin left out the rounding of the votes, which the test showed once its timing had moved. The alternative, to wait out the disagreement before each send, would cost those devices seconds.
 
-A model tester of ballots found two more:
+A model tester of ballots found three more:
 
 | Fault | Fix | Test |
 |---|---|---|
 | A fast device stored only its ballot. The next writer followed that and failed, and a third, who saw no lead in the name, lost to it | A writer follows a ballot that is ahead only once the name or its clock has, which can take 9 s | `TestFailedPutInheritsNoLeadFromTheBallotOfAFasterClock` |
 | A signer without ballots waited again for each version that a watch of its peer delivered | Only the versions known at its read count | `TestWatchDoesNotProlongTheWaitOfAReservation` |
+| With a dead member and a wrong clock in a group of four, each put waited 0.6 s for more votes on the time | A local clock that fits the disputed median suffices | `TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock` |
 
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 

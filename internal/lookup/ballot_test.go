@@ -399,7 +399,7 @@ func TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers(t *testing.T) {
 	for index, p := range members {
 		p.SetClockOffset(time.Duration(index/2*4-2) * time.Second)
 	}
-	for offset := -12 * time.Second; offset <= 12*time.Second; offset += time.Second {
+	for offset := -12 * time.Second; offset <= 12*time.Second; offset += 50 * time.Millisecond {
 		name, laptop, phone := fmt.Sprint("pointer", offset), c.addReader(proof), c.addReader(proof)
 		laptop.SetClockOffset(offset)
 		phone.SetClockOffset(offset)
@@ -455,4 +455,17 @@ func TestWatchDoesNotProlongTheWaitOfAReservation(t *testing.T) {
 	for range 5 {
 		c.reserveSequence(signer, key)
 	}
+}
+
+func TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	setLoopbackDelay(append(members, writer)...)
+	members[0].SetClockOffset(time.Hour)
+	killPeers(members[3:])
+	for range 5 {
+		c.put(writer, record.Record{Name: "pointer"})
+	}
+	require.NoError(t, c.runPut(writer, record.Record{Name: "pointer"}, WriteOptions{Timeout: lateVoteTimeout}).err)
 }

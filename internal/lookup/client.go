@@ -88,7 +88,11 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 	}
 	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}
 	c.sequenceTimeQueries = timeQueryPool{client: c, query: func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
-		return c.queryNetworkTime(key, deadline, 0, quorum.MedianTime.IsUsable, onDone)
+		// A local clock that fits even a disputed median needs no further votes.
+		isSufficient := func(median quorum.MedianTime) bool {
+			return median.IsUsable() || e.WallTime().Sub(median.Time).Abs() <= maxClockError
+		}
+		return c.queryNetworkTime(key, deadline, 0, isSufficient, onDone)
 	}}
 	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})

@@ -129,7 +129,8 @@ func (r *reservation) sampleClock() {
 		clockError, deviation := sample.endedAt.wall.Sub(sample.median.Time), sample.median.EstimateDeviation()
 		r.isClockInDoubt = deviation > 0 && clockError.Abs() > maxClockError
 		// A clock that another quorum may leave as it is must not be limited, because its writer stores no ballot.
-		if clockError.Abs() > maxClockError+deviation {
+		// The rounding and the age of the votes add to the deviation.
+		if !r.isClockInDoubt || clockError.Abs() > maxClockError+deviation+maxTimeVoteAge {
 			clockError = min(max(clockError, -maxClockError), maxClockError)
 		}
 		r.clock = convertToSequence(sample.median.Add(clockError))
