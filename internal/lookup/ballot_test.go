@@ -223,6 +223,7 @@ func TestFailedPutInheritsNoLeadFromTheBallotOfAFasterClock(t *testing.T) {
 func TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
+	setLoopbackDelay(members...)
 	proof := c.startGroup("*", 1, members)
 	laptop, phone := c.addReader(proof), c.addReader(proof)
 	for index := range 16 {
@@ -240,6 +241,7 @@ func TestPutWithoutABallotOutranksAFailedOneAsTheClockReachesTheName(t *testing.
 func TestSignerWithoutABallotOutranksAFailedPutWithOne(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
+	setLoopbackDelay(members...)
 	proof := c.startGroup("*", 1, members)
 	laptop, signer := c.addReader(proof), c.addReader(proof)
 	for index := range 100 {
@@ -382,8 +384,11 @@ func TestNameThatIsAheadCanBeDeletedFromAFullRange(t *testing.T) {
 func TestBallotInAReopenedRangeOrdersFailedPuts(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
+	setLoopbackDelay(members...)
 	lower := c.startGroup("0", 1, members)
-	upper := c.startGroup("1", 1, c.addMembers(4), func(config *ring.Config) { config.Era = 3 })
+	others := c.addMembers(4)
+	setLoopbackDelay(others...)
+	upper := c.startGroup("1", 1, others, func(config *ring.Config) { config.Era = 3 })
 	name := c.findNameApartFromBallot(lower.Config().Prefix, "pointer")
 	c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
 	failed := c.failPut(c.addReader(lower, upper), members, name)

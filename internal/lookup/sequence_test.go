@@ -131,6 +131,7 @@ func TestPutIsNotSentOnceItsCallerHasGivenUp(t *testing.T) {
 func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
+	setLoopbackDelay(members...)
 	proof := c.startGroup("*", 1, members)
 	laptop, phone := c.addReader(proof), c.addReader(proof)
 	lostCount := 0

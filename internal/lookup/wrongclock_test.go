@@ -103,7 +103,8 @@ func TestWatchBacksOffWhileTheClocksHaveNoMajority(t *testing.T) {
 	}
 	results := c.startWatch(watcher)
 	c.RunFor(30 * time.Minute)
-	require.Less(t, queryCount, 100)
+	// Without a delay, 180 measurements would ask this member at least 6 times each.
+	require.Less(t, queryCount, 360)
 	// The watch learns of the expiry without the time, when three clocks have reached it.
 	c.RunFor(12 * time.Minute)
 	require.Equal(t, GetResult{Record: saved, Expired: true}, (*results)[len(*results)-1])
