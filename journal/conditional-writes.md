@@ -34,7 +34,7 @@ A model tester of this fix found two faults:
 ## Cost
 
 A conditional write makes five reads and two writes in sequence, where it made two reads and one write. It needs two ranges, and its name gets one more permanent key. A write whose
-ballot is outranked between its last two reads fails with an unknown outcome. To make that rare, a writer that finds a ballot without its write first waits once. `If-Match: *` can time out beside another device's frequent plain puts.
+ballot is outranked between its last two reads fails with an unknown outcome. To make that rare, a writer that finds a ballot without its write first waits once. `If-Match: *` can time out beside another device's frequent plain puts (`TestKnownBugFrequentPutsStarveAConditionThatAlwaysHolds`).
 
 ## Open
 

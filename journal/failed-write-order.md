@@ -19,7 +19,7 @@ A model tester of this fix found 2 failed puts in 2,000 overlapping pairs, on na
 later replaced that by the wait below, which left 1 tie in 128 for two new clients on a hot name. With ballots, a lead is harmless again. So a put that follows another device's write draws from at least
 32,768 numbers (`TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed`), and a name that several devices write over 15 times a second uses ballots. Signers without ballots keep the narrow steps.
 
-**Open:** two puts can still draw one number, where 770dcd6 had 1 in 2^18 (`TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence`). They fail, and a retry settles it. On paper, members that ordered a tie by hash would
+**Open:** two puts can still draw one number, where 770dcd6 had 1 in 2^18 (`TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence`). With ballots, it takes three overlapping writes, and is then at most 1 in 1,024. They fail, and a retry settles it. On paper, members that ordered a tie by hash would
 report two records of one sequence as saved, a second signature could show a reader the two values in turn, and a ballot for every put would double the keys.
 
 I rejected one high-water mark for all names. It needs fewer syncs, but one write with a fast clock would move every name ahead.
@@ -80,7 +80,8 @@ A model tester of ballots found three more:
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
-signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it.
+signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it. Without a ballot, two equally wrong clocks
+also keep their order only after the disagreement of the members' clocks.
 
 ## Cost
 

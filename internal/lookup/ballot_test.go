@@ -474,3 +474,16 @@ func TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock(t *testing.T)
 	}
 	require.NoError(t, c.runPut(writer, record.Record{Name: "pointer"}, WriteOptions{Timeout: lateVoteTimeout}).err)
 }
+
+func TestKnownBugFrequentPutsStarveAConditionThatAlwaysHolds(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	near, far := c.addReader(proof), c.addReader(proof)
+	setLoopbackDelay(append(members, near)...)
+	far.delay = 150 * time.Millisecond
+	env.Repeat(near, 100*time.Millisecond, func() { c.startPut(near, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
+	outcome := c.runPut(far, record.Record{Name: "pointer"}, WriteOptions{Condition: func(GetResult) error { return nil }})
+	require.Empty(t, outcome.attempts)
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, outcome.err) })
+}

@@ -1,0 +1,28 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+func TestKnownBugBlobWithALifetimeAsksAnUnavailableRangeForTheTime(t *testing.T) {
+	c := newCluster(t)
+	others := c.addMembers(4)
+	lower := c.startGroup("0", 1, c.addMembers(4))
+	writer := c.addReader(lower, c.startGroup("1", 1, others))
+	killPeers(others)
+	unsentCount := 0
+	for index := range 16 {
+		// A blob that is not sent has failed before its expiry, and so its range, was known.
+		if len(c.runPut(writer, record.Record{Kind: record.KindBlob, Value: fmt.Append(nil, index)}, WriteOptions{Lifetime: time.Hour}).attempts) == 0 {
+			unsentCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "blobs got no time", func(t require.TestingT) { require.Zero(t, unsentCount, "blobs got no time") })
+}
