@@ -20,3 +20,8 @@ Only a daemon that is cut off may fail a lookup beside f lost members, and it mu
 ## The production check
 
 Its load and watches ended after 10 minutes, which is about the length of its faults. So its last fault could run without load, and one run failed because its watches had stopped. The bound is 20 minutes now.
+
+With that, one run passed with quorum reads and one with certified reads, each in 12 minutes on five shared cores. Their outages lasted up to 42 s, against a limit of 60; the failed run had one of 47 s.
+A run that was starved of processor time did not heal in its turnover.
+
+**It is not in CI.** Beside the other steps it can be starved, and after them CI would take 20 minutes. Two passes also say little about how often it fails by chance, and one such failure refuses a correct change.

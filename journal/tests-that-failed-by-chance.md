@@ -22,7 +22,14 @@ At 113616d, about two tests failed on each seed. No seed was changed.
 | The setup met another handoff | `TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered`, `TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf` | It lets that end |
 | The first round with a precommit had no quorum of them | The tests of `yield_test.go` | They take the first with one |
 | A member had not contacted the supervisor when the firewalls closed | `TestHealthShowsThatFirewallsKeepNewClientsOut` | It waits for a lease |
+| Five crashed members of one group included three of the other | `TestReadersLeaveTheWitnessesOfAFailedRange` | Twice the peers, so that groups seldom share so many |
 | A limit on a random time | `TestFormerMemberThatAloneHoldsTheActivationPassesItOn` | The first member has the old 30 s. The others pull from random members, and have a minute in all, which is weaker |
 | The same | `TestRingFollowsPopulation` | The median of 13 seeds instead of 5, with the same limit |
 | Mirrored votes counted as occasions for a rival tactic | `TestSeedReproducesScenarioWithAllStrategies` | Each of the two must act in a run without rivals |
 | Sampled colluders and old disks exceed f in one seed of 30 | The same | Only that assumption may break, and it excuses nothing |
+
+## Not resolved
+
+- The overload scenario passed seeds 4 to 12 with both kinds of read, seed 5 included, so we could not trace its old failure. The product has changed since.
+- The bug of `TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls` did not show on one seed of 13.
+- The five node tests of the [network updates](network-updates.md) were never named, so we cannot say whether they are among these.

@@ -14,7 +14,7 @@ import (
 
 func TestReadersLeaveTheWitnessesOfAFailedRange(t *testing.T) {
 	const clientCount = 8
-	n := startNetwork(t, 28, 7, 1, disableResizes, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
+	n := startNetwork(t, 56, 7, 1, disableResizes, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
 	configs := n.waitUntilHealthy(time.Minute)
 	if !configs[0].Prefix.Contains(deriveKey(buildName(0))) {
 		configs[0], configs[1] = configs[1], configs[0]
@@ -30,6 +30,7 @@ func TestReadersLeaveTheWitnessesOfAFailedRange(t *testing.T) {
 			n.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 		}
 	}
+	// listMembers puts the peers with one slot first, so the key's range keeps its quorum.
 	crashPeers(n.listMembers(configs[1])[:5])
 	for _, n.client = range clients {
 		n.readWithCounts(buildName(0), lookup.GetOptions{})
