@@ -50,3 +50,5 @@ The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTh
 - Wrong clocks can misorder two restores, or a restore and a reopening (`TestSecondRestoreOutranksOneWithAQuorumOfFastClocks`). Nothing else orders histories that know nothing of each other. One fast proposer sufficed at first,
   so voters allow a minute of difference, and a day only after a failed attempt (`TestSecondRestoreOutranksOneWhoseProposerHadAFastClock`).
 - A quorum of later peers that hears from nobody serves like [the old members of a reopened range](old-members-after-reopening.md).
+  If the supervisor is down, the restored members cannot find it, and outrank its writes (`TestWritesOfALaterGroupSurviveARestoreThatItHasNotHeardOf`). Waiting for the supervisor would save those, but the key replacement gives them up anyway, so that was not built.
+- Two leads of the fourth tester are untried: a peer with a slow clock takes an abandoned reopening for a new one, and a peer without slots in its backup takes an earlier restore's generation for a new one. The key replacement covers both.
