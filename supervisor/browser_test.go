@@ -103,7 +103,7 @@ func TestOutageAndRecoveryInBrowser(t *testing.T) {
 	b.waitForText(`circle[transform="rotate(180)"]`, "11*: ok")
 	b.waitForText("#ranges", "10*\tok\t4 of 4")
 	b.waitForText("#counters", "Registered peers\n8")
-	b.waitForText("#builds", " +certify\n8")
+	b.waitForText("#builds", " +certify +shrink\n8")
 
 	d.stopPeers()
 	b.waitForText("#summary.unavailable", "Ranges: 4 unavailable.")

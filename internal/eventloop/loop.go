@@ -93,10 +93,12 @@ type Options struct {
 // Loop runs callbacks one at a time. Post and Do are safe on any goroutine. The methods of
 // env.Env are safe inside a callback, and on the constructing goroutine before Run starts.
 type Loop struct {
-	socket  Socket
-	options Options
-	random  *rand.Rand
-	posted  postQueue
+	socket Socket
+	// closeSocket returns only when the port is free. A second Close of a socket does not wait for the first.
+	closeSocket func()
+	options     Options
+	random      *rand.Rand
+	posted      postQueue
 	// turnRequests wakes the goroutine that runs posted callbacks.
 	turnRequests chan struct{}
 
@@ -124,7 +126,10 @@ func New(socket Socket, options Options) *Loop {
 	if options.Clock == nil {
 		options.Clock = systemClock{origin: time.Now().Add(-time.Second)}
 	}
-	return &Loop{socket: socket, options: options, random: rand.New(&systemSource{clock: options.Clock}), turnRequests: make(chan struct{}, 1)}
+	return &Loop{
+		socket: socket, closeSocket: sync.OnceFunc(func() { _ = socket.Close() }), options: options,
+		random: rand.New(&systemSource{clock: options.Clock}), turnRequests: make(chan struct{}, 1),
+	}
 }
 
 // Run passes datagrams to receive, which must not retain them, until ctx ends or the socket
@@ -135,7 +140,7 @@ func (l *Loop) Run(ctx context.Context, receive func(from netip.AddrPort, datagr
 	finished := make(chan struct{})
 	defer close(finished)
 	go l.serveTurnRequests(finished)
-	defer context.AfterFunc(ctx, func() { _ = l.socket.Close() })()
+	defer context.AfterFunc(ctx, l.closeSocket)()
 	wakeTimer := NewWakeTimer()
 	defer wakeTimer.Close()
 	_ = l.Do(func() { l.wakeTimer = wakeTimer })
@@ -179,7 +184,7 @@ func (l *Loop) stop() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isStopped = true
-	_ = l.socket.Close()
+	l.closeSocket()
 }
 
 // Do runs callback as a callback of the loop and waits for it, also before Run starts. It
