@@ -2,9 +2,9 @@
 
 **Found by** a model tester of the recovery fixes, on real processes. All three cases are costs of those fixes.
 
-**A single group without spare peers** stayed unavailable for good. Old members remove every unfilled slot, new ones [keep some](shrinking-recovery.md), and neither plan had a majority.
-Once the supervisor's list is short, the next epochs would remove those slots anyway, so the plan removes them too, and equals the old one. The tester's script then served 37 s after the crashes, with a lease of 40 s.
-Test: `TestRecoveryPlanOfASingleGroupIsThatOfAnEarlierReleaseOnceItsListIsShort`. Cost: a mixed group waits for the leases, up to 10 minutes.
+**A single group without spare peers** stays open. Old members remove every unfilled slot, new ones [keep some](shrinking-recovery.md), and neither plan has a majority (`TestKnownBugMixedSingleGroupWithoutSparesIsNotRecovered`).
+We let the plan remove those slots too once the supervisor's list was short, because the next epochs would do so anyway, and the tester's script then served after 37 s. But campaign seed 590 showed what that gives up:
+beside a short pause, a group of 5 with one colluder was recovered onto 3 slots, which tolerate none. Without the change it kept its size until the paused members returned, so we undid it.
 
 **A group in a ring of several** with under 43 peers stays open. Old members have no plan at all for it, at 770dcd6 either, so no rule of the new ones can win their signatures (`TestKnownBugMixedGroupOfALargerRingCannotShrink`).
 

@@ -21,7 +21,7 @@ That rule first counted a member that had resigned and then left as running, so 
 **Tests.** `TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges`, `TestOneWayPartitionLeavesTheRangeToTheMajority`, `TestSingleGroupWithoutSparePeersShrinksInItsRecovery`.
 
 **Cost.** A bridged even partition is unavailable until it ends. So is a bare majority that needs a bridging member, as at 770dcd6 (`TestKnownBugMajorityThatNeedsABridgingMemberWaitsForThePartitionToEnd`). We tried no fix for that: the member would have to choose a side from reports, which is how this bug began. Without spare peers, a recovered group keeps vacant slots until their leases end, and has little slack meanwhile: 42 survivors need 41.
-Members of 770dcd6 shrink further, and so sign another plan. A model tester showed that a mixed group without spare peers then has no majority for either, and no command helps. [Both sign the same plan](mixed-version-recovery.md) once the leases have ended.
+Members of 770dcd6 shrink further, and so sign another plan. A model tester showed that a mixed group without spare peers then has no majority for either, and no command helps. It served 8 s after the old members had restarted with the new build. We keep that, because the old plan is the unsafe one.
 
 **A random search** on virtual time, which we did not keep, ran 400 sequences of up to four symmetric, one-way and bridged partitions with supervisor restarts, in rings of one to four groups of 7 to 16, without colluders.
 249 had a recovery. None had a stale read or a lost write, and every ring became whole again without an operator.

@@ -180,12 +180,7 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
 	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
-		minSize := m.config.MinRecoverySize(m.config.Size() - proposal.Vacant.Count())
-		if list != nil {
-			// The next epochs would shrink the successor to the size in the list. Members of an earlier release sign only that plan.
-			minSize = min(minSize, max(int(list.Size), m.config.MinPromises()))
-		}
-		filled.removeUnfilled(minSize)
+		filled.removeUnfilled(m.config.MinRecoverySize(m.config.Size() - proposal.Vacant.Count()))
 	}
 	return filled
 }

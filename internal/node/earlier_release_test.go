@@ -69,14 +69,22 @@ func TestRecoveredArbiterOfAnEarlierReleaseGetsItsCountersignature(t *testing.T)
 }
 
 // Build 770dcd6 signs only the plan that removes every unfilled slot, so half of the survivors would not sign a larger one.
-func TestRecoveryPlanOfASingleGroupIsThatOfAnEarlierReleaseOnceItsListIsShort(t *testing.T) {
+func TestKnownBugMixedSingleGroupWithoutSparesIsNotRecovered(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0, shortenLeases)
 	n.RunFor(time.Minute)
+	smallestSize := 16
 	n.isWithheld = func(_ *testPeer, m message.Message) bool {
 		request, isRequest := m.(*message.OrderRequest)
+		if isRequest {
+			smallestSize = min(smallestSize, request.Config.Size())
+		}
 		return isRequest && request.Config.Size() > 10
 	}
 	crashPeers(n.peers[:6])
+	n.RunFor(5 * time.Minute)
+	require.Equal(t, 13, smallestSize, "a short list must not lower the fault limit of a recovery")
+	n.expectUnreadable()
+	n.isWithheld = nil
 	require.Equal(t, 10, n.waitUntilHealthy(5 * time.Minute)[0].Size())
 	n.serveFor(time.Second)
 }
