@@ -44,6 +44,9 @@ type policy struct {
 	latency time.Duration
 }
 
+// maxLostVotes is the number of votes that a round may lack without counting as congestion.
+const maxLostVotes = 8
+
 // writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
 const writeBackoffStep = 2
 
@@ -241,7 +244,16 @@ func (c *Call) noteFailure() {
 }
 
 func (c *Call) startBackoff() {
-	c.noteFailure()
+	// Loss explains a few missing votes. If members are dead, most rounds on a lossy link lack one.
+	t := c.target
+	usefulCount := c.operation.ListUseful(t).Count()
+	isLoss := usefulCount >= max(t.Config().Quorum()-maxLostVotes, t.Config().Majority())
+	if isLoss {
+		c.permits.ReportLoss()
+	} else {
+		c.noteFailure()
+		c.permits.ReportCongestion()
+	}
 	delay := fanout.ComputeBackoff(c.collector.env, min(c.backoffCount, max(c.policy.maxBackoffStep, c.backoffCount/3)))
 	c.backoffCount++
 	// Under load, the calls that members refuse first wait longest.
@@ -265,7 +277,6 @@ func (c *Call) startBackoff() {
 // scheduleRound backs off, and runs startRound after delay. The call frees its permits meanwhile, so a
 // retry competes with new calls instead of adding to them.
 func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
-	c.permits.ReportCongestion()
 	c.permits.Release(false)
 	c.state, c.cancelBackoff = callBackingOff, c.collector.env.After(delay, func() {
 		if c.permits == (readwindow.Permits{}) {

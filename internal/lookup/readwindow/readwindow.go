@@ -27,27 +27,31 @@ const (
 
 // Set holds the windows of one client.
 type Set struct {
-	env    env.Env
-	signal overload.Signal
-	router *routing.Router
-	client semaphore
-	ranges *lru.Cache[keyspace.Prefix, *rangeWindows]
+	env       env.Env
+	transport rpc.Transport
+	router    *routing.Router
+	client    semaphore
+	ranges    *lru.Cache[keyspace.Prefix, *rangeWindows]
 }
 
 // rangeWindows are separate, because a range serves reads while a handoff pauses its writes.
-type rangeWindows struct{ reads, writes semaphore }
+type rangeWindows struct {
+	reads, writes semaphore
+	saturation    saturation
+}
 
 // NewSet returns windows at their full capacity.
-func NewSet(e env.Env, signal overload.Signal, router *routing.Router) *Set {
-	return &Set{env: e, signal: signal, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *rangeWindows](maxRanges)}
+func NewSet(e env.Env, t rpc.Transport, router *routing.Router) *Set {
+	return &Set{env: e, transport: t, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *rangeWindows](maxRanges)}
 }
 
 func (s *Set) openRange(route *routing.Route) *rangeWindows {
 	windows, found := s.ranges.Get(route.Config.Prefix)
 	if !found {
-		windows = &rangeWindows{newSemaphore(s.env, MaxRangeReads), newSemaphore(s.env, maxRangeWrites)}
+		windows = &rangeWindows{newSemaphore(s.env, MaxRangeReads), newSemaphore(s.env, maxRangeWrites), saturation{env: s.env, transport: s.transport}}
 		s.ranges.Add(route.Config.Prefix, windows)
 	}
+	windows.saturation.route = route
 	return windows
 }
 
@@ -70,7 +74,9 @@ func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {
 type Permits struct {
 	signal            overload.Signal
 	ofRange, ofClient *permit
-	isWrite           bool
+	// saturation is that of the range, if ofRange is set.
+	saturation *saturation
+	isWrite    bool
 }
 
 // Acquire fills p, and runs onGranted later, once the range of key and the client have capacity.
@@ -84,10 +90,11 @@ func (s *Set) AcquireFirst(p *Permits, key keyspace.Key, deadline time.Duration,
 }
 
 func (s *Set) acquireForRead(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func(), acquire func(*semaphore, time.Duration, func()) *permit) {
-	*p = Permits{signal: s.signal}
+	*p = Permits{signal: s.transport}
 	acquireOfClient := func() { p.ofClient = acquire(&s.client, deadline, onGranted) }
 	if route := s.router.FindRoute(key); route != nil {
-		p.ofRange = acquire(&s.openRange(route).reads, deadline, acquireOfClient)
+		windows := s.openRange(route)
+		p.ofRange, p.saturation = acquire(&windows.reads, deadline, acquireOfClient), &windows.saturation
 	} else {
 		acquireOfClient()
 	}
@@ -95,9 +102,10 @@ func (s *Set) acquireForRead(p *Permits, key keyspace.Key, deadline time.Duratio
 
 // AcquireForWrite fills p, and runs onGranted once the range of key has capacity, or at once without its route.
 func (s *Set) AcquireForWrite(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
-	*p = Permits{signal: s.signal, isWrite: true}
+	*p = Permits{signal: s.transport, isWrite: true}
 	if route := s.router.FindRoute(key); route != nil {
-		p.ofRange = s.openRange(route).writes.acquire(deadline, onGranted)
+		windows := s.openRange(route)
+		p.ofRange, p.saturation = windows.writes.acquire(deadline, onGranted), &windows.saturation
 	} else {
 		onGranted()
 	}
@@ -111,15 +119,25 @@ func (p *Permits) AllowRejection(onRejected func()) {
 	}
 }
 
-// ReportCongestion handles refusals or a failed round. They slow writes, and the reads of other ranges, only while
-// the load signal, which is a median over many peers, is raised.
+// ReportCongestion handles refusals or a failed round. They slow writes only while the members are saturated, and
+// the reads of other ranges only while the load signal, which is a median over many peers, is raised.
 func (p *Permits) ReportCongestion() {
-	isLoaded := p.signal != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin
-	if isLoaded || !p.isWrite {
-		p.ofRange.reportCongestion()
+	if p.ofRange != nil {
+		if p.saturation.probe(); !p.isWrite || p.saturation.getDelay() > 0 {
+			p.ofRange.reportCongestion()
+		}
 	}
-	if isLoaded {
+	if p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
 		p.ofClient.reportCongestion()
+	}
+}
+
+// ReportLoss handles a round that lacks only a few votes. That is congestion only while the members are saturated.
+func (p *Permits) ReportLoss() {
+	if p.ofRange != nil {
+		if p.saturation.probe(); p.saturation.isSaturated() {
+			p.ReportCongestion()
+		}
 	}
 }
 
@@ -133,7 +151,7 @@ func (p *Permits) ReportRefusals(refusalCount int) {
 // Release ends or withdraws the claims. It is idempotent.
 func (p *Permits) Release(succeeded bool) {
 	if p.ofRange != nil {
-		p.ofRange.pauseGrants(succeeded, p.signal.GetLoadDelay())
+		p.ofRange.pauseGrants(succeeded, p.saturation.getDelay())
 	}
 	p.ofRange.release(succeeded)
 	p.ofClient.release(succeeded)

@@ -15,9 +15,9 @@ const minRejectionLength = 1024
 const lateDivisor = 4
 
 // A window of one read is still too large if many clients share a group. Each further failed round doubles the
-// pause before the next, which is a multiple of the load signal: a range that is merely unavailable causes none.
+// pause before the next, which is a multiple of the load signal while the members are saturated, and else zero.
 const (
-	minPauseFactor = 8
+	minPauseFactor = 32
 	maxPauseFactor = 128
 	maxPause       = 8 * time.Second
 )

@@ -1,0 +1,76 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// addJitteryReader starts a client whose link loses lossShare of the datagrams in each direction, and delays those to it by up to 200 ms.
+func addJitteryReader(c *cluster, members []*testPeer, lossShare float64) *testPeer {
+	reader := c.addReader(c.startGroup("*", 1, members))
+	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		delay := virtual.DefaultDelay
+		if packet.To == reader.Address() {
+			delay += time.Duration(c.Random().Int64N(int64(200 * time.Millisecond)))
+		}
+		if packet.To != reader.Address() && sender != reader.Host || c.Random().Float64() >= lossShare {
+			c.Deliver(delay, packet)
+		}
+	})
+	return reader
+}
+
+// countFailedReads starts two reads a second for duration, and returns how many of them fail.
+func countFailedReads(c *cluster, reader *testPeer, duration time.Duration) (failureCount int) {
+	for deadline := c.Now() + duration; c.Now() < deadline; c.RunFor(time.Second / 2) {
+		reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(result GetResult) {
+			if result.Err != nil {
+				failureCount++
+			}
+		})
+	}
+	c.RunFor(DefaultTimeout)
+	return failureCount
+}
+
+func TestClientWithALossyLinkReadsFromABareQuorum(t *testing.T) {
+	for _, lossShare := range []float64{0.01, 0.03} {
+		t.Run(fmt.Sprint(lossShare), func(t *testing.T) {
+			c := newCluster(t)
+			members := c.addMembers(64)
+			reader := addJitteryReader(c, members, lossShare)
+			require.Zero(t, countFailedReads(c, reader, 10*time.Second))
+			killPeers(members[:21])
+			require.Zero(t, countFailedReads(c, reader, 2*time.Minute))
+		})
+	}
+}
+
+func TestClientWithAJitteryLinkResumesAtOnceAfterAnOutage(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(16)
+	reader := addJitteryReader(c, members, 0)
+	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
+	for outage := range 8 {
+		for _, member := range members[:10] {
+			member.Suspend()
+		}
+		for range 24 {
+			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(GetResult) {})
+			c.RunFor(time.Second / 2)
+		}
+		for _, member := range members[:10] {
+			member.Resume()
+		}
+		saved := c.signValue(fmt.Sprint("presence", outage), 1)
+		c.storeRecord(saved, members)
+		require.Less(t, c.measureLatency(reader, saved), 3*time.Second)
+		c.RunFor(5 * time.Second)
+	}
+}
