@@ -11,6 +11,7 @@
 | A moved peer was ready once half of the monitors served without its former identity | It waits until one member more than a quorum serves | 3 of 40 |
 | A new member asked only the first sender for its configuration, and waited 2 s if that had just stopped | It asks another sender after 0.8 s | 0 of 60 |
 
-**Test.** `TestPeersOfANetworkWithoutSparesMoveOneByOne`. The tester's script is a race: it passed 4 of 4 runs before the fixes, and 6 of 6 with the first.
+**Tests.** `TestPeersOfANetworkWithoutSparesMoveOneByOne` covers the whole move, but meets the last two causes only on some seeds. `TestMovedPeerIsNotReadyWhileItsGroupHasABareQuorum` and
+`TestNewMemberAsksAnotherSenderForItsConfiguration` script them, and fail without their fixes. The tester's script is a race: it passed 4 of 4 runs before the fixes, and 6 of 6 with the first.
 
 **Cost.** A moved peer is not ready while one of its former groups has a bare quorum. A description that takes over 0.8 s can be fetched again.

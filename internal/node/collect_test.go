@@ -31,6 +31,9 @@ func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOpt
 	if n := w.network; n.isWithheld != nil && n.isWithheld(w.peer, m) || n.isCallDropped != nil && n.isCallDropped(w.peer, to, m) {
 		return func() {}
 	}
+	if w.network.isCallOverloaded != nil && w.network.isCallOverloaded(m) {
+		return w.peer.host.After(0, func() { onReply(nil, rpc.ErrOverloaded) })
+	}
 	return w.Transport.Call(to, m, options, onReply)
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
 )
@@ -43,4 +46,43 @@ func TestPeersOfANetworkWithoutSparesMoveOneByOne(t *testing.T) {
 	require.Less(t, maxDuration, promisedLatency)
 	require.Zero(t, n.findMaxGeneration())
 	n.requireAllSaved()
+}
+
+func TestMovedPeerIsNotReadyWhileItsGroupHasABareQuorum(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes, disableRotation)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members := n.listMembers(config)
+	moved, silent := members[0], toMembers(members[1:1+config.FaultLimit()])
+	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+		_, isCheck := m.(*message.HealthRequest)
+		return isCheck && peer == moved && slices.ContainsFunc(silent, func(member ring.Member) bool { return member.ID == to.ID })
+	}
+	n.restartFromCopies(members[:1])
+	n.waitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
+	require.False(t, n.RunUntil(time.Minute, moved.isReady))
+	silent = silent[1:]
+	require.True(t, n.RunUntil(time.Minute, moved.isReady))
+}
+
+func TestNewMemberAsksAnotherSenderForItsConfiguration(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, disableResizes, disableRotation)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members, spares := n.listMembers(config), n.listSparePeers(config)
+	var silent identity.ID
+	// The first request for the successor goes to a member that never describes it.
+	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+		describe, isDescribe := m.(*message.Describe)
+		if !isDescribe || describe.Tag == message.NewTag(config.Hash()) || !slices.Contains(spares, peer) {
+			return false
+		}
+		silent = cmp.Or(silent, to.ID)
+		return silent == to.ID
+	}
+	members[0].Leave()
+	crashPeers(members[:1])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return silent != identity.ID{} }))
+	hasJoined := func(peer *testPeer) bool { return len(peer.Groups.Statuses()) > 0 }
+	require.True(t, n.RunUntil(1500*time.Millisecond, func() bool { return slices.ContainsFunc(spares, hasJoined) }))
 }

@@ -48,6 +48,8 @@ type testNetwork struct {
 	isWithheld func(*testPeer, message.Message) bool
 	// isCallDropped, if set, selects requests by their receiver. They get no reply.
 	isCallDropped func(*testPeer, ring.Contact, message.Message) bool
+	// isCallOverloaded, if set, selects the requests that fail with rpc.ErrOverloaded.
+	isCallOverloaded func(message.Message) bool
 	// getCallDelay, if set, returns the time for which a peer holds a request back.
 	getCallDelay func(*testPeer, message.Message) time.Duration
 	// retryDelay is the minimum of GetRetryDelay at every peer. A positive value means a busy processor.
