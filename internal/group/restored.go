@@ -126,7 +126,9 @@ func (g *Manager) checkReplacement(key keyspace.Key, config *ring.Config) {
 	if _, wasServing := g.isReplacedAt[key]; !wasServing {
 		g.isReplacedAt[key] = false
 	}
-	if config.FindSlot(g.dormantID) < 0 {
+	// A group that has shrunk to three members or fewer needs the new identity for that.
+	needsPeer := config.FaultLimit() == 0 && config.Size() < g.network.GroupSize && config.FindSlot(g.key.ID()) < 0 && !g.IsResigning()
+	if config.FindSlot(g.dormantID) < 0 && !needsPeer {
 		retention.CheckMembersServing(g.transport, config, config.AllSlots(), min(config.Quorum()+1, config.Size()), func() { g.isReplacedAt[key] = true })
 	}
 }

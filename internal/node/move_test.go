@@ -23,7 +23,13 @@ func (p *testPeer) isReady() bool {
 }
 
 func TestPeersOfANetworkWithoutSparesMoveOneByOne(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, func(timing *ring.Timing) { *timing = netfile.LocalTiming() })
+	t.Run("7 peers", func(t *testing.T) { checkRollingMove(t, 7) })
+	// The group shrinks to 3, which tolerates no failure.
+	t.Run("4 peers", func(t *testing.T) { checkRollingMove(t, 4) })
+}
+
+func checkRollingMove(t *testing.T, peerCount int) {
+	n := startNetwork(t, peerCount, peerCount, 0, func(timing *ring.Timing) { *timing = netfile.LocalTiming() })
 	n.RunFor(10 * time.Second)
 	var maxDuration time.Duration
 	var startRead func()
