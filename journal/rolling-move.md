@@ -11,6 +11,9 @@
 | A moved peer was ready once half of the monitors served without its former identity | It waits until one member more than a quorum serves | 3 of 40 |
 | A new member asked only the first sender for its configuration, and waited 2 s if that had just stopped | It asks another sender after 0.8 s | 0 of 60 |
 
+A second model tester found that 4 peers still failed: their group shrinks to 3, which tolerates no failure. A moved peer now waits until such a group has taken it back. The test's case of 4 peers failed on 6 of 6 seeds,
+and passes on 30 of 30; the script passes 2 of 2.
+
 **Tests.** `TestPeersOfANetworkWithoutSparesMoveOneByOne` covers the whole move, but meets the last two causes only on some seeds. `TestMovedPeerIsNotReadyWhileItsGroupHasABareQuorum` and
 `TestNewMemberAsksAnotherSenderForItsConfiguration` script them, and fail without their fixes. The tester's script is a race: it passed 4 of 4 runs before the fixes, and 6 of 6 with the first.
 

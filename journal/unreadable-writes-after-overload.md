@@ -11,21 +11,23 @@ them took all the time of the members, whose receive queues grew to 19 s, and pi
 
 **Fix.** Load is shed in the client, where it costs nothing.
 
-- At a window of one, each further failed round doubles a pause before the next, from 8 to 128 times the load signal and up to about 8 s. A success halves it. Without a load signal there is no pause.
+- At a window of one, each further failed round doubles a pause before the next, from 32 to 128 times the load signal and up to about 8 s. A success halves it.
+  There is no pause unless the members [report a saturated processor](lossy-link-and-bare-quorum.md).
 - Time queries wait in the read window, ahead of the reads: behind them, a batch of reads held up every write with an expiry (`TestWriteWithAnExpiryDoesNotWaitBehindQueuedReads`). Their age counts from their first request, or else the wait would make each sample too old.
-- Writes have a window of their own in each range, which shrinks only while the load signal is raised.
+- Writes have a window of their own in each range, which shrinks only then.
 
 | Surge, with 9 crashes in 150 s | Runs that lost the majority, before | After |
 |---|---|---|
-| Lookups | 3 of 3 | 0 of 12 |
-| Puts | 4 of 4, with only the first change | 3 of 12 |
+| Lookups | 3 of 3 | 2 of 20 |
+| Puts | 4 of 4, with only the first change | 5 of 20 |
 
-Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 6 and 8%, and blobs from 0.8% to between 15 and 25% (4 and 16 seeds).
+Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 5 and 7%, and blobs from 0.8% to between 15 and 24% (4 and 10 seeds).
 At twice that rate, blobs still fell under 1% on 2 of 9 seeds of an intermediate build. The test first used that rate, and so depended on its seed.
 
 **Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
 
-**Cost.** A client whose own link has a standing queue takes a range's outage for an overload, and resumes up to 10 s after its end.
+**Cost.** After an overload, a client's pauses take up to about 15 s to end (computed). The first version, which trusted the load signal alone, lost the majority in 0 of 12 surges of lookups, but failed clients with lossy links.
+The first test above passes with its seed, and would not with about one seed in ten.
 
 **Wrong guesses.**
 
