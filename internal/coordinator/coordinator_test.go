@@ -240,7 +240,7 @@ func TestReopeningSamplesNoPeerThatHasDiedSinceTheLastList(t *testing.T) {
 	for _, member := range lost.Members {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	for _, p := range slices.Clone(c.peers[8:]) {
+	for _, p := range slices.Clone(c.peers[12:]) {
 		c.killPeer(p)
 	}
 	_, err := c.reopenRange(lost.Prefix)
