@@ -33,3 +33,5 @@ At 113616d, about two tests failed on each seed. No seed was changed.
 - The overload scenario passed seeds 4 to 12 with both kinds of read, seed 5 included, so we could not trace its old failure. The product has changed since.
 - The bug of `TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls` did not show on one seed of 13.
 - The five node tests of the [network updates](network-updates.md) were never named, so we cannot say whether they are among these.
+- Not traced, each on one seed: `TestSupervisorRecoversARingInWhichEveryGroupIsStalled` (two groups were healthy after its minute), and in `internal/lookup` `TestConcurrentReadsOfManyClientsShareDatagrams` and
+  `TestRefusedClientHoldsItsReadsBackAndThenFinishesThem`. `TestTraceShowsRejectedAnswers` failed on both other seeds that we tried. About 20 seeds ran in all, and the last ones still showed a new failure each.
