@@ -132,6 +132,7 @@ func (r *run) start(m *machine) {
 		m.id, m.oldImage = m.peer.ID(), nil
 	}
 	m.peer.Host.Logger().Info("started", "id", m.id)
+	r.checkRestart(m)
 	if m.isColluder {
 		m.peer.Colluder.SetPlan(adversary.Plan{
 			Strategies: r.tactics, Seed: r.result.Seed, TargetKeys: listTargetKeys(), FloodShare: 0.005,

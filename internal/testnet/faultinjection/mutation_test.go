@@ -46,12 +46,12 @@ func buildVoteSumMutation(expectedFailure string) mutation {
 var campaignMutations = []mutation{
 	{
 		"skipped_freeze", "internal/group/partial.go",
-		[]string{"m.isOpen()", "m.isActive()"}, lostWrite,
+		[]string{"m.isOpen()", "m.isActive()"}, lostWrite + "|frozen acknowledgement",
 	},
 	{
 		"acknowledgement_before_fsync", "internal/replica/write.go",
 		[]string{"v.store.Sync(", "v.store.Sync(func() {}); v.env.After(0, "},
-		lostWrite,
+		lostWrite + "|early acknowledgement",
 	},
 	{
 		"majority_as_quorum", "internal/ring/config.go",
@@ -63,7 +63,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"no_catch_up_after_restart", "internal/group/state.go",
-		[]string{"m.ready = saved.ready", "if m.ready = saved.ready; m.ready { m.markCaughtUp() }"}, lostWrite,
+		[]string{"m.ready = saved.ready", "if m.ready = saved.ready; m.ready { m.markCaughtUp() }"}, lostWrite + "|early vote",
 	},
 	{
 		"reads_after_retirement", "internal/group/lifecycle.go",

@@ -119,7 +119,14 @@ func (t *scheduledTransport) schedule(m message.Message, deliver func()) (isDrop
 }
 
 func (t *scheduledTransport) SetHandler(handler func(*rpc.Request)) {
-	t.Transport.SetHandler(func(request *rpc.Request) { t.schedule(request.Message, func() { handler(request) }) })
+	t.Transport.SetHandler(func(request *rpc.Request) {
+		t.schedule(request.Message, func() {
+			if t.index < len(t.run.machines) {
+				request = t.run.checkAcknowledgement(t.run.machines[t.index], request)
+			}
+			handler(request)
+		})
+	})
 }
 
 // Call turns a dropped reply into a timeout. It leaves streams alone, which carry only votes.
