@@ -27,16 +27,19 @@ files that are now only in git history. The [manual](../README.md#manual) descri
 Each entry says who found a bug, its cause, the fix with its cost, and the attempts that failed. IDs such as U13 are those of the list of known bugs at 770dcd6.
 
 - [An abandoned put is signed after its caller saw it fail](abandoned-put.md)
+- [An acceptance outlived a rollback, and silenced peers at the next upgrade](acceptance-after-rollback.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
 - [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)
 - [The campaign excused the product's own faults (K5, K42)](campaign-excuses.md)
 - [A replaced group kept certifying (U8)](certificate-threshold.md)
+- [Peers behind NAT claimed to be public while their relays were down](claim-without-relays.md)
 - [Compaction filled the disk (U33)](compaction-space.md)
 - [`If-Match` is not atomic (K11)](conditional-writes.md)
 - [A daemon failed at every start (U32)](crash-loops-after-damage.md)
 - [One unavailable range failed batches and delayed watches (U36)](dead-range-holds-shared-slots.md)
 - [The default read depends on no clock (U8, U9, K7)](default-read.md)
+- [The last public peer throttled itself to 8 kB/s](departed-references.md)
 - [A member that is restored from a disk image votes for old versions (K2)](disk-image-restores.md)
 - [Writes while the members' clocks disagree](disputed-network-time.md)
 - [Frames embedded in a value (K9)](embedded-frames.md)
@@ -47,50 +50,70 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Reads failed above 50 a second whenever certificates could not answer (U37)](fallback-limit.md)
 - [Restarted firewalled peers claimed to be public (U26)](firewalled-peer-claims-address.md)
 - [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
+- [A group without reachable members was lost for good](group-without-reachable-members.md)
+- [Health said `ok` while no client could reach a group](health-without-client-entry.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
 - [A recovered arbiter forgot its order (U6)](inherited-order.md)
 - [A supervisor that reached few peers shrank a healthy group](isolated-supervisor-lists.md)
+- [JavaScript reported a blob as saved after its lifetime](javascript-blob-lifetime.md)
 - [The JavaScript client believes another program (U23)](javascript-foreign-port.md)
 - [One unavailable address fails the rest of a long JavaScript batch](javascript-long-batch.md)
+- [One malformed address failed a whole JavaScript batch](javascript-malformed-address.md)
 - [A JavaScript revocation overtakes earlier puts](javascript-revocation-order.md)
 - [A JavaScript call overruns its timeout while it reads the data directory](javascript-timeout-files.md)
 - [`replace-key` destroyed the key of another network](keys-of-another-network.md)
 - [A truncated large value looks complete over HTTP/1.0 (U24)](large-value-over-http-1-0.md)
 - [A client's large values make its small puts time out (U47)](large-values-starve-puts.md)
 - [Health was late after a restart, and wrong after a recovery (K36)](late-and-wrong-health.md)
-- [A certified read falls back after the promised 2 s (K32)](late-fallback.md)
+- [A certified read fell back after the promised 2 s (K32)](late-fallback.md)
 - [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
 - [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
+- [Tests that were loosened after a failure (K40)](loosened-tests.md)
+- [A client with a lossy link could not read from a bare quorum](lossy-link-and-bare-quorum.md)
 - [A client's minimum version blocked a key (U30)](minimum-version-without-record.md)
 - [A partition let the arbiter and the supervisor each recover one side (U1)](minority-recovery.md)
+- [Groups with members of 770dcd6 were not recovered](mixed-version-recovery.md)
 - [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
 - [Colluders can use an old origin, and a group can ignore its order (K31)](old-origins-and-ignored-orders.md)
 - [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
 - [Overload and the 2 s promise: what stays open (K14, K15, K16, K33)](overload-limits.md)
+- [Without bootstrap peers, a peer that had missed a key replacement stayed cut off](peer-misses-key-replacement.md)
 - [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
+- [CI checked the promises only with quorum reads and without partitions (K39)](promise-check-in-ci.md)
 - [A read that spans a recovery waits until its timeout](read-across-a-recovery.md)
 - [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
 - [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
 - [A restarted supervisor ordered no recovery, and waited for client-only peers (U28)](recovery-after-restart.md)
 - [After eight failed recoveries a range never served again (U7)](recovery-chain.md)
 - [A recovery tolerates 11 colluders instead of 21 (K6)](recovery-fault-limit.md)
+- [`ring recover --promises N` could not repair a restored minority](recovery-of-a-restored-minority.md)
+- [A restored supervisor reported a stuck recovery as healthy](recovery-that-never-ends.md)
 - [A relative `cache_dir` starts at the working directory](relative-cache-directory.md)
 - [`ring reopen` discarded a recoverable range, or took effect late (U16)](reopen-discarded-recoverable-range.md)
+- [The next sequence went back after a restart](reservation-after-restart.md)
+- [A backup from just before a rollback to 770dcd6 passed as the original](restore-after-rollback.md)
 - [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
 - [Restores that were missed, and changes that were taken for one (K17, U11)](restore-detection-marker.md)
+- [A restore that undoes a reopening blocks keys at running clients (open)](restore-undoes-reopening.md)
 - [A restored member contradicts itself (K1, U10, K13, U29)](restored-member-identity.md)
 - [A restored supervisor left a stalled handoff without advice](restored-supervisor-advice.md)
+- [A member of a thief's group used its revoked route again](revoked-route-after-restart.md)
 - [A range was recovered twice after a supervisor outage or restore (U4)](rival-orders.md)
+- [Moving peers one by one cost the quorum](rolling-move.md)
 - [Very slow disks turned a rotation into a recovery (U40)](rotation-on-slow-disks.md)
+- [`Saved` returned just before `SavedAt`](saved-before-saved-at.md)
 - [A saved update hid the hosts of the shipped file](saved-update-hid-shipped-hosts.md)
-- [A test of the outage wait passes only on some seeds (K41)](seed-dependent-outage-test.md)
+- [A supervisor restored from before genesis created a second ring](second-ring.md)
+- [Members that fell silent together were evicted one by one (K41)](seed-dependent-outage-test.md)
 - [Two records with one sequence are both saved (U20)](sequence-saved-twice.md)
 - [An expiry check was shed with a hot key (K20)](shed-expiry-check.md)
 - [Lookups wait while a group is short of a quorum (K18, K19, U39)](short-of-a-quorum.md)
 - [A partition shrank a group of 64 to its bridges or its spare peer (U2)](shrinking-recovery.md)
 - [A ring of several groups with 33 to 42 peers stayed unavailable (U27)](shrinking-ring.md)
 - [A steady HTTP reader is disconnected (U50)](slow-http-reader.md)
+- [A slow new member cost the quorum (K19)](slow-new-member.md)
 - [Small networks demand work below 4,000 keys for each peer (U51, open)](small-network-capacity.md)
+- [`verifyRecord` accepted an owner for which anyone can sign](small-order-owner.md)
 - [A restored memory snapshot could repeat nonces (K30)](snapshot-repeats-nonces.md)
 - [Known peers were unreachable after a new default route (U35)](source-address-after-route-change.md)
 - [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
@@ -102,7 +125,9 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A majority stays unavailable if its successor has lost its own (K4)](successor-without-majority.md)
 - [A superseded write becomes the latest version (U19)](superseded-write-outcome.md)
 - [The supervisor bound loopback, and SIGHUP ended the daemons (U48)](supervisor-bind-and-sighup.md)
+- [One departure stopped the copies of a minority recovery](survivor-leaves-during-copies.md)
 - [A test lost its supervisor's port (K41)](test-port-race.md)
+- [Tests that failed on other seeds (K41)](tests-that-failed-by-chance.md)
 - [A burst of writes with an expiry crashes the client](time-query-burst.md)
 - [Tombstones filled a range (U41)](tombstone-backlog.md)
 - [A tunnelled datagram exceeds the minimum MTU of IPv6 (K37)](tunnel-mtu.md)
@@ -117,6 +142,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [The idle traffic of a watch grows (U49)](watch-idle-traffic.md)
 - [A watch vouched for an old state for minutes (U18)](watch-keeps-old-state.md)
 - [Ended watches counted against the quota (U44)](watch-quota.md)
+- [A watch asked for the time without a pause](watch-time-query-loop.md)
 - [Stale certified reads after a pause (U9, K7)](witness-threshold.md)
 - [A signed write after a revocation is reported as saved (U21)](write-after-revocation.md)
 - [Puts for a dead range saturate the client (U36)](write-queue-dead-range.md)
