@@ -31,6 +31,9 @@ A model tester of this fix found two faults:
 | Writes whose ballot was in an unavailable range held the write window of their own range, and plain puts there took 8 s | The claim moves to the ballot's range meanwhile. It does not queue again, or all puts of a burst would finish last | `TestUnavailableRangeOfBallotsBlocksNoPutWithoutOne` |
 | Through one peer, a failed conditional write of a signed record replaced a later successful one whose sequence had been taken first | A conditional signed record gets 409 below any sequence that the peer has read or sent | `TestWriteThatRequiresTheNewestSequenceFailsBelowAFailedOne`, `TestConditionalWriteOfASignedRecordBelowItsBaseFails` |
 
+The next model tester found that this check also counted numbers that were only handed out, so the writers of a name that is ahead refused each other (`TestUnsentReservationRefusesNoConditionalRecord`). It also missed a failed
+record with the same sequence and a higher hash (`TestConditionalRecordFailsBelowAFailedOneWithItsSequence`). The peer compares sent versions. After a restart it knows only their sequences, and so misses that tie.
+
 ## Cost
 
 A conditional write makes five reads and two writes in sequence, where it made two reads and one write. It needs two ranges, and its name gets one more permanent key. A write whose

@@ -63,10 +63,10 @@ A model tester of clients found four faults in the wait and the limit:
 | A device that was 5 s fast and wrote every second made 28 of another's 40 puts time out, because each queued put waited again | A ballot replaces the wait, which remains for signers without one, and for a ballot whose range does not answer | `TestDeviceWithAFastClockDelaysNoPutOfAnother` |
 | The wait was added to a network time of whole seconds, so two equally slow clocks got different limits | The writer measures again after the wait | `TestSlowClocksKeepTheirOrderAfterAWaitForTheClock` |
 | A clock that stepped during a put was not limited | The clock is read together with the put's own time query | `TestClockStepDuringAPutDoesNotTakeItsSequenceAhead` |
-| Two clocks that agreed and were 10 s fast got different limits from two quorums of skewed members | A writer whose clock is beyond the limit uses a ballot if the votes disagree. A clock that another quorum might accept is not limited | `TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers` |
+| Two clocks that agreed and were 10 s fast got different limits from two quorums of skewed members | A writer whose clock is beyond the limit uses a ballot. A clock that another quorum might accept is not limited | `TestClocksThatAgreeKeepTheirOrderBesideSkewedMembers` |
 
 That last fix is the dearest. In 400 simulated seconds of `calm.toml` with 130 peers, quorum reads and five times its writes, where about a third of the clocks are that wrong, it raised a write from 517 / 960 ms to
-570 / 1,380 ms at p50 / p99, and the mean upload by 4% (one run each). The names of such devices get one more key. A group whose clocks agree pays nothing. The disagreement is estimated from one quorum, so members
+570 / 1,380 ms at p50 / p99, and the mean upload by 4% (one run each). The names of such devices get one more key. I first spared a writer whose votes agreed, and a model tester showed that those of another quorum need not (`TestClocksThatAgreeKeepTheirOrderIfOnlyOneQuorumSeesASkew`). The disagreement is estimated from one quorum, so members
 that it lacks can exceed it. My first margin left out the rounding of the votes, which the test showed once its timing had moved. The alternative, to wait out the disagreement before each send, would cost those devices seconds.
 
 A model tester of ballots found three more:
@@ -78,6 +78,9 @@ A model tester of ballots found three more:
 | With a dead member and a wrong clock in a group of four, each put waited 0.6 s for more votes on the time | A local clock that fits the disputed median suffices | `TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock` |
 
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
+
+**Open, not attempted:** a put that reads a fast device's failed record inherits its lead of up to 5 s, and if it fails too, outranks a write a second later (`TestKnownBugFailedPutInheritsTheLeadOfAFastDevicesFailedRecord`).
+A model tester showed it. A wait would only let the fast device's record replace that write instead, as it may within 10 s.
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
 signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it. Without a ballot, two equally wrong clocks

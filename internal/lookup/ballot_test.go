@@ -320,15 +320,10 @@ func TestWriteThatRequiresTheNewestSequenceFailsBelowAFailedOne(t *testing.T) {
 	dropWrites(members, true)
 	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
 	dropWrites(members, false)
-	write := func(r *record.Record) error {
-		return await(c, func(onDone func(error)) {
-			writer.client.Write([]*record.Record{r}, WriteOptions{IsReserved: true, RequiresNewest: true}, onDone)
-		})
-	}
-	err := write(c.signValue("list", 2))
+	err := c.writeNewest(writer, c.signValue("list", 2))
 	require.ErrorIs(t, err, ErrSuperseded)
 	require.NotErrorIs(t, err, ErrOutcomeUnknown)
-	require.NoError(t, write(failed))
+	require.NoError(t, c.writeNewest(writer, failed))
 }
 
 // findNameApartFromBallot returns a name in the range of lower whose ballot is in the other half of the ring.
@@ -486,4 +481,75 @@ func TestKnownBugFrequentPutsStarveAConditionThatAlwaysHolds(t *testing.T) {
 	outcome := c.runPut(far, record.Record{Name: "pointer"}, WriteOptions{Condition: func(GetResult) error { return nil }})
 	require.Empty(t, outcome.attempts)
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, outcome.err) })
+}
+
+func (c *cluster) writeNewest(writer *testPeer, r *record.Record) error {
+	return await(c, func(onDone func(error)) {
+		writer.client.Write([]*record.Record{r}, WriteOptions{IsReserved: true, RequiresNewest: true}, onDone)
+	})
+}
+
+func TestUnsentReservationRefusesNoConditionalRecord(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer, stored := c.startWriter(c.startGroup("*", 1, members), newMemorySequenceLog()), c.signValue("list", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	first := c.reserveSequence(writer, stored.Key())
+	c.reserveSequence(writer, stored.Key())
+	require.NoError(t, c.writeNewest(writer, c.signValue("list", first)))
+}
+
+func TestConditionalRecordFailsBelowAFailedOneWithItsSequence(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	rivals := []*record.Record{c.signValue("list", 2), c.sign(record.Record{Name: "list", Sequence: 2})}
+	slices.SortFunc(rivals, compareVersions)
+	dropWrites(members, true)
+	require.ErrorIs(t, c.write(writer, rivals[1]), ErrOutcomeUnknown)
+	c.RunFor(time.Second)
+	dropWrites(members, false)
+	require.ErrorIs(t, c.writeNewest(writer, rivals[0]), ErrSuperseded)
+}
+
+func TestClocksThatAgreeKeepTheirOrderIfOnlyOneQuorumSeesASkew(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	laptop, phone := c.addReader(proof), c.addReader(proof)
+	members[3].SetClockOffset(3 * time.Second)
+	laptop.SetClockOffset(7500 * time.Millisecond)
+	phone.SetClockOffset(7500 * time.Millisecond)
+	members[0].Pause()
+	dropWrites(members, true)
+	failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+	laptop.Kill()
+	members[0].Resume()
+	c.RunFor(time.Second)
+	members[3].Pause()
+	dropWrites(members, false)
+	require.Greater(t, c.put(phone, record.Record{Name: "pointer"}).Sequence, failed.attempts[0].Sequence)
+}
+
+func TestKnownBugFailedPutInheritsTheLeadOfAFastDevicesFailedRecord(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	setLoopbackDelay(members...)
+	proof := c.startGroup("*", 1, members)
+	laptop, phone := c.addReader(proof), c.addReader(proof)
+	c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(maxClockError))), members[3:])
+	members[0].Pause()
+	dropWrites(members, true)
+	failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+	laptop.Kill()
+	members[0].Resume()
+	c.RunFor(time.Second)
+	members[3].Pause()
+	dropWrites(members, false)
+	later := c.put(phone, record.Record{Name: "pointer"})
+	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
+		require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "the failed put outranks the later one")
+	})
 }

@@ -21,6 +21,7 @@ import (
 	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/quorum"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -83,7 +84,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
-		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}},
+		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}, attempted: map[keyInEra]record.Version{}},
 		ownSequences: lru.New[keyspace.Key, ownSequence](maxOwnSequences), puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
 	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}

@@ -32,6 +32,8 @@ type SequenceLog interface {
 // No clock can tell that an entry is obsolete, because the clock may go back.
 type sentSequences struct {
 	highest map[keyInEra]uint64
+	// attempted is highest without the reservations of this process. A loaded entry has no hash.
+	attempted map[keyInEra]record.Version
 	// log is nil for a client without a directory.
 	log SequenceLog
 }
@@ -42,6 +44,7 @@ func (c *Client) UseSequenceLog(log SequenceLog, loaded []SentSequence) {
 	c.sent.log = log
 	for _, sequence := range loaded {
 		c.sent.keepHighest(sequence)
+		c.sent.markAttempted(sequence.Key, record.Version{Sequence: sequence.Sequence})
 	}
 }
 
@@ -51,6 +54,7 @@ func (s *sentSequences) add(entries []entry, onDurable func(error)) (isDurable b
 	for _, e := range entries {
 		if !e.record.IsFinal() {
 			added = append(added, SentSequence{e.key, e.record.Sequence})
+			s.markAttempted(e.key, e.record.Version())
 		}
 	}
 	if isDurable = s.log == nil || len(added) == 0; isDurable {
@@ -66,6 +70,12 @@ func (s *sentSequences) add(entries []entry, onDurable func(error)) (isDurable b
 		onDurable(err)
 	})
 	return false
+}
+
+func (s *sentSequences) markAttempted(key keyspace.Key, version record.Version) {
+	if slot := newKeyInEra(key, version.Sequence); version.Compare(s.attempted[slot]) > 0 {
+		s.attempted[slot] = version
+	}
 }
 
 // logSequence passes sequence to onDone once the reservations after a restart outrank it. Its write may never
@@ -115,6 +125,9 @@ func (s *sentSequences) keepHighest(logged SentSequence) {
 // removeUpTo removes the entry that covered, which a quorum holds, makes obsolete.
 func (s *sentSequences) removeUpTo(covered SentSequence) {
 	slot := newKeyInEra(covered.Key, covered.Sequence)
+	if s.attempted[slot].Sequence <= covered.Sequence {
+		delete(s.attempted, slot)
+	}
 	if highest, exists := s.highest[slot]; exists && highest <= covered.Sequence && covered.Sequence != record.RevocationSequence {
 		delete(s.highest, slot)
 		if s.log != nil {

@@ -127,10 +127,11 @@ func (r *reservation) sampleClock() {
 	r.cancelSample = r.client.sequenceTimeQueries.awaitSample(r.key, r.deadline, func(sample timeSample, err error) {
 		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
 		clockError, deviation := sample.endedAt.wall.Sub(sample.median.Time), sample.median.EstimateDeviation()
-		r.isClockInDoubt = deviation > 0 && clockError.Abs() > maxClockError
+		// Votes that agree do not show that those of another quorum do.
+		r.isClockInDoubt = clockError.Abs() > maxClockError
 		// A clock that another quorum may leave as it is must not be limited, because its writer stores no ballot.
 		// The rounding and the age of the votes add to the deviation.
-		if !r.isClockInDoubt || clockError.Abs() > maxClockError+deviation+maxTimeVoteAge {
+		if deviation == 0 || clockError.Abs() > maxClockError+deviation+maxTimeVoteAge {
 			clockError = min(max(clockError, -maxClockError), maxClockError)
 		}
 		r.clock = convertToSequence(sample.median.Add(clockError))

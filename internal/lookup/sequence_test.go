@@ -84,6 +84,7 @@ func TestOtherDeviceOutranksAFailedPutAfterABurst(t *testing.T) {
 func TestWrongClocksDoNotReorderAFailedPutAndALaterOne(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
+	setLoopbackDelay(members...)
 	proof := c.startGroup("*", 1, members)
 	offsets := []time.Duration{-48 * time.Hour, -4500 * time.Millisecond, 0, 1500 * time.Millisecond, 3500 * time.Millisecond, 48 * time.Hour}
 	for index := range len(offsets) * len(offsets) * 3 {

@@ -24,7 +24,7 @@ type WriteOptions struct {
 	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
 	// instead of being sent after its expiry. Lifetime implies it.
 	RequiresLive bool
-	// RequiresNewest makes a Write fail unsent if the client has read or sent a higher sequence. A failed write
+	// RequiresNewest makes a Write fail unsent if the client has read or sent a newer version. A failed write
 	// with one could replace it later.
 	RequiresNewest bool
 	// CheckCancelled, if set, returns an error once the caller may have given up. A Put calls it after it has
@@ -94,8 +94,9 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 }
 
 func (c *Client) checkNewest(e entry) error {
-	switch known := max(c.cache.getMinVersion(e.key).Sequence, c.sent.highest[newKeyInEra(e.key, e.record.Sequence)]); {
-	case known <= e.record.Sequence:
+	attempted := c.sent.attempted[newKeyInEra(e.key, e.record.Sequence)]
+	switch known := max(c.cache.getMinVersion(e.key).Sequence, attempted.Sequence); {
+	case known <= e.record.Sequence && attempted.Compare(e.record.Version()) <= 0:
 		return nil
 	case known == record.RevocationSequence:
 		return errWriteRevoked
