@@ -56,3 +56,8 @@
 | The measure of a write freeze | It is another quantity, not a limit. The latency of stored writes includes what it omits |
 
 A model that wrote none of these changes checked them. It found four of our own repairs of [tests that failed by chance](tests-that-failed-by-chance.md) too lax, and one of those hid a bug.
+
+## The mutant without a retry delay
+
+Once clients paused for saturated members, the overload scenario passed without the retry delay (84% of the lookups, seed 1), so its mutation test failed. Its mutant ignores the wait for the processor altogether, which
+removes the retry delay and the local part of the load signal, and collapses below the same 75%. No scenario shows the gain of the retry delay alone any more; `internal/overload` and `internal/lookup` test its rules.

@@ -41,9 +41,10 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
 }
 
-func TestMutationThatIgnoresTheRetryDelayCollapses(t *testing.T) {
+// That wait causes the retry delay and part of the load signal. The load signal alone prevents a collapse.
+func TestMutationThatIgnoresTheWaitForTheProcessorCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, "3.5s", buildMutant(t, "internal/overload/meter.go", "retryDelayFactor = 32", "retryDelayFactor = 0"))
+	checkOverload(t, "3.5s", buildMutant(t, "internal/overload/meter.go", "min(delay, 3*average+4*usualDelay)", "0"))
 }
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
