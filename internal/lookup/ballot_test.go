@@ -553,3 +553,16 @@ func TestKnownBugFailedPutInheritsTheLeadOfAFastDevicesFailedRecord(t *testing.T
 		require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "the failed put outranks the later one")
 	})
 }
+
+func TestKnownBugPutsThatWaitBehindAbandonedBallotsBlockOtherNames(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer, value := c.addReader(c.startGroup("*", 1, members)), make([]byte, record.MaxValueSize)
+	for index := range 8 {
+		name := fmt.Sprint("list", index)
+		c.storeRecord(c.signValue(deriveBallotName(record.DeriveKey(c.owner.ID(), name), 0), convertToSequence(c.WallTime().Add(2*maxClockError))), members)
+		c.startPut(writer, c.owner, record.Record{Name: name, Value: value}, requireVersion(nil))
+	}
+	outcome := c.runPut(writer, record.Record{Name: "pointer", Value: value}, WriteOptions{Timeout: 5 * time.Second})
+	knownbug.ExpectFailure(t, "behind other writes", func(t require.TestingT) { require.NoError(t, outcome.err) })
+}
