@@ -500,9 +500,10 @@ func TestUnsentReservationRefusesNoConditionalRecord(t *testing.T) {
 }
 
 func TestConditionalRecordFailsBelowAFailedOneWithItsSequence(t *testing.T) {
-	c := newCluster(t)
+	c, log := newCluster(t), newMemorySequenceLog()
 	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
+	proof := c.startGroup("*", 1, members)
+	writer := c.startWriter(proof, log)
 	rivals := []*record.Record{c.signValue("list", 2), c.sign(record.Record{Name: "list", Sequence: 2})}
 	slices.SortFunc(rivals, compareVersions)
 	dropWrites(members, true)
@@ -510,6 +511,10 @@ func TestConditionalRecordFailsBelowAFailedOneWithItsSequence(t *testing.T) {
 	c.RunFor(time.Second)
 	dropWrites(members, false)
 	require.ErrorIs(t, c.writeNewest(writer, rivals[0]), ErrSuperseded)
+	writer.Kill()
+	restarted := c.startWriter(proof, log)
+	require.ErrorIs(t, c.writeNewest(restarted, rivals[0]), ErrSuperseded)
+	require.NoError(t, c.writeNewest(restarted, c.signValue("list", 3)))
 }
 
 func TestClocksThatAgreeKeepTheirOrderIfOnlyOneQuorumSeesASkew(t *testing.T) {

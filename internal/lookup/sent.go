@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -32,7 +33,7 @@ type SequenceLog interface {
 // No clock can tell that an entry is obsolete, because the clock may go back.
 type sentSequences struct {
 	highest map[keyInEra]uint64
-	// attempted is highest without the reservations of this process. A loaded entry has no hash.
+	// attempted is highest without the reservations of this process. The log has no hashes, so a loaded entry has the highest.
 	attempted map[keyInEra]record.Version
 	// log is nil for a client without a directory.
 	log SequenceLog
@@ -44,7 +45,7 @@ func (c *Client) UseSequenceLog(log SequenceLog, loaded []SentSequence) {
 	c.sent.log = log
 	for _, sequence := range loaded {
 		c.sent.keepHighest(sequence)
-		c.sent.markAttempted(sequence.Key, record.Version{Sequence: sequence.Sequence})
+		c.sent.markAttempted(sequence.Key, record.Version{Sequence: sequence.Sequence, Hash: [16]byte(bytes.Repeat([]byte{0xff}, 16))})
 	}
 }
 
