@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
@@ -42,4 +43,18 @@ func TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery(t *testing.T) {
 			require.Greater(t, n.client.Router.Routes()[0].Config().Epoch, first.Epoch)
 		})
 	}
+}
+
+// Only more than f members can extend the timeouts, because colluders could claim slow disks.
+func TestFewSlowDisksBesideDeadMembersNeedNoRecovery(t *testing.T) {
+	n := startNetwork(t, 24, 16, 0, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
+	members := n.listMembers(n.waitUntilHealthy(time.Minute)[0])
+	for _, peer := range members[:4] {
+		peer.disk.SyncDelay = 28 * time.Second
+	}
+	crashPeers(members[4:7])
+	n.RunFor(10 * time.Minute)
+	n.requireAllSaved()
+	generation := n.findMaxGeneration()
+	knownbug.ExpectFailure(t, "number of recoveries", func(t require.TestingT) { require.Zero(t, generation, "number of recoveries") })
 }
