@@ -52,3 +52,6 @@ The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTh
 - A quorum of later peers that hears from nobody serves like [the old members of a reopened range](old-members-after-reopening.md).
   If the supervisor is down, the restored members cannot find it, and outrank its writes (`TestWritesOfALaterGroupSurviveARestoreThatItHasNotHeardOf`). Waiting for the supervisor would save those, but the key replacement gives them up anyway, so that was not built.
 - Two leads of the fourth tester are untried: a peer with a slow clock takes an abandoned reopening for a new one, and a peer without slots in its backup takes an earlier restore's generation for a new one. The key replacement covers both.
+
+A model tester also saw restored spare peers join an abandoned configuration for one heartbeat, in a network that had been moved before, was restored without its key replacement, and had no supervisor. A spare knows no generation
+of the backup, so that of the first move counts as new. The configuration never served, and we changed nothing. Whether more returning members could make it serve is untested.
