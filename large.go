@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/lookup"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -65,8 +67,8 @@ func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOp
 	if err != nil || chosen.lifetime == 0 {
 		return WithExpiry(chosen.at), err
 	}
-	// The address only selects the group to ask.
-	now, err := c.GetNetworkTime(ctx, Address{owner, "time"})
+	// The address only selects the first group to ask.
+	now, err := queryGroup(ctx, c, "get network time for", Address{owner, "time"}, (*lookup.Client).GetTimeOfAnyGroup)
 	return func(e *expiry) { *e = expiry{at: now.Add(chosen.lifetime).Round(time.Second), requiresLive: true} }, err
 }
 

@@ -37,7 +37,7 @@ record with the same sequence and a higher hash (`TestConditionalRecordFailsBelo
 ## Cost
 
 A conditional write makes five reads and two writes in sequence, where it made two reads and one write. It needs two ranges, and its name gets one more permanent key. A write whose
-ballot is outranked between its last two reads fails with an unknown outcome. To make that rare, a writer that finds a ballot without its write first waits once. `If-Match: *` can time out beside another device's frequent plain puts (`TestKnownBugFrequentPutsStarveAConditionThatAlwaysHolds`).
+ballot is outranked between its last two reads fails with an unknown outcome. To make that rare, a writer that finds a ballot without its write first waits once. `If-Match: *` [timed out beside frequent puts](starved-conditional-write.md).
 
 ## Open
 
@@ -46,4 +46,13 @@ the higher sequence. B's peer passes its check, and its datagrams are delayed. A
 repair spreads it. Only a trace from before B's send prevents that, and members store nothing that the owner has not signed. A ballot under a key that anyone can derive would let anyone block the name.
 
 **An ordinary put of another device** that chose its sequence first, and is stored after the conditional write's last check, is replaced unseen (`TestConditionalPutReplacesNoSlowOrdinaryPut`).
-To the conditional writer it looks like a failed put, which it must outrank. So only the ordinary put could notice, by reading a ballot after every write, and each put would then depend on two ranges.
+No fix keeps the other promises. Let the ordinary put P choose its sequence, and let its datagrams be delayed. The conditional write C starts a second later. It sees what it would see had P failed at one
+member that it does not reach, so it must outrank P, and it succeeds. P's datagrams then arrive just before C's, or just after. P has three possible ends:
+
+| End of P | Broken promise |
+|---|---|
+| It succeeds | This bug |
+| It fails | Overlapping puts both succeed. Each plain put would also have to read a ballot after its write, and so depend on two ranges |
+| It signs again, above C | A put takes effect at most once: a reader can see P, C and P again |
+
+A read just before C's send would pass the test, and only shorten the window to one round trip.

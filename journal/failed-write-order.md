@@ -77,13 +77,11 @@ A model tester of ballots found three more:
 | A signer without ballots waited again for each version that a watch of its peer delivered | Only the versions known at its read count | `TestWatchDoesNotProlongTheWaitOfAReservation` |
 | With a dead member and a wrong clock in a group of four, each put waited 0.6 s for more votes on the time | A local clock that fits the disputed median suffices | `TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock` |
 
-**Open, not attempted:** the first of those waits holds the write window, so eight full puts behind abandoned ballots delay other names by seconds (`TestKnownBugPutsThatWaitBehindAbandonedBallotsBlockOtherNames`).
-A model tester found that regression. The wait stays, because it prevents a lost write.
+The first of those waits [held the write window](wait-holds-write-window.md).
 
 The wait remains only because a signer that stores no ballot has nothing else. Deleting it would bring back the lost deletions for those, and keeping it costs them timeouts beside a fast device.
 
-**Open, not attempted:** a put that reads a fast device's failed record inherits its lead of up to 5 s, and if it fails too, outranks a write a second later (`TestKnownBugFailedPutInheritsTheLeadOfAFastDevicesFailedRecord`).
-A model tester showed it. A wait would only let the fast device's record replace that write instead, as it may within 10 s.
+A put could also [inherit the lead of a failed record](inherited-lead.md).
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
 signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it. Without a ballot, two equally wrong clocks

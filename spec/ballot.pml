@@ -48,7 +48,7 @@ inline read_key(set, stored, result) {
 }
 
 active [WRITERS] proctype writer() {
-	byte record, ballot, sequence, earlier;
+	byte record, ballot, sequence, earlier, first;
 #ifdef AHEAD
 	earlier = highest_record;
 #endif
@@ -95,7 +95,20 @@ end_ballot:	atomic {
 	}
 #endif
 #if !defined(AHEAD) && !defined(WEAK_READ_BEFORE_BALLOT)
+	first = record;
 	read_key(sent_records, stored_record, record);
+	/* The successor of the first version may be sent below a newer one. */
+	atomic {
+		if
+#ifdef WEAK_SEND_BELOW_ANY_VERSION
+		:: record > sequence -> record = first
+#else
+		:: record > sequence && sequence == first + 1 -> record = first
+#endif
+		:: skip
+		fi;
+		first = 0
+	}
 #endif
 end_send:	atomic {
 		record < sequence ->

@@ -48,13 +48,13 @@ func deriveBallotName(key keyspace.Key, era uint16) string {
 // readBallot reads the ballot once, and passes it to followBallot.
 func (r *reservation) readBallot() {
 	name := deriveBallotName(r.key, r.seen.era)
-	if name == r.ballotName {
-		r.followBallot(clockWaitMargin)
-		return
-	}
 	key := record.DeriveKey(*r.owner, name)
 	if r.onBallotRead != nil {
 		r.onBallotRead(key)
+	}
+	if name == r.ballotName {
+		r.followBallot(clockWaitMargin)
+		return
 	}
 	r.cancelRead = r.client.readForWrite(key, nil, r.deadline, func(seen observation) {
 		if r.ballot, r.ballotName = seen, name; seen.Err != nil {
@@ -65,24 +65,37 @@ func (r *reservation) readBallot() {
 	})
 }
 
-// followBallot ends r with a sequence above the latest ballot, and the next ballot. If a faster clock has taken only the
-// ballot ahead, a later writer would not look there. So r starts again after retryDelay, until the key or the clock has followed.
+// followBallot ends r with a sequence above the latest ballot, and the next ballot. A later writer reads the ballot only
+// if it finds the key ahead, and it can miss an unconfirmed version. So if a faster clock has taken only the ballot or such a
+// version ahead, r starts again after retryDelay, until the key or the clock has followed.
 func (r *reservation) followBallot(retryDelay time.Duration) {
-	c, stored := r.client, getVersion(r.seen.Record).Sequence
+	c := r.client
 	latest := moveToEra(getVersion(r.ballot.Record).Sequence, r.seen.era)
-	if excess := r.measureExcess(latest); excess > 0 && excess <= uint64(maxClockWait.Milliseconds()) && latest > stored+minContendedStep-maxBallotStep {
-		r.stop()
-		r.cancelWait = c.env.After(min(retryDelay, c.getRemainingTime(r.deadline)), func() { r.start(c.getRemainingTime(r.deadline)) })
+	known := max(r.findKnown(), latest)
+	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxClockWait.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
+		r.retryAfter(retryDelay)
 		return
 	}
-	proposal, err := r.reserveNext(max(r.findKnown(), latest), true)
+	proposal, err := r.reserveNext(known, true)
 	if err == nil {
 		// Two writers of one sequence must sign different ballots.
 		nonce := binary.BigEndian.AppendUint64(nil, c.env.Random().Uint64())
 		proposal.Ballot = &record.Record{Owner: *r.owner, Name: r.ballotName, Sequence: moveToEra(proposal.Sequence, r.ballot.era), ExpiresAt: ballotExpiry, Value: nonce}
-		proposal.isContended = r.ballot.Record != nil && latest > stored
+		proposal.isContended = r.ballot.Record != nil && latest > getVersion(r.seen.Record).Sequence
 	}
 	r.finish(proposal, err)
+}
+
+func (r *reservation) retryAfter(delay time.Duration) {
+	c, schedule := r.client, r.client.env.After
+	if c.getRemainingTime(r.deadline) <= delay {
+		r.finish(Proposal{}, fmt.Errorf("%w: key %.8s: timeout in a wait for the time of an unfinished write, whose clock was faster", ErrUnavailable, r.key))
+		return
+	}
+	if r.stop(); delay > 0 && r.scheduleRetry != nil {
+		schedule = r.scheduleRetry
+	}
+	r.cancelWait = schedule(delay, func() { r.start(c.getRemainingTime(r.deadline)) })
 }
 
 func moveToEra(sequence uint64, era uint16) uint64 {
@@ -97,12 +110,17 @@ type ballotState struct {
 	// retryCount counts the earlier attempts, and hasYielded says that the last one sent no ballot.
 	retryCount int
 	hasYielded bool
+	// preemptedSequence is the latest sequence that the key has passed while the condition held, or zero.
+	preemptedSequence uint64
+	// followsBase says that the sequence is the successor of the version on which the condition held first in this attempt.
+	followsBase bool
 }
 
 // proposeSequence makes one attempt to set the sequence of the draft. The last one calls finishQuery.
 func (p *put) proposeSequence() {
 	p.ballot.startedAt = p.client.env.Now()
-	r := &reservation{client: p.client, key: p.key, owner: &p.draft.Owner, condition: p.options.Condition, onDone: func(proposal Proposal, err error) {
+	r := &reservation{client: p.client, key: p.key, owner: &p.draft.Owner, condition: p.options.Condition, preemptedSequence: p.ballot.preemptedSequence}
+	r.onDone = func(proposal Proposal, err error) {
 		p.draft.Sequence = proposal.Sequence
 		// A higher ballot would leave a running conditional write with an unknown outcome.
 		p.ballot.hasYielded = proposal.isContended && p.options.Condition != nil && !p.ballot.hasYielded
@@ -114,11 +132,24 @@ func (p *put) proposeSequence() {
 			p.moveWindowClaim(p.key)
 			p.finishAttempt(errPreempted)
 		default:
+			p.ballot.followsBase = proposal.Sequence == getVersion(r.seen.Record).Sequence+1
 			p.storeBallot(*proposal.Ballot)
 		}
-	}}
-	r.onBallotRead = p.moveWindowClaim
+	}
+	r.onBallotRead, r.scheduleRetry = p.moveWindowClaim, p.scheduleRetry
 	p.cancels = append(p.cancels, r.start(p.client.getRemainingTime(p.deadline)))
+}
+
+// scheduleRetry leaves the write window for delay, so that the wait blocks no other name.
+func (p *put) scheduleRetry(delay time.Duration, retry func()) env.Cancel {
+	p.releaseWindow(false)
+	p.startQueueTimeout()
+	return p.client.env.After(delay, func() {
+		p.claimWindow(func() {
+			p.ballot.startedAt = p.client.env.Now()
+			retry()
+		})
+	})
 }
 
 // moveWindowClaim counts p in the range of key, so that an unavailable range of ballots blocks no other.
@@ -170,10 +201,14 @@ func (b *batch) finishBallot(outcome quorum.WriteOutcome) {
 // checkCondition repeats the read after the ballot is stored, when it finds every successful write with a lower one.
 func (p *put) checkCondition() {
 	p.cancels = append(p.cancels, p.client.readForWrite(p.key, p.options.Condition, p.deadline, func(seen observation) {
+		found := getVersion(seen.Record)
+		// No write fits between the base and its successor, so p takes effect there, and the newer version replaces it.
+		isReplaced := p.ballot.followsBase && found.Sequence > p.draft.Sequence && !found.IsRevocation()
 		switch {
 		case seen.Err != nil:
 			p.finishAttempt(seen.Err)
-		case getVersion(seen.Record).Sequence >= p.draft.Sequence:
+		case found.Sequence >= p.draft.Sequence && !isReplaced:
+			p.ballot.preemptedSequence = p.draft.Sequence
 			p.finishAttempt(errPreempted)
 		default:
 			// Only the confirmation after the write is necessary, but a failure here still allows another attempt.
@@ -202,5 +237,5 @@ func (p *put) finishAttempt(err error) {
 	duration := max(e.Now()-p.ballot.startedAt, minWriteLatency)
 	delay := duration + time.Duration(e.Random().Int64N(int64(ratelimit.ComputeBackoff(firstBackoffFactor*duration, maxBackoffFactor*duration, p.ballot.retryCount))))
 	p.ballot.retryCount++
-	p.cancels = append(p.cancels, e.After(min(delay, p.client.getRemainingTime(p.deadline)/2), p.proposeSequence))
+	p.cancels = append(p.cancels, p.scheduleRetry(min(delay, p.client.getRemainingTime(p.deadline)/2), p.proposeSequence))
 }

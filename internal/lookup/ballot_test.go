@@ -470,19 +470,6 @@ func TestPutWithACorrectClockWaitsForNoDeadMemberBesideAWrongClock(t *testing.T)
 	require.NoError(t, c.runPut(writer, record.Record{Name: "pointer"}, WriteOptions{Timeout: lateVoteTimeout}).err)
 }
 
-func TestKnownBugFrequentPutsStarveAConditionThatAlwaysHolds(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	near, far := c.addReader(proof), c.addReader(proof)
-	setLoopbackDelay(append(members, near)...)
-	far.delay = 150 * time.Millisecond
-	env.Repeat(near, 100*time.Millisecond, func() { c.startPut(near, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
-	outcome := c.runPut(far, record.Record{Name: "pointer"}, WriteOptions{Condition: func(GetResult) error { return nil }})
-	require.Empty(t, outcome.attempts)
-	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, outcome.err) })
-}
-
 func (c *cluster) writeNewest(writer *testPeer, r *record.Record) error {
 	return await(c, func(onDone func(error)) {
 		writer.client.Write([]*record.Record{r}, WriteOptions{IsReserved: true, RequiresNewest: true}, onDone)
@@ -535,39 +522,4 @@ func TestClocksThatAgreeKeepTheirOrderIfOnlyOneQuorumSeesASkew(t *testing.T) {
 	members[3].Pause()
 	dropWrites(members, false)
 	require.Greater(t, c.put(phone, record.Record{Name: "pointer"}).Sequence, failed.attempts[0].Sequence)
-}
-
-func TestKnownBugFailedPutInheritsTheLeadOfAFastDevicesFailedRecord(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	setLoopbackDelay(members...)
-	proof := c.startGroup("*", 1, members)
-	laptop, phone := c.addReader(proof), c.addReader(proof)
-	c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(maxClockError))), members[3:])
-	members[0].Pause()
-	dropWrites(members, true)
-	failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
-	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
-	laptop.Kill()
-	members[0].Resume()
-	c.RunFor(time.Second)
-	members[3].Pause()
-	dropWrites(members, false)
-	later := c.put(phone, record.Record{Name: "pointer"})
-	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
-		require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "the failed put outranks the later one")
-	})
-}
-
-func TestKnownBugPutsThatWaitBehindAbandonedBallotsBlockOtherNames(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer, value := c.addReader(c.startGroup("*", 1, members)), make([]byte, record.MaxValueSize)
-	for index := range 8 {
-		name := fmt.Sprint("list", index)
-		c.storeRecord(c.signValue(deriveBallotName(record.DeriveKey(c.owner.ID(), name), 0), convertToSequence(c.WallTime().Add(2*maxClockError))), members)
-		c.startPut(writer, c.owner, record.Record{Name: name, Value: value}, requireVersion(nil))
-	}
-	outcome := c.runPut(writer, record.Record{Name: "pointer", Value: value}, WriteOptions{Timeout: 5 * time.Second})
-	knownbug.ExpectFailure(t, "behind other writes", func(t require.TestingT) { require.NoError(t, outcome.err) })
 }

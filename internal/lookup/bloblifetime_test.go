@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-func TestKnownBugBlobWithALifetimeAsksAnUnavailableRangeForTheTime(t *testing.T) {
+func TestBlobWithALifetimeAsksAnotherRangeForTheTime(t *testing.T) {
 	c := newCluster(t)
 	others := c.addMembers(4)
 	lower := c.startGroup("0", 1, c.addMembers(4))
@@ -24,5 +24,8 @@ func TestKnownBugBlobWithALifetimeAsksAnUnavailableRangeForTheTime(t *testing.T)
 			unsentCount++
 		}
 	}
-	knownbug.ExpectFailure(t, "blobs got no time", func(t require.TestingT) { require.Zero(t, unsentCount, "blobs got no time") })
+	require.Zero(t, unsentCount, "blobs got no time")
+	require.NoError(t, await(c, func(onDone func(error)) {
+		writer.client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, func(_ time.Time, err error) { onDone(err) })
+	}))
 }

@@ -57,12 +57,21 @@ func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
 // GetNetworkTime passes the median time of the group of key to onDone, to within about a
 // second. It repeats a query that took too long for that.
 func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.measureNetworkTime(c.expiryTimeQueries.awaitSample, key, timeout, onDone)
+}
+
+// GetTimeOfAnyGroup is GetNetworkTime, and also asks other groups while that of key does not answer.
+func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.measureNetworkTime(c.expiryTimeQueries.awaitSampleOfAnyGroup, key, timeout, onDone)
+}
+
+func (c *Client) measureNetworkTime(awaitSample timeQuery, key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
 	var cancel env.Cancel
 	var handleSample func(timeSample, error)
 	deadline := c.computeDeadline(timeout)
 	handleSample = func(sample timeSample, err error) {
 		if err == nil && sample.endedAt.since(sample.startedAt) > maxTimeVoteAge {
-			cancel = c.expiryTimeQueries.awaitSample(key, deadline, handleSample)
+			cancel = awaitSample(key, deadline, handleSample)
 			return
 		}
 		if err == nil {
@@ -70,7 +79,7 @@ func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone 
 		}
 		onDone(sample.time, err)
 	}
-	cancel = c.expiryTimeQueries.awaitSample(key, deadline, handleSample)
+	cancel = awaitSample(key, deadline, handleSample)
 	return func() { cancel() }
 }
 

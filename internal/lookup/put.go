@@ -51,13 +51,17 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 		return c.env.After(0, func() { onDone(nil, err) })
 	}
 	p := &put{client: c, owner: owner, draft: draft, key: draft.Key(), options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone}
-	p.cancelTimeout = c.env.After(p.deadline-c.env.Now(), func() {
-		p.finish(nil, fmt.Errorf("%w: key %.8s: timeout behind other writes", ErrUnavailable, p.key))
-	})
+	p.startQueueTimeout()
 	if c.puts[p.key] = append(c.puts[p.key], p); len(c.puts[p.key]) == 1 {
 		p.enqueue()
 	}
 	return p.stop
+}
+
+func (p *put) startQueueTimeout() {
+	p.cancelTimeout = p.client.env.After(max(p.deadline-p.client.env.Now(), 0), func() {
+		p.finish(nil, fmt.Errorf("%w: key %.8s: timeout behind other writes", ErrUnavailable, p.key))
+	})
 }
 
 // needsTimeQuery reports whether the draft has an expiry to set or to check, and no time for it yet.
@@ -78,18 +82,25 @@ func (p *put) enqueue() {
 		})
 		return
 	}
+	p.claimWindow(p.completeDraft)
+}
+
+// claimWindow runs onStart when the write window has space for p.
+func (p *put) claimWindow(onStart func()) {
 	p.claimedKey = p.key
-	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, p.completeDraft)
+	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, func(err error) {
+		if err != nil {
+			p.finish(nil, err)
+			return
+		}
+		// Each further step has its own timeout, with a more specific error.
+		p.cancelTimeout()
+		onStart()
+	})
 }
 
 // completeDraft obtains the sequence number and the expiry time concurrently.
-func (p *put) completeDraft(queueErr error) {
-	if queueErr != nil {
-		p.finish(nil, queueErr)
-		return
-	}
-	// Each further step has its own timeout, with a more specific error.
-	p.cancelTimeout()
+func (p *put) completeDraft() {
 	p.queryCount = 1
 	if !p.draft.IsFinal() {
 		p.queryCount++
@@ -107,7 +118,12 @@ func (p *put) startTimeQuery() {
 }
 
 func (p *put) queryTime(onDone func(error)) {
-	p.cancels = append(p.cancels, p.client.expiryTimeQueries.awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
+	awaitSample := p.client.expiryTimeQueries.awaitSample
+	if p.draft.Kind == record.KindBlob && p.options.Lifetime > 0 {
+		// The key depends on the expiry, so its range is not known yet.
+		awaitSample = p.client.expiryTimeQueries.awaitSampleOfAnyGroup
+	}
+	p.cancels = append(p.cancels, awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
 		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
 			err = p.client.checkExpiry(&p.draft, sample.time)

@@ -52,7 +52,9 @@ type observation struct {
 	GetResult
 	// isConfirmed is quorum.Tally.IsConfirmed for the version of Record.
 	isConfirmed bool
-	era         uint16
+	// confirmedSequence is quorum.Tally.FindConfirmedSequence for that version.
+	confirmedSequence uint64
+	era               uint16
 }
 
 type readState uint8
@@ -133,7 +135,10 @@ func (r *read) startAfter(delay time.Duration) {
 		if r.state != readWaiting {
 			return
 		}
-		r.held.Add(c.cache.getRecord(call.Key))
+		// Until a route is known, a write cannot tell whether a restore has undone the era of the cached record.
+		if cached := c.cache.getRecord(call.Key); !r.isForWrite || getVersion(cached).Era() == 0 {
+			r.held.Add(cached)
+		}
 		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.Key, call.Deadline, call.Trace)
 		call.OnHint = r.hot.AddHint
 		call.AddCleanup(r.hot.Stop)
@@ -193,7 +198,9 @@ func (r *read) Evaluate() bool {
 func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 	key, cache, config := r.call.Key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
-	r.held.Add(cache.getRecord(key))
+	if cached := cache.getRecord(key); !r.isForWrite || getVersion(cached).Era() <= config.Era {
+		r.held.Add(cached)
+	}
 	minVersion := cache.getMinVersion(key)
 	if r.isForWrite {
 		// The result is not returned, and the write outranks the minimum version even if the group has lost that.
@@ -218,7 +225,7 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 		if outcome == quorum.ReadReopened {
 			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}
 		}
-		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version), config.Era})
+		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version), votes.FindConfirmedSequence(held.Version), config.Era})
 		return true
 	}
 	return false

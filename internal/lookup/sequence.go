@@ -92,8 +92,12 @@ type reservation struct {
 	condition func(GetResult) error
 	// onBallotRead, if set, runs before the reservation waits for the range of the ballot.
 	onBallotRead func(keyspace.Key)
-	deadline     time.Duration
-	onDone       func(Proposal, error)
+	// scheduleRetry, if set, replaces env.Env.After for a wait between two reads.
+	scheduleRetry func(delay time.Duration, retry func()) env.Cancel
+	// preemptedSequence is that of ballotState.
+	preemptedSequence uint64
+	deadline          time.Duration
+	onDone            func(Proposal, error)
 
 	queryCount                           int
 	cancelRead, cancelSample, cancelWait env.Cancel
@@ -113,8 +117,15 @@ func (r *reservation) start(timeout time.Duration) env.Cancel {
 	c := r.client
 	r.deadline, r.queryCount = c.computeDeadline(timeout), 2
 	r.cancelRead = c.readForWrite(r.key, r.condition, r.deadline, func(seen observation) {
-		// A version that the client finds after this is concurrent, and must not prolong a wait.
-		r.seen, r.seenSequence = seen, max(getVersion(seen.Record).Sequence, c.cache.getMinVersion(r.key).Sequence)
+		// A version that the client finds after the first read is concurrent, and must not prolong a wait.
+		if r.seen = seen; r.ballotName == "" || r.condition != nil {
+			r.seenSequence = getVersion(seen.Record).Sequence
+			// The members refuse an era that a restore has undone.
+			if minVersion := c.cache.getMinVersion(r.key); minVersion.Era() <= seen.era {
+				r.seenSequence = max(r.seenSequence, minVersion.Sequence)
+			}
+		}
+		r.seenSequence = max(r.seenSequence, seen.confirmedSequence)
 		r.finishQuery(seen.Err)
 	})
 	r.sampleClock()
@@ -247,6 +258,9 @@ func (r *reservation) chooseSequence(known uint64, hasBallot bool) uint64 {
 	isOwn := exists && own.sequence == known
 	var step uint64
 	switch {
+	case r.preemptedSequence != 0 && known > r.preemptedSequence && known == getVersion(r.seen.Record).Sequence:
+		// The key has passed the clock of the first attempt. No later put fits between known and its successor.
+		base, step = known, 1
 	case hasBallot && (r.condition != nil || isOwn):
 		// An ordinary put that chooses later outranks a conditional one, and repeated failures add little.
 		step = 1

@@ -15,11 +15,14 @@ const (
 	timeQueryStall        = 500 * time.Millisecond
 )
 
+// timeQuery passes the time of the group of key to onDone.
+type timeQuery func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel
+
 // timeQueryPool lets any number of operations share a few time queries. Each gets the first result of
 // a query that began after it, from whichever group. After timeQueryStall, it starts one in its own group.
 type timeQueryPool struct {
 	client *Client
-	query  func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel
+	query  timeQuery
 
 	// waiters is sorted by serial.
 	waiters      []*timeWaiter
@@ -59,6 +62,32 @@ func (p *timeQueryPool) awaitSample(key keyspace.Key, deadline time.Duration, on
 		w.onDone = nil
 		w.cancelTimeout()
 	}
+}
+
+// awaitSampleOfAnyGroup is awaitSample for a key that only selects a group. While no result comes, it
+// adds the groups of the other quarters of the ring, at doubling intervals.
+func (p *timeQueryPool) awaitSampleOfAnyGroup(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
+	var cancels []env.Cancel
+	stop := func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}
+	finish := func(sample timeSample, err error) {
+		stop()
+		onDone(sample, err)
+	}
+	cancels = append(cancels, p.awaitSample(key, deadline, finish))
+	for index, flippedBits := range []byte{0x80, 0x40, 0xc0} {
+		other := key
+		other[0] ^= flippedBits
+		cancels = append(cancels, p.client.env.After(2*timeQueryStall<<index, func() {
+			if route := p.client.router.FindRoute(key); route == nil || !route.Config.Prefix.Contains(other) {
+				cancels = append(cancels, p.awaitSample(other, deadline, finish))
+			}
+		}))
+	}
+	return stop
 }
 
 func (w *timeWaiter) finish(sample timeSample, err error) {

@@ -280,8 +280,7 @@ func TestRunningClientWritesAgainAfterARestoreHasUndoneAReopening(t *testing.T) 
 	n.restartPeers(restored)
 	n.RunFor(time.Minute)
 	require.NoError(t, n.put(buildName(1)))
-	err := n.put(buildName(0))
-	knownbug.ExpectFailure(t, "timeout with 4 usable votes", func(t require.TestingT) { require.NoError(t, err, "the key of the undone era") })
+	require.NoError(t, n.put(buildName(0)), "the key of the undone era")
 }
 
 // Members of release 770dcd6 have the same effect.

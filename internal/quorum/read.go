@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"slices"
+
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -124,6 +126,20 @@ func (t *Tally) ListAtMost(version record.Version) ring.Slots {
 // Later reads, and so later writers, then find it. An unconfirmed version may be a failed write.
 func (t *Tally) IsConfirmed(version record.Version) bool {
 	return !t.IsQuorum(t.config.AllSlots() &^ t.Filter(func(vote *message.Vote) bool { return vote.Version == version }))
+}
+
+// FindConfirmedSequence returns the highest sequence up to that of version which so many members have reached
+// that the others are no quorum. Later reads find at least that sequence, unless faulty members retract their votes.
+func (t *Tally) FindConfirmedSequence(version record.Version) uint64 {
+	var sequences []uint64
+	for slot := range t.ListAtMost(version).All() {
+		sequences = append(sequences, t.votes[slot].Version.Sequence)
+	}
+	slices.Sort(sequences)
+	if index := len(sequences) - 1 - (t.config.Size() - t.config.Quorum()); index >= 0 {
+		return sequences[index]
+	}
+	return 0
 }
 
 // FindCommonVersion returns the version with the most complete votes.

@@ -1,0 +1,122 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+func TestFailedPutInheritsNoLeadFromAnUnconfirmedRecord(t *testing.T) {
+	for _, source := range []string{"read of the put", "earlier get", "own write"} {
+		t.Run(source, func(t *testing.T) {
+			c := newCluster(t)
+			members := c.addMembers(4)
+			setLoopbackDelay(members...)
+			proof := c.startGroup("*", 1, members)
+			laptop, phone := c.addReader(proof), c.addReader(proof)
+			unconfirmed := c.signValue("pointer", convertToSequence(c.WallTime().Add(maxClockError)))
+			c.storeRecord(unconfirmed, members[3:])
+			absent := members[3]
+			dropWrites(members, true)
+			switch source {
+			case "read of the put":
+				absent = members[0]
+			case "earlier get":
+				members[0].Pause()
+				c.requireRecord(laptop, unconfirmed)
+				members[0].Resume()
+			case "own write":
+				laptop.client.Write([]*record.Record{unconfirmed}, WriteOptions{Timeout: time.Second}, func(error) {})
+			}
+			absent.Pause()
+			failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
+			require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+			require.Greater(t, failed.attempts[0].Sequence, unconfirmed.Sequence)
+			laptop.Kill()
+			absent.Resume()
+			c.RunFor(time.Second)
+			members[3].Pause()
+			dropWrites(members, false)
+			require.Greater(t, c.put(phone, record.Record{Name: "pointer"}).Sequence, failed.attempts[0].Sequence)
+		})
+	}
+}
+
+// Nearly every read of the far device finds a newest version that few members hold yet.
+func TestContinuousPutsOfAFastClockStarveNoOtherPut(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(16)
+	proof := c.startGroup("*", 1, members)
+	near, far := c.addReader(proof), c.addReader(proof)
+	setLoopbackDelay(members...)
+	near.delay = 2 * time.Millisecond
+	near.SetClockOffset(3 * time.Second)
+	// Each member answers the far device at another time.
+	for index, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			isDelayed := request.From == far.endpoint.Self()
+			if isDelayed {
+				p.After(time.Duration(index)*10*time.Millisecond, func() { p.mux.Dispatch(request) })
+			}
+			return isDelayed
+		}
+	}
+	var putAgain func(*record.Record, error)
+	putAgain = func(*record.Record, error) {
+		near.client.Put(c.owner, record.Record{Name: "pointer"}, WriteOptions{}, putAgain)
+	}
+	putAgain(nil, nil)
+	for range 3 {
+		c.put(far, record.Record{Name: "pointer"})
+	}
+}
+
+func TestPutsThatWaitBehindAbandonedBallotsBlockNoOtherName(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer, value := c.addReader(c.startGroup("*", 1, members)), make([]byte, record.MaxValueSize)
+	var waiting []*putOutcome
+	for index := range 8 {
+		name := fmt.Sprint("list", index)
+		c.storeRecord(c.signValue(deriveBallotName(record.DeriveKey(c.owner.ID(), name), 0), convertToSequence(c.WallTime().Add(2*maxClockError))), members)
+		waiting = append(waiting, c.startPut(writer, c.owner, record.Record{Name: name, Value: value}, WriteOptions{Condition: acceptAnyVersion, Timeout: 2 * DefaultTimeout}))
+	}
+	require.NoError(t, c.runPut(writer, record.Record{Name: "pointer", Value: value}, WriteOptions{Timeout: 5 * time.Second}).err)
+	c.awaitPuts(waiting...)
+	for _, outcome := range waiting {
+		require.NoError(t, outcome.err)
+	}
+	require.Zero(t, writer.client.writes.Count())
+}
+
+func acceptAnyVersion(GetResult) error { return nil }
+
+// putBesideFrequentPuts returns the outcome of a conditional put of a far device. The name is ahead by lead.
+func putBesideFrequentPuts(t *testing.T, lead time.Duration) *putOutcome {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	near, far := c.addReader(proof), c.addReader(proof)
+	setLoopbackDelay(append(members, near)...)
+	far.delay = 150 * time.Millisecond
+	c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(lead))), members)
+	env.Repeat(near, 100*time.Millisecond, func() { c.startPut(near, c.owner, record.Record{Name: "pointer"}, WriteOptions{}) })
+	return c.runPut(far, record.Record{Name: "pointer"}, WriteOptions{Condition: acceptAnyVersion})
+}
+
+func TestFrequentPutsStarveNoConditionThatAlwaysHolds(t *testing.T) {
+	require.NoError(t, putBesideFrequentPuts(t, 0).err)
+}
+
+func TestFrequentPutsWithBallotsStarveNoConditionThatAlwaysHolds(t *testing.T) {
+	outcome := putBesideFrequentPuts(t, time.Hour)
+	require.Empty(t, outcome.attempts)
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, outcome.err) })
+}

@@ -1,0 +1,11 @@
+# A blob with a lifetime asked an unavailable range for the time
+
+**Found by** a model tester of clients, by reading.
+
+**Cause.** The address of a blob includes its expiry, so the writer needs the network time before it knows the blob's range. It asked one arbitrary range, and for a large value always the same one.
+
+**Fix.** After 1, 2 and 4 s without a result, Go also asks the other quarters of the ring. JavaScript asks another random range after 1.5 s, and a third one 3 s later.
+
+**Tests.** `TestBlobWithALifetimeAsksAnotherRangeForTheTime`, and "asks another range for the time of a blob if the first one is unavailable" in clients/js/test/client.test.js. Both fail without the fix.
+
+**Cost.** Up to three more time queries during an outage. On a link where that call takes over 1.5 s, JavaScript loses that time once.
