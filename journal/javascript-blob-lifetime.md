@@ -8,8 +8,6 @@
 
 **Test.** "fails a blob or a large value that outlasts its lifetime" in clients/js/test/client.test.js.
 
-**Not changed.** With certified reads, a lifetime under 3.5 s ends during the commit wait, and the put succeeds. Its value was stored while it was live, watches and quorum reads can find it, and it expires on time.
-An error would fail every such put of released programs, and a later expiry would break the lifetime for those who wait only until it is stored. The comment of `WithLifetime` had claimed more than the manual, and agrees with it.
+The same wrong answer remained [in the commit wait](lifetime-in-commit-wait.md).
 
-**Open, not attempted.** In every interface, a blob with a lifetime asks one range for the time before its own is known, and fails if that is unavailable
-(`TestKnownBugBlobWithALifetimeAsksAnUnavailableRangeForTheTime`). Any other range could answer.
+A blob with a lifetime also [depended on a second range](blob-time-query.md).

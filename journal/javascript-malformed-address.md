@@ -6,4 +6,4 @@
 
 **Fix.** The client checks each address, gives a malformed one the outcome `invalid`, and sends the others.
 
-**Test.** "fails only the malformed addresses of a batch" in clients/js/test/client.test.js.
+**Test.** "fails only the malformed addresses of a batch" in clients/js/test/client.test.js. It fails without the check.

@@ -13,4 +13,6 @@ The first fix kept the record of every minimum version. A model tester measured 
 **Limit.** If all holders lose a version before its fsync, a client that has read it, and 16 MiB of other records since, gets "unavailable" for that key until it is written again. Votes cannot say "unsynced"
 without a new format, and a member that withheld them would stop reads while its disk is full.
 
+No rule of the client removes that limit. It has only the hash of the lost version, and every record that still exists is older, so "unavailable" is its only true answer.
+
 Tests: `TestOwnerWritesAgainAfterAReopening`, `TestReaderKeepsAVersionThatAllMembersHaveLost`, and for the limit the expected failure in `TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost`. Cost: up to 16 MiB of records in a client.

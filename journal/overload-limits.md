@@ -20,4 +20,4 @@ operations succeeded from 20 s after the resume, with and without the pauses. Bo
 The onset of a hot key did not reproduce with 128 peers, groups of 16 and 512 lookups a second (p99 0.5 s). The slow minutes after the supervisor's return were not tried.
 
 K16, lookups without a result by their timeout, did not reproduce: no simulation above had one. A starved event loop does run its timers late, but the Go API ends a call without it.
-`TestCallsEndAtTheirDeadlineWhileTheEventLoopIsBlocked` checks that for gets, batches and puts, and passes. A process that gets no processor time at all cannot answer. The script with 256 processes on one core was not rerun.
+`TestCallsEndAtTheirDeadlineWhileTheEventLoopIsBlocked` checks that for gets, batches, puts, publishes, blobs, large values, sequences, the network time and pings, and passes. A process that gets no processor time at all cannot answer. The script with 256 processes on one core was not rerun.

@@ -118,7 +118,9 @@ func (b *batch) AcceptRoute(target *routing.Route) {
 	for _, e := range b.entries {
 		b.write.Records = append(b.write.Records, e.record)
 	}
-	b.write.RequiresLive = b.job.requiresLive(b.entries[0].record)
+	if b.write.RequiresLive = b.job.requiresLive(b.entries[0].record); b.write.RequiresLive {
+		b.job.expiring = b.entries[0].record
+	}
 	b.isLogging = !b.job.isBallot && !b.client.sent.add(b.entries, b.handleLogged)
 }
 

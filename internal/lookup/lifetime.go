@@ -23,7 +23,7 @@ func (b *batch) reviewLifetime() (isSuspended bool) {
 	if !b.job.requiresLive(sent) || check.isMeasuring {
 		return check.isMeasuring
 	}
-	if !isLiveAt(sent, b.job.timeSample.extrapolate(b.client.readClocks())) {
+	if b.job.expiresWithin(0) {
 		b.fail(fmt.Errorf("%w: the lifetime of record %q ended before a quorum had stored it", ErrUnavailable, sent.Name))
 		return true
 	}

@@ -124,6 +124,34 @@ func TestSignedPutOfAnExpiredRecordIsRefused(t *testing.T) {
 	require.Equal(t, GetResult{}, c.get(writer, expired.Key()))
 }
 
+func TestPutIsNotReportedAsSavedAfterItsLifetime(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4), setCommitWait))
+	for _, draft := range []record.Record{{Name: "presence"}, {Kind: record.KindBlob}} {
+		outcome := c.runPut(writer, draft, WriteOptions{Lifetime: testCommitWait - time.Second})
+		require.ErrorContains(t, outcome.err, "lifetime ends during the commit wait")
+		require.ErrorIs(t, outcome.err, ErrOutcomeUnknown)
+		require.Positive(t, outcome.storedAt)
+
+		outcome = c.runPut(writer, draft, WriteOptions{Lifetime: testCommitWait + 2*time.Second})
+		require.NoError(t, outcome.err)
+		c.requireRecord(writer, outcome.attempts[0])
+	}
+}
+
+// A group of one has no further acknowledgement at which the writer could notice the suspend.
+func TestPutIsNotReportedAsStoredAfterItsLifetime(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(1)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	outcome := c.startPut(writer, c.owner, record.Record{Name: "presence"}, lifetimeOptions)
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(outcome.attempts) > 0 && countHolders(members, outcome.attempts[0]) > 0 }))
+	writer.SetClockOffset(2 * valueLifetime)
+	c.awaitPuts(outcome)
+	require.ErrorIs(t, outcome.err, ErrOutcomeUnknown)
+	require.Zero(t, outcome.storedAt)
+}
+
 // The members of this cluster measure no network time, so one with a slow clock acts like a faulty one.
 func TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut(t *testing.T) {
 	c := newCluster(t)

@@ -22,7 +22,7 @@ type WriteOptions struct {
 	// concurrent write, which replaces this one without an error unless it is a revocation.
 	IsReserved bool
 	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
-	// instead of being sent after its expiry. Lifetime implies it.
+	// instead of being sent, or reported as stored or saved, after its expiry. Lifetime implies it.
 	RequiresLive bool
 	// RequiresNewest makes a Write fail unsent if the client has read or sent a newer version. A failed write
 	// with one could replace it later.
@@ -62,6 +62,8 @@ type writeJob struct {
 
 	// timeSample is set if a record needs an expiry check.
 	timeSample timeSample
+	// expiring is the record whose expiry stands for a lifetime, once it has a route.
+	expiring *record.Record
 
 	batches []*batch
 	// cancelStep cancels the query for the network time, confirm, or the commit wait.
@@ -151,6 +153,11 @@ func (j *writeJob) requiresLive(r *record.Record) bool {
 	return j.options.RequiresLive && r.ExpiresAt != 0
 }
 
+// expiresWithin reports whether the write has a lifetime that ends within delay.
+func (j *writeJob) expiresWithin(delay time.Duration) bool {
+	return j.expiring != nil && !isLiveAt(j.expiring, j.timeSample.extrapolate(j.client.readClocks()).Add(delay))
+}
+
 func (j *writeJob) stop() {
 	j.cancelStep.Stop()
 	for _, b := range j.batches {
@@ -183,7 +190,13 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
 // startCommitWait delays the result until no certificate that lacks the stored records is valid.
 func (j *writeJob) startCommitWait() {
 	now := j.client.env.Now()
+	if j.err == nil && j.expiresWithin(0) {
+		j.err = fmt.Errorf("%w: the lifetime of record %q ended before a quorum had acknowledged it", ErrUnavailable, j.expiring.Name)
+	}
 	wait, isStored := max(j.savedAt-now, 0), j.err == nil
+	if isStored && j.expiresWithin(wait) {
+		j.err = fmt.Errorf("%w: a quorum has stored the write, but its lifetime ends during the commit wait of %s; give a longer lifetime, or wait only until it is stored", ErrUnavailable, wait.Round(time.Millisecond))
+	}
 	if isStored && wait > 0 && j.savedAt > j.deadline {
 		j.err = fmt.Errorf("%w: a quorum has stored the write, but its commit wait of %s exceeds the timeout", ErrUnavailable, wait.Round(time.Millisecond))
 	}

@@ -20,10 +20,12 @@ import {
 import type { Result, ResultJson } from "./result.js";
 import type { PeerStatus } from "./status.js";
 import { ChangeFilter, streamResults } from "./watch.js";
-import { type PendingWrite, type StoredWrite, WriteQueue, startWrite } from "./write.js";
+import { type PendingWrite, type StoredWrite, WriteQueue, computeLiveUntil, startWrite } from "./write.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
+/** The time after which a blob asks another range for the network time. It doubles with each attempt. */
+const FIRST_TIME_QUERY_TIMEOUT_MS = 1500;
 
 export type ConnectOptions = PeerLocation & {
   /** If set, connect fails unless the peer is in this network. */
@@ -64,7 +66,8 @@ export interface BlobAddress {
 /** The expiry in a blob's address. If it is the end of a lifetime, the blob is not sent after it. */
 interface BlobExpiry {
   address: Pick<BlobAddress, "expiresAt">;
-  isLifetime: boolean;
+  /** Set if the expiry stands for a lifetime. */
+  liveUntilMs?: number;
 }
 
 export type BlobReadOptions = ReadOptions & Pick<BlobAddress, "expiresAt">;
@@ -255,23 +258,30 @@ export class PollenClient {
   /** Returns the expiry of a blob's address, which is a whole second of the network's time. */
   async #resolveExpiry(options: PutOptions, deadline: Deadline): Promise<BlobExpiry> {
     const query = encodeExpiry(options);
-    const isLifetime = query?.expires_in !== undefined;
-    if (!query) return { address: {}, isLifetime };
-    // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
-    const { expires_at } = isLifetime
-      ? await this.#reserveSequence("self", randomUUID(), deadline, { ...query, ballot: "true" })
-      : query;
-    return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, isLifetime };
+    if (!query) return { address: {} };
+    if (query.expires_in === undefined) return { address: { expiresAt: new Date(Number(query.expires_at) * 1000) } };
+    for (let timeoutMs = FIRST_TIME_QUERY_TIMEOUT_MS; ; timeoutMs *= 2) {
+      const isLastAttempt = deadline.getRemainingMs() < 2 * timeoutMs;
+      const attempt = isLastAttempt ? deadline : new Deadline({ signal: deadline.signal, timeoutMs });
+      const liveUntilMs = computeLiveUntil(query.expires_in);
+      try {
+        // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
+        const { expires_at } = await this.#reserveSequence("self", randomUUID(), attempt, { ...query, ballot: "true" });
+        return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, liveUntilMs };
+      } catch (error) {
+        if (isLastAttempt || !hasCode(error, "unavailable")) throw error;
+      }
+    }
   }
 
   async #storeBlob(
     key: OwnerKey | undefined,
     value: Buffer,
-    { address, isLifetime }: BlobExpiry,
+    { address, liveUntilMs }: BlobExpiry,
     deadline: Deadline,
   ): Promise<StoredWrite<BlobAddress>> {
     const draft = { kind: "blob", name: "", value, sequence: 1n, expiresAt: encodeTime(address.expiresAt) } as const;
-    const query = { if_expired: isLifetime ? "fail" : "succeed" };
+    const query = { if_expired: liveUntilMs === undefined ? "succeed" : "fail" };
     const { value: receipt, savedInMs } = await (key
       ? this.#storeSigned(key.sign(this.networkId, draft), deadline, query)
       : this.#storeOwn(
@@ -279,7 +289,7 @@ export class PollenClient {
           draft,
           deadline,
         ));
-    return { value: { owner: receipt.owner, valueHash: computeHash(value), ...address }, savedInMs };
+    return { value: { owner: receipt.owner, valueHash: computeHash(value), ...address }, savedInMs, liveUntilMs };
   }
 
   async #store(request: ApiRequest, expected: ExpectedRecord, deadline: Deadline): Promise<StoredWrite<Receipt>> {
@@ -308,7 +318,9 @@ export class PollenClient {
     const expiresAt = lifetime.expires_in ? undefined : Number(expires_at ?? 0);
     return this.#enqueueWrite(key, draft.name, deadline, async () => {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
-      if (!key) return this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline);
+      const liveUntilMs = computeLiveUntil(lifetime.expires_in);
+      if (!key)
+        return { ...(await this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline)), liveUntilMs };
       const next = await reserveWithBallot(
         deadline,
         () => this.#reserveSequence(key.owner, draft.name, deadline, { ...lifetime, ballot: "true" }),
@@ -316,7 +328,7 @@ export class PollenClient {
       );
       const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
       const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };
-      return this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
+      return { ...(await this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query)), liveUntilMs };
     });
   }
 

@@ -1,6 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Deadline, type RequestOptions } from "./deadline.js";
+import { PollenError } from "./error.js";
+
+/** The peer rounds an expiry to the nearest second. */
+const EXPIRY_ROUNDING_MS = 500;
 
 /** A write in progress. A failure rejects both promises, so awaiting one of them is enough. */
 export interface PendingWrite<Value> {
@@ -13,6 +17,8 @@ export interface PendingWrite<Value> {
 export interface StoredWrite<Value> {
   value: Value;
   savedInMs: number;
+  /** The performance.now() from which the lifetime of the value, if it has one, may have ended. */
+  liveUntilMs?: number;
 }
 
 /** Runs store, and then the rest of the commit wait, within one deadline. */
@@ -25,12 +31,22 @@ export function startWrite<Value>(
     return { deadline, ...(await store(deadline)) };
   })();
   const stored = storing.then(({ value }) => value);
-  const saved = storing.then(async ({ deadline, value, savedInMs }) => {
-    if (savedInMs > 0) await deadline.waitFor(sleepAtLeast(savedInMs), "the commit wait of a stored write", true);
+  const saved = storing.then(async ({ deadline, value, savedInMs, liveUntilMs = Infinity }) => {
+    if (savedInMs === 0) return value;
+    await deadline.waitFor(sleepAtLeast(savedInMs), "the commit wait of a stored write", true);
+    if (performance.now() >= liveUntilMs) {
+      const message = `the write is stored, but its lifetime ends during the commit wait of ${savedInMs} ms; give a longer lifetime, or wait only until it is stored`;
+      throw new PollenError("unavailable", message, { outcomeUnknown: true });
+    }
     return value;
   });
   void Promise.allSettled([stored, saved]); // The promise that the caller ignores is no unhandled rejection.
   return { stored, saved };
+}
+
+/** Returns the StoredWrite.liveUntilMs of a lifetime that starts now or later. expiresIn is in seconds. */
+export function computeLiveUntil(expiresIn?: string): number | undefined {
+  return expiresIn === undefined ? undefined : performance.now() + Number(expiresIn) * 1000 - EXPIRY_ROUNDING_MS;
 }
 
 /** A timer can fire early, because it counts from the start of the event loop's iteration. */

@@ -313,9 +313,7 @@ test("fails a blob or a large value that outlasts its lifetime", async (t) => {
   // The real peer gets each write with an expiry that has passed.
   const client = await connectToFakePeer(t, async (request, response) => {
     if (request.method === "GET") return response.end(JSON.stringify({ expires_at: "1000" }));
-    const headers = { authorization: `Bearer ${peers[0].api_token}` };
-    const answer = await fetch(peers[0].api_url + request.url, { method: request.method, headers, body: await buffer(request) });
-    response.writeHead(answer.status, { "pollen-saved-in-ms": "0" }).end(await answer.text());
+    await forwardRequest(request, response, 0);
   });
   const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: false };
   for (const key of [undefined, new OwnerKey()]) {
@@ -323,6 +321,42 @@ test("fails a blob or a large value that outlasts its lifetime", async (t) => {
     for (const size of [1, 5000])
       await assert.rejects(client.putLargeValue(Buffer.alloc(size), { key, lifetimeMs: 60_000 }), expected);
   }
+});
+
+/**
+ * Passes request to the real peer, and claims a commit wait of savedInMs.
+ * @param {import("node:http").IncomingMessage} request @param {import("node:http").ServerResponse} response @param {number} savedInMs
+ */
+async function forwardRequest(request, response, savedInMs) {
+  const headers = { authorization: `Bearer ${peers[0].api_token}` };
+  const body = request.method === "GET" ? undefined : await buffer(request);
+  const answer = await fetch(peers[0].api_url + request.url, { method: request.method, headers, body });
+  answer.headers.forEach((value, name) => response.setHeader(name, value));
+  response.writeHead(answer.status, { "pollen-saved-in-ms": savedInMs }).end(await answer.text());
+}
+
+test("reports no write as saved whose lifetime ends during the commit wait", async (t) => {
+  const client = await connectToFakePeer(t, (request, response) => forwardRequest(request, response, 3500));
+  const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: true };
+  const results = [undefined, new OwnerKey()].flatMap((key) => [
+    assert.rejects(client.put("short", "x", { key, lifetimeMs: 3000 }), expected),
+    assert.rejects(client.putBlob("x", { key, lifetimeMs: 3000 }), expected),
+    assert.rejects(client.putLargeValue("x", { key, lifetimeMs: 3000 }), expected),
+    client.put("long", "x", { key, lifetimeMs: 60_000 }),
+  ]);
+  await Promise.all(results);
+});
+
+test("asks another range for the time of a blob if the first one is unavailable", async (t) => {
+  /** @type {string | undefined} */
+  let unavailablePath;
+  const client = await connectToFakePeer(t, (request, response) => {
+    const path = request.url?.split("?")[0];
+    unavailablePath ??= path;
+    if (path !== unavailablePath) return forwardRequest(request, response, 0);
+    response.writeHead(503).end(JSON.stringify({ code: "unavailable" }));
+  });
+  assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
 });
 
 test("asks the peer to refuse an expired record only for a lifetime", async (t) => {
