@@ -77,7 +77,7 @@ func (a *aggregator) setUploadLimit(bytesPerSecond int) {
 
 func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestRequest) {
 	// An aggregator has an address, so a relayed request is misdirected.
-	if !request.Address.IsValid() && request.From != a.client.transport.Self() {
+	if !request.Address.IsValid() && !request.IsLocal {
 		return
 	}
 	if !request.Admit(overload.Work{Class: overload.ClassRead}) {

@@ -130,7 +130,7 @@ func (f *fixture) startMember() *process {
 	var err error
 	p.store, err = store.Open(store.NewMemoryDisk(p))
 	require.NoError(f.t, err)
-	p.time.ServePeers(&p.mux)
+	p.time.ServePeers(p.transport, &p.mux)
 	referrer := &referral.Referrer{Env: p, SuggestCaches: func(_ keyspace.Key, tier message.Tier, _ int) *message.KeyHot {
 		return &message.KeyHot{Tier: tier, Aggregators: f.caches[tier]}
 	}}

@@ -73,7 +73,7 @@ func (c *check) assignRoles() (observers []ring.Contact) {
 	for _, seedPeer := range c.seedPeers {
 		isBootstrapPeer := c.options.IsBootstrapAddress != nil && c.options.IsBootstrapAddress(seedPeer.Address)
 		switch link := c.transport.GetLink(seedPeer.ID); {
-		case !isBootstrapPeer && !isMappingPossible(c.env, link.LastSent):
+		case !isBootstrapPeer && !isMappingPossible(c.env, link.LastSentWithAnyKey):
 			unmapped = append(unmapped, seedPeer)
 		case link.FailureCount > 0:
 			failed = append(failed, seedPeer)
@@ -186,7 +186,7 @@ func (c *check) handleDialBack(request *rpc.Request) {
 		return
 	}
 	d := &c.dialers[index]
-	if request.Address != d.Address || isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSent, c.restartedAt)) {
+	if request.Address != d.Address || isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSentWithAnyKey, c.restartedAt)) {
 		d.inconclusive = true
 		return
 	}

@@ -28,7 +28,7 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 	if getCapabilities(network)&capabilities.Certify == 0 {
 		return
 	}
-	timeService := timesync.New(e, messenger, network, n.Router)
+	timeService := timesync.New(e, n.getLookupTransport(messenger), network, n.Router)
 	var tokens *addresstoken.Service
 	if n.Groups != nil {
 		tokens = addresstoken.New(e, messenger, network, timeService)
@@ -36,7 +36,7 @@ func (n *Node) startCertifiedReads(options Options, messenger rpc.Transport, mux
 	certifiedReader := reader.New(e, messenger, network, n.Router, n.Router.Ranker(), timeService, tokens)
 	n.Client.UseCertifiedReads(certifiedReader)
 	if n.Groups != nil {
-		timeService.ServePeers(mux)
+		timeService.ServePeers(messenger, mux)
 		n.Groups.SetReadProbe(func(key keyspace.Key, timeout time.Duration, onAnswer func()) {
 			certifiedReader.Read(reader.Request{Key: key, Timeout: timeout}, func(_ reader.Answer, err error) {
 				if err == nil {

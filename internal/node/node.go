@@ -114,7 +114,7 @@ func New(options Options) (*Node, error) {
 			}
 		},
 	})
-	n.Client = lookup.NewClient(options.Env, messenger, options.Network, n.Router)
+	n.Client = lookup.NewClient(options.Env, n.getLookupTransport(messenger), options.Network, n.Router)
 	n.Client.ReceiveNotifications(mux)
 	if options.Store != nil {
 		if err := n.startPeer(options, messenger, mux); err != nil {
@@ -124,6 +124,15 @@ func New(options Options) (*Node, error) {
 	n.SetUploadLimit(options.UploadLimit)
 	n.startCertifiedReads(options, messenger, mux)
 	return n, nil
+}
+
+// getLookupTransport returns the transport for the replies that a lookup believes without a signature.
+// The key of a peer is in its store, and so in its backups. That of a client lasts only for its process.
+func (n *Node) getLookupTransport(messenger rpc.Transport) rpc.Transport {
+	if n.store == nil {
+		return messenger
+	}
+	return n.Transport.WrapWithEphemeralKey(messenger)
 }
 
 func (n *Node) startTransport(options Options) {

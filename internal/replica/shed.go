@@ -97,7 +97,7 @@ func (m *readMeter) chooseTier(weight int, now time.Duration) (chosen message.Ti
 // questions about its clock, which no aggregator answers.
 func (v *Replica) shedHotRead(request *rpc.Request, read *message.Read) bool {
 	m, now := &v.reads, v.env.Now()
-	isLocal := request.From == v.transport.Self() && read.Forward == 0
+	isLocal := request.IsLocal && read.Forward == 0
 	if read.Deadline != 0 || !m.countRead(read.Key, now) || read.IsForwarded() || isLocal || m.buildHint == nil {
 		return false
 	}

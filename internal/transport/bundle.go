@@ -47,10 +47,10 @@ func (t *Endpoint) sealBundle(first *outgoing, now time.Duration) (datagram []by
 
 // sealFrames returns a datagram for peer, through hop, that is valid until the next call.
 func (t *Endpoint) sealFrames(peer, hop *link, form packet.Form, frames ...frame) []byte {
-	h := packet.Header{Form: form, Sender: t.self, LinkID: peer.keys.LinkID, Exchange: frames[0].exchange}
+	h := packet.Header{Form: form, Sender: peer.endpoint.self, LinkID: peer.keys.LinkID, Exchange: frames[0].exchange}
 	t.plaintext = appendFrames(t.plaintext[:0], h.Exchange, frames)
 	if (t.hasNarrowPath(peer) || t.hasNarrowPath(hop)) && len(t.plaintext) < fragmentSize {
 		t.plaintext = slices.Insert(t.plaintext, 0, byte(kindNarrow|flagLength), 0)
 	}
-	return t.sealer.Seal(&peer.keys, &h, t.plaintext)
+	return peer.endpoint.sealer.Seal(&peer.keys, &h, t.plaintext)
 }

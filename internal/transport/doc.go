@@ -33,6 +33,12 @@
 // is a MAC of the peer's ID and address. An unverified address gets at most three times the bytes
 // that it sent. A caller that expects more pads its request; otherwise the reply waits for a challenge.
 //
+// # The ephemeral key
+//
+// Whoever has a key can seal datagrams from any peer to its owner. A peer, whose key is on its disk,
+// therefore makes its own lookups with a second key that exists only in memory. Others see that
+// key as one more client at the same address.
+//
 // # Paths
 //
 // A call tries a recently verified address, the contact's address, the relay through which the peer

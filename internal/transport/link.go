@@ -17,6 +17,8 @@ const shortHeaderLifetime = 2 * time.Minute
 type link struct {
 	id   identity.ID
 	keys packet.Keys
+	// endpoint has the local key of keys.
+	endpoint *Endpoint
 
 	lastReceived, lastSent time.Duration
 	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
@@ -57,13 +59,14 @@ type link struct {
 
 // linkTable is the LRU cache of links.
 type linkTable struct {
+	endpoint   *Endpoint
 	deriveKeys func(identity.ID) (packet.Keys, error)
 	byID       *lru.Cache[identity.ID, *link]
 	byLinkID   map[packet.LinkID]*link
 }
 
-func newLinkTable(deriveKeys func(identity.ID) (packet.Keys, error), capacity int) *linkTable {
-	table := &linkTable{deriveKeys: deriveKeys, byLinkID: map[packet.LinkID]*link{}}
+func newLinkTable(endpoint *Endpoint, deriveKeys func(identity.ID) (packet.Keys, error), capacity int) *linkTable {
+	table := &linkTable{endpoint: endpoint, deriveKeys: deriveKeys, byLinkID: map[packet.LinkID]*link{}}
 	table.byID = lru.NewWithEviction(capacity, func(_ identity.ID, evicted *link) {
 		if table.byLinkID[evicted.keys.LinkID] == evicted {
 			delete(table.byLinkID, evicted.keys.LinkID)
@@ -81,7 +84,7 @@ func (t *linkTable) find(id identity.ID) *link {
 // derive returns a new link that is not cached, or nil if id is invalid.
 func (t *linkTable) derive(id identity.ID) *link {
 	if keys, err := t.deriveKeys(id); err == nil {
-		return &link{id: id, keys: keys}
+		return &link{id: id, keys: keys, endpoint: t.endpoint}
 	}
 	return nil
 }

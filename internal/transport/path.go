@@ -74,9 +74,15 @@ func (t *Endpoint) listPaths(peer *link, contact ring.Contact) []path {
 		}
 	}
 	now, verified := t.env.Now(), path{address: peer.address}
-	isOwnClient := slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.self })
+	isOwnClient := slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.primary.self })
 	if isOwnClient || env.IsRecent(peer.addressSeenAt, now, pathLifetime) {
 		add(verified)
+	}
+	// Both keys use one socket, and so the same NAT mappings.
+	if t != t.primary {
+		if known := t.primary.links.find(peer.id); known != nil && (isOwnClient || env.IsRecent(known.addressSeenAt, now, pathLifetime)) {
+			add(path{address: known.address})
+		}
 	}
 	add(path{address: unmapAddress(contact.Address)})
 	if peer.isRelayed(now) {
@@ -122,7 +128,7 @@ func (c *call) rateRelays(winner path, now time.Duration) {
 
 // findRelayPath returns the zero path if relay cannot forward to peer.
 func (t *Endpoint) findRelayPath(peer *link, relay ring.Contact) path {
-	if relay.ID == t.self || relay.ID == peer.id {
+	if t.isLocalID(relay.ID) || relay.ID == peer.id {
 		return path{}
 	}
 	hop := t.links.open(relay.ID)

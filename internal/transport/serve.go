@@ -81,7 +81,7 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 func (t *Endpoint) deliverLocally(payload []byte, reply func(message.Message)) {
 	t.env.After(0, func() {
 		if m, err := message.Decode(payload); err == nil {
-			t.runHandler(&rpc.Request{From: t.self, Message: m, Reply: reply})
+			t.runHandler(&rpc.Request{From: t.self, IsLocal: true, Message: m, Reply: reply})
 		}
 	})
 }

@@ -42,9 +42,11 @@ type Service struct {
 	network   *ring.Network
 	router    Router
 
-	isPeer     bool
-	nonces     []drawnNonce
-	pollBucket ratelimit.Bucket
+	// peerTransport has the key under which a peer is registered.
+	peerTransport rpc.Transport
+	isPeer        bool
+	nonces        []drawnNonce
+	pollBucket    ratelimit.Bucket
 
 	witnesses witnessSet
 	surveys   surveyState
@@ -62,9 +64,9 @@ func New(e env.Env, t rpc.Transport, network *ring.Network, router Router) *Serv
 	return &Service{Clock: timebound.NewClock(e), env: e, transport: t, network: network, router: router}
 }
 
-// ServePeers makes s the Service of a peer, which polls the supervisor and is a witness for others.
-func (s *Service) ServePeers(mux *rpc.Mux) {
-	s.isPeer = true
+// ServePeers makes s the Service of a peer, which polls the supervisor through peerTransport and is a witness for others.
+func (s *Service) ServePeers(peerTransport rpc.Transport, mux *rpc.Mux) {
+	s.isPeer, s.peerTransport = true, peerTransport
 	rpc.Handle(mux, func(request *rpc.Request, m *message.ClockRequest) {
 		request.Reply(&message.ClockReply{Nonce: m.Nonce, Reading: s.Clock.Read(), WallTime: uint32(s.env.WallTime().Unix())})
 	})
@@ -134,7 +136,7 @@ func (s *Service) pollSupervisor() {
 	drawn := drawnNonce{drawnAt: s.env.Now(), nonce: s.drawNonce()}
 	s.nonces = append(s.nonces[max(0, len(s.nonces)+1-maxNonces):], drawn)
 	request, options := &message.OriginRequest{Nonce: drawn.nonce}, rpc.CallOptions{Timeout: callTimeout}
-	rpc.Call(s.transport, s.network.Supervisor, request, options, func(reply *message.OriginReply, err error) {
+	rpc.Call(s.peerTransport, s.network.Supervisor, request, options, func(reply *message.OriginReply, err error) {
 		if err == nil {
 			s.applyReports(reply.Reports)
 		}

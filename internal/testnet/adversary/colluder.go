@@ -136,7 +136,7 @@ func (c *Colluder) handleRequest(request *rpc.Request) {
 
 // askOwnNode returns the immediate reply of the honest node to m, or nil.
 func (c *Colluder) askOwnNode(m message.Message) (reply message.Message) {
-	c.dispatch(&rpc.Request{From: c.key.ID(), Verified: true, Message: m, Reply: func(m message.Message) { reply = m }})
+	c.dispatch(&rpc.Request{From: c.key.ID(), IsLocal: true, Verified: true, Message: m, Reply: func(m message.Message) { reply = m }})
 	return reply
 }
 

@@ -97,7 +97,7 @@ func (p *peer) startRegistration() {
 		Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
 	})
 	// Only a survey needs a router, and nothing starts one.
-	timesync.New(p, lazyTransport{peer: p}, p.shard.network, nil).ServePeers(&p.mux)
+	timesync.New(p, lazyTransport{peer: p}, p.shard.network, nil).ServePeers(lazyTransport{peer: p}, &p.mux)
 }
 
 // replacePeer crashes a random peer, and starts a new one.

@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+// impersonateAllPeers diverts the datagrams of victim to a thief of its stored key. The secret of
+// either end yields the keys of a pair, so the thief has exactly those that include victim. It votes
+// that records are absent and writes are saved, and confirms every watch. The result holds the names of
+// the messages that it has decrypted.
+func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
+	decrypted, impostors := map[string]bool{}, map[netip.AddrPort]*transport.Endpoint{}
+	claimedAddresses := map[*virtual.Host]netip.AddrPort{}
+	for _, peer := range n.peers {
+		host, deriver := n.AddHost("thief", n.makeAddress(20000+peer.index)), packet.NewKeyDeriver(peer.key, n.parameters.ID)
+		impostor := transport.New(host, peer.key, n.parameters.ID, transport.Options{DeriveKeys: func(id identity.ID) (packet.Keys, error) {
+			if id != victim.key.ID() {
+				return packet.Keys{}, errors.New("the thief has neither secret")
+			}
+			return deriver.DeriveKeys(id)
+		}})
+		impostor.SetHandler(func(request *rpc.Request) {
+			decrypted[message.GetType(request.Message).Name] = true
+			switch m := request.Message.(type) {
+			case *message.Read:
+				request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteVersion, Ref: m.Ref, Deadline: m.Deadline}})
+			case *message.Write:
+				request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteSaved, Ref: m.Ref}})
+			case *message.WatchCheck:
+				request.Reply(&message.WatchCheckReply{CurrentMask: 1, SubscribedMask: 1})
+			}
+		})
+		impostors[peer.host.Address()], claimedAddresses[host] = impostor, peer.host.Address()
+	}
+	n.SetLink(func(sender *virtual.Host, sent virtual.Packet) {
+		claimedAddress, isForged := claimedAddresses[sender]
+		switch impostor := impostors[sent.To]; {
+		case isForged:
+			sent.From = claimedAddress
+			n.Deliver(virtual.DefaultDelay, sent)
+		case sender == victim.host && impostor != nil:
+			impostor.Receive(sent.From, sent.Payload)
+		case sent.To != victim.host.Address():
+			n.Deliver(virtual.DefaultDelay, sent)
+		}
+	})
+	return decrypted
+}
+
+func (n *testNetwork) getThroughPeer(peer *testPeer, name string) (result lookup.GetResult) {
+	isDone := false
+	peer.Client.Get(deriveKey(name), lookup.GetOptions{}, func(r lookup.GetResult) { result, isDone = r, true })
+	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDone }))
+	return result
+}
+
+func TestStolenKeyForgesNoQuorumForItsPeer(t *testing.T) {
+	n := startNetwork(t, 10, 7, 0, disableRotation)
+	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
+	require.Equal(t, n.saved[buildName(0)], string(n.getThroughPeer(victim, buildName(0)).Record.Value))
+	decrypted := n.impersonateAllPeers(victim)
+
+	require.ErrorIs(t, n.getThroughPeer(victim, buildName(1)).Err, lookup.ErrUnavailable, "a read of a saved record")
+	var putErr error
+	victim.Client.Put(ownerKey, record.Record{Name: "new"}, lookup.WriteOptions{}, func(_ *record.Record, err error) { putErr = err })
+	n.RunFor(time.Minute)
+	require.ErrorIs(t, putErr, lookup.ErrUnavailable, "a write that no member has received")
+	require.NotContains(t, decrypted, message.GetType(&message.Read{}).Name)
+}
+
+func TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue(t *testing.T) {
+	n := startNetwork(t, 10, 7, 0, disableRotation)
+	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
+	var latest lookup.GetResult
+	victim.Client.Watch(deriveKey(buildName(0)), func(result lookup.GetResult) { latest = result })
+	n.RunFor(5 * time.Second)
+	require.NoError(t, n.put(buildName(0)))
+	n.RunFor(time.Second)
+	require.Equal(t, n.saved[buildName(0)], string(latest.Record.Value), "notifications reach the ephemeral key")
+
+	n.impersonateAllPeers(victim)
+	require.NoError(t, n.put(buildName(0)))
+	n.RunFor(2 * time.Minute)
+	require.ErrorIs(t, latest.Err, lookup.ErrUnavailable)
+}
+
+// Witnesses are all that keeps a reader with false time bounds from accepting an old certificate.
+func TestStolenKeyImpersonatesNoWitnessToItsPeer(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
+	require.NoError(t, n.getThroughPeer(victim, buildName(0)).Err)
+	require.EqualValues(t, 1, victim.Client.GetCertifiedCounts().Answered)
+
+	decrypted := n.impersonateAllPeers(victim)
+	clockRequestName := message.GetType(&message.ClockRequest{}).Name
+	sentBefore := victim.Transport.Stats().Sent[clockRequestName].Messages
+	require.ErrorIs(t, n.getThroughPeer(victim, buildName(1)).Err, lookup.ErrUnavailable)
+	require.Greater(t, victim.Transport.Stats().Sent[clockRequestName].Messages, sentBefore)
+	require.NotContains(t, decrypted, clockRequestName)
+}
+
+// A member is its own voter, forwarder and notifier, under its other key.
+func TestEveryMemberReadsAndWatchesItsOwnRange(t *testing.T) {
+	n := startNetwork(t, 20, 16, 0, disableRotation)
+	latest := map[*testPeer]lookup.GetResult{}
+	for _, peer := range n.peers {
+		require.Equal(t, n.saved[buildName(1)], string(n.getThroughPeer(peer, buildName(1)).Record.Value))
+		peer.Client.Watch(deriveKey(buildName(0)), func(result lookup.GetResult) { latest[peer] = result })
+	}
+	n.RunFor(3 * time.Minute)
+	require.NoError(t, n.put(buildName(0)))
+	n.RunFor(time.Second)
+	for _, peer := range n.peers {
+		require.Equal(t, n.saved[buildName(0)], string(latest[peer].Record.Value), "peer %d", peer.index)
+	}
+}
