@@ -2,6 +2,9 @@ package transport
 
 import (
 	"cmp"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
@@ -10,6 +13,15 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
+
+const ephemeralKeyDomain = "pollen ephemeral key v1"
+
+func drawSecret(e env.Env) (secret []byte) {
+	for len(secret) < sha256.Size {
+		secret = binary.LittleEndian.AppendUint64(secret, e.Random().Uint64())
+	}
+	return secret
+}
 
 // ephemeralTransport sends under the ephemeral key. Its Self is still the ID of the peer.
 type ephemeralTransport struct {
@@ -36,10 +48,14 @@ func (e ephemeralTransport) DeriveVoteKey(id identity.ID) ([32]byte, bool) {
 	return e.socket.openEphemeral().DeriveVoteKey(id)
 }
 
-// openEphemeral returns the Endpoint of the ephemeral key, which it generates if necessary.
+// openEphemeral returns the Endpoint of the ephemeral key, which it derives if necessary.
 func (s *socketState) openEphemeral() *Endpoint {
 	if s.ephemeral == nil {
-		key := identity.GenerateKey(s.env.Random())
+		seed, err := hkdf.Key(sha256.New, s.secret, nil, ephemeralKeyDomain, len(identity.Seed{}))
+		if err != nil {
+			panic(err) // The key size is constant.
+		}
+		key := identity.NewKey(identity.Seed(seed))
 		s.ephemeral = s.newEndpoint(key, packet.NewKeyDeriver(key, s.networkID).DeriveKeys)
 	}
 	return s.ephemeral

@@ -52,11 +52,7 @@ type cookieIssuer struct {
 	buffer []byte
 }
 
-func newCookieIssuer(e env.Env) *cookieIssuer {
-	var secret []byte
-	for len(secret) < sha256.Size {
-		secret = binary.LittleEndian.AppendUint64(secret, e.Random().Uint64())
-	}
+func newCookieIssuer(e env.Env, secret []byte) *cookieIssuer {
 	return &cookieIssuer{env: e, mac: hmac.New(sha256.New, secret)}
 }
 
