@@ -30,29 +30,32 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		return
 	}
 	config := g.config()
-	threshold := cmp.Or(promiseCount, config.Majority())
-	if threshold < config.MinPromises() || threshold > config.Quorum() {
-		err := fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, config.MinPromises(), config.Quorum(), config.Size())
-		s.env.After(0, func() { fail(err) })
-		return
-	}
 	s.pollMembers(config, func(answerCount int, request *ring.RecoveryRequest) {
+		stalled := getStalledConfig(config, request)
+		threshold := cmp.Or(promiseCount, stalled.Majority())
+		noteAttempt := func() {
+			if threshold == stalled.MinPromises() {
+				s.noteRecoveryAttempt(config, answerCount, request != nil)
+			}
+		}
 		switch {
+		case threshold < stalled.MinPromises() || threshold > stalled.Quorum():
+			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
 		case request == nil:
-			s.noteRecoveryAttempt(config, threshold, answerCount, false)
+			noteAttempt()
 			fail(s.admitRestoredSurvivors(config, threshold))
-		case request.Reports.Signers.Count() < min(threshold, config.Majority()):
+		case request.Reports.Signers.Count() < min(threshold, stalled.Majority()):
 			signerCount := request.Reports.Signers.Count()
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
 				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
 			// The operator can repair a range whose arbiter is down. A majority of promises also excludes a rival by itself, unless members collude.
 			isTolerated := func(err error) bool {
-				return errors.Is(err, errNotReserved) || errors.Is(err, ErrRivalOrder) && threshold >= config.Majority()
+				return errors.Is(err, errNotReserved) || errors.Is(err, ErrRivalOrder) && threshold >= stalled.Majority()
 			}
 			s.orderRecovery(g, request, threshold, isTolerated, func(successor ring.Ref, err error) {
 				if !errors.Is(err, errSlowDisk) && !errors.Is(err, errReplaced) {
-					s.noteRecoveryAttempt(config, threshold, answerCount, true)
+					noteAttempt()
 				}
 				if err != nil {
 					fail(err)
@@ -62,6 +65,15 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			})
 		}
 	})
+}
+
+// getStalledConfig returns the configuration whose promises the operator counts: the one that signed request, or else current.
+// In a stalled handoff or recovery, that is a predecessor of current, and can have another size.
+func getStalledConfig(current *ring.Config, request *ring.RecoveryRequest) *ring.Config {
+	if request == nil {
+		return current
+	}
+	return request.Stalled.Config()
 }
 
 // admitRestoredSurvivors lets threshold members of config that were restored from backups request a recovery, although

@@ -46,10 +46,10 @@ func (a *recoveryAttempts) covers(config *ring.Config, answerCount int, hasReque
 	return a.ref == config.Ref && answerCount <= a.answerCount && (a.hadRequest || !hasRequest) && now < a.expiresAt
 }
 
-// noteRecoveryAttempt records the end of an operator's recovery of config from threshold promises.
-func (s *Supervisor) noteRecoveryAttempt(config *ring.Config, threshold, answerCount int, hadRequest bool) {
+// noteRecoveryAttempt records the end of an operator's recovery of config from the fewest promises.
+func (s *Supervisor) noteRecoveryAttempt(config *ring.Config, answerCount int, hadRequest bool) {
 	g, now := s.groups.find(config.Prefix), s.env.Now()
-	if g == nil || threshold != config.MinPromises() || g.health.diagnosis.isServing() {
+	if g == nil || g.health.diagnosis.isServing() {
 		return
 	}
 	if !g.attempts.covers(config, answerCount, hadRequest, now) {
@@ -145,7 +145,7 @@ func (r *reopening) checkRangeLost(onLost func()) {
 			finish(err)
 		} else if answerCount < r.lost.MinPromises() {
 			finish(nil)
-		} else if err := r.checkRecoveryFailed(answerCount, request != nil); err != nil {
+		} else if err := r.checkRecoveryFailed(answerCount, request); err != nil {
 			finish(err)
 		} else {
 			r.checkNotServing(finish)
@@ -173,7 +173,7 @@ func (r *reopening) startPollTimer() func() error {
 
 // checkRecoveryFailed returns nil if a recovery from the fewest promises has had its time. Members that answer
 // and then withhold their signatures or promises must not prevent a reopening.
-func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error {
+func (r *reopening) checkRecoveryFailed(answerCount int, request *ring.RecoveryRequest) error {
 	g, now := r.groups.find(r.prefix), r.env.Now()
 	err := fmt.Errorf("%w: %d of %d members answer", ErrRangeAlive, answerCount, r.lost.Size())
 	if answerCount >= r.lost.Majority() {
@@ -182,8 +182,8 @@ func (r *reopening) checkRecoveryFailed(answerCount int, hasRequest bool) error 
 	if g == nil || g.health.diagnosis.isServing() {
 		return err
 	}
-	if !g.attempts.covers(r.lost, answerCount, hasRequest, now) {
-		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, r.lost.MinPromises())
+	if !g.attempts.covers(r.lost, answerCount, request != nil, now) {
+		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, getStalledConfig(r.lost, request).MinPromises())
 	}
 	delay := requestHeartbeats * r.network.Timing.Heartbeat
 	if answerCount >= r.lost.Quorum() {

@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// stallResizingHandoff stalls the handoff of a single group of size to a successor of successorSize, and crashes all but the first
+// survivorCount of its members. The supervisor knows the successor, and orders nothing by itself because it was restored.
+func stallResizingHandoff(t *testing.T, size, successorSize, survivorCount int) *testNetwork {
+	n := startNetwork(t, 24, size, 0, disableResizes, shortenLeases)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Second)[0]
+	members := n.listMembers(config)
+	n.supervisorHost.Kill()
+	n.withholdStatements(ring.ClaimRetire)
+	next := n.sendDecision(config, func(next *ring.Config) {
+		next.Members = toMembers(slices.Concat(members, n.listSparePeers(config))[:successorSize])
+	})
+	n.RunFor(10 * time.Second)
+	crashPeers(members[survivorCount:])
+	n.restoreSupervisorFromKey()
+	members[0].Transport.Send(n.parameters.Supervisor, &message.Announcement{Proof: ring.Countersign(supervisorKey, next)})
+	n.RunFor(5 * time.Minute)
+	require.Equal(t, next.Ref, n.supervisor.Status().Groups[0].Ref)
+	return n
+}
+
+// This is campaign seed 40860.
+func TestOperatorRecoversAMajorityWhoseSuccessorIsLarger(t *testing.T) {
+	n := stallResizingHandoff(t, 7, 10, 4)
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 0))
+	n.isWithheld, n.isCallDropped = nil, nil
+	require.EqualValues(t, 1, n.waitUntilHealthy(2 * time.Minute)[0].Generation)
+	n.serveFor(time.Second)
+}
+
+func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
+	n := stallResizingHandoff(t, 10, 7, 5)
+	require.ErrorContains(t, n.recoverRange(keyspace.Prefix{}, 0), "pass --promises 5")
+	require.ErrorIs(t, n.recoverRange(keyspace.Prefix{}, 3), coordinator.ErrPromiseCount)
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 5))
+	n.isWithheld, n.isCallDropped = nil, nil
+	require.EqualValues(t, 1, n.waitUntilHealthy(2 * time.Minute)[0].Generation)
+	n.serveFor(time.Second)
+}
+
+func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *testing.T) {
+	n := stallResizingHandoff(t, 10, 7, 4)
+	reopen := func() (err error) {
+		isDone := false
+		n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, result error) { err, isDone = result, true })
+		require.True(t, n.RunUntil(time.Minute, func() bool { return isDone }))
+		return err
+	}
+	require.ErrorContains(t, reopen(), "--promises 4")
+	n.withholdStatements(ring.ClaimPromise)
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 4))
+	require.ErrorContains(t, reopen(), "may still recover")
+}
