@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // isolateSupervisor starts a group of 10 among 22 peers, and lets the supervisor reach only the members that it returns.
@@ -107,4 +108,23 @@ func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
 		require.Zero(t, countMembers(proven, departed), "a departed candidate has received a slot")
 	})
 	require.Equal(t, 1, countMembers(n.waitUntilHealthy(time.Second)[0], spares))
+}
+
+// This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
+func TestKnownBugPartitionThatHidesAllOtherPeersShrinksAGroupBelowItsColluders(t *testing.T) {
+	n := startNetwork(t, 10, 7, 0, shortenLeases, disableResizes)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Minute)[0]
+	members := n.listMembers(config)
+	colluders, isCutOff := members[1:3], collectAddresses(append(n.listSparePeers(config), members[0]))
+	n.dropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
+	n.RunFor(20 * time.Minute)
+	config = members[1].Groups.Proofs()[0].Config()
+	knownbug.ExpectFailure(t, "colluders among 6 members", func(t require.TestingT) {
+		require.LessOrEqual(t, countMembers(config, colluders), config.FaultLimit(), "colluders among %d members", config.Size())
+	})
+	n.writeAll()
+	n.endPartition()
+	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.requireAllSaved()
 }

@@ -80,8 +80,12 @@ func (r *run) recordListSize(m message.Message) {
 	if !isAssignment || r.product == nil || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
 		return
 	}
-	settled := slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.downUntil+registrationDelay })
-	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(settled))))
+	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(r.listSettled()))))
+}
+
+// listSettled returns the machines that have run for long enough to register.
+func (r *run) listSettled() []*machine {
+	return slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.downUntil+registrationDelay })
 }
 
 // recordDownMachines updates downUntil.

@@ -1,6 +1,13 @@
 package faultinjection
 
-import "slices"
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// shrinkDelay is the longest time from the failed invitations of a group to its smaller configuration.
+const shrinkDelay = 5 * heartbeat
 
 // maxBridgeCount is the number of honest peers that can reach both sides of a divided group.
 const maxBridgeCount = 2
@@ -41,7 +48,34 @@ func (r *run) addPartition(inside, bridges endpointSet) (repair func()) {
 	r.partitions = append(r.partitions, cuts...)
 	return func() {
 		r.partitions = slices.DeleteFunc(r.partitions, func(p *partition) bool { return slices.Contains(cuts, p) })
+		for _, p := range cuts {
+			r.healedAt[p] = r.network.Now()
+		}
 	}
+}
+
+// wereSeparated reports whether a partition has dropped the datagrams between two endpoints, in either direction, within shrinkDelay.
+func (r *run) wereSeparated(a, b int) bool {
+	recent := slices.Clone(r.partitions)
+	for p, healedAt := range r.healedAt {
+		if r.network.Now()-healedAt <= shrinkDelay {
+			recent = append(recent, p)
+		}
+	}
+	return slices.ContainsFunc(recent, func(p *partition) bool { return p.drops(a, b) || p.drops(b, a) })
+}
+
+// areOtherPeersCutOff reports whether partitions separate every settled peer outside config from the product's supervisor,
+// and from at least half of the honest members. Neither can tell such peers from departed ones.
+func (r *run) areOtherPeersCutOff(config *ring.Config) bool {
+	isMember := func(m *machine) bool { return config.FindSlot(m.id) >= 0 }
+	members := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return !isMember(m) || m.isColluder })
+	others := slices.DeleteFunc(r.listSettled(), isMember)
+	isReachable := func(other *machine) bool {
+		reaching := slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return r.wereSeparated(m.index, other.index) })
+		return !r.wereSeparated(supervisorIndex, other.index) || 2*len(reaching) > len(members)
+	}
+	return r.product != nil && len(others) > 0 && !slices.ContainsFunc(others, isReachable)
 }
 
 func (r *run) listColluderEndpoints() (colluders endpointSet) {

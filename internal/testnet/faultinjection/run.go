@@ -86,6 +86,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(),
 		erasedIDs: map[identity.ID]bool{},
 	}
+	r.healedAt = map[*partition]time.Duration{}
 	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
@@ -114,7 +115,7 @@ func (r *run) runPhases() {
 		}
 	}()
 	r.network.SetLink(r.transmit)
-	r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots)
+	r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots, r.areOtherPeersCutOff)
 	r.startNetwork()
 	stopWorkload := r.startWorkload()
 	stopFaults := env.Repeat(r.control, r.faultInterval, r.injectFault)

@@ -59,7 +59,7 @@ func TestGroupThatTheProductHasWeakenedIsAFailure(t *testing.T) {
 	r := newRun(1, nil)
 	r.groupSize, r.genesisDepth, r.colluderSlots, r.faults, r.tactics = 4, 0, 2, nil, nil
 	// The second colluder has a slot that its list would not have given it.
-	r.monitor.SetGroupLimits(4, 1)
+	r.monitor.SetGroupLimits(4, 1, r.areOtherPeersCutOff)
 	r.startNetwork()
 	r.waitUntil(faultDuration, func() bool { return false })
 	require.Regexp(t, "weakened group: .* has 2 faulty members of 4", r.monitor.Findings().Violation)
@@ -108,10 +108,16 @@ func TestLostMajorityExcusesNoWrongAnswer(t *testing.T) {
 }
 
 func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
-	for name, hasLostPeers := range map[string]bool{"all peers run": false, "only the new members run": true} {
+	for name, test := range map[string]struct{ hasLostPeers, isSupervisorCutOff, isGroupCutOff bool }{
+		"all peers run":                            {},
+		"only the new members run":                 {hasLostPeers: true},
+		"only the supervisor misses the others":    {isSupervisorCutOff: true},
+		"only the group misses the others":         {isGroupCutOff: true},
+		"the supervisor and the group miss others": {isSupervisorCutOff: true, isGroupCutOff: true},
+	} {
 		r := newRun(1, nil)
 		r.groupSize, r.genesisDepth, r.colluderSlots, r.hasProductSupervisor, r.tactics = 7, 0, 2, true, nil
-		r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots)
+		r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots, r.areOtherPeersCutOff)
 		r.startNetwork()
 		r.waitUntil(2*registrationDelay, func() bool { return false })
 		// The last machines are the colluders.
@@ -126,13 +132,23 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 		}
 		list.Sign(r.ring.ID, r.product.key)
 		for _, m := range dropped {
-			if hasLostPeers {
+			if test.hasLostPeers {
 				r.crash(m)
 			}
+			cut := &partition{senders: endpointSet(0).With(m.index)}
+			if test.isGroupCutOff {
+				cut.receivers = allEndpoints.Without(supervisorIndex)
+			}
+			if test.isSupervisorCutOff {
+				cut.receivers = cut.receivers.With(supervisorIndex)
+			}
+			r.partitions = append(r.partitions, cut)
 		}
 		r.recordListSize(&message.Assignment{List: list})
 		r.monitor.CheckFaultLimit(config)
-		require.Equal(t, !hasLostPeers, r.monitor.Findings().IsFailure(), name)
+		isOpenBug := test.isSupervisorCutOff && test.isGroupCutOff
+		require.Equal(t, isOpenBug, r.monitor.Findings().OpenBug != "", name)
+		require.Equal(t, !test.hasLostPeers && !isOpenBug, r.monitor.Findings().IsFailure(), name)
 	}
 }
 

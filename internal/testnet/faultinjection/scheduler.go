@@ -30,7 +30,9 @@ type scheduler struct {
 	// isCalm is set after the faults: the network then only delays and reorders.
 	isCalm     bool
 	partitions []*partition
-	filters    []*filter
+	// healedAt holds the end of each partition that is no longer in partitions.
+	healedAt map[*partition]time.Duration
+	filters  []*filter
 	// triggers wait for a protocol step, to inject a fault at that moment.
 	triggers        []trigger
 	archivedReplies replyArchive
@@ -38,6 +40,8 @@ type scheduler struct {
 
 // partition drops the datagrams from senders to receivers.
 type partition struct{ senders, receivers endpointSet }
+
+func (p *partition) drops(from, to int) bool { return p.senders.Has(from) && p.receivers.Has(to) }
 
 // filter drops the matching messages that reach receivers, or holds them back if delay is positive.
 type filter struct {
@@ -66,7 +70,7 @@ func (r *run) transmit(_ *virtual.Host, packet virtual.Packet) {
 		r.network.Deliver(r.drawDuration(r.maxDelay), packet)
 		return
 	}
-	isCut := func(p *partition) bool { return p.senders.Has(from) && p.receivers.Has(to) }
+	isCut := func(p *partition) bool { return p.drops(from, to) }
 	if slices.ContainsFunc(r.partitions, isCut) || r.random.Float64() < r.lossShare {
 		return
 	}

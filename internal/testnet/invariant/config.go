@@ -114,11 +114,14 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 	m.CheckFaultLimit(config.Config)
 }
 
-// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption or as a violation.
+// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption, an open bug or a violation.
 func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 	switch faultyCount := m.countFaulty(config); {
 	case faultyCount <= computeFaultLimit(config.Size()):
 	case m.areFaultsInjected(config):
+		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+	case config.Size() < m.groupSize && m.areOtherPeersCutOff(config):
+		m.ReportOpenBug(config.Prefix, "%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	default:
 		m.recordViolation(config.Prefix, "weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())

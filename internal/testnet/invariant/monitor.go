@@ -45,8 +45,9 @@ type Monitor struct {
 	findings Findings
 	// Violations of safety are excused in excusedPrefixes, and unavailability in lostPrefixes.
 	excusedPrefixes, lostPrefixes []keyspace.Prefix
-	// groupSize and colluderLimit are set by SetGroupLimits.
+	// groupSize, colluderLimit and areOtherPeersCutOff are set by SetGroupLimits.
 	groupSize, colluderLimit int
+	areOtherPeersCutOff      func(*ring.Config) bool
 	// shortListSizes holds the sizes that AllowShortList has set, by list number.
 	shortListSizes map[uint64]int
 
@@ -111,8 +112,9 @@ func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 
 // SetGroupLimits declares that the candidate lists give a group of groupSize at most colluderLimit colluders. A
 // configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
-func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int) {
-	m.groupSize, m.colluderLimit = groupSize, colluderLimit
+// It is an open bug if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
+func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int, areOtherPeersCutOff func(*ring.Config) bool) {
+	m.groupSize, m.colluderLimit, m.areOtherPeersCutOff = groupSize, colluderLimit, areOtherPeersCutOff
 }
 
 // AllowShortList declares that the faults alone leave only groupSize peers for the configurations of the list listNumber.
