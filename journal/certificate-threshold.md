@@ -28,7 +28,4 @@ A group renews its header whenever that demands more than its quorum: `TestGroup
 **Cost.** No format changes, and a full group's threshold is the same. A group that is not full needs up to two more signers from a handoff until its new
 header, so its reads may use quorums for those seconds. A reader of 770dcd6 still accepts the lower threshold, but upgraded collectors do not produce it.
 
-**What remains.** Colluders who have left the group still count under a header that holds them. So a recovery's limit on colluders applies to the
-recent configurations too, as [the guarantees](../docs/guarantees.md#certified-reads) state: a stale answer needs 12 colluders in one header, and a recovery beside a partition.
-`TestFormerMembersDoNotCountAsSigners` is an expected failure. A fix must bind each signature to the header's continuing members, which changes the signed statement. Demanding 32 honest signers instead,
-so 53 in all, would leave too little slack for a supervisor outage, in which up to 7 members leave a header before it is renewed.
+**Former colluders** still counted under a header that held them: with 12 in one header, 31 honest members certified beside a recovery by the other 33, although the group itself had no colluder left. See [that fix](former-members-certify.md).

@@ -18,7 +18,7 @@
 //     takes the highest W of its predecessors. Members vote to lower W only after being active for W.
 //  4. A reply holds the record, a Merkle path and the certificate. The certified range must contain
 //     the key, and the record must be no older than the path's leaf. The signers must number a quorum
-//     of the certified configuration, also under the header of a smaller one.
+//     of the certified configuration, and more under the header of an earlier one.
 //  5. E must exceed the reader's latest at the start of the call, and more than f witnesses must confirm
 //     that for a new nonce, plus one for each objection. The witnesses are the members of any one proven
 //     configuration, and f is its fault limit. A member whose clocks have paused unnoticed counts against f.
@@ -39,7 +39,7 @@
 // a configuration's keys and their Merkle root; a certificate proves the keys of the absent signers,
 // and the reader subtracts them. The supervisor endorses each header. While it is down, a majority of
 // the previous header signs a limited number of steps. Continuing members certify a new epoch under
-// the old header, so a handoff leaves no gap.
+// the old header, so a handoff that replaces few members leaves no gap.
 //
 // # Collectors
 //

@@ -117,8 +117,9 @@ func TestThresholdIsAQuorumOfTheCertifiedConfiguration(t *testing.T) {
 			require.Equal(t, config.Quorum(), statement.ComputeThreshold(parameters, &Header{Ref: statement.Ref, Size: uint8(size)}))
 			for headerSize := 1; headerSize <= groupSize; headerSize++ {
 				threshold := statement.ComputeThreshold(parameters, &Header{Ref: ring.Ref{Epoch: 1}, Size: uint8(headerSize)})
-				isSafe, isExact := threshold >= max(config.Quorum(), makeSizedConfig(headerSize).Quorum()), threshold == config.Quorum()
-				require.True(t, isSafe && (isExact || size < groupSize),
+				earlier := makeSizedConfig(headerSize)
+				minimum := max(config.Quorum(), earlier.Quorum(), earlier.FaultLimit()+size-config.Majority()+1)
+				require.True(t, threshold == minimum || threshold > minimum && size < groupSize,
 					"threshold %d for size %d of %d, under a header of size %d", threshold, size, groupSize, headerSize)
 			}
 		}

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // Two colluders have left the group. With three members, they sign under the header that still holds them,
@@ -13,6 +11,6 @@ import (
 func TestFormerMembersDoNotCountAsSigners(t *testing.T) {
 	table, current := endorseTable(t, new(KeyTable), makeConfig(0, 1, 2, 3, 4, 5, 6)), makeConfig(7, 8, 2, 3, 4, 5, 6)
 	current.Epoch++
-	err := certifyState(table, 0b0011111, current).Verify(network, table.GetHeader())
-	knownbug.ExpectFailure(t, "three of seven members", func(t require.TestingT) { require.Error(t, err, "three of seven members have certified") })
+	require.Error(t, certifyState(table, 0b0011111, current).Verify(network, table.GetHeader()), "three of seven members have certified")
+	require.NoError(t, certifyState(table, 0b0111111, current).Verify(network, table.GetHeader()))
 }

@@ -86,13 +86,18 @@ func (s *Statement) IsBefore(unixSeconds uint64) bool {
 // ComputeThreshold returns the number of signers that s needs among those of header, which may describe an
 // earlier configuration. It is a quorum of both. So the honest signers, who are members of the configuration
 // of s, intersect each of its quorums, and also the promises that let a recovery replace it.
+//
+// An earlier header can hold colluders that have left, which the fault limit of a recovery does not count. Its
+// signers must intersect a majority even if it holds as many as it tolerates: 53 of 64.
 func (s *Statement) ComputeThreshold(network *ring.Network, header *Header) int {
-	size := int(header.Size)
+	headerSize := int(header.Size)
+	threshold := computeQuorum(headerSize)
 	if header.Ref != s.Ref {
 		// Three sizes share one fault limit. The largest one counts, which is exact for a full group.
-		size = max(size, min(3*int(s.FaultLimit)+3, network.GroupSize))
+		size, colluderCount := min(3*int(s.FaultLimit)+3, network.GroupSize), headerSize-threshold
+		threshold = max(threshold, computeQuorum(size), colluderCount+(size+1)/2)
 	}
-	return computeQuorum(size)
+	return threshold
 }
 
 // Certificate shows that, until it expires, Root holds each saved write of its range or a newer version.

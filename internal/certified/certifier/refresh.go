@@ -22,7 +22,7 @@ const (
 )
 
 // refreshKeys brings the key table of g up to date with its configuration, in the background. Meanwhile the
-// continuing members certify under the old header.
+// continuing members certify under the old header, if enough of them are left.
 func (c *Certifier) refreshKeys(g *group) {
 	k, config, now := &g.keys, g.config, c.Env.Now()
 	if k.refreshedRef != config.Ref {
@@ -39,7 +39,7 @@ func (c *Certifier) refreshKeys(g *group) {
 				return
 			}
 			k.addTable(next, config)
-			if !g.current.isServable(c.Env.Now()) {
+			if !g.current.isServable(c.Env.Now()) || g.current.Ref != config.Ref {
 				c.startRound(g)
 			}
 		})
@@ -82,9 +82,8 @@ func (c *Certifier) authenticateUpdate(k *keyState, config *ring.Config, onDone 
 	table := k.chooseTable(config)
 	update, next := table.BuildUpdate(config, k.credentials)
 	hasSteps := table.Chain != nil && len(table.Chain.Steps) > 0
-	// A group that is not full needs more signers under the header of another epoch, even with the same members.
-	statement := certificate.NewStatement(certificate.Claim{Ref: config.Ref}, config)
-	isOutdated := update.Replaced.Slots != 0 || statement.ComputeThreshold(c.Network, table.GetHeader()) > config.Quorum()
+	// A group needs more signers under the header of another epoch, even with the same members.
+	isOutdated := update.Replaced.Slots != 0 || c.computeThreshold(table, config) > config.Quorum()
 	if !isOutdated && !hasSteps && !c.hasOldEndorsement(table) || (table.ListUnchanged(config)|update.Added).Count() < config.Quorum() {
 		onDone(nil)
 		return

@@ -54,7 +54,7 @@ func (c *Certifier) startRound(g *group) {
 	if !found {
 		c.Time.RefreshOrigins()
 	}
-	if !found || bounds.IsTooOld(g.config.CertificateLifetime()) || g.schedule.round != nil || g.schedule.busyReviewCount > 1 || g.keys.chooseTable(g.config).ListMembers(g.config).Count() < g.config.Quorum() {
+	if !found || bounds.IsTooOld(g.config.CertificateLifetime()) || g.schedule.round != nil || g.schedule.busyReviewCount > 1 || !c.hasEnoughSigners(g) {
 		return
 	}
 	r := &round{certifier: c, group: g, config: g.config, startedAt: c.Env.Now(), isTakeover: g.schedule.collector != c.Key.ID()}
@@ -82,6 +82,18 @@ func (c *Certifier) startRound(g *group) {
 		ExpiresAt: (bounds.Earliest + g.config.CertificateLifetime() - expiryMargin).Truncate(time.Millisecond),
 	})
 	r.cancelTimer = c.Env.After(passInterval, r.startNextPass)
+}
+
+// hasEnoughSigners reports whether the best key table of g holds enough current members for a certificate.
+func (c *Certifier) hasEnoughSigners(g *group) bool {
+	table := g.keys.chooseTable(g.config)
+	return table.ListMembers(g.config).Count() >= c.computeThreshold(table, g.config)
+}
+
+// computeThreshold returns the number of signers that a certificate of config needs under the header of table.
+func (c *Certifier) computeThreshold(table *certificate.KeyTable, config *ring.Config) int {
+	statement := certificate.NewStatement(certificate.Claim{Ref: config.Ref}, config)
+	return statement.ComputeThreshold(c.Network, table.GetHeader())
 }
 
 // chooseWallTime returns the wall time of a new round. If a standby's clock disagrees with the last
