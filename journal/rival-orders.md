@@ -39,7 +39,7 @@ One of two recoveries had to go. With the far side dead, the supervisor should r
 | The recovered arbiter orders only with 40 promises | Nine colluders could still fork the range |
 | The recovered arbiter waits for the supervisor | Chosen |
 
-**What remains.** A supervisor that loses its directory forgets the order, and countersigns at once (`WEAK_LOST_STORE`, `TestKnownBugRestoredSupervisorLetsARecoveredArbiterOrderARival`). It cannot withhold every countersignature instead: groups would never get a list again.
+**A supervisor that lost its directory** forgot the order, and countersigned at once. See [that fix](forgotten-reservation.md).
 A supervisor that is restored from a disk image is not detected, like any peer.
 
 **Tests.** `TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup`, all of `internal/node/reservation_test.go`, and `TestArbiterThatIsRecoveredWithoutItsReservationOrdersNoRival`, which fails without either half of the second fix.

@@ -18,4 +18,6 @@ the same as in a run in which it never served, so any rule that leaves it out lo
 Only 22 honest promises among them prevent that, which with 11 colluders is the same majority. The range stays unavailable until a majority of the successor returns, the operator
 accepts fewer promises, or reopens it. `TestKnownBugMajorityStaysUnavailableWithoutAMajorityOfItsOrderedSuccessor` shows that, and that nothing is lost when the members return.
 
+A second model developer checked this argument, and found no gap. In that test, five of the successor's seven members are missing, which is a quorum that may have saved writes.
+
 **Cost.** None in a full group with ordinary changes, where 43 − 4 members are a majority. Small and growing groups wait for the answers to their invitations.

@@ -5,10 +5,11 @@
  *
  * Checked: the supervisor and the arbiter never order rivals, if a generation orders nothing unreserved before its
  * countersignature, and the supervisor withholds that until the generation holds the reservation of its order.
- * WEAK_LOST_STORE remains open: a supervisor that has lost its store countersigns at once.
+ * A supervisor that has lost its store assumes that it had such an order, and reserves a barrier that excludes the same rivals.
  */
 #define LAST_GENERATION 2
 #define NONE 255
+#define FORGOTTEN 254
 
 /* current is the arbiter's generation, and known the latest one that the supervisor has learned. */
 byte current, known, countersigned;
@@ -16,7 +17,7 @@ byte current, known, countersigned;
 byte asked = NONE, reserved = NONE;
 /* rival_since is the generation that has decided a rival. */
 byte rival_since = NONE;
-bool holds[LAST_GENERATION + 1], is_ordered, has_forgotten;
+bool holds[LAST_GENERATION + 1], is_ordered;
 
 #ifdef WEAK_RECOVERED_ARBITER_ORDERS
 #define MAY_ORDER_UNRESERVED true
@@ -39,13 +40,15 @@ end:	do
 	:: d_step { current < LAST_GENERATION -> current++ }
 	:: d_step { known < current -> known++ }
 	:: d_step { MAY_COUNTERSIGN -> countersigned = known }
-	:: d_step { !has_forgotten -> asked = known }
+	:: asked = known
 	:: d_step { asked != NONE && asked < rival_since -> holds[asked] = true }
 	:: d_step { asked != NONE && holds[asked] && IS_CURRENT_REPLY -> is_ordered = true; reserved = known; asked = NONE; assert(rival_since == NONE) }
 	:: d_step { rival_since == NONE && !holds[current] && MAY_ORDER_UNRESERVED -> rival_since = current; assert(!is_ordered) }
 	:: asked = NONE /* The supervisor restarts. */
 #ifdef WEAK_LOST_STORE
-	:: d_step { has_forgotten = true; asked = NONE; reserved = NONE }
+	:: d_step { asked = NONE; reserved = NONE }
+#else
+	:: d_step { asked = NONE; reserved = FORGOTTEN }
 #endif
 	od
 }

@@ -74,8 +74,8 @@ func (s *Supervisor) filterMembers(config *ring.Config, request message.Message,
 func (s *Supervisor) deliverList(g *group) {
 	proof, list := g.proof, g.list
 	s.syncGroup(g, func() {
-		if g.list == list && s.findLostOrder(g) == nil {
-			s.pushList(g, proof)
+		if g.list == list {
+			s.pushList(g, s.getSendableProof(g, proof))
 		}
 	})
 }

@@ -89,7 +89,16 @@ func (s *Supervisor) sendReplacement(peer ring.Contact, ref ring.Ref, onDone fun
 			onDone(false)
 			return
 		}
-		s.Transport.Call(peer, &message.Assignment{Proof: g.proof}, options, func(_ message.Message, err error) { onDone(err == nil && updateErr == nil) })
+		proof := g.proof
+		if s.withholdsCountersignature(g) {
+			// The router has the group's own proof, or an earlier one.
+			proof = s.router.Find(g.prefix().FirstKey())
+		}
+		if proof == nil || proof.Config().Generation <= ref.Generation {
+			onDone(false)
+			return
+		}
+		s.Transport.Call(peer, &message.Assignment{Proof: proof}, options, func(_ message.Message, err error) { onDone(err == nil && updateErr == nil) })
 	}
 	s.Transport.Call(peer, &message.Ping{}, rpc.CallOptions{Timeout: probeTimeout, Once: true}, func(_ message.Message, err error) {
 		switch {

@@ -25,11 +25,20 @@ const (
 )
 
 // learn countersigns the configuration of a verified proof, if it is the newest of its range.
-func (s *Supervisor) learn(proof *ring.Proof) { s.learnConfig(proof.Config()) }
+func (s *Supervisor) learn(proof *ring.Proof) {
+	if s.hasUnsignedRecovery(proof) {
+		s.markForgottenOrder(proof.Config().Prefix)
+	}
+	s.learnConfig(proof.Config())
+}
+
+// isLearnable reports whether config is new. A yield is a decision of the upper half, but never a configuration that serves.
+func (s *Supervisor) isLearnable(config *ring.Config) bool {
+	return config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref)
+}
 
 func (s *Supervisor) learnConfig(config *ring.Config) {
-	// A yield is a decision of the upper half, but never a configuration that serves.
-	if config.Origin == ring.OriginMergeRelease || !s.groups.isNew(config.Ref) {
+	if !s.isLearnable(config) {
 		return
 	}
 	s.forbidGenesis()
@@ -77,8 +86,7 @@ func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
 // verifyAndLearn learns proof, unless it is invalid, has nothing new or the supervisor is overloaded. It then runs onDone.
 func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, proof *ring.Proof, onDone func()) {
 	config, sender := proof.Config(), request.Address
-	isNew := config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref)
-	if !isNew || s.verifying[sender] || s.isPenalized(sender) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
+	if !s.isLearnable(config) || s.verifying[sender] || s.isPenalized(sender) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		onDone()
 		return
 	}
@@ -154,19 +162,18 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 		return
 	}
 	g := overlapping[index]
-	assignment := &message.Assignment{Proof: g.proof, LastListNumber: max(s.lastListNumber, uint64(max(0, s.env.WallTime().UnixMilli())))}
+	assignment := &message.Assignment{Proof: s.getSendableProof(g, g.proof), LastListNumber: max(s.lastListNumber, uint64(max(0, s.env.WallTime().UnixMilli())))}
 	if slot := g.config().FindSlot(request.From); slot >= 0 {
 		if g.config().Ref == announced.Ref {
 			g.announcedAt = s.env.Now()
 			g.recordUsage(slot, usage{announcement.RecordCount, announcement.ByteCount})
+			s.publishAnnouncedProof(request, g, announcement.Proof)
 		}
 		if g.list != nil && g.list.Number > announcement.ListNumber {
 			assignment.List = g.expandList()
 		}
 	}
-	if s.findLostOrder(g) == nil {
-		s.sendWhenDurable(g, func() { request.Reply(assignment) })
-	}
+	s.sendWhenDurable(g, func() { request.Reply(assignment) })
 }
 
 func (s *Supervisor) isSilent(g *group) bool {

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -47,8 +48,7 @@ func (s *Supervisor) restoreReservedOrders() error {
 	return nil
 }
 
-// findLostOrder returns the order whose reservation g may have lost in a recovery, or nil. While there is one, the proof
-// of g stays with the supervisor, and so does its list, which travels with that.
+// findLostOrder returns the order whose reservation g may have lost in a recovery, or nil.
 func (s *Supervisor) findLostOrder(g *group) *reservedOrder {
 	order := s.reservedOrders[g.prefix().FirstKey()]
 	if order == nil || order.generation >= g.ref.Generation || g.prefix().Overlaps(order.request.Config.Prefix) || !order.request.CanFollow(g.config().Order) {
@@ -57,16 +57,40 @@ func (s *Supervisor) findLostOrder(g *group) *reservedOrder {
 	return order
 }
 
-// publishProof gives the router the countersigned proof of g, unless findLostOrder withholds it.
+// withholdsCountersignature reports whether g may lack a reservation.
+func (s *Supervisor) withholdsCountersignature(g *group) bool {
+	return s.findLostOrder(g) != nil || s.mayHaveForgottenOrder(g)
+}
+
+// getSendableProof returns proof, which is one of g, without its signature if that is withheld. Members ignore such a proof, but accept the list beside it.
+func (s *Supervisor) getSendableProof(g *group, proof *ring.Proof) *ring.Proof {
+	if s.withholdsCountersignature(g) {
+		return &ring.Proof{Base: proof.Base}
+	}
+	return proof
+}
+
+// publishProof gives the router the countersigned proof of g, unless that is withheld.
 func (s *Supervisor) publishProof(g *group, proof *ring.Proof) {
-	if s.findLostOrder(g) == nil {
+	if !s.withholdsCountersignature(g) {
+		s.router.Add(proof)
+	}
+}
+
+// publishAnnouncedProof gives the router the proof that a member of g has announced, in place of a withheld one.
+func (s *Supervisor) publishAnnouncedProof(request *rpc.Request, g *group, proof *ring.Proof) {
+	if !s.withholdsCountersignature(g) {
+		return
+	}
+	if route := s.router.Find(g.prefix().FirstKey()); (route == nil || route.Config().Ref != g.ref) && s.verifyFromPeer(request, proof.Verify) {
 		s.router.Add(proof)
 	}
 }
 
 // renewReservations reserves each lost order again, unless that would replace a reservation in progress.
 func (s *Supervisor) renewReservations() {
-	for _, g := range s.groups {
+	for index, g := range s.groups {
+		s.replaceForgottenOrder(s.groups[(index+len(s.groups)-1)%len(s.groups)], g)
 		order := s.findLostOrder(g)
 		if order == nil || g.pendingReservation != nil || !env.TryStartInterval(s.env, &g.reservationRenewedAt, s.network.Timing.Heartbeat/4) {
 			continue
@@ -96,9 +120,13 @@ func (s *Supervisor) excuseEarlierRelease(g *group, config *ring.Config, order *
 // recordReservation saves order, which arbiter has reserved, and sends what findLostOrder has withheld.
 func (s *Supervisor) recordReservation(arbiter *group, order *reservedOrder) {
 	wasWithheld := s.findLostOrder(arbiter) != nil
-	if s.saveReservedOrder(order); !wasWithheld {
-		return
+	if s.saveReservedOrder(order); wasWithheld {
+		s.releaseProof(arbiter)
 	}
+}
+
+// releaseProof sends the countersignature of arbiter, unless it is still withheld.
+func (s *Supervisor) releaseProof(arbiter *group) {
 	proof := arbiter.proof
 	s.syncGroup(arbiter, func() { s.publishProof(arbiter, proof) })
 	if arbiter.list != nil {

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -71,15 +72,90 @@ func TestArbiterThatIsRecoveredWithoutItsReservationOrdersNoRival(t *testing.T) 
 	require.Empty(t, colluder.Groups.Proofs()[0].Steps, "the arbiter lacks its countersignature")
 }
 
-func TestKnownBugRestoredSupervisorLetsARecoveredArbiterOrderARival(t *testing.T) {
+// The supervisor sends the current proof of a reopened range to each peer that names an earlier generation.
+func TestDismissalRevealsNoWithheldCountersignature(t *testing.T) {
+	r := startRivalRequests(t)
+	r.arbiter = r.sendDecision(r.arbiter, func(next *ring.Config) { next.Era = 1 })
+	r.RunFor(time.Minute)
+	colluder := r.recoverArbiterWithoutReservation()
+	r.restoreSupervisorFromKey()
+	r.RunFor(time.Minute)
+	request, options := &message.PuzzleRequest{Known: []ring.Ref{r.arbiter.Ref}}, rpc.CallOptions{Timeout: time.Second}
+	colluder.Transport.Call(r.parameters.Supervisor, request, options, func(_ message.Message, err error) { require.NoError(t, err) })
+	r.RunFor(10 * time.Second)
+	require.Zero(t, colluder.Groups.Proofs()[0].Base.Generation, "the colluder has the countersignature")
+}
+
+func TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival(t *testing.T) {
 	r := startRivalRequests(t)
 	colluder := r.recoverArbiterWithoutReservation()
 	r.restoreSupervisorFromKey()
 	r.RunFor(time.Minute)
-	order := r.requestRival(colluder)
-	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
-		require.False(t, r.first.IsRivalOf(order), "the arbiter has ordered a rival")
-	})
+	require.Nil(t, r.requestRival(colluder), "after the restore")
+	r.restartSupervisor()
+	r.RunFor(time.Minute)
+	require.Nil(t, r.requestRival(colluder), "after a further restart")
+	require.NotEmpty(t, colluder.Groups.Proofs()[0].Steps, "the arbiter has a countersignature")
+
+	// The group returns, and its next configuration takes a list.
+	r.restartPeers(r.listMembers(r.stalled))
+	arbiterMembers := r.listMembers(colluder.Groups.Proofs()[0].Config())
+	isCountersigned := func(proof *ring.Proof) bool {
+		return proof.Base.Prefix == r.arbiter.Prefix && proof.Base.Generation > 0
+	}
+	hasCountersignature := func(peer *testPeer) bool { return slices.ContainsFunc(peer.Groups.Proofs(), isCountersigned) }
+	for deadline := r.Now() + time.Hour; !slices.ContainsFunc(arbiterMembers, hasCountersignature); r.RunFor(time.Second) {
+		require.Less(t, r.Now(), deadline, "the arbiter lacks its countersignature")
+	}
+	r.RunFor(time.Minute)
+	configs := r.waitUntilHealthy(5 * time.Minute)
+	require.False(t, r.second.CanFollow(configs[1].Order), "the arbiter would order a rival")
+	r.serveFor(time.Second)
+
+	// It still recovers the current configuration by itself.
+	r.addPeers(20)
+	r.RunFor(time.Hour)
+	r.supervisorHost.Kill()
+	crashPeers(r.listMembers(r.waitUntilHealthy(5 * time.Minute)[0])[:3])
+	r.waitUntilHealthy(2 * time.Minute)
+	r.serveFor(time.Second)
+}
+
+func TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures(t *testing.T) {
+	n := startNetwork(t, 60, 7, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	n.restoreSupervisorFromKey()
+	require.True(t, n.RunUntil(10*time.Minute, func() bool { return len(n.supervisor.Proofs()) == 2 }))
+	crashPeers(slices.Concat(n.listMembers(configs[0])[:3], n.listMembers(configs[1])[:3]))
+	n.RunFor(time.Minute)
+	for _, config := range configs {
+		require.NoError(t, n.recoverRange(config.Prefix, 0))
+	}
+	configs = n.waitUntilHealthy(time.Minute)
+	n.RunFor(10 * time.Second)
+	getProof := func(config *ring.Config) *ring.Proof {
+		proofs := n.listMembers(config)[0].Groups.Proofs()
+		return proofs[slices.IndexFunc(proofs, func(proof *ring.Proof) bool { return proof.Config().Ref == config.Ref })]
+	}
+	for _, config := range configs {
+		require.Zero(t, getProof(config).Base.Generation, "%s has a countersignature", config.Ref)
+		var route *ring.Proof
+		rpc.Call(n.client.Transport, n.parameters.Supervisor, &message.RouteRequest{Target: config.Prefix.FirstKey().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: time.Second},
+			func(reply *message.RouteReply, err error) {
+				require.NoError(t, err)
+				route, err = reply.DecodeProof(nil)
+				require.NoError(t, err)
+			})
+		n.RunFor(time.Second)
+		require.Equal(t, config.Ref, route.Config().Ref, "the supervisor's route")
+	}
+	n.serveFor(time.Second)
+	n.RunFor(20 * time.Minute)
+	for _, config := range n.waitUntilHealthy(time.Minute) {
+		require.Positive(t, getProof(config).Base.Generation, "%s has no countersignature", config.Ref)
+	}
+	n.serveFor(time.Second)
 }
 
 // startRecoveredArbiter returns a ring of two groups of seven with spare peers, in which the second has been recovered.

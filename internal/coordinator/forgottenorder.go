@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// A restored supervisor cannot renew a reservation that its store lacks. So it withholds the countersignature of a recovered
+// arbiter until the range before that has taken a new list, which no forgotten order replaces. It then reserves that
+// configuration like an order, so that the arbiter refuses the requests of all earlier ones. See spec/recovered_arbiter.pml.
+
+// forgottenOrderStatePrefix marks such arbiters. The value is the supervisor's key: after a change of that, their proofs may be invalid
+// without a countersignature, and they could take no list.
+const forgottenOrderStatePrefix = "supervisor/forgotten-order/"
+
+func buildForgottenOrderStateName(arbiter keyspace.Prefix) string {
+	key := arbiter.FirstKey()
+	return forgottenOrderStatePrefix + hex.EncodeToString(key[:])
+}
+
+// hasUnsignedRecovery reports whether proof is new, and holds a recovery that may have lost a forgotten reservation.
+func (s *Supervisor) hasUnsignedRecovery(proof *ring.Proof) bool {
+	config := proof.Config()
+	isRecovered := slices.ContainsFunc(proof.Steps, func(step ring.Step) bool { return step.Recovery != nil })
+	return isRecovered && config.Prefix.Length > 0 && s.isLearnable(config) && !s.knowsReservedOrder(config.Prefix)
+}
+
+func (s *Supervisor) markForgottenOrder(arbiter keyspace.Prefix) {
+	id := s.key.ID()
+	s.store.SetState(buildForgottenOrderStateName(arbiter), id[:])
+}
+
+// knowsReservedOrder reports whether the store has the latest order that the supervisor has reserved with arbiter, if there is one.
+func (s *Supervisor) knowsReservedOrder(arbiter keyspace.Prefix) bool {
+	order := s.reservedOrders[arbiter.FirstKey()]
+	return s.getHistoryStart() == 0 || order != nil && s.knowsEveryOrder(order.request.Stalled.Config())
+}
+
+// mayHaveForgottenOrder reports whether g has the mark of markForgottenOrder.
+func (s *Supervisor) mayHaveForgottenOrder(g *group) bool {
+	id := s.key.ID()
+	return g.ref.Generation > 0 && g.prefix().Length > 0 && bytes.Equal(s.store.State(buildForgottenOrderStateName(g.prefix())), id[:])
+}
+
+// replaceForgottenOrder removes the mark of arbiter once the configuration of previous, the group before it in the table, can stand for that order.
+func (s *Supervisor) replaceForgottenOrder(previous, arbiter *group) {
+	if !s.mayHaveForgottenOrder(arbiter) || previous.prefix().NextKey() != arbiter.prefix().FirstKey() || !s.knowsEveryOrder(previous.config()) {
+		return
+	}
+	if !s.knowsReservedOrder(arbiter.prefix()) {
+		s.saveReservedOrder(&reservedOrder{request: buildBarrierRequest(previous.config())})
+	}
+	s.store.SetState(buildForgottenOrderStateName(arbiter.prefix()), nil)
+	s.releaseProof(arbiter)
+}
+
+// buildBarrierRequest returns a request for config itself, as if from its previous epoch. A reservation needs no signatures of members.
+// Its order starts no recovery, and only the requests of config and its successors can follow it.
+func buildBarrierRequest(config *ring.Config) ring.RecoveryRequest {
+	earlier := *config
+	earlier.Epoch--
+	return ring.RecoveryRequest{
+		Succession: ring.Succession{Config: config, Predecessors: []*ring.Config{&earlier}},
+		Stalled:    &ring.Proof{Base: &earlier}, Reports: &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimStall}},
+	}
+}
