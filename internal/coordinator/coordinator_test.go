@@ -83,6 +83,12 @@ func TestRingFollowsPopulation(t *testing.T) {
 	}
 	slices.Sort(durations)
 	require.Less(t, durations[seedCount/2], 3*time.Minute)
+	// Unlike the median, the mean shows a longer tail. It is about 152 s, with a standard error of 6 s.
+	var total time.Duration
+	for _, duration := range durations {
+		total += duration
+	}
+	require.Less(t, total/seedCount, 175*time.Second)
 	c.removePeers(12, 3*time.Second)
 	c.RunFor(time.Minute)
 	require.Len(t, c.supervisor.Proofs(), 8, "a loss of 20% must not merge groups")

@@ -8,6 +8,8 @@ import (
 	"pollen.example/pollen/internal/retention"
 )
 
+const activationFanout = 4
+
 // lingering is the state of a member whose successors are active.
 type lingering struct {
 	// replacedAt is when the member saw the activation, or zero.
@@ -37,9 +39,17 @@ func (m *membership) dropIfUnneeded() {
 			m.serving = append(m.serving, successor)
 			m.scheduleTick(0)
 		})
-		if member, found := m.manager.pickMember(successor.config); found && isRepeated {
-			m.transport.Send(member, &message.Update{Tag: successor.tag, Activation: successor.activation})
+		if isRepeated {
+			m.sendActivation(successor)
 			m.manager.learnCurrentConfig(successor.config.Prefix)
 		}
+	}
+}
+
+// sendActivation tells activationFanout random members that successor is active. The others pull that from them.
+func (m *membership) sendActivation(successor *view) {
+	slots := m.env.Random().Perm(successor.config.Size())
+	for _, slot := range slots[:min(len(slots), activationFanout)] {
+		m.transport.Send(successor.config.Contact(slot), &message.Update{Tag: successor.tag, Activation: successor.activation})
 	}
 }

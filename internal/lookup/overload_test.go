@@ -164,6 +164,13 @@ func TestLoadDoesNotPostponeRouteSearchBeyondDeadline(t *testing.T) {
 	c.requireRecord(reader, saved)
 }
 
+// setDelays replaces the random delay of every peer, which is from 10 to 50 ms.
+func (c *cluster) setDelays(delay time.Duration) {
+	for _, p := range c.peers {
+		p.delay = delay
+	}
+}
+
 func TestConcurrentReadsOfManyClientsShareDatagrams(t *testing.T) {
 	c, members, proof, saved := startHomeGroup(t)
 	var readers []*testPeer
@@ -172,6 +179,8 @@ func TestConcurrentReadsOfManyClientsShareDatagrams(t *testing.T) {
 		reader.client.ranker.AddForwardingOutcome(members[0].endpoint.Self(), true)
 		readers = append(readers, reader)
 	}
+	// Readers would hedge a forwarder that happens to be far from the members, and each would choose another one.
+	c.setDelays(15 * time.Millisecond)
 	members[0].endpoint.SetUploadLimit(10_000_000)
 	single := c.measureRead(readers[0], saved)
 	before, doneCount := countDatagrams(c), 0

@@ -301,7 +301,8 @@ func TestTraceShowsRejectedAnswers(t *testing.T) {
 	proof, saved := c.startGroup("*", 1, members), c.signValue("presence", 1)
 	c.storeRecord(saved, members)
 	corrupt(members[:1], claimRecord(c.signValue("other", 2)))
-	c.network.Bootstrap = []ring.Contact{proof.Config().Contact(1)}
+	// The first query goes to the bootstrap peer. A read that starts elsewhere need not hear the liar.
+	c.network.Bootstrap = []ring.Contact{proof.Config().Contact(0)}
 	var kinds []tracing.Kind
 	await(c, func(onDone func(GetResult)) {
 		c.addReader().client.Get(saved.Key(), GetOptions{Trace: func(event tracing.Event) { kinds = append(kinds, event.Kind) }}, onDone)

@@ -18,6 +18,8 @@ func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 	const readCount, busyDuration = 200, 4 * time.Second
 	c, members, proof, _ := startHomeGroup(t)
 	reader, refusalCount, successCount := c.addReader(proof), 0, 0
+	// Even a window of one read meets a refusal in each round trip.
+	c.setDelays(30 * time.Millisecond)
 	busyUntil := c.Now() + busyDuration
 	for _, member := range members {
 		member.intercept = func(request *rpc.Request) bool {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -43,12 +42,7 @@ func TestFormerMemberThatAloneHoldsTheActivationPassesItOn(t *testing.T) {
 			require.Empty(t, n.listHealthyGroups())
 
 			isCutOff = false
-			deadline := n.Now() + time.Minute
-			require.True(t, n.RunUntil(30*time.Second, func() bool {
-				return n.hasMembership(func(status group.Status) bool { return status.Config.Ref == next.Ref && status.State == "active" })
-			}))
-			// The former member tells one member, up to a heartbeat later. The others pull from random ones.
-			require.Equal(t, next.Ref, n.waitUntilHealthy(deadline - n.Now())[0].Ref)
+			require.Equal(t, next.Ref, n.waitUntilHealthy(30 * time.Second)[0].Ref)
 			n.RunFor(time.Minute)
 			require.Empty(t, former.Groups.Statuses())
 			n.serveFor(time.Second)

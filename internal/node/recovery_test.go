@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -54,8 +55,26 @@ func TestSupervisorRecoversARingInWhichEveryGroupIsStalled(t *testing.T) {
 	for _, config := range configs {
 		require.Less(t, countRunning(n.listMembers(config)), config.Quorum())
 	}
-	n.waitUntilHealthy(time.Minute)
+	// A plan needs only a quorum of running members, so it can name crashed candidates. An ordinary epoch replaces those.
+	isRecovered := func(stalled *ring.Config) bool {
+		return n.hasMembership(func(status group.Status) bool {
+			return status.Config.Prefix == stalled.Prefix && status.Config.Generation > 0 && n.areRunningMembersActive(status.Config)
+		})
+	}
+	for deadline := n.Now() + time.Minute; len(configs) > 0; n.RunFor(time.Second) {
+		require.Less(t, n.Now(), deadline, "%s is not recovered", configs[0].Ref)
+		configs = slices.DeleteFunc(configs, isRecovered)
+	}
 	n.serveFor(time.Second)
+	n.waitUntilHealthy(2 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func (n *testNetwork) areRunningMembersActive(config *ring.Config) bool {
+	isActive := func(status group.Status) bool { return status.Config.Ref == config.Ref && status.State == "active" }
+	return !slices.ContainsFunc(n.listMembers(config), func(peer *testPeer) bool {
+		return peer.host.IsRunning() && !slices.ContainsFunc(peer.Groups.Statuses(), isActive)
+	})
 }
 
 func TestArbiterDoesNotTakePastDeparturesForAPartition(t *testing.T) {
