@@ -25,7 +25,7 @@ The supervisor then reserves that configuration like an order, which the arbiter
 
 **Tests.** `TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival` was an expected failure. `TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures` shows that groups do not wait for each other for ever.
 
-**Cost.** After a restore, a recovered group waits for its countersignature until its neighbour has taken a list, 5 to 20 minutes. Meanwhile it serves with a longer proof, and a stalled neighbour needs `ring recover`, as the status says.
+**Cost.** After a restore, a recovered group waits for its countersignature until its neighbour has taken a list. That list goes first once the registry has refilled, about 5 minutes after the start. Meanwhile it serves with a longer proof, and a stalled neighbour needs `ring recover`, as the status says.
 The barrier costs each group one more epoch, at its first recovery after the restore. There is a new state entry, which 770dcd6 ignores.
 
 **What remains.** A change of the supervisor's key removes the marks, because a revoked proof needs its countersignature at once. So the fork is possible if the key is also replaced before the barrier. A restore from a disk image is not detected.

@@ -2,6 +2,8 @@
  * The arbiter of a range is itself recovered, up to twice, while the supervisor orders the recovery of that range. A generation
  * that holds the reservation orders no rival (reservation.pml). A recovery inherits a decided order, but may lose the reservation,
  * and the members that it leaves behind a partition go on acknowledging reservations. The supervisor learns of it at any time.
+ * A generation here is a recovery. The restore of a whole network keeps the members and their reservations, so it is an ordinary
+ * epoch of reservation.pml.
  *
  * Checked: the supervisor and the arbiter never order rivals, if a generation orders nothing unreserved before its
  * countersignature, and the supervisor withholds that until the generation holds the reservation of its order.

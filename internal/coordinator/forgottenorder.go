@@ -48,7 +48,14 @@ func (s *Supervisor) mayHaveForgottenOrder(g *group) bool {
 
 // replaceForgottenOrder removes the mark of arbiter once the configuration of previous, the group before it in the table, can stand for that order.
 func (s *Supervisor) replaceForgottenOrder(previous, arbiter *group) {
-	if !s.mayHaveForgottenOrder(arbiter) || previous.prefix().NextKey() != arbiter.prefix().FirstKey() || !s.knowsEveryOrder(previous.config()) {
+	if !s.mayHaveForgottenOrder(arbiter) || previous.prefix().NextKey() != arbiter.prefix().FirstKey() {
+		return
+	}
+	if !s.knowsEveryOrder(previous.config()) {
+		if previous.list == nil {
+			// In a large ring, the first lists after a restart are spread over minutes.
+			previous.nextListAt = 0
+		}
 		return
 	}
 	if !s.knowsReservedOrder(arbiter.prefix()) {
