@@ -38,7 +38,7 @@ func (m *membership) allowsOrder(isStrict bool) bool {
 	if reservation := m.findBindingReservation(); reservation != nil {
 		return isStrict == reservation.Strict
 	}
-	if m.proof.Base.Generation < m.config.Generation {
+	if m.config.IsRecoveredSince(m.proof.Base.Generation) {
 		// A recovery may have lost a reservation. The supervisor renews that before it countersigns (spec/recovered_arbiter.pml).
 		return false
 	}

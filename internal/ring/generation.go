@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// restoreGenerationTag is a tag in Config.Extensions.
+	// These are tags in Config.Extensions.
 	restoreGenerationTag = 20
+	backupGenerationTag  = 21
 	// clockGenerationStep exceeds the number of recoveries that can have followed a known generation.
 	clockGenerationStep = 1 << 16
 )
@@ -36,6 +37,16 @@ func (c *Config) RestoreGeneration() (generation uint32) {
 func (c *Config) ReserveRestoreGeneration(generation uint32) {
 	c.SetReservedGeneration(generation)
 	c.Extensions = c.Extensions.With(restoreGenerationTag, wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &generation) }))
+	c.Extensions = c.Extensions.With(backupGenerationTag, wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &c.Generation) }))
+}
+
+// IsRecoveredSince reports whether a recovery may lie between generation and c. The latest restore is none.
+func (c *Config) IsRecoveredSince(generation uint32) bool {
+	latest := c.Generation
+	if latest == c.RestoreGeneration() {
+		c.Extensions.Get(backupGenerationTag, wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &latest) }))
+	}
+	return generation < latest
 }
 
 // AwaitsRestoreGeneration reports whether c has reserved its RestoreGeneration, which its successor may take.

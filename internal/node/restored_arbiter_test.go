@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
+)
+
+// restoreWithoutSupervisor restores all peers from current backups, and returns the groups once they have their new generations.
+func (n *testNetwork) restoreWithoutSupervisor() []*ring.Config {
+	n.supervisorHost.Kill()
+	crashPeers(n.peers)
+	backUpPeers(n.peers)()
+	n.acceptBackups(n.peers)
+	n.restartPeers(n.peers)
+	// An arbiter that has just been isolated orders nothing for a minute.
+	n.RunFor(3 * time.Minute)
+	configs := n.waitUntilHealthy(time.Minute)
+	for _, config := range configs {
+		require.Positive(n.t, config.RestoreGeneration())
+		require.Equal(n.t, config.RestoreGeneration(), config.Generation)
+	}
+	return configs
+}
+
+func TestRestoredArbiterRecoversItsNeighbourWithoutTheSupervisor(t *testing.T) {
+	n, _ := startRecoveredArbiter(t, false)
+	configs := n.restoreWithoutSupervisor()
+	crashPeers(n.listMembers(configs[0])[:3])
+	n.waitUntilHealthy(2 * time.Minute)
+	n.serveFor(time.Second)
+}
+
+func TestRestoreDoesNotHideARecoveryThatLacksItsCountersignature(t *testing.T) {
+	n, _ := startRecoveredArbiter(t, true)
+	configs := n.restoreWithoutSupervisor()
+	crashPeers(n.listMembers(configs[0])[:3])
+	n.RunFor(5 * time.Minute)
+	require.False(t, hasRecovered(n.peers, configs[0]), "the arbiter may have lost a reservation")
+}
