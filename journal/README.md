@@ -30,6 +30,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [An acceptance outlived a rollback, and silenced peers at the next upgrade](acceptance-after-rollback.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
+- [A blob with a lifetime asked an unavailable range for the time](blob-time-query.md)
 - [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)
 - [The campaign excused the product's own faults (K5, K42)](campaign-excuses.md)
 - [A replaced group kept certifying (U8)](certificate-threshold.md)
@@ -50,9 +51,12 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Reads failed above 50 a second whenever certificates could not answer (U37)](fallback-limit.md)
 - [Restarted firewalled peers claimed to be public (U26)](firewalled-peer-claims-address.md)
 - [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
+- [A restored supervisor let a recovered arbiter order a rival](forgotten-reservation.md)
+- [Colluders that had left a group could certify beside its recovery](former-members-certify.md)
 - [A group without reachable members was lost for good](group-without-reachable-members.md)
 - [Health said `ok` while no client could reach a group](health-without-client-entry.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
+- [A failed put inherited the lead of a fast device's failed record](inherited-lead.md)
 - [A recovered arbiter forgot its order (U6)](inherited-order.md)
 - [A supervisor that reached few peers shrank a healthy group](isolated-supervisor-lists.md)
 - [JavaScript reported a blob as saved after its lifetime](javascript-blob-lifetime.md)
@@ -67,6 +71,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Health was late after a restart, and wrong after a recovery (K36)](late-and-wrong-health.md)
 - [A certified read fell back after the promised 2 s (K32)](late-fallback.md)
 - [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
+- [A put was reported as saved after it had expired in its commit wait](lifetime-in-commit-wait.md)
 - [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
 - [Tests that were loosened after a failure (K40)](loosened-tests.md)
 - [A client with a lossy link could not read from a bare quorum](lossy-link-and-bare-quorum.md)
@@ -76,6 +81,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
 - [Colluders can use an old origin, and a group can ignore its order (K31)](old-origins-and-ignored-orders.md)
 - [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
+- [`ring recover` counted the promises of the wrong configuration](operator-threshold-of-another-size.md)
 - [Overload and the 2 s promise: what stays open (K14, K15, K16, K33)](overload-limits.md)
 - [Without bootstrap peers, a peer that had missed a key replacement stayed cut off](peer-misses-key-replacement.md)
 - [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
@@ -94,7 +100,8 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A backup from just before a rollback to 770dcd6 passed as the original](restore-after-rollback.md)
 - [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
 - [Restores that were missed, and changes that were taken for one (K17, U11)](restore-detection-marker.md)
-- [A restore that undoes a reopening blocks keys at running clients (open)](restore-undoes-reopening.md)
+- [A restore that undoes a reopening blocks keys at running clients](restore-undoes-reopening.md)
+- [A restored arbiter recovered no neighbour without the supervisor](restored-arbiter.md)
 - [A restored member contradicts itself (K1, U10, K13, U29)](restored-member-identity.md)
 - [A restored supervisor left a stalled handoff without advice](restored-supervisor-advice.md)
 - [A member of a thief's group used its revoked route again](revoked-route-after-restart.md)
@@ -108,6 +115,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Two records with one sequence are both saved (U20)](sequence-saved-twice.md)
 - [An expiry check was shed with a hot key (K20)](shed-expiry-check.md)
 - [Lookups wait while a group is short of a quorum (K18, K19, U39)](short-of-a-quorum.md)
+- [A partition that hides all other peers shrinks a group](shrink-in-a-partition.md)
 - [A partition shrank a group of 64 to its bridges or its spare peer (U2)](shrinking-recovery.md)
 - [A ring of several groups with 33 to 42 peers stayed unavailable (U27)](shrinking-ring.md)
 - [A steady HTTP reader is disconnected (U50)](slow-http-reader.md)
@@ -116,10 +124,11 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [`verifyRecord` accepted an owner for which anyone can sign](small-order-owner.md)
 - [A restored memory snapshot could repeat nonces (K30)](snapshot-repeats-nonces.md)
 - [Known peers were unreachable after a new default route (U35)](source-address-after-route-change.md)
+- [Frequent puts starved a condition that always holds](starved-conditional-write.md)
 - [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
 - [The stolen-key procedure left ranges unavailable (U15)](stolen-key-lost-ranges.md)
 - [A key replacement kept a stolen key (U43)](stolen-prepared-key.md)
-- [A stolen transport key impersonates a quorum (K24)](stolen-transport-key.md)
+- [A stolen transport key impersonated a quorum (K24)](stolen-transport-key.md)
 - [A store served another network, or two daemons (U34)](store-of-another-network.md)
 - [One address filled the call table, or saturated a member (U42)](stranger-exhausts-calls-and-processor.md)
 - [A majority stays unavailable if its successor has lost its own (K4)](successor-without-majority.md)
@@ -139,6 +148,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Failures without a test (U52, K35, K23, K34)](unreproduced-failures.md)
 - [A new key did not spread while the only group was lost](update-without-running-members.md)
 - [The upgrade discarded the identities of repaired stores (U12)](upgrade-of-repaired-stores.md)
+- [Puts that waited behind abandoned ballots blocked other names](wait-holds-write-window.md)
 - [The idle traffic of a watch grows (U49)](watch-idle-traffic.md)
 - [A watch vouched for an old state for minutes (U18)](watch-keeps-old-state.md)
 - [Ended watches counted against the quota (U44)](watch-quota.md)
