@@ -36,10 +36,18 @@ type localMTU struct {
 	// failureCount counts the failed tests since the latest full datagram arrived.
 	failureCount            int
 	failedAt, fullArrivedAt time.Duration
+	// isNarrow is the argument of SetNarrowCondition, or nil.
+	isNarrow func() bool
 }
 
-// hasNarrowPath reports whether local tests show that full datagrams to or from peer are lost.
+// SetNarrowCondition limits datagrams in both directions to narrow fragments while isNarrow returns true.
+func (t *Endpoint) SetNarrowCondition(isNarrow func() bool) { t.mtu.isNarrow = isNarrow }
+
+// hasNarrowPath reports whether local tests or the layer below show that full datagrams to or from peer do not fit.
 func (t *Endpoint) hasNarrowPath(peer *link) bool {
+	if t.mtu.isNarrow != nil && t.mtu.isNarrow() {
+		return true
+	}
 	failedAt := peer.mtu.failedAt
 	if t.mtu.failureCount > 1 {
 		failedAt = t.mtu.failedAt

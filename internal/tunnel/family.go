@@ -21,6 +21,14 @@ func (t *Tunnel) IsCommonFamily(address netip.AddrPort) bool {
 	return isIPv4(address) || !slices.ContainsFunc(t.options.Network.Bootstrap, func(c ring.Contact) bool { return isIPv4(c.Address) })
 }
 
+// isForwardedOverIPv6 reports whether gateways may pass the local datagrams on over IPv6, whose minimum
+// MTU has no space for an envelope around a full one.
+func (t *Tunnel) isForwardedOverIPv6() bool {
+	return t.client != nil && slices.ContainsFunc(t.client.pool.streams, func(s *outgoingStream) bool {
+		return s.isOpen && !isIPv4(s.remote) && t.IsCommonFamily(s.remote)
+	})
+}
+
 func isIPv4(address netip.AddrPort) bool { return address.Addr().Unmap().Is4() }
 
 // findIPv6Gateway serves a process that may lack IPv4. It first dials the bootstrap peers. Through
