@@ -9,7 +9,7 @@ At 113616d, about two tests failed on each seed. No seed was changed.
 | Test | Cause | Outcome |
 |---|---|---|
 | `TestOperatorReopensLostRange` | A reopening reused the last 10 s of answers, sampled dead peers, and was refused with "too few peers are registered" | Fixed: it challenges each peer. `TestReopeningSamplesNoPeerThatHasDiedSinceTheLastList`. We first blamed the test and added a wait, which the independent check rejected |
-| `TestDelayedDuplicatesOfCertifiedRequestsChangeNothing` | The supervisor keeps two nonces of each peer, and cannot tell a replayed one from a new one. Peers then lack tight bounds for new origins | Open: about 18 of 24 reads fall back in `TestKnownBugReplayedNoncesMakeCertifiedReadsFallBack`. No answer is wrong. A counter in the nonce would need a rule for restarts and for older peers; we did not build it |
+| `TestDelayedDuplicatesOfCertifiedRequestsChangeNothing` | The supervisor keeps two nonces of each peer, and cannot tell a replayed one from a new one. Peers then lack tight bounds for new origins | [Fixed](replayed-nonces.md) |
 | `TestFormerMemberThatAloneHoldsTheActivationPassesItOn` | A former member told one member of the activation in each heartbeat, and the others pulled from random ones | Fixed: it tells four. The test has its original 30 s again, and passes on 61 seeds; one of 31 failed before. Cost: three more datagrams a heartbeat while a successor does not serve |
 | `TestGroupShrinksOnceItsFormerCandidatesHaveLeft` | A departed candidate got a slot | Fixed with the [supervisor's lists](isolated-supervisor-lists.md) |
 

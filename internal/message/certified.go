@@ -134,15 +134,27 @@ func (m *ClockReply) Code(c *wire.Codec) {
 // OriginRequest gives the supervisor a nonce for its next origin. The reply is an OriginReply.
 type OriginRequest struct {
 	Nonce timebound.Nonce
+	// Previous is the nonce that the sender believes to be the supervisor's latest of it. Build 770dcd6 sends none.
+	Previous *timebound.Nonce
 }
 
 // Code implements wire.Value.
-func (m *OriginRequest) Code(c *wire.Codec) { m.Nonce.Code(c) }
+func (m *OriginRequest) Code(c *wire.Codec) {
+	if m.Nonce.Code(c); c.HasMore() {
+		wire.Optional(c, &m.Previous)
+	}
+}
 
 // OriginReply answers OriginRequest.
 type OriginReply struct {
 	Reports []timebound.Report
+	// ExpectedPrevious is set if the supervisor has ignored the nonce, because the request has another Previous.
+	ExpectedPrevious *timebound.Nonce
 }
 
 // Code implements wire.Value.
-func (m *OriginReply) Code(c *wire.Codec) { wire.Slice(c, &m.Reports, timebound.MaxOrigins) }
+func (m *OriginReply) Code(c *wire.Codec) {
+	if wire.Slice(c, &m.Reports, timebound.MaxOrigins); c.HasMore() {
+		wire.Optional(c, &m.ExpectedPrevious)
+	}
+}

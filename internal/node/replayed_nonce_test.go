@@ -8,13 +8,13 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// The supervisor cannot tell an old nonce from a new one, and keeps only the latest few of each peer.
-func TestKnownBugReplayedNoncesMakeCertifiedReadsFallBack(t *testing.T) {
+// The supervisor keeps only the latest two nonces of each peer, which replayed ones must not displace.
+func TestReplayedNoncesMakeNoCertifiedReadFallBack(t *testing.T) {
 	n := startNetwork(t, 14, 7, 0, disableRotation, func(timing *ring.Timing) {
 		timing.CertificateLifetime, timing.Lease = certificateLifetime, time.Minute
 	})
@@ -39,5 +39,24 @@ func TestKnownBugReplayedNoncesMakeCertifiedReadsFallBack(t *testing.T) {
 		require.Equal(t, n.saved[buildName(0)], string(result.Record.Value))
 		fallbackCount += counts.FellBack
 	}
-	knownbug.ExpectFailure(t, "reads that fell back", func(t require.TestingT) { require.Zero(t, fallbackCount, "reads that fell back") })
+	require.Zero(t, fallbackCount, "reads that fell back")
+}
+
+// A restarted peer has forgotten its previous nonce, and must not lose an origin for that.
+func TestRestartedPeerGivesTheSupervisorANonceAtOnce(t *testing.T) {
+	n := startCertifiedNetwork(t)
+	peer := n.peers[0]
+	var requests []*message.OriginRequest
+	n.isCallDropped = func(sender *testPeer, _ ring.Contact, m message.Message) bool {
+		if request, isPoll := m.(*message.OriginRequest); isPoll && sender == peer {
+			requests = append(requests, request)
+		}
+		return false
+	}
+	n.RunFor(n.parameters.Timing.Lease)
+	previous := requests[len(requests)-1].Nonce
+	crashPeers(n.peers[:1])
+	n.restartPeers(n.peers[:1])
+	n.RunFor(time.Second)
+	require.Equal(t, previous, *requests[len(requests)-1].Previous)
 }

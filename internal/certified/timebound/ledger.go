@@ -47,7 +47,8 @@ func (r *Report) ComputeBounds(nonceAges map[Nonce]time.Duration) Bounds {
 // Ledger is the supervisor's record of origins and nonces. It is not durable: peers keep using the
 // origins of an earlier process.
 type Ledger struct {
-	origins []origin
+	origins         []origin
+	maxPollInterval time.Duration
 	// arrivals holds the last two nonces of each peer, the newer one last.
 	arrivals *lru.Cache[identity.ID, [2]arrival]
 	// historyHash covers every nonce and origin so far. A supervisor that resumes from a snapshot of its
@@ -61,13 +62,16 @@ type origin struct {
 }
 
 type arrival struct {
-	nonce     Nonce
+	nonce Nonce
+	// isChained is set if the request has named a previous nonce.
+	isChained bool
 	arrivedAt time.Duration
 }
 
-// NewLedger returns a Ledger that remembers the nonces of maxPeerCount peers. seed is random.
-func NewLedger(maxPeerCount int, seed uint64) *Ledger {
-	l := &Ledger{arrivals: lru.New[identity.ID, [2]arrival](maxPeerCount)}
+// NewLedger returns a Ledger that remembers the nonces of maxPeerCount peers, each of which sends one
+// within maxPollInterval. seed is random.
+func NewLedger(maxPeerCount int, maxPollInterval time.Duration, seed uint64) *Ledger {
+	l := &Ledger{maxPollInterval: maxPollInterval, arrivals: lru.New[identity.ID, [2]arrival](maxPeerCount)}
 	binary.BigEndian.PutUint64(l.historyHash[:], seed)
 	return l
 }
@@ -82,12 +86,24 @@ func (l *Ledger) CreateOrigin(now time.Duration) {
 	l.origins = append(l.origins[max(0, len(l.origins)+1-reportedOriginCount):], origin{OriginID(l.historyHash[:]), now})
 }
 
-// AddNonce records that nonce has arrived from peer.
-func (l *Ledger) AddNonce(peer identity.ID, nonce Nonce, now time.Duration) {
-	if arrivals, _ := l.arrivals.Get(peer); arrivals[1].nonce != nonce {
-		l.arrivals.Add(peer, [2]arrival{arrivals[1], {nonce, now}})
+// AddNonce records that nonce has arrived from peer, unless it may be a replay, which would displace a
+// fresh one. It then returns the latest nonce of peer, which a fresh request can name as previous.
+//
+// previous is nil for build 770dcd6. Such a request counts only if no chained one has arrived within
+// maxPollInterval, because it may be a recording from before the upgrade of peer.
+func (l *Ledger) AddNonce(peer identity.ID, nonce Nonce, previous *Nonce, now time.Duration) (expectedPrevious *Nonce) {
+	arrivals, _ := l.arrivals.Get(peer)
+	latest := arrivals[1]
+	isRolledBack := previous == nil && now-latest.arrivedAt > l.maxPollInterval
+	switch {
+	case latest.nonce == nonce:
+	case !latest.isChained || isRolledBack || previous != nil && *previous == latest.nonce:
+		l.arrivals.Add(peer, [2]arrival{latest, {nonce, previous != nil, now}})
 		l.extendHistory(nonce[:], now)
+	default:
+		return &latest.nonce
 	}
+	return nil
 }
 
 // BuildReports returns the Report of each recent origin for peer.

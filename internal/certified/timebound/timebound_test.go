@@ -31,7 +31,7 @@ func TestBoundsEncloseTheAgeDespiteDriftAndSupervisorPauses(t *testing.T) {
 		random, canPause := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
 		drawError := func() int { return 200 - 400*random.IntN(2) }
 		supervisor, peer := &testSource{errorPPM: drawError()}, &testSource{errorPPM: drawError()}
-		ledger, clock := NewLedger(1, seed), NewClock(peer)
+		ledger, clock := NewLedger(1, time.Minute, seed), NewClock(peer)
 		var trueTime time.Duration
 		advanceTime := func(limit int) {
 			elapsed := time.Duration(1+random.IntN(limit)) * time.Millisecond
@@ -45,7 +45,7 @@ func TestBoundsEncloseTheAgeDespiteDriftAndSupervisorPauses(t *testing.T) {
 			nonce := Nonce{1 + poll}
 			drawnAt[nonce] = peer.Now()
 			advanceTime(10)
-			ledger.AddNonce(identity.ID{}, nonce, supervisor.Now())
+			ledger.AddNonce(identity.ID{}, nonce, nil, supervisor.Now())
 			reports := ledger.BuildReports(identity.ID{}, supervisor.Now())
 			advanceTime(10)
 			for _, report := range reports {
@@ -71,8 +71,8 @@ func TestBoundsEncloseTheAgeDespiteDriftAndSupervisorPauses(t *testing.T) {
 
 func TestRestoredSupervisorDoesNotRepeatAnOriginID(t *testing.T) {
 	createOrigin := func(nonce Nonce) OriginID {
-		ledger := NewLedger(1, 1)
-		ledger.AddNonce(identity.ID{}, nonce, time.Second)
+		ledger := NewLedger(1, time.Minute, 1)
+		ledger.AddNonce(identity.ID{}, nonce, nil, time.Second)
 		ledger.CreateOrigin(time.Minute)
 		return ledger.origins[0].id
 	}
@@ -80,10 +80,10 @@ func TestRestoredSupervisorDoesNotRepeatAnOriginID(t *testing.T) {
 }
 
 func TestNonceAfterAnOriginGivesNoUpperBound(t *testing.T) {
-	ledger := NewLedger(1, 1)
+	ledger := NewLedger(1, time.Minute, 1)
 	ledger.CreateOrigin(time.Minute)
 	// The supervisor's clock has stopped in between.
-	ledger.AddNonce(identity.ID{}, Nonce{1}, time.Minute)
+	ledger.AddNonce(identity.ID{}, Nonce{1}, nil, time.Minute)
 	report := ledger.BuildReports(identity.ID{}, time.Minute)[0]
 	require.Equal(t, Unbounded, report.ComputeBounds(map[Nonce]time.Duration{{1}: time.Second}).Latest)
 }

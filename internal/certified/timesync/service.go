@@ -4,6 +4,7 @@ package timesync
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/certified/timebound"
@@ -46,6 +47,8 @@ type Service struct {
 	peerTransport rpc.Transport
 	isPeer        bool
 	nonces        []drawnNonce
+	// previousNonce is the latest that the supervisor is believed to hold.
+	previousNonce timebound.Nonce
 	pollBucket    ratelimit.Bucket
 
 	witnesses witnessSet
@@ -130,15 +133,27 @@ func (s *Service) drawNonce() (nonce timebound.Nonce) {
 	return nonce
 }
 
-func (s *Service) pollSupervisor() {
+func (s *Service) pollSupervisor() { s.sendNonce(true) }
+
+// sendNonce gives the supervisor a new nonce. With mayRepeat it sends another if the supervisor has
+// expected another previous one, as it does after a local restart or a lost reply.
+func (s *Service) sendNonce(mayRepeat bool) {
 	// A pause before this point must not invalidate the new nonce.
 	s.Clock.Read()
 	drawn := drawnNonce{drawnAt: s.env.Now(), nonce: s.drawNonce()}
 	s.nonces = append(s.nonces[max(0, len(s.nonces)+1-maxNonces):], drawn)
-	request, options := &message.OriginRequest{Nonce: drawn.nonce}, rpc.CallOptions{Timeout: callTimeout}
+	request, options := &message.OriginRequest{Nonce: drawn.nonce, Previous: new(s.previousNonce)}, rpc.CallOptions{Timeout: callTimeout}
 	rpc.Call(s.peerTransport, s.network.Supervisor, request, options, func(reply *message.OriginReply, err error) {
-		if err == nil {
-			s.applyReports(reply.Reports)
+		if err != nil {
+			return
+		}
+		s.applyReports(reply.Reports)
+		if s.previousNonce = drawn.nonce; reply.ExpectedPrevious != nil {
+			s.previousNonce = *reply.ExpectedPrevious
+			s.nonces = slices.DeleteFunc(s.nonces, func(other drawnNonce) bool { return other == drawn })
+			if mayRepeat {
+				s.sendNonce(false)
+			}
 		}
 	})
 }

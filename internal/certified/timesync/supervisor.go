@@ -19,12 +19,14 @@ func getOriginInterval(network *ring.Network) time.Duration { return network.Tim
 // ServeOrigins creates the supervisor's origins and reports them to peers. It stores the nonces of the
 // peers that isAdmitted accepts. The returned function creates an additional origin, for a new ring.
 func ServeOrigins(e env.Env, mux *rpc.Mux, network *ring.Network, isAdmitted func(identity.ID) bool) (createOrigin func()) {
-	ledger := timebound.NewLedger(admission.MaxEntries, e.Random().Uint64())
+	ledger := timebound.NewLedger(admission.MaxEntries, getOriginInterval(network), e.Random().Uint64())
 	rpc.Handle(mux, func(request *rpc.Request, m *message.OriginRequest) {
+		reply := new(message.OriginReply)
 		if isAdmitted(request.From) {
-			ledger.AddNonce(request.From, m.Nonce, e.Now())
+			reply.ExpectedPrevious = ledger.AddNonce(request.From, m.Nonce, m.Previous, e.Now())
 		}
-		request.Reply(&message.OriginReply{Reports: ledger.BuildReports(request.From, e.Now())})
+		reply.Reports = ledger.BuildReports(request.From, e.Now())
+		request.Reply(reply)
 	})
 	createOrigin = func() { ledger.CreateOrigin(e.Now()) }
 	env.Repeat(e, getOriginInterval(network), createOrigin)
