@@ -29,7 +29,7 @@ func (m *membership) acquireState() {
 	}
 	if m.ready && m.cancelCatchUp == nil {
 		m.cancelCatchUp = m.manager.mergeSources(statesync.Merge{
-			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(),
+			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(), RefutesKeys: true,
 			OnCompared: func(slot int, difference statesync.Difference) {
 				if difference.SourceState >= statesync.SourceRunning {
 					m.markRunning(slot)

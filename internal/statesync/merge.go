@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
 )
 
 // Anyone can sign records, so a colluding source can advertise any number. A merge therefore fetches
@@ -48,6 +47,9 @@ type Merge struct {
 	Grace                 time.Duration
 	// IsUnlimited disables the allowance, for a merge in which every source that answers matters.
 	IsUnlimited bool
+	// RefutesKeys applies the rule that ends the merge to each key: a key is not fetched if Threshold +
+	// SpareCount running sources hold nothing newer than the store. That is a quorum read of the key.
+	RefutesKeys bool
 	// Age is the time that earlier merges for the same purpose have taken. It raises the allowance.
 	Age time.Duration
 	// MaxRecordCount, if set, makes the merge fetch nothing while it lacks more records than that from
@@ -68,12 +70,12 @@ type mergeSource struct {
 	failureCount, timeoutCount int
 }
 
-// dropStoredEntries removes what s holds from the first maxCheckedCount missing entries. A pass over all
+// dropEntries removes those of the first maxCheckedCount missing entries that isNeeded rejects. A pass over all
 // of them after each fetch would take quadratic time.
-func (m *mergeSource) dropStoredEntries(s *store.Store) {
+func (m *mergeSource) dropEntries(isNeeded func(Entry) bool) {
 	keptCount, checkedCount := 0, 0
 	for ; checkedCount < len(m.missing) && keptCount < maxCheckedCount; checkedCount++ {
-		if entry := m.missing[checkedCount]; compareVersion(entry, s) > 0 {
+		if entry := m.missing[checkedCount]; isNeeded(entry) {
 			m.missing[keptCount] = entry
 			keptCount++
 		}
@@ -91,6 +93,10 @@ type merge struct {
 	sources                []mergeSource
 	// The sources in compared have listed their difference; those in partial only a part of it.
 	compared, partial, running, restored, fetching ring.Slots
+	// With RefutesKeys, refuters holds the sources that have ever listed their whole difference while running,
+	// and holders those that have ever listed each key.
+	refuters ring.Slots
+	holders  map[keyspace.Key]ring.Slots
 	// A key is requested only while its entry in requestCounts is not positive.
 	requestCounts                          map[keyspace.Key]int
 	cancelGraceTimer, cancelAllowanceTimer env.Cancel
@@ -101,7 +107,7 @@ type merge struct {
 func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
 	j := &merge{
 		Merge: options, service: s, onDone: onDone, startedAt: s.Env.Now() - options.Age,
-		sources: make([]mergeSource, options.Sources.Size()), requestCounts: map[keyspace.Key]int{},
+		sources: make([]mergeSource, options.Sources.Size()), requestCounts: map[keyspace.Key]int{}, holders: map[keyspace.Key]ring.Slots{},
 	}
 	for slot := range (options.Sources.AllSlots() &^ options.Excluded).All() {
 		j.compareSource(slot)
@@ -137,8 +143,35 @@ func (j *merge) compareSource(slot int) {
 		if j.restored = j.restored.Without(slot); difference.SourceState == SourceRestored {
 			j.restored = j.restored.With(slot)
 		}
+		if j.RefutesKeys {
+			j.addHolder(slot)
+		}
 		j.advance()
 	})
+}
+
+func (j *merge) addHolder(slot int) {
+	for _, entry := range j.sources[slot].missing {
+		j.holders[entry.Key] = j.holders[entry.Key].With(slot)
+	}
+	j.refuters |= j.running &^ j.partial
+}
+
+// countRequiredSources returns the number of running sources that ends the merge at once.
+func (j *merge) countRequiredSources() int { return min(j.Threshold+j.SpareCount, j.Sources.Size()) }
+
+func (j *merge) isNeeded(entry Entry) bool {
+	return compareVersion(entry, j.service.Store) > 0 && (j.refuters&^j.holders[entry.Key]).Count() < j.countRequiredSources()
+}
+
+// mayBeRefutedSoon reports whether the sources that have not answered yet could refute key, and still have time to.
+func (j *merge) mayBeRefutedSoon(key keyspace.Key) bool {
+	possible := j.refuters | j.Sources.AllSlots()&^j.Excluded&^j.compared
+	return j.RefutesKeys && !j.hasAllowanceStarted() && (possible&^j.holders[key]).Count() >= j.countRequiredSources()
+}
+
+func (j *merge) hasAllowanceStarted() bool {
+	return j.service.Env.Now()-j.thresholdAt >= overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply)
 }
 
 func (j *merge) retrySource(slot int, err error) {
@@ -154,7 +187,7 @@ func (j *merge) retrySource(slot int, err error) {
 func (j *merge) listMergedSources() (merged ring.Slots) {
 	for slot := range j.compared.All() {
 		source := &j.sources[slot]
-		source.dropStoredEntries(j.service.Store)
+		source.dropEntries(j.isNeeded)
 		switch {
 		case len(source.missing) > 0:
 		case !(j.partial | j.restored).Has(slot):
@@ -168,7 +201,7 @@ func (j *merge) listMergedSources() (merged ring.Slots) {
 
 func (j *merge) advance() {
 	merged := j.listMergedSources()
-	if (merged & j.running).Count() >= min(j.Threshold+j.SpareCount, j.Sources.Size()) {
+	if (merged & j.running).Count() >= j.countRequiredSources() {
 		j.finish()
 		return
 	}
@@ -188,7 +221,7 @@ func (j *merge) selectSources() (selected ring.Slots) {
 	slots := slices.SortedStableFunc(j.compared.All(), func(a, b int) int { return len(j.sources[a].missing) - len(j.sources[b].missing) })
 	medianAllowance, timeAllowance, now := 2*len(j.sources[slots[(len(slots)-1)/2]].missing), 0, j.service.Env.Now()
 	// Colluders answer first, so the others get time to make them unnecessary.
-	if j.thresholdAt = cmp.Or(j.thresholdAt, now); now-j.thresholdAt >= overload.ExtendTimeout(j.service.Transport, allowanceDelay, overload.Reply) {
+	if j.thresholdAt = cmp.Or(j.thresholdAt, now); j.hasAllowanceStarted() {
 		timeAllowance = int((now - j.startedAt).Seconds() * allowanceRate)
 	}
 	keys := map[keyspace.Key]bool{}
@@ -219,7 +252,8 @@ func (j *merge) startFetches(idle ring.Slots) {
 	for _, slot := range slices.SortedStableFunc((idle & selected).All(), func(a, b int) int { return j.sources[a].failureCount - j.sources[b].failureCount }) {
 		j.fetchSource(slot)
 	}
-	if idle&^selected != 0 && j.cancelAllowanceTimer == nil {
+	isWaiting := idle&^selected != 0 || j.RefutesKeys && idle&^j.fetching != 0 && !j.hasAllowanceStarted()
+	if isWaiting && j.cancelAllowanceTimer == nil {
 		j.cancelAllowanceTimer = j.service.Env.After(max(allowanceDelay, (j.service.Env.Now()-j.thresholdAt)/8), func() {
 			j.cancelAllowanceTimer = nil
 			j.advance()
@@ -232,7 +266,7 @@ func (j *merge) fetchSource(slot int) {
 	source := &j.sources[slot]
 	var entries []Entry
 	for _, entry := range source.missing[:min(len(source.missing), maxCheckedCount)] {
-		if len(entries) < maxFetchCount && j.requestCounts[entry.Key] <= 0 {
+		if len(entries) < maxFetchCount && j.requestCounts[entry.Key] <= 0 && !j.mayBeRefutedSoon(entry.Key) {
 			entries = append(entries, entry)
 			j.requestCounts[entry.Key]++
 		}

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -27,6 +26,12 @@ func describeMerge(sources peers) statesync.Merge {
 	return statesync.Merge{Sources: config, BuildScope: buildEmptyScope, Threshold: config.Quorum(), Grace: testGrace}
 }
 
+func describeCatchUp(sources peers) statesync.Merge {
+	merge := describeMerge(sources)
+	merge.RefutesKeys = true
+	return merge
+}
+
 func runMerge(g *syncgroup.Group, member *syncgroup.Peer, merge statesync.Merge) time.Duration {
 	isDone := false
 	member.Merge(merge, func() { isDone = true })
@@ -39,23 +44,29 @@ func TestMergeKeepsASavedWrite(t *testing.T) {
 	old, saved := syncgroup.SignRecords(t, 100, 1, 10), syncgroup.SignRecords(t, 150, 2, 10)
 	for _, silentCount := range []int{0, 1, 10, faultLimit} {
 		g := syncgroup.New(t, 1)
-		sources, member := g.AddPeers(groupSize, old...), g.AddPeer(old...)
+		sources := g.AddPeers(groupSize, old...)
 		syncgroup.PutRecords(sources[:faultLimit+1], saved...)
 		syncgroup.SilencePeers(sources[:silentCount])
-		runMerge(g, member, describeMerge(sources))
-		member.RequireHolds(saved...)
+		for _, merge := range []statesync.Merge{describeMerge(sources), describeCatchUp(sources)} {
+			member := g.AddPeer(old...)
+			runMerge(g, member, merge)
+			member.RequireHolds(saved...)
+		}
 	}
 }
 
 // No version has more than one holder, but the oldest one is saved.
 func TestMergeKeepsASavedWriteBelowUnsavedOnes(t *testing.T) {
 	g := syncgroup.New(t, 1)
-	sources, member := g.AddPeers(groupSize), g.AddPeer()
+	sources := g.AddPeers(groupSize)
 	for index := range faultLimit + 1 {
 		syncgroup.PutRecords(sources[index:index+1], syncgroup.SignRecords(t, 1, uint64(1+index), 10)...)
 	}
-	runMerge(g, member, describeMerge(sources))
-	member.RequireHolds(syncgroup.SignRecords(t, 1, 1, 10)...)
+	for _, merge := range []statesync.Merge{describeMerge(sources), describeCatchUp(sources)} {
+		member := g.AddPeer()
+		runMerge(g, member, merge)
+		member.RequireHolds(syncgroup.SignRecords(t, 1, 1, 10)...)
+	}
 }
 
 func TestRestartedSourcesCountOnlyAfterTheGrace(t *testing.T) {
@@ -231,6 +242,23 @@ func TestMergeRefutesEachKeySeparately(t *testing.T) {
 	for index, r := range syncgroup.SignRecords(t, groupSize, 1, 10) {
 		syncgroup.PutRecords(sources[index:index+1], r)
 	}
-	runMerge(g, member, describeMerge(sources))
-	knownbug.ExpectFailure(t, "but was 43", func(t require.TestingT) { require.Zero(t, member.CountRecords()) })
+	runMerge(g, member, describeCatchUp(sources))
+	require.Zero(t, member.CountRecords())
+}
+
+// One holder and 42 others are running. The rest are silent, or have not caught up.
+func TestFewerThanAQuorumOfRunningSourcesRefuteNothing(t *testing.T) {
+	saved := syncgroup.SignRecords(t, 1, 1, 10)
+	for _, holderIndex := range []int{0, quorum - 1} {
+		for _, areOthersSilent := range []bool{false, true} {
+			g := syncgroup.New(t, 1)
+			sources, member := g.AddPeers(groupSize), g.AddPeer()
+			syncgroup.PutRecords(sources[holderIndex:holderIndex+1], saved...)
+			for _, source := range sources[quorum:] {
+				source.IsSilent, source.SourceState = areOthersSilent, statesync.SourceRestarted
+			}
+			runMerge(g, member, describeCatchUp(sources))
+			member.RequireHolds(saved...)
+		}
+	}
 }
