@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,6 +28,10 @@ const (
 	maxAggregatedKeys = 64
 	// aggregationPercent is the share of the upload limit that a peer spends as an aggregator.
 	aggregationPercent = 75
+	// One source gets at most 1/sourceShareDivisor of that budget, and of its backlog.
+	sourceShareDivisor = 2
+	// maxSources limits the sources whose usage a peer remembers.
+	maxSources = 256
 	// rootInterval and leafInterval are the shortest times between two batches of one key.
 	rootInterval = 300 * time.Millisecond
 	leafInterval = 350 * time.Millisecond
@@ -45,7 +50,9 @@ type aggregator struct {
 	// uploadRate is the upload budget, and upload holds the accepted work at that rate.
 	uploadRate ratelimit.ByteRate
 	upload     ratelimit.Bucket
-	batchers   *lru.Cache[batcherKey, *batcher]
+	// sourceUploads holds the work of each source, at its share of uploadRate.
+	sourceUploads *lru.Cache[netip.AddrPort, ratelimit.Bucket]
+	batchers      *lru.Cache[batcherKey, *batcher]
 }
 
 type batcherKey struct {
@@ -65,7 +72,7 @@ type batcher struct {
 // a share of uploadLimit bytes per second.
 func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) (setUploadLimit func(int)) {
 	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
-	a := &aggregator{client: c, batchers: batchers}
+	a := &aggregator{client: c, batchers: batchers, sourceUploads: lru.New[netip.AddrPort, ratelimit.Bucket](maxSources)}
 	a.setUploadLimit(uploadLimit)
 	rpc.Handle(mux, a.handleRequest)
 	return a.setUploadLimit
@@ -89,7 +96,9 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	} else if m.Tier == message.TierRoot {
 		maxBacklog = maxReaderToRootBacklog
 	}
-	if max(a.upload.GetBacklog(a.client.env.Now()), a.client.transport.GetQueueDelay()) > maxBacklog {
+	now := a.client.env.Now()
+	sourceUpload, _ := a.sourceUploads.Get(getSource(request))
+	if max(a.upload.GetBacklog(now), sourceShareDivisor*sourceUpload.GetBacklog(now), a.client.transport.GetQueueDelay()) > maxBacklog {
 		a.refuseRequest(request, m)
 		return
 	}
@@ -97,14 +106,19 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	switch {
 	case isBlob(b.queue.held):
 		a.chargeBytes(attestationSize/2 + len(b.queue.held.Value))
+		a.chargeSource(request, attestationSize/2+len(b.queue.held.Value))
 		request.Reply(&message.Attestation{Record: b.queue.held})
 	case len(b.queue.pending) >= maxPendingNonces:
 		a.refuseRequest(request, m)
 	default:
 		a.chargeBytes(attestationSize)
-		ack := &message.AttestAck{}
+		a.chargeSource(request, attestationSize)
+		ack, memberCount := &message.AttestAck{}, ring.MaxGroupSize
 		if home := a.client.router.FindRoute(m.Key); home != nil {
-			ack.Ref = home.Config.Ref
+			ack.Ref, memberCount = home.Config.Ref, home.Config.Size()
+		}
+		if startsBatch := b.queue.cancelBatch == nil; startsBatch && m.Tier == message.TierRoot {
+			a.chargeSource(request, memberCount*signRequestSize)
 		}
 		request.Reply(ack)
 		var cancelTimeout env.Cancel
@@ -130,6 +144,25 @@ func (a *aggregator) refuseRequest(request *rpc.Request, m *message.AttestReques
 
 func (a *aggregator) chargeBytes(byteCount int) {
 	a.upload.Charge(a.client.env.Now(), a.uploadRate.ComputeCost(byteCount))
+}
+
+// getSource keeps the port only on loopback, where the peers of a local network share one address.
+func getSource(request *rpc.Request) netip.AddrPort {
+	if request.Address.Addr().IsLoopback() {
+		return request.Address
+	}
+	return netip.AddrPortFrom(ratelimit.GetSource(request.Address).Addr(), 0)
+}
+
+// chargeSource accounts for work that request causes, unless it is the local peer's.
+func (a *aggregator) chargeSource(request *rpc.Request, byteCount int) {
+	if request.IsLocal {
+		return
+	}
+	source := getSource(request)
+	upload, _ := a.sourceUploads.Get(source)
+	upload.Charge(a.client.env.Now(), sourceShareDivisor*a.uploadRate.ComputeCost(byteCount))
+	a.sourceUploads.Add(source, upload)
 }
 
 func (a *aggregator) openBatcher(id batcherKey) *batcher {

@@ -10,7 +10,7 @@
 // reads. A first read asks several at once, so that a dead one costs no timeout. A reader that gets
 // no attestation asks the members with a flag, and only a full upload queue sheds such a read.
 //
-// Any client can make an aggregator ask a whole group, within that aggregator's budget. A faulty
+// Any client can make an aggregator ask a whole group, within half of that aggregator's budget. A faulty
 // member can make a reader send a few small datagrams to public addresses of its choice.
 package aggregation
 

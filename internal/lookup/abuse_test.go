@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
@@ -25,9 +26,36 @@ func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
 	}
 	h.RunFor(DefaultTimeout)
 	sentCount := countSent([]*testPeer{aggregator}, "sign_request")
+	t.Log("sign requests:", sentCount)
 	knownbug.ExpectFailure(t, "sign requests", func(t require.TestingT) {
 		require.LessOrEqual(t, sentCount, uint64(3*requestCount), "sign requests")
 	})
+}
+
+func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
+	for _, isKeyRepeated := range []bool{false, true} {
+		h, saved := newHotRing(t, signPresence)
+		root, flooder, coldKey := h.proofs[1].Config().Contact(0), h.addReader(), saved.Key()
+		coldKey[len(coldKey)-2]++
+		env.Repeat(flooder, 10*time.Millisecond, func() {
+			if !isKeyRepeated {
+				coldKey[len(coldKey)-1]++
+			}
+			flooder.endpoint.Call(root, &message.AttestRequest{Key: coldKey}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		})
+		const readerCount = 20
+		acceptedCount := 0
+		for range readerCount {
+			h.RunFor(time.Second)
+			h.addReader().endpoint.Call(root, &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(reply message.Message, _ error) {
+				if _, isAccepted := reply.(*message.AttestAck); isAccepted {
+					acceptedCount++
+				}
+			})
+		}
+		h.RunFor(time.Second)
+		require.Equal(t, readerCount, acceptedCount, "accepted requests; the flood repeats its key: %t", isKeyRepeated)
+	}
 }
 
 // Each address sends one request a second to each member.
