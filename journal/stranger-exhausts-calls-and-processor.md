@@ -30,6 +30,7 @@ A model developer then read every handler for work that precedes admission. None
 
 The other handlers already ask for admission or a budget, answer only members, or do constant work.
 
-**Tests.** `TestOneAddressCannotForceUnlimitedReplies`, `TestBusyMemberVerifiesFewProofsOfAStrangerAndAllOfAMember`, `TestInvitationThatWasNeverSentSkipsNoCandidate` and `TestCallThatNeverLeftTheUplinkIsNoFailureOfThePeer` fail without the fixes. The address token has no test.
+**Tests.** `TestOneAddressCannotForceUnlimitedReplies`, `TestBusyMemberVerifiesFewProofsOfAStrangerAndAllOfAMember`, `TestInvitationThatWasNeverSentSkipsNoCandidate` and `TestCallThatNeverLeftTheUplinkIsNoFailureOfThePeer` fail without the fixes. So does
+`TestBusySupervisorSignsFewTokensForOneAddressAndAllForOthers`, in which the supervisor then signs all 5,000 tokens of a flood.
 
 **Limits.** A faulty member of the same group is bound only by the 2,000 requests a second of its link. The supervisor's probes take a full call table for silence, but other peers cannot fill the quarter that they use.
