@@ -43,6 +43,13 @@ func (r *lastRestore) hasNewGeneration(config *ring.Config) bool {
 	return config.RestoreGeneration() > r.backupGeneration && config.Generation >= config.RestoreGeneration()
 }
 
+// isRecentGeneration is hasNewGeneration for any range. The backup shows the generations of the peer's own groups only, so
+// the clock must rule out that of an earlier restore.
+func (r *lastRestore) isRecentGeneration(config *ring.Config) bool {
+	earliest := time.UnixMilli(int64(r.unixMilliseconds)).Add(-maxRetryGenerationSkew)
+	return r.hasNewGeneration(config) && config.RestoreGeneration() >= ring.ChooseClockGeneration(0, earliest)
+}
+
 func (g *Manager) recordRestore() {
 	g.acceptance.lastRestore = lastRestore{unixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
 	for _, m := range g.memberships {
@@ -55,7 +62,11 @@ func (g *Manager) recordRestore() {
 // An old list number alone does not show that, because the supervisor may have been down since, or the clock wrong.
 func (g *Manager) mayHaveForgotten(v *view) bool {
 	a := &g.acceptance
-	if a.remainingCount > 0 || v.config.ListNumber >= a.unixMilliseconds || a.hasNewGeneration(v.config) || len(v.config.Predecessors) == 0 {
+	if a.remainingCount > 0 || v.config.ListNumber >= a.unixMilliseconds || len(v.config.Predecessors) == 0 {
+		return false
+	}
+	route := g.router.Find(v.config.Prefix.FirstKey())
+	if isOutranked := route != nil && route.Config().RestoreGeneration() > v.config.Generation; !isOutranked && a.isRecentGeneration(v.config) {
 		return false
 	}
 	return !slices.ContainsFunc(g.memberships, func(m *membership) bool { return v.succeeds(m.view) }) &&
