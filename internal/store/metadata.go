@@ -44,6 +44,8 @@ func (d *FileDisk) readEvidence() (Evidence, error) {
 		IsBackdated:   header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
 		IsWrittenOnce: header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
 	}
+	// A recursive change of owner or mode changes the marker too. A tool that overwrites only changed files skips it.
+	evidence.MayHaveOutdatedMarker = d.MayHaveOutdatedMarker || evidence.IsBackdated && header.changedAt.Sub(marker.changedAt) > maxTimestampSkew
 	if !marker.createdAt.IsZero() {
 		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d %d", marker.inode, marker.createdAt.UnixNano(), header.createdAt.UnixNano())
 	}

@@ -22,6 +22,8 @@ type Evidence struct {
 	Fingerprints Fingerprints
 	// MarkerOffset is a log offset that was synced on this disk, even if its contents were overwritten since.
 	MarkerOffset int64
+	// MayHaveOutdatedMarker reports that commits may have left the marker as it was, so that it can match a backup.
+	MayHaveOutdatedMarker bool
 	// IsBackdated reports that another program may have overwritten the header since the last commit.
 	IsBackdated bool
 	// IsWrittenOnce reports that the header file has not been written since its creation.
@@ -56,7 +58,7 @@ func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
 	switch {
 	case evidence.MarkerOffset > syncedOffset, string(files) == restoredFingerprint:
 		return true
-	case isMarkerCurrent && marker != nil && evidence.Fingerprints.Marker != "":
+	case isMarkerCurrent && !evidence.MayHaveOutdatedMarker && marker != nil && evidence.Fingerprints.Marker != "":
 		return string(marker) != evidence.Fingerprints.Marker
 	case files != nil:
 		return evidence.IsBackdated || string(files) != evidence.Fingerprints.Files

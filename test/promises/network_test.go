@@ -140,7 +140,7 @@ func (n *network) stopProcesses(signal syscall.Signal, processes ...*process) {
 	}
 	n.sendSignal(signal, processes...)
 	for _, p := range processes {
-		lock, err := os.Open(filepath.Join(p.DataDirectory, "lock"))
+		lock, err := os.Open(filepath.Join(p.DataDirectory, "daemon.lock"))
 		require.NoError(n.t, err)
 		n.waitUntil(func() error { return syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) })
 		require.NoError(n.t, lock.Close())
