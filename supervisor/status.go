@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/daemon"
 )
 
 // Status is the supervisor's view of the network.
@@ -96,14 +97,17 @@ type Build struct {
 // Status returns a snapshot. Its only error is pollen.ErrClosed.
 func (s *Supervisor) Status() (status Status, err error) {
 	err = pollen.ErrClosed
+	needsConfirmation := false
 	s.daemon.Do(func(state *coordinator.Supervisor) {
-		status, err = describeStatus(state.Status()), nil
+		status, needsConfirmation, err = describeStatus(state.Status()), state.NeedsGenesisConfirmation(), nil
 		if storeErr := s.daemon.StoreError(); storeErr != nil {
 			status.StorageError = storeErr.Error()
 		}
 	})
 	status.NetworkID = s.network.ID()
-	addSummary(&status)
+	if addSummary(&status); needsConfirmation {
+		status.Summary = daemon.GenesisConfirmationAdvice
+	}
 	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)
 	return status, err
 }

@@ -33,7 +33,7 @@ func countRanges(status Status) map[string]int {
 
 func summarizeHealth(status Status) (worstHealth, summary string) {
 	if status.State == coordinator.StateAwaitingGenesis {
-		return coordinator.HealthUnknown, "The ring does not exist yet: start more peers. A copied data directory also waits for half a lease."
+		return coordinator.HealthUnknown, "The ring does not exist yet: start more peers."
 	}
 	counts := countRanges(status)
 	var parts []string

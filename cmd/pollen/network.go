@@ -19,6 +19,7 @@ type networkCommand struct {
 	Update       networkUpdateCommand `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
 	AddRootKey   addRootKeyCommand    `cmd:"" help:"Give a root key to a network that was created without one."`
 	ReplaceKey   replaceKeyCommand    `cmd:"" help:"Replace the supervisor's key in three steps."`
+	ConfirmNew   confirmNewCommand    `cmd:"" help:"Let a stopped supervisor's copied directory create the ring. Run it only if the network has never had one."`
 	AcceptBackup acceptBackupCommand  `cmd:"" help:"Let a stopped peer's restored directory keep its identity. Run it for all peers, to restore a whole network. Later writes are lost."`
 }
 
@@ -67,6 +68,21 @@ Next, start the supervisor and at least %d peers:
 `
 	return c.printResult(map[string]string{"network_id": network.ID(), "network_file": c.Network, "data_dir": directory},
 		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), rootKeyFile, c.GenesisPeers, directory))
+}
+
+type confirmNewCommand struct {
+	directoryFlags
+}
+
+func (c *confirmNewCommand) Run() error {
+	network, directory, err := c.locate(supervisorRole)
+	if err == nil {
+		err = supervisor.ConfirmNewNetwork(network, directory)
+	}
+	if err == nil {
+		_, err = fmt.Printf("Confirmed %s. Start the supervisor, which creates the ring.\n", directory)
+	}
+	return err
 }
 
 type acceptBackupCommand struct {

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"errors"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
 )
 
 // genesisDelay is the wait after enough peers have registered. It lets peers that start together
@@ -22,18 +24,28 @@ type genesis struct {
 	createOrigin func()
 }
 
+// ConfirmGenesis lets a copy of the store of a new network create the ring. It fails for any other store.
+func ConfirmGenesis(s *store.Store) error {
+	if s.State(genesisStateName) == nil {
+		return errors.New("the network has had a ring, or the directory lacks the store that \"pollen network init\" wrote")
+	}
+	s.MarkOriginal()
+	return nil
+}
+
+// NeedsGenesisConfirmation reports whether the store is a copy from before genesis. The original may have created a
+// ring whose peers are all off, and which a second ring would displace.
+func (s *Supervisor) NeedsGenesisConfirmation() bool {
+	return s.genesis.isAllowed && s.store.IsRestored()
+}
+
 func (s *Supervisor) reviewGenesis() {
 	now := s.env.Now()
-	if !s.genesis.isAllowed || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
+	if !s.genesis.isAllowed || s.NeedsGenesisConfirmation() || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
 		return
 	}
 	if s.genesis.dueAt == 0 {
 		s.genesis.dueAt = now + genesisDelay
-		if s.store.IsRestored() {
-			// The original may have created a ring, whose members all register within half a lease.
-			s.genesis.dueAt += s.network.Timing.Lease / 2
-			s.env.Logger().Info("the data directory is a copy, so the ring is created only if no peer names one", "delay", s.genesis.dueAt-now)
-		}
 	}
 	if now < s.genesis.dueAt || s.registry.CountEntries(now).LeaseCount < s.network.GenesisPeers {
 		return

@@ -19,6 +19,10 @@ import (
 // SupervisorKeyFileName is the key file in the data directory of a supervisor.
 const SupervisorKeyFileName = "supervisor.key"
 
+// GenesisConfirmationAdvice explains coordinator.Supervisor.NeedsGenesisConfirmation to the operator.
+const GenesisConfirmationAdvice = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
+	"If the network has never had a ring, stop the supervisor and run: pollen network confirm-new"
+
 // verifierThreadCount leaves two of four cores to the event loop and its socket.
 const verifierThreadCount = 2
 
@@ -63,6 +67,11 @@ func InitNetwork(directory string, networkID [32]byte, key *identity.Key) (err e
 	return h.changeStore(directory, networkID, coordinator.AllowGenesis)
 }
 
+// ConfirmGenesis applies coordinator.ConfirmGenesis to the data directory of a stopped supervisor.
+func ConfirmGenesis(directory string, networkID [32]byte) error {
+	return changeStoppedStore(directory, networkID, coordinator.ConfirmGenesis)
+}
+
 // StartSupervisor starts a supervisor.
 func StartSupervisor(options SupervisorOptions) (*Supervisor, error) {
 	s := &Supervisor{host: newHost(options.Logger)}
@@ -103,6 +112,9 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	})
 	if err != nil {
 		return err
+	}
+	if s.state.NeedsGenesisConfirmation() {
+		s.logger.Warn(GenesisConfirmationAdvice)
 	}
 	s.run(s.state.Receive)
 	updates.maintain(s.host, network)

@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // restoreSupervisorFromNewDirectory restarts the supervisor from a copy of the directory that was created with the network.
@@ -55,21 +54,35 @@ func TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself(t *testing.
 	n.requireNoRecovery(10*time.Minute, n.peers[6:], stalled)
 }
 
-func TestCopiedDirectoryOfANewNetworkCreatesItsRing(t *testing.T) {
+func TestConfirmedCopyOfANewNetworkCreatesItsRing(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
 	crashPeers(n.peers)
 	n.peers = nil
 	n.restoreSupervisorFromNewDirectory()
 	n.addPeers(4)
+	require.False(t, n.waitForGenesis(n.peers))
+	require.True(t, n.supervisor.NeedsGenesisConfirmation())
+
+	n.supervisorHost.Kill()
+	n.supervisorDisk.SetEnv(n.AddHost("operator", n.makeAddress(10000)))
+	stopped, err := store.Open(n.supervisorDisk)
+	require.NoError(t, err)
+	require.NoError(t, coordinator.ConfirmGenesis(stopped))
+	n.RunFor(2 * time.Second)
+	n.restartSupervisor()
 	n.waitUntilHealthy(n.parameters.Timing.Lease)
 }
 
-// To the supervisor, this equals the previous test.
 func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
 	crashPeers(n.peers)
 	n.restoreSupervisorFromNewDirectory()
 	n.addPeers(4)
-	hasSecondRing := n.waitForGenesis(n.peers[4:])
-	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
+	for range 2 {
+		require.False(t, n.waitForGenesis(n.peers[4:]), "a second ring exists")
+		n.restartSupervisor()
+	}
+	n.restartPeers(n.peers[:4])
+	n.waitUntilHealthy(time.Minute)
+	n.requireAllSaved()
 }
