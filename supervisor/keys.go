@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/ring"
 )
 
 const (
@@ -242,7 +243,13 @@ func (e *NetworkEditor) sign(file *netfile.File) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w at %s", ErrNoRootKey, e.RootKeyFile)
 	}
+	var network *ring.Network
 	if err == nil {
+		network, err = file.ParseNetwork()
+	}
+	if err == nil {
+		// The supervisor may have learned a revision that was signed with a fast clock.
+		file.Root.Revision = daemon.ReadSavedRevision(e.DataDirectory, network)
 		err = file.Sign(rootKey, time.Now())
 	}
 	if err != nil {

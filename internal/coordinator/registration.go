@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -21,8 +22,15 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if index := slices.IndexFunc(puzzleRequest.Known, s.groups.isNew); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
+	reply.MayBeReplaced, reply.UnixMilliseconds = s.mayBeReplaced(puzzleRequest.Known), uint64(max(0, s.env.WallTime().UnixMilli()))
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
+}
+
+// mayBeReplaced reports whether the members of a configuration in known must not resume their writes. A supervisor that
+// was restored from a copy first waits for the announcements of the groups that were restored with it.
+func (s *Supervisor) mayBeReplaced(known []ring.Ref) bool {
+	return s.env.Now() < s.restoresLearnedAt || slices.ContainsFunc(known, func(ref ring.Ref) bool { return s.findReplacement(ref) != nil })
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

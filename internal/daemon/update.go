@@ -34,6 +34,11 @@ func newUpdateFile(directory string, original *ring.Network, logger *slog.Logger
 	return f
 }
 
+// ReadSavedRevision returns the revision of original, or that of a newer update in directory.
+func ReadSavedRevision(directory string, original *ring.Network) uint64 {
+	return newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load().Revision
+}
+
 func wrapUpdate(update *ring.NetworkUpdate) wire.Func {
 	return func(c *wire.Codec) {
 		c.Version(updateFileVersion, "unsupported network update version")

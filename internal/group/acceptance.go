@@ -61,6 +61,8 @@ type acceptance struct {
 	startedAt time.Duration
 	// servingRoutes holds, for each of listConfirmingKeys, the latest route that was seen to serve.
 	servingRoutes map[keyspace.Key]ring.Hash
+	// supervisorClockStart is the supervisor's clock at the origin of env.Now, or zero if that is unknown.
+	supervisorClockStart time.Time
 }
 
 // Code implements wire.Value.

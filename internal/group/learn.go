@@ -149,6 +149,7 @@ func (g *Manager) join(v *view) *membership {
 	}
 	m := g.addMembership(v)
 	m.isFirstProcess = g.precedesConfig(v)
+	m.inheritInterruption()
 	m.log("membership started")
 	for _, other := range g.memberships {
 		if other.proof != nil && other.succeeds(v) {

@@ -25,6 +25,7 @@ type membership struct {
 	handoff
 	lingering
 	resumption
+	continuity
 	planning
 	recoveryState
 	arbitration
@@ -125,6 +126,7 @@ func (m *membership) tick() {
 	if m.dropIfUnneeded(); m.dropped {
 		return
 	}
+	m.reviewContinuity()
 	if m.proof != nil && !m.isReplaced() {
 		m.runPeriodicChecks()
 	}

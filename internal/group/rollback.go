@@ -75,9 +75,23 @@ func (m *membership) isRestoreJustified(generation uint64) bool {
 			requesterCount++
 		}
 	}
-	skew, maxSkew := time.Duration(int64(generation)-int64(m.chooseRestoreGeneration()))*time.Second, maxGenerationSkew
+	maxSkew := maxGenerationSkew
 	if m.isRestoreRetry() {
 		maxSkew = maxRetryGenerationSkew
 	}
-	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && skew.Abs() <= maxSkew
+	matchesClock := func(clock time.Time, maxSkew time.Duration) bool {
+		expected := ring.ChooseClockGeneration(m.config.ReservedGeneration(), clock)
+		return (time.Duration(int64(generation)-int64(expected)) * time.Second).Abs() <= maxSkew
+	}
+	// A member whose own clock is wrong follows a proposer that agrees with the supervisor.
+	isTimely := matchesClock(m.env.WallTime(), maxSkew) || matchesClock(m.getSupervisorTime(), maxGenerationSkew)
+	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && isTimely
+}
+
+// getSupervisorTime returns the supervisor's clock, or the local one until querySupervisor has learned that.
+func (s *services) getSupervisorTime() time.Time {
+	if s.acceptance.supervisorClockStart.IsZero() {
+		return s.env.WallTime()
+	}
+	return s.acceptance.supervisorClockStart.Add(s.env.Now())
 }

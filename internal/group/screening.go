@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -16,7 +17,7 @@ import (
 // records. So during its acceptance, the peer learns only what belongs to the restored history, or serves without it.
 
 // lastRestoreStateName outlasts the acceptance.
-const lastRestoreStateName = "group/last-restore"
+const lastRestoreStateName = "group/last-restore/v2"
 
 // screening is the latest check of one configuration.
 type screening struct {
@@ -28,19 +29,33 @@ type screening struct {
 type lastRestore struct {
 	// unixMilliseconds is the clock at the first start after AcceptBackup.
 	unixMilliseconds uint64
-	// backupGeneration is the highest RestoreGeneration of the memberships in the backup.
-	backupGeneration uint32
+	// backups are the memberships in the backup.
+	backups []backupMembership
+}
+
+// backupMembership is the RestoreGeneration that one range had in the backup. Those of other ranges may be far higher.
+type backupMembership struct {
+	prefix     keyspace.Prefix
+	generation uint32
+}
+
+// Code implements wire.Value.
+func (b *backupMembership) Code(c *wire.Codec) {
+	b.prefix.Code(c)
+	wire.Uint(c, &b.generation)
 }
 
 // Code implements wire.Value.
 func (r *lastRestore) Code(c *wire.Codec) {
 	wire.Uint(c, &r.unixMilliseconds)
-	wire.Uint(c, &r.backupGeneration)
+	wire.Slice(c, &r.backups, maxConfirmedCount)
 }
 
 // hasNewGeneration reports whether config has taken a RestoreGeneration that is newer than the backup.
 func (r *lastRestore) hasNewGeneration(config *ring.Config) bool {
-	return config.RestoreGeneration() > r.backupGeneration && config.Generation >= config.RestoreGeneration()
+	generation := config.RestoreGeneration()
+	isInBackup := func(b backupMembership) bool { return b.prefix.Overlaps(config.Prefix) && b.generation >= generation }
+	return generation > 0 && config.Generation >= generation && !slices.ContainsFunc(r.backups, isInBackup)
 }
 
 // isRecentGeneration is hasNewGeneration for any range. The backup shows the generations of the peer's own groups only, so
@@ -53,7 +68,7 @@ func (r *lastRestore) isRecentGeneration(config *ring.Config) bool {
 func (g *Manager) recordRestore() {
 	g.acceptance.lastRestore = lastRestore{unixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli()))}
 	for _, m := range g.memberships {
-		g.acceptance.backupGeneration = max(g.acceptance.backupGeneration, m.config.RestoreGeneration())
+		g.acceptance.backups = append(g.acceptance.backups, backupMembership{m.config.Prefix, m.config.RestoreGeneration()})
 	}
 	g.writeState(lastRestoreStateName, &g.acceptance.lastRestore)
 }
@@ -89,12 +104,17 @@ func (g *Manager) mayBeAbandoned(config *ring.Config) bool {
 	}
 	hash := config.Hash()
 	isPlanned := func(m *membership) bool { return m.recoveryPlans.Find(hash) != nil }
-	isNewReopening := config.Origin == ring.OriginReopening && config.Generation >= ring.ChooseClockGeneration(0, time.UnixMilli(int64(g.acceptance.unixMilliseconds)))
-	return g.views[message.NewTag(hash)] == nil && !isNewReopening && !slices.ContainsFunc(g.memberships, isPlanned) && !slices.ContainsFunc(config.Predecessors, g.isPastRestore)
+	return g.views[message.NewTag(hash)] == nil && !slices.ContainsFunc(g.memberships, isPlanned) && !slices.ContainsFunc(config.Predecessors, g.isPastRestore)
+}
+
+// isNewReopening reports whether the supervisor, whose clock chose the generation of the reopening config, did so after the restore.
+func (g *Manager) isNewReopening(config *ring.Config) bool {
+	restoreAge := max(g.env.WallTime().Sub(time.UnixMilli(int64(g.acceptance.unixMilliseconds))), g.env.Now()-g.acceptance.startedAt)
+	return config.Generation >= ring.ChooseClockGeneration(0, g.getSupervisorTime().Add(-restoreAge))
 }
 
 // screenConfig runs onAccepted once, unless config may be abandoned. Then an honest member of config must serve in it, or
-// hold it and have been restored too, so that it has screened it or has it from its backup.
+// hold it and have been restored too, so that it has screened it or has it from its backup. A new reopening passes too.
 func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 	if !g.mayBeAbandoned(config) {
 		onAccepted()
@@ -111,6 +131,13 @@ func (g *Manager) screenConfig(config *ring.Config, onAccepted func()) {
 			isAccepted = true
 			onAccepted()
 		}
+	}
+	if config.Origin == ring.OriginReopening {
+		g.querySupervisor(nil, func(*message.PuzzleReply) {
+			if g.isNewReopening(config) {
+				accept()
+			}
+		})
 	}
 	tag, options := message.NewTag(hash), rpc.CallOptions{Timeout: callTimeout}
 	for slot := range g.listOtherSlots(config).All() {

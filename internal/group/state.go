@@ -108,6 +108,7 @@ func (g *Manager) restore() error {
 func (g *Manager) restoreMembership(saved *savedMembership) {
 	m := g.addMembership(g.internDescription(saved.own))
 	m.ready = saved.ready
+	m.startInterruption()
 	if saved.activation != nil {
 		m.markActive(saved.activation)
 	}

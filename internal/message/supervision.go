@@ -87,6 +87,10 @@ type PuzzleReply struct {
 	SeedPeers []ring.Contact
 	// Missing is an entry of PuzzleRequest.Known that is new to the supervisor, or nil.
 	Missing *ring.Ref
+	// MayBeReplaced reports that a reopening or a restore has ended an entry of Known, or that the supervisor cannot tell yet.
+	MayBeReplaced bool
+	// UnixMilliseconds is the supervisor's clock. Release 770dcd6 sends neither field.
+	UnixMilliseconds uint64
 }
 
 // Code implements wire.Value.
@@ -94,6 +98,10 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
+	if c.HasMore() {
+		c.Flags(&m.MayBeReplaced)
+		wire.Uint(c, &m.UnixMilliseconds)
+	}
 }
 
 // Registration starts or renews the sender's lease. The reply is a RegistrationReply.

@@ -111,6 +111,12 @@ func (f *File) Validate() error {
 	return err
 }
 
+// ParseNetwork returns the network without its addresses, so it resolves no host name.
+func (f *File) ParseNetwork() (*ring.Network, error) {
+	network, _, err := f.convert()
+	return network, err
+}
+
 // convert returns the network without its addresses, and their endpoints.
 func (f *File) convert() (*ring.Network, Endpoints, error) {
 	expectedVersion := firstVersion

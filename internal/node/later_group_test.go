@@ -4,10 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
-
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // The restored members have no way to hear of the later group before the supervisor starts.
@@ -23,15 +19,18 @@ func TestWritesOfALaterGroupSurviveARestoreThatItHasNotHeardOf(t *testing.T) {
 	restore()
 	n.supervisorHost.Kill()
 	n.restartPeers(n.peers[4:])
-	n.writeWhenWritable(time.Minute)
+	for range 3 {
+		_ = n.put(buildName(0)) // It may fail, but must survive if it is saved.
+	}
 	n.restartPeers(restored)
 	n.RunFor(time.Minute)
 	n.restartSupervisor()
-	n.RunFor(30 * time.Second)
-	n.client.Router.Add(n.supervisor.Proofs()[0])
-	result := n.get(buildName(0))
-	require.NoError(t, result.Err)
-	knownbug.ExpectFailure(t, "the later group's write is hidden", func(t require.TestingT) {
-		require.Equal(t, n.saved[buildName(0)], string(result.Record.Value), "the later group's write is hidden")
-	})
+	for range 30 {
+		_ = n.put(buildName(1))
+		n.client.Router.Add(n.supervisor.Proofs()[0])
+		n.requireAllSaved()
+		n.RunFor(time.Second)
+	}
+	n.writeAll()
+	n.requireAllSaved()
 }

@@ -91,7 +91,7 @@ func TestArbiterDoesNotTakePastDeparturesForAPartition(t *testing.T) {
 }
 
 func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
-	for name, movedCount := range map[string]int{"most, without the supervisor": 12, "all": 16} {
+	for name, movedCount := range map[string]int{"all but f + 1, without the supervisor": 10, "most, without the supervisor": 12, "all": 16} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 24, 16, 0)
 			n.RunFor(time.Minute)
@@ -103,6 +103,11 @@ func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
 			n.makeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
 			n.restartPeers(members[:movedCount])
 			n.RunFor(time.Minute)
+			if n.requireAllSaved(); movedCount == 12 {
+				// Four running members would not have prevented a reopening, so writes wait for the supervisor.
+				n.restartSupervisor()
+				n.writeWhenWritable(time.Minute)
+			}
 			n.serveFor(time.Second)
 			require.Zero(t, n.findMaxGeneration())
 		})

@@ -283,7 +283,6 @@ func TestRunningClientWritesAgainAfterARestoreHasUndoneAReopening(t *testing.T) 
 	require.NoError(t, n.put(buildName(0)), "the key of the undone era")
 }
 
-// Members of release 770dcd6 have the same effect.
 func TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0, disableResizes)
 	n.restoreWholeNetwork()
@@ -291,11 +290,24 @@ func TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks(t *testing.T) {
 	for _, peer := range n.peers[:3] {
 		peer.host.SetClockOffset(1000 * time.Hour)
 	}
+	n.writeWhenWritable(2 * time.Minute)
+	n.requireAllSaved()
+	require.InDelta(t, ring.ChooseClockGeneration(0, n.WallTime()), n.waitUntilHealthy(time.Minute)[0].Generation, 300)
+}
+
+// No quorum agrees with the supervisor or with a proposer. A third of members that run 770dcd6 have the same effect.
+func TestRestoredGroupIsReadOnlyUntilItsClocksAgree(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes)
+	n.restoreWholeNetwork()
+	n.supervisorHost.SetClockOffset(-1000 * time.Hour)
+	n.restartPeers(n.peers)
+	for _, peer := range n.peers[:3] {
+		peer.host.SetClockOffset(1000 * time.Hour)
+	}
 	n.RunFor(2 * time.Minute)
 	require.False(t, n.RunUntil(5*time.Minute, func() bool { return n.getFirstHealth() != coordinator.HealthReadOnly }))
 	n.requireAllSaved()
-	err := n.put(buildName(0))
-	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
+	require.Error(t, n.put(buildName(0)))
 
 	for _, peer := range n.peers[:3] {
 		peer.host.SetClockOffset(0)

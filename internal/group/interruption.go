@@ -1,0 +1,127 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// While a member is stopped, paused or cut off, the operator can reopen its range or restore the network. A quorum that
+// returns afterwards would save writes that are lost. So such a member acknowledges none until the supervisor knows no
+// replacement, or until more than FaultLimit others acknowledge writes, of which one is honest. Reads do not wait.
+
+// continuity is the state from which a member notices an interruption.
+type continuity struct {
+	// interruption is nil unless the member refuses writes.
+	interruption       *interruption
+	reviewedAt         time.Duration
+	reviewedAtWallTime time.Time
+	// isCutOff is set while the member hears from too few others to prevent a reopening.
+	isCutOff bool
+}
+
+// interruption identifies the queries whose replies end it.
+type interruption struct {
+	startedAt, askedAt time.Duration
+}
+
+// isInterrupted also detects a pause, because a waiting write can be handled before the next tick.
+func (m *membership) isInterrupted() bool {
+	// A reopening needs two polls that time out.
+	if m.reviewedAt != 0 && m.measureReviewAge() > max(m.timing.heartbeat, 2*callTimeout) {
+		m.startInterruption()
+	}
+	return m.interruption != nil
+}
+
+// measureReviewAge uses both clocks, because the monotonic one may stop in a suspend.
+func (m *membership) measureReviewAge() time.Duration {
+	return max(m.env.Now()-m.reviewedAt, m.env.WallTime().Round(0).Sub(m.reviewedAtWallTime))
+}
+
+// reviewContinuity runs at each tick.
+func (m *membership) reviewContinuity() {
+	isCutOff := m.config.Size()-m.detector.ListSuspects(m.config).Count() < m.config.MinPromises()
+	if m.isInterrupted(); isCutOff != m.isCutOff {
+		// An answer from before the end of the isolation may be outdated.
+		m.isCutOff = isCutOff
+		m.startInterruption()
+	}
+	m.markReviewed()
+}
+
+func (m *membership) markReviewed() {
+	m.reviewedAt, m.reviewedAtWallTime = m.env.Now(), m.env.WallTime().Round(0)
+}
+
+// inheritInterruption keeps a handoff among the returning members from ending their wait.
+func (m *membership) inheritInterruption() {
+	isWaiting := func(other *membership) bool {
+		return other.config.Prefix.Overlaps(m.config.Prefix) && other.isInterrupted()
+	}
+	if m.markReviewed(); slices.ContainsFunc(m.manager.memberships, isWaiting) {
+		m.startInterruption()
+	}
+}
+
+func (m *membership) startInterruption() {
+	current := &interruption{startedAt: m.env.Now()}
+	m.interruption = current
+	m.markReviewed()
+	var retry func()
+	retry = func() {
+		if m.interruption == current && !m.dropped && !m.isReplaced() {
+			m.queryReplacement()
+			// The supervisor's probes repeat the query too, so its return needs no frequent retries.
+			m.env.After(min(max(m.timing.tick, (m.env.Now()-current.startedAt)/2), m.network.Timing.Lease/3), retry)
+		}
+	}
+	m.env.After(0, retry)
+}
+
+// queryReplacement asks the supervisor, and then the other members, unless it has just done so.
+func (m *membership) queryReplacement() {
+	current := m.interruption
+	if current == nil || !m.tryStartInterval(&current.askedAt, m.timing.debounce) {
+		return
+	}
+	isCurrent := func() bool { return !m.dropped && m.isInterrupted() && m.interruption == current }
+	m.manager.querySupervisor([]ring.Ref{m.config.Ref}, func(reply *message.PuzzleReply) {
+		if !reply.MayBeReplaced && isCurrent() {
+			m.interruption = nil
+		}
+	})
+	m.env.After(m.timing.overdue, func() {
+		if !isCurrent() {
+			return
+		}
+		writerCount := 0
+		for slot := range m.listOtherSlots(m.config).All() {
+			rpc.Call(m.transport, m.config.Contact(slot), &message.VoteProbe{Ref: m.config.Ref}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.VoteProbeReply, err error) {
+				if err == nil && reply.CanWrite && !reply.HasNewerConfig {
+					if writerCount++; writerCount > m.config.FaultLimit() && isCurrent() {
+						m.interruption = nil
+					}
+				}
+			})
+		}
+	})
+}
+
+// querySupervisor runs onReply unless the call fails. A PuzzleRequest is small, is never shed, and makes
+// the supervisor send the replacement of a configuration in known.
+func (g *Manager) querySupervisor(known []ring.Ref, onReply func(*message.PuzzleReply)) {
+	options := rpc.CallOptions{Timeout: callTimeout}
+	rpc.Call(g.transport, g.network.Supervisor, &message.PuzzleRequest{Known: known}, options, func(reply *message.PuzzleReply, err error) {
+		if err != nil {
+			return
+		}
+		if reply.UnixMilliseconds != 0 {
+			g.acceptance.supervisorClockStart = time.UnixMilli(int64(reply.UnixMilliseconds)).Add(-g.env.Now())
+		}
+		onReply(reply)
+	})
+}

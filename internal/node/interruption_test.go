@@ -1,0 +1,110 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// interruptions silence peers until the result runs.
+var interruptions = map[string]func(n *testNetwork, peers []*testPeer) (resume func()){
+	"restart": func(n *testNetwork, peers []*testPeer) func() {
+		crashPeers(peers)
+		return func() { n.restartPeers(peers) }
+	},
+	"pause":   func(_ *testNetwork, peers []*testPeer) func() { return stopHosts(peers, (*virtual.Host).Pause) },
+	"suspend": func(_ *testNetwork, peers []*testPeer) func() { return stopHosts(peers, (*virtual.Host).Suspend) },
+	"isolation": func(n *testNetwork, peers []*testPeer) func() {
+		isIsolated := true
+		n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+			if !isIsolated || !slices.ContainsFunc(peers, func(peer *testPeer) bool { return peer.host == sender || peer.host.Address() == packet.To }) {
+				n.Deliver(virtual.DefaultDelay, packet)
+			}
+		})
+		return func() { isIsolated = false }
+	},
+}
+
+func stopHosts(peers []*testPeer, stop func(*virtual.Host)) (resume func()) {
+	for _, peer := range peers {
+		stop(peer.host)
+	}
+	return func() {
+		for _, peer := range peers {
+			peer.host.Resume()
+		}
+	}
+}
+
+// The new group and the supervisor are down when the old members return, so nobody can tell them.
+func TestQuorumThatReturnsAfterAReopeningSavesNoWrite(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+			n.RunFor(time.Minute)
+			resume := interrupt(n, n.peers[:7])
+			n.addPeers(7)
+			n.RunFor(30 * time.Minute)
+			isReopened := false
+			n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) {
+				require.NoError(t, err)
+				isReopened = true
+			})
+			n.RunFor(time.Minute)
+			require.True(t, isReopened)
+			n.supervisorHost.Kill()
+			crashPeers(n.peers[7:])
+			resume()
+			for range 6 {
+				require.Error(t, n.put(buildName(0)), "the old group has saved a write")
+			}
+
+			n.restartSupervisor()
+			n.restartPeers(n.peers[7:])
+			n.writeWhenWritable(2 * time.Minute)
+			n.requireAllSaved()
+			require.NotZero(t, n.waitUntilHealthy(time.Minute)[0].Era)
+		})
+	}
+}
+
+func TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, disableResizes)
+			n.supervisorHost.Kill()
+			resume := interrupt(n, n.peers)
+			n.RunFor(5 * time.Minute)
+			resume()
+			n.RunFor(time.Hour)
+			n.requireAllSaved()
+			n.restartSupervisor()
+			n.RunFor(5 * time.Second)
+			n.writeAll()
+		})
+	}
+}
+
+func TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, disableResizes)
+			n.supervisorHost.Kill()
+			// Three members stay, which is the fewest that prevent a reopening.
+			for _, first := range []int{0, 3} {
+				resume := interrupt(n, n.peers[first:first+4])
+				n.RunFor(time.Minute)
+				resume()
+				n.writeWhenWritable(time.Minute)
+				n.RunFor(time.Minute)
+			}
+			n.requireAllSaved()
+		})
+	}
+}
