@@ -45,13 +45,11 @@ The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTh
 **What remains.**
 
 - A restored group without a quorum needs a recovery, which a supervisor that has adopted an abandoned configuration refuses (`TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority`). The key replacement prevents that.
-- Without a quorum on this release whose clocks agree to within a day, the group refuses writes (`TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks`). Letting it write would bring the bug back.
+- Without a quorum on this release, the group refuses writes. Letting it write would bring the bug back. [Wrong clocks](restore-beside-wrong-clocks.md) have that effect only if the supervisor's is wrong too.
   The third tester saw an epoch every few seconds then, and health that alternated with `ok`. So a group pauses between attempts, and only accepted writes end `read_only`.
 - Wrong clocks can misorder two restores, or a restore and a reopening (`TestSecondRestoreOutranksOneWithAQuorumOfFastClocks`). Nothing else orders histories that know nothing of each other. One fast proposer sufficed at first,
   so voters allow a minute of difference, and a day only after a failed attempt (`TestSecondRestoreOutranksOneWhoseProposerHadAFastClock`).
 - A quorum of later peers that hears from nobody serves like [the old members of a reopened range](old-members-after-reopening.md).
-  If the supervisor is down, the restored members cannot find it, and outrank its writes (`TestWritesOfALaterGroupSurviveARestoreThatItHasNotHeardOf`). Waiting for the supervisor would save those, but the key replacement gives them up anyway, so that was not built.
-- Two leads of the fourth tester are untried: a peer with a slow clock takes an abandoned reopening for a new one, and a peer without slots in its backup takes an earlier restore's generation for a new one. The key replacement covers both.
+  It [saves no write](writes-of-a-returning-quorum.md) if it has restarted.
 
-A model tester also saw restored spare peers join an abandoned configuration for one heartbeat, in a network that had been moved before, was restored without its key replacement, and had no supervisor. A spare knows no generation
-of the backup, so that of the first move counts as new. The configuration never served, and we changed nothing. Whether more returning members could make it serve is untested.
+Restored spares could [join an abandoned configuration](restored-spares-join-abandoned-group.md) of a network that had been moved before.

@@ -12,6 +12,8 @@ if the supervisor has not seen the range serve.
 A second model tester found that the calls ended with a restart of the supervisor, and that a member which had missed a new key acknowledged a proof that it could not verify. The old configuration is saved until all
 have acknowledged, and the network update precedes the proof (`TestMembersThatMissedANewKeyStopAfterAReopening`).
 
+A quorum that was stopped, paused or isolated [saves no write until it has asked](writes-of-a-returning-quorum.md).
+
 **No rule stops members that hear from nobody.** Take a ring of one group, and a client on its side. In the first run, the supervisor crashes at time t. In the second, the group is cut off at t, the operator reopens the range,
 and an owner saves a new value. The members and the client receive the same messages in both, for any length of time. Lookups must continue in the first, so they return the old value in the second.
 

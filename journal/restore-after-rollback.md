@@ -6,9 +6,12 @@
 
 **Fix.** The fingerprint also has the birth time of the header, which every tool that replaces files changes. `TestBackupFromBeforeARollbackIsDetected` fails without that, and the tester's script passes with `rsync -a --delete`.
 
-**What remains.** `cp -a` and `rsync --inplace` overwrite the files, and leave exactly the names, inodes, contents and times that `chown -R` leaves. 770dcd6 creates, renames and removes no file in the store on which evidence could rest.
-Counting both as a copy would cost every peer whose start script runs `chown -R` its identity at each start. Outside the store, 770dcd6 creates `lock` if that is missing, so a new name for
-this release's lock file would reveal its run. That was not built: scripts wait on `lock`, and `rsync --inplace --delete` removes it again. Deleting the marker before a rollback closes the gap, and the changelog says so.
-`TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles` is expected to fail.
+**Second fix.** `cp -a` and `rsync --inplace` overwrite the files, and leave the names, inodes, contents and times that `chown -R` leaves. Counting both as a copy would cost every peer whose start script runs `chown -R` its identity at each start.
+770dcd6 creates, renames and removes no file in the store, but it creates `lock` beside it. So this release locks `daemon.lock`, and a `lock` that it finds means that the marker proves nothing: the rules of 770dcd6 decide, and the file is removed
+once the result is durable. `rsync --inplace --delete` removes that file, but skips the unchanged marker, which `chown -R` does not. So a backdated header that has changed over 2 s after the marker has the same effect.
+`TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles` and `TestBackupFromBeforeARollbackIsDetectedIfItOverwritesChangedFiles` fail without the two rules, and the tester's script passes with both tools.
 
-**Cost.** None.
+**What remains.** `rsync --inplace --delete` and then `chown -R` leave exactly what `chown -R` alone leaves on the stopped original, so no rule separates them (`TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner`, expected to fail).
+Deleting the marker before a rollback closes that gap, and the changelog says so.
+
+**Cost.** The lock file has a new name.

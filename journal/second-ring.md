@@ -7,12 +7,13 @@ The supervisor created an empty ring from them, whose later epochs displaced the
 
 **Cause.** The mark that allows genesis survives a copy. The supervisor waited one second for an existing ring to show itself, and a ring that it then found did not count as a restore.
 
-**Fix.** A copied directory waits for half a lease after enough peers have registered, in which every running member names its configuration. Finding a ring starts the same rules as any restore.
+**First fix.** A copied directory waited for half a lease, in which every running member names its configuration. Finding a ring starts the same rules as any restore.
+If every peer that knew the ring was off for those minutes, the supervisor saw exactly what it sees in a new network whose directory was copied, and still created a second ring.
 
-**Tests.** `TestSupervisorRestoredFromBeforeGenesisCreatesNoSecondRing` and `TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself`. A first version of the former passed without the fix,
-because it looked for the second ring after that had left its first epoch.
+**Fix.** Only the operator can tell the two apart. A copy creates no ring, and its log and status name `pollen network confirm-new`, which marks it as the original. The wait is gone.
+It is no flag of the daemon, which would stay in a unit file, and not `accept-backup`, which a restore runs over many directories.
 
-**Cost.** A new network whose directory was copied, for example into a container, gets its ring 5 minutes later.
+**Tests.** `TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff` was the expected failure, and passes. `TestSupervisorRestoredFromBeforeGenesisCreatesNoSecondRing` and `TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself`
+cover running members. A first version of the former passed without any fix, because it looked for the second ring after that had left its first epoch. `TestCopyOfANewDirectoryCreatesTheRingAfterItsConfirmation` runs real daemons.
 
-**Open.** If every peer that knows the ring is off for those minutes, the supervisor sees exactly what it sees in such a new network (`TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff`).
-Refusing every copy would close that, but would break each deployment that creates its network on another machine. The documented backup holds only the keys, and never creates a ring.
+**Cost.** A new network whose directory was copied, for example into a container, needs one more command. A disk image of the new directory cannot be detected, like any other.

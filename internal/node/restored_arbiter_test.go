@@ -31,6 +31,10 @@ func TestRestoredArbiterRecoversItsNeighbourWithoutTheSupervisor(t *testing.T) {
 	configs := n.restoreWithoutSupervisor()
 	crashPeers(n.listMembers(configs[0])[:3])
 	n.waitUntilHealthy(2 * time.Minute)
+	n.requireAllSaved()
+	// All members have restarted, so writes wait for the supervisor.
+	n.restartSupervisor()
+	n.RunFor(30 * time.Second)
 	n.serveFor(time.Second)
 }
 

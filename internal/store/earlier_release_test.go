@@ -50,6 +50,14 @@ func TestBackupFromBeforeARollbackIsDetectedIfItOverwritesChangedFiles(t *testin
 	require.True(t, restoreAfterRollback(t, "sleep 2.1; cp -p backup/*.log backup/*.header store").IsRestored())
 }
 
+// The restore has deleted the lock file of the earlier release, which FileDisk.MayHaveOutdatedMarker stands for.
+func TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner(t *testing.T) {
+	f := restoreAfterRollback(t, "cp -p backup/*.log backup/*.header store; chown -R $(id -u):$(id -g) store")
+	knownbug.ExpectFailure(t, "the backup counts as the original", func(t require.TestingT) {
+		require.True(t, f.IsRestored(), "the backup counts as the original")
+	})
+}
+
 // TestKnownBugChangeOfOwnerCountsAsACopyWithoutACurrentMarker has the cases in which the change time is the only evidence.
 func TestKnownBugChangeOfOwnerCountsAsACopyWithoutACurrentMarker(t *testing.T) {
 	const changeOwner = "chown -R $(id -u):$(id -g) store"
