@@ -137,7 +137,22 @@ func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 		}
 		a.next.Members = append(a.next.Members, member)
 	}
-	a.removeUnfilled(max(int(a.list.Size), current.Size()-replacementLimit))
+	if a.unfilled != 0 {
+		a.removeUnfilled(max(int(a.list.Size), a.countKnownPeers(), current.Size()-replacementLimit))
+	}
+}
+
+// countKnownPeers returns the number of peers that the supervisor has sampled, or that hold a filled slot. It exceeds the size
+// of a short list that comes from another side of a partition.
+func (a *assignment) countKnownPeers() int {
+	known := map[identity.ID]bool{}
+	for _, candidate := range a.list.Candidates[:a.list.ReserveStart()] {
+		known[candidate.ID] = true
+	}
+	for slot := range (a.next.AllSlots() &^ a.unfilled).All() {
+		known[a.next.Members[slot].ID] = true
+	}
+	return len(known)
 }
 
 // removeUnfilled deletes unfilled slots, the last first, until the group has minSize.

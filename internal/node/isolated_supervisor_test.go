@@ -110,6 +110,23 @@ func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
 	require.Equal(t, 1, countMembers(n.waitUntilHealthy(time.Second)[0], spares))
 }
 
+// These are campaign seeds 53915 and 54155. The supervisor lists a bridge and the six peers of its side, which the other six members do not reach.
+func TestListFromAnotherSideOfAPartitionDoesNotShrinkTheGroup(t *testing.T) {
+	n := startNetwork(t, 13, 10, 0, shortenLeases, disableResizes)
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Minute)[0]
+	members, spares := n.listMembers(config), n.listSparePeers(config)
+	isListed, bridge := collectAddresses(slices.Concat(members[:3], spares)), members[3].host.Address()
+	isListed[n.supervisorHost.Address()] = true
+	n.dropPackets(func(from, to netip.AddrPort) bool {
+		return isListed[from] != isListed[to] && from != bridge && to != bridge
+	})
+	n.inspectProvenConfigs(20*time.Minute, func(proven *ring.Config) { require.Equal(t, 10, proven.Size(), "size of %s", proven.Ref) })
+	n.endPartition()
+	n.waitUntilHealthy(5 * time.Minute)
+	n.serveFor(time.Second)
+}
+
 // This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
 func TestKnownBugPartitionThatHidesAllOtherPeersShrinksAGroupBelowItsColluders(t *testing.T) {
 	n := startNetwork(t, 10, 7, 0, shortenLeases, disableResizes)
