@@ -10,5 +10,4 @@
 
 **Cost.** With fewer than three references, only the upload limit paces the peer, as it does after a start.
 
-**Open.** Two model testers saw four or five running public peers fall to 8 kB/s together while they relayed the recovery of a group of 64. After the fix above, that lasted 10 to 25 s, in 6 of 7 runs. They are each other's references, and by reading, a pong that waits in its sender's
-upload queue looks like congestion at the receiver. Neither three transport tests with mutual references under load nor that recovery on virtual time showed it. No fix was tried; a pong could report that wait.
+Running peers had [a related failure](mutual-throttling.md).

@@ -93,3 +93,50 @@ func TestDepartedReferencesDoNotKeepTheRateLow(t *testing.T) {
 	n.RunFor(time.Minute)
 	require.Equal(t, DefaultUploadLimit, source.uplink.pacer.GetRate())
 }
+
+// Each relay forwards membership traffic from many sources at above its upload limit, on a link without a queue.
+func TestSaturatedReferencesDoNotThrottleEachOther(t *testing.T) {
+	const sourceCount = 40
+	n := newTestNetwork(t, 1)
+	var relays []*testPeer
+	for range referenceCount + 1 {
+		relays = append(relays, n.addPeer(0))
+	}
+	for _, relay := range relays {
+		for _, other := range relays {
+			n.runCall(relay, other.getContact(), &message.Ping{}, rpc.CallOptions{})
+		}
+	}
+	for _, relay := range relays {
+		target := n.addPeer(0)
+		n.runCall(target, relay.getContact(), &message.Ping{}, rpc.CallOptions{})
+		target.Send(relay.getContact(), &message.Heartbeat{})
+		for range sourceCount {
+			source := n.addPeer(0)
+			env.Repeat(source.host, 200*time.Millisecond, func() {
+				envelope := frame{kind: kindForward, argument: uint8(overload.ClassMembership), exchange: source.newExchange(), payload: append(target.self[:], make([]byte, 1000)...)}
+				source.sendSingleFrame(source.links.open(relay.self), path{address: relay.host.Address()}, label{name: nameRelay}, envelope)
+			})
+		}
+	}
+	n.RunFor(30 * time.Second)
+	for _, relay := range relays {
+		require.Positive(t, relay.probe.roundCount)
+		require.Positive(t, relay.Stats().Drops[dropQueueFull], "the relay is not saturated")
+		require.Equal(t, DefaultUploadLimit, relay.uplink.pacer.GetRate())
+	}
+}
+
+func TestFloodOfPingsLeavesTheUploadToOthers(t *testing.T) {
+	const limit, duration = 20_000, 20 * time.Second
+	n := newTestNetwork(t, 1)
+	server, flooder, reader := n.addPeer(1000), n.addPeer(0), n.addPeer(0)
+	server.SetUploadLimit(limit)
+	ignoreReply := func(message.Message, error) {}
+	env.Repeat(flooder.host, 2*time.Millisecond, func() { flooder.Call(server.getContact(), &message.Ping{}, rpc.CallOptions{Once: true}, ignoreReply) })
+	env.Repeat(reader.host, 20*time.Millisecond, func() { reader.Call(server.getContact(), newPayload(1), rpc.CallOptions{Once: true}, ignoreReply) })
+	n.RunFor(duration)
+	require.Less(t, float64(server.Stats().TotalSent().Bytes), 1.05*limit*duration.Seconds())
+	readBytes, _ := n.sumTraffic(server.host.Address(), reader.host.Address())
+	require.Greater(t, float64(readBytes), 0.25*limit*duration.Seconds())
+}

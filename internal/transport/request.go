@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/rpc"
@@ -52,4 +53,6 @@ func (s *servedRequest) assignFlow(x *transfer) {
 		x.flow.Class = s.class
 	}
 	x.flow = getRemoteFlow(x.flow.Class, s.source)
+	_, isPing := s.request.Message.(*message.Ping)
+	x.bypassesQueue = isPing && s.request.Verified && s.endpoint.shouldBypassQueue(x)
 }

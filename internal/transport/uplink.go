@@ -7,11 +7,15 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/packet"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 // maxTransferDelay replaces overload.MaxQueueDelay for work that is mostly done: the replies of state
 // transfer, and the messages of an admitted request.
 const maxTransferDelay = 8 * time.Second
+
+// One in bypassShareDivisor bytes of the upload rate may bypass the queue.
+const bypassShareDivisor = 4
 
 // outgoing is a frame on its way out. It is sealed when it leaves, together with other frames for its hop.
 type outgoing struct {
@@ -55,6 +59,8 @@ type uplink struct {
 	queue     overload.Queue[outgoing]
 	stopTimer env.Cancel
 	wakeAt    time.Duration
+	// bypassed is charged with the datagrams of bypassQueue.
+	bypassed ratelimit.Bucket
 	// flush is Endpoint.Flush, bound once.
 	flush func()
 }
@@ -79,7 +85,7 @@ func (t *Endpoint) admitTransfer(x *transfer) bool {
 	if x.isStateTransfer() || x.isAdmitted {
 		limit = maxTransferDelay
 	}
-	if t.estimateDelay(x.flow, len(x.payload)) >= min(limit, x.deadline-t.env.Now()) {
+	if !x.bypassesQueue && t.estimateDelay(x.flow, len(x.payload)) >= min(limit, x.deadline-t.env.Now()) {
 		t.stats.Drops[dropQueueFull]++
 		return false
 	}
@@ -96,6 +102,10 @@ func (t *Endpoint) queueDatagram(label label, to netip.AddrPort, datagram []byte
 
 func (t *Endpoint) queueEntry(entry *queueEntry) {
 	o := &entry.Value
+	if o.transfer.bypassesQueue {
+		t.bypassQueue(o)
+		return
+	}
 	t.uplink.queue.Push(entry, o.transfer.flow, o.getSize())
 	if hop := o.hop; hop != nil && hop.firstQueued == nil {
 		hop.firstQueued, hop.lastQueued = entry, entry
@@ -103,6 +113,21 @@ func (t *Endpoint) queueEntry(entry *queueEntry) {
 		hop.lastQueued.Value.nextForHop, hop.lastQueued = entry, entry
 	}
 	t.scheduleFlush()
+}
+
+// shouldBypassQueue reports whether pong would wait for the upload rate, and the share of bypassQueue has room for it.
+func (t *Endpoint) shouldBypassQueue(pong *transfer) bool {
+	u, now := &t.uplink, t.env.Now()
+	wouldWait := u.pacer.GetWait(now, false) > 0 || t.estimateDelay(pong.flow, len(pong.payload)) > 0
+	return wouldWait && u.bypassed.GetBacklog(now) < overload.MaxQueueDelay
+}
+
+// bypassQueue sends a pong at once. A congestion probe would take a wait in the local queue for one in the
+// link of its sender, so saturated peers that probe each other would all fall to the lowest rate.
+func (t *Endpoint) bypassQueue(o *outgoing) {
+	u, now := &t.uplink, t.env.Now()
+	o.transfer.queuedCount--
+	u.bypassed.Charge(now, ratelimit.ByteRate{PerSecond: u.pacer.GetRate()}.ComputeCost(bypassShareDivisor*t.transmit(o, now)))
 }
 
 func (t *Endpoint) scheduleFlush() {
@@ -152,14 +177,16 @@ func (t *Endpoint) dequeueEntry(entry *queueEntry, now time.Duration) (isUseful 
 	return isUseful
 }
 
-func (t *Endpoint) transmit(first *outgoing, now time.Duration) {
+// transmit returns the size of the datagram at the IP layer.
+func (t *Endpoint) transmit(first *outgoing, now time.Duration) (size int) {
 	datagram, bundledBytes := first.frame.payload, 0
 	if first.hop != nil {
 		datagram, bundledBytes = t.sealBundle(first, now)
 	}
-	size := packet.GetIPSize(first.address, len(datagram))
+	size = packet.GetIPSize(first.address, len(datagram))
 	t.uplink.pacer.ChargeBytes(now, size)
 	t.probe.sentBytes += size
 	t.stats.countSent(first.transfer.name, size-bundledBytes, 1, 1)
 	t.env.Send(first.address, datagram)
+	return size
 }
