@@ -10,5 +10,4 @@
 
 **Cost.** The reply of a relay has one more byte, which older builds skip and do not send. A server behind a one-to-one NAT that has used a relay needs a dial-back or `--public-address`.
 
-**Open.** A peer whose observed address is on one of its interfaces claims it untested even beside a relay, because the public peers of a small network never get a dial-back. With one public peer and the others behind
-firewalls, those false claims keep the group from growing (`TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls`). We had first dropped that failing case from a test, and a model reviewer noticed. No fix was tried.
+A peer whose observed address is on one of its interfaces claimed it untested even beside a relay. We had first dropped that failing case from a test, and a model reviewer noticed. It has [its own fix](dial-back-from-a-new-port.md).

@@ -16,4 +16,4 @@ relays: `TestRestartedRelayedPeerWithoutASlotClaimsNoAddress`. A peer that has m
 
 **Tests.** `TestRestartedFirewalledMemberKeepsItsRelays` and `TestRestartedRelayedMemberClaimsNoAddress`.
 
-**Cost.** In a network of one group, a member whose firewall was opened stays relayed until a new peer can dial it, or it gets `--public-address`.
+**Cost.** In a network of one group, a member whose firewall was opened stays relayed until its next [dial-back from a new port](dial-back-from-a-new-port.md).

@@ -10,8 +10,6 @@
 
 **Cost.** In the test with 8,192 groups, in which 6 monitors of each fail, probes rise from 1,598 to 1,916 requests per second.
 
-**What remains.** Both tests are expected to fail.
+**What remains.** A firewall passes the supervisor, because members contact it, and keeps clients out (`TestHealthShowsThatFirewallsKeepNewClientsOut`). Only a probe from a second address would show that, and the supervisor has one.
 
-- A firewall passes the supervisor, because members contact it, and keeps clients out (`TestHealthShowsThatFirewallsKeepNewClientsOut`). Only a probe from a second address would show that, and the supervisor has one.
-- Peers that all restart as relayed claim no address until a new public peer joins (`TestPublicPeersThatAllRestartAsRelayedClaimAnAddress`). The test sets that state by hand, and no tester has reached it on real processes.
-  Claiming one after a timeout would bring [the false claims](firewalled-peer-claims-address.md) back whenever the public peers return last.
+Peers that all restart as relayed get [a dial-back from a new port](dial-back-from-a-new-port.md).

@@ -32,6 +32,7 @@ func checkReceiveBufferLimit(logger *slog.Logger, limitPath string) {
 
 // openLoop creates the event loop on socket, or if that is nil on a UDP socket bound to address.
 func (h *host) openLoop(socket eventloop.Socket, address, directory string, clock eventloop.Clock) error {
+	options := eventloop.Options{Logger: h.logger, Clock: clock}
 	if socket == nil {
 		connection, err := Listen(address, directory, portFileName, listenUDP)
 		if err != nil {
@@ -47,12 +48,13 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		}
 		h.address = connection.LocalAddr().(*net.UDPAddr).AddrPort()
 		h.address = netip.AddrPortFrom(h.address.Addr().Unmap(), h.address.Port())
+		options.BindAddress = h.address.Addr()
 	}
 	h.addRelease(func() error {
 		_ = socket.Close() // The event loop has closed it already, unless it never ran.
 		return nil
 	})
-	h.loop = eventloop.New(socket, eventloop.Options{Logger: h.logger, Clock: clock})
+	h.loop = eventloop.New(socket, options)
 	return nil
 }
 

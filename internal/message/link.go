@@ -65,7 +65,7 @@ type Ack struct{}
 func (*Ack) Code(*wire.Codec) {}
 
 // DialRequest asks a peer to have Dialer send a DialBack to the verified source address of the
-// request. The reply is a DialReply.
+// request. A peer that is Dialer itself sends it from a new port. The reply is a DialReply.
 type DialRequest struct {
 	Dialer ring.Member
 	// Port, unless it is zero, replaces the source port: the sender's router forwards that one.

@@ -40,6 +40,8 @@ type check struct {
 	address      netip.AddrPort
 	// isDialing is true while dial-backs are awaited.
 	isDialing bool
+	// usesNewPorts is true once the observers are the dialers.
+	usesNewPorts bool
 	// isLastResort publishes address if the network seems to have no relay.
 	isLastResort bool
 }
@@ -186,7 +188,7 @@ func (c *check) handleDialBack(request *rpc.Request) {
 		return
 	}
 	d := &c.dialers[index]
-	if request.Address != d.Address || isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSentWithAnyKey, c.restartedAt)) {
+	if !c.isUnsolicited(d, request.Address) {
 		d.inconclusive = true
 		return
 	}
@@ -194,6 +196,25 @@ func (c *check) handleDialBack(request *rpc.Request) {
 	if _, confirmedCount := c.countDialers(); confirmedCount >= conclusiveCount {
 		c.evaluateDialBacks()
 	}
+}
+
+// isUnsolicited reports whether no NAT mapping can exist for source, the address from which d has dialed.
+func (c *check) isUnsolicited(d *dialer, source netip.AddrPort) bool {
+	if c.usesNewPorts {
+		return source.Addr() == d.Address.Addr() && !slices.ContainsFunc(c.seedPeers, func(seedPeer ring.Contact) bool { return seedPeer.Address == source })
+	}
+	return source == d.Address && !isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSentWithAnyKey, c.restartedAt))
+}
+
+// requestDialBacksFromNewPorts makes each observer dial back itself. In a small network, mappings to all other peers
+// may exist. A firewall has one for each remote port, but a NAT may pass all ports of a contacted host.
+func (c *check) requestDialBacksFromNewPorts() {
+	observers := c.filterByAddress(c.address)
+	c.usesNewPorts, c.dialers = true, nil
+	for _, o := range observers {
+		c.dialers = append(c.dialers, dialer{Contact: o.seedPeer})
+	}
+	c.requestDialBacks(observers)
 }
 
 func (c *check) countDialers() (dialedCount, confirmedCount int) {
@@ -216,6 +237,10 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && !c.isTranslated(c.address) {
+		c.requestDialBacksFromNewPorts()
+		return
+	}
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
 	// Most NATs filter, so a translated address that was never dialed is the last resort.

@@ -3,9 +3,9 @@
 //
 // A check takes the address that most seed peers observe, and asks other peers through them to dial
 // it back. A dial-back counts only between peers without recent contact, so that no NAT mapping
-// explains it. A peer that is not reachable publishes relays instead. If nobody can dial back and
-// there is no previous result, a peer claims an address of its own interfaces, because a new network
-// would otherwise have no relays.
+// explains it. Without such peers, the observers dial an address of a local interface from new ports.
+// A peer that is not reachable publishes relays instead. If nobody can dial back and there is no previous
+// result, a peer claims an address of its own interfaces, because a new network would otherwise have no relays.
 //
 // A reachable address that is on no local interface is flagged as translated. Its router holds a
 // mapping for each remote peer, so clients avoid it, and it rarely relays.

@@ -191,7 +191,8 @@ func TestMinorityCannotChooseTheAddress(t *testing.T) {
 		observations = append(observations, observation{n.seedPeers[index], address})
 	}
 	p.checkInterval = maxUntestedInterval
-	(&check{Monitor: p.Monitor}).evaluateAddress(observations)
+	// Without further dial-backs, the check ends at once.
+	(&check{Monitor: p.Monitor, usesNewPorts: true}).evaluateAddress(observations)
 	assert.Equal(t, actual, p.contact.Address)
 }
 

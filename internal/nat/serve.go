@@ -43,6 +43,14 @@ func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRe
 		request.Reply(&message.DialReply{})
 		return
 	}
+	if m.Dialer.ID == t.Self() {
+		isDialed := false
+		for range dialBackCopyCount {
+			isDialed = t.SendFromNewPort(request.From, &message.DialBack{}) || isDialed
+		}
+		request.Reply(&message.DialReply{Dialed: isDialed})
+		return
+	}
 	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
 	target := netip.AddrPortFrom(request.Address.Addr(), cmp.Or(m.Port, request.Address.Port()))
 	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: target}}

@@ -15,9 +15,11 @@ import (
 
 func (n *testNetwork) getFirstHealth() string { return n.supervisor.Status().Groups[0].Health }
 
-// startRelayedGroup returns a network whose peers are public, but have all restarted as relayed. None is left to dial another back.
-func startRelayedGroup(t *testing.T) *recorder {
+// startRelayedGroup returns a network whose peers are public, but have all restarted as relayed. Without
+// hasNewPorts, as beside a supervisor of release 770dcd6, nobody can dial them back.
+func startRelayedGroup(t *testing.T, hasNewPorts bool) *recorder {
 	r := startRecording(startNetwork(t, 4, 4, 0))
+	r.HasNewPorts = hasNewPorts
 	for _, peer := range r.peers {
 		r.stores[peer].SetState("node/relayed", []byte{1})
 		r.stores[peer].Sync(func() {})
@@ -33,7 +35,7 @@ func startRelayedGroup(t *testing.T) *recorder {
 }
 
 func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
-	r := startRelayedGroup(t)
+	r := startRelayedGroup(t, false)
 	require.Error(t, r.get(buildName(0)).Err)
 	require.Equal(t, coordinator.HealthUnavailable, r.getFirstHealth())
 
@@ -46,8 +48,9 @@ func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
 }
 
 func TestPublicPeersThatAllRestartAsRelayedClaimAnAddress(t *testing.T) {
-	err := startRelayedGroup(t).get(buildName(0)).Err
-	knownbug.ExpectFailure(t, "no member has an address", func(t require.TestingT) { require.NoError(t, err, "no member has an address") })
+	r := startRelayedGroup(t, true)
+	r.requireAllSaved()
+	require.Equal(t, coordinator.HealthOK, r.getFirstHealth())
 }
 
 // The members have declared public addresses, and their firewalls pass only the hosts that they have contacted.
