@@ -29,5 +29,4 @@ Members derive the skipped ones anew at each review (`TestDepartedReachableCandi
 **Cost.** Up to four slots of a group come from the reachable peers alone, among which colluders have a larger share. With a quarter of the peers reachable, that applies to about one group in 50,000 (computed).
 The rules need over a third of the members to be upgraded, and the relays a quorum.
 
-**Open.** Routes name only reachable members, so after all of those have left, others learn the successor from the supervisor (`TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor`).
-Pushing it to neighbours and bootstrap peers would need a new message, and was not tried. Colluders that are a group's only reachable members can still make it unavailable.
+**Open.** Colluders that are a group's only reachable members can still make it unavailable. Clients find the successor through [offers of its route](route-offers.md).

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/message"
@@ -31,6 +32,24 @@ func (m *membership) contactSupervisor() {
 	isDue := (isUrgent || list == nil || isOverdue || isDisconnected) && len(m.successors) == 0 && m.tryStartInterval(&m.announcedAt, interval)
 	if isDue && (isDisconnected || m.env.Random().IntN(m.config.Size()) == 0) {
 		m.announce()
+	}
+}
+
+// offerRoute spreads the configuration if it keeps few reachable members of a predecessor. Other peers refresh
+// a route by asking those, and once all have left, only the supervisor could name the successor.
+func (m *membership) offerRoute() {
+	keepsFewEntries := slices.ContainsFunc(m.predecessors, func(predecessor *view) bool {
+		keptCount := 0
+		for slot := range predecessor.config.Reachable().All() {
+			if slices.Contains(m.config.Members, predecessor.config.Members[slot]) {
+				keptCount++
+			}
+		}
+		return keptCount <= m.config.FaultLimit()
+	})
+	interval := min(m.env.Now()-m.createdAt, 2*m.timing.batch) / 2
+	if keepsFewEntries && m.config.Monitors().Has(m.slot) && m.tryStartInterval(&m.offeredAt, max(interval, m.timing.tick)) {
+		m.router.OfferRoute(m.config.Ref)
 	}
 }
 

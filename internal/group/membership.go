@@ -46,6 +46,8 @@ type membership struct {
 	// busySince is when the current transition started, or zero.
 	busySince                                                     time.Duration
 	pulledAt, pulledInReturnAt, notifiedAt, repairedAt, checkedAt time.Duration
+	// offeredAt is the time of the latest offer of the route.
+	offeredAt time.Duration
 }
 
 // addMembership starts the local peer's membership in v.
@@ -162,6 +164,7 @@ func (m *membership) runPeriodicChecks() {
 	m.notifyLateMembers()
 	m.fetchList()
 	m.contactSupervisor()
+	m.offerRoute()
 	m.prepareMerge()
 	m.reviewPlan()
 	m.reviewStall()

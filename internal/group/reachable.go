@@ -51,6 +51,21 @@ func (m *membership) findHiddenChoice(list *ring.CandidateList, proposal *messag
 	return 0, false
 }
 
+// shouldYieldToReachableCandidate reports whether the member resigns, because no client can enter its group and a
+// reachable candidate could take its slot. That happens if a decision or a recovery plan precedes the reports of skipped
+// candidates. The members whose terms end next yield, and so few that the decision waits for those reports.
+func (m *membership) shouldYieldToReachableCandidate() bool {
+	config, list := m.config, m.findList()
+	if config.Reachable() != 0 || list == nil || len(m.relays) == 0 || config.FaultLimit() == 0 || config.IsListExhausted() {
+		return false
+	}
+	hasAddress := func(r *ring.Report) bool { return r.Address.IsValid() }
+	isAvailable := func(candidate ring.Contact) bool { return candidate.IsReachable() && config.FindSlot(candidate.ID) < 0 }
+	rank := (m.slot + config.Size() - int(config.RotationCursor)%config.Size()) % config.Size()
+	return rank < max(1, min(getMinReachableCount(config), (config.FaultLimit()+1)/3)) &&
+		m.filterReporters(hasAddress) == 0 && slices.ContainsFunc(list.Candidates[list.ReserveStart():], isAvailable)
+}
+
 // listSkippedCandidates returns the candidates of the current list that have failed, or that skipHiddenCandidates has skipped.
 func (m *membership) listSkippedCandidates() []uint16 {
 	if m.candidates.list != m.findList() {

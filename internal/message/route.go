@@ -14,6 +14,7 @@ func init() {
 	register[RouteReply](25, "route_reply", PriorityNormal)
 	register[ReferralRequest](26, "referral_request", PriorityNormal)
 	register[Referral](27, "referral", PriorityNormal)
+	register[RouteOffer](31, "route_offer", PriorityMembership)
 }
 
 const (
@@ -134,3 +135,11 @@ func (m *Referral) Code(c *wire.Codec) {
 	m.Prefix.Code(c)
 	wire.Slice(c, &m.Monitors, MaxReferralMonitors)
 }
+
+// RouteOffer is a one-way message that names a route which the receiver can fetch from the sender.
+type RouteOffer struct {
+	Ref ring.Ref
+}
+
+// Code implements wire.Value.
+func (m *RouteOffer) Code(c *wire.Codec) { m.Ref.Code(c) }

@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -57,18 +56,20 @@ func TestRotationKeepsReachableMembers(t *testing.T) {
 	}
 }
 
-// Nobody can dial such peers back, and a public peer of a small network sees the same as they do.
+// Every peer has a mapping to the public peer and the supervisor, so only a dial-back from a new port shows its firewall.
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 	n := startNetwork(t, 1, 16, 0, shortenLists, disableResizes)
+	n.HasNewPorts = true
 	n.addHiddenPeers(40, false)
 	n.RunFor(20 * time.Minute)
-	size := n.supervisor.Proofs()[0].Config().Size()
-	knownbug.ExpectFailure(t, "size of the group", func(t require.TestingT) { require.Equal(t, 16, size, "size of the group") })
+	config := n.supervisor.Proofs()[0].Config()
+	require.Equal(t, 16, config.Size(), "size of the group")
+	require.Equal(t, 1, config.Reachable().Count())
+	n.requireAllSaved()
 }
 
 // replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
-func replaceReachableMembers(t *testing.T, hasSupervisor bool) (*testNetwork, *ring.Proof) {
-	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
 	n.addHiddenPeers(40, true)
 	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
@@ -78,31 +79,80 @@ func replaceReachableMembers(t *testing.T, hasSupervisor bool) (*testNetwork, *r
 	}
 	route := n.listMembers(config)[0].Router.Find(keyspace.Key{})
 	crashPeers(listReachableMembers(n, config))
-	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
-	return n, route
+	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool {
+		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
+	})
+	return route
 }
 
 func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
-	n, _ := replaceReachableMembers(t, true)
+	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n.replaceReachableMembers(true)
 	n.requireAllSaved()
 	n.writeAll()
 }
 
-func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
-	n, route := replaceReachableMembers(t, false)
-	n.client.Router.Add(n.listMembers(n.waitUntilHealthy(time.Second)[0])[0].Router.Find(keyspace.Key{}))
-	n.requireAllSaved()
-	n.writeAll()
+// The group decides to replace its reachable members by peers behind NAT, as it does if the reports of skipped candidates are late.
+func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
+	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n.addHiddenPeers(40, true)
+	n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
+	})
+	n.supervisorHost.Kill()
+	n.RunFor(time.Minute)
+	config := n.waitUntilHealthy(time.Minute)[0]
+	spares := slices.DeleteFunc(n.listSparePeers(config), func(peer *testPeer) bool { return peer.isLocalAddress == nil })
+	n.sendDecision(config, func(next *ring.Config) {
+		next.Members = slices.Clone(next.Members)
+		for slot := range config.Reachable().All() {
+			next.Members[slot] = ring.Member{ID: spares[slot].key.ID()}
+		}
+	})
+	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool {
+		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
+	})
+}
+
+// requireAllSavedThrough reads all records through a client that starts with routes.
+func (n *testNetwork) requireAllSavedThrough(routes ...*ring.Proof) {
 	host := n.AddHost("late client", n.makeAddress(10001))
-	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: []*ring.Proof{route}})
-	require.NoError(t, err)
+	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: routes})
+	require.NoError(n.t, err)
 	host.SetReceiver(client.Receive)
 	n.client = client
-	result := n.get(buildName(0))
-	knownbug.ExpectFailure(t, "0 usable votes", func(t require.TestingT) { require.NoError(t, result.Err) })
-	n.restartSupervisor()
-	n.RunFor(time.Minute)
 	n.requireAllSaved()
+}
+
+// The bootstrap peer holds no slot, and knows only the route whose reachable members have left.
+func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
+	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n.parameters.Bootstrap = []ring.Contact{{Address: n.makeAddress(2 + len(n.peers))}}
+	n.addPeers(1)
+	n.peers[8].SetClientOnly(true)
+	crashPeers(n.peers[:8])
+	n.restartPeers(n.peers[:8])
+	route := n.replaceReachableMembers(false)
+	n.RunFor(10 * time.Second)
+	n.requireAllSavedThrough(route)
+	n.requireAllSavedThrough()
+	n.writeAll()
+}
+
+// There is no bootstrap peer, so only the other group can name the successor.
+func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T) {
+	n := startNetwork(t, 24, 16, 1, shortenLists, disableResizes)
+	n.addHiddenPeers(100, true)
+	configs := n.waitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
+		return configs[0].Reachable().Count() < configs[0].FaultLimit() && configs[1].Reachable().Count() > 0 &&
+			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })
+	})
+	routes := n.supervisor.Proofs()
+	n.supervisorHost.Kill()
+	crashPeers(listReachableMembers(n, configs[0]))
+	n.waitUntilHealthy(5*time.Minute, func(next []*ring.Config) bool { return next[0].Epoch > configs[0].Epoch && next[0].Reachable() != 0 })
+	n.RunFor(10 * time.Second)
+	n.requireAllSavedThrough(routes...)
 }
 
 func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {

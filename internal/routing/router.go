@@ -95,6 +95,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 	rpc.Handle(mux, r.handleRouteRequest)
 	rpc.Handle(mux, r.handleReferralRequest)
 	if options.MaintainFingers {
+		rpc.Handle(mux, r.handleRouteOffer)
 		startFingers(r)
 	}
 	return r
@@ -183,9 +184,12 @@ func hasID(contact ring.Contact) bool { return contact.ID != ring.Contact{}.ID }
 // Fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
 // receives a verified route, which need not contain key.
 func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
-	request := &message.RouteRequest{Target: key.Prefix(ring.MaxDepth), Exact: exact}
 	// With cached routes there are other peers to ask, which is better than retransmission.
-	options := rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}
+	r.requestRoute(from, key, exact, rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}, onDone)
+}
+
+func (r *Router) requestRoute(from ring.Contact, key keyspace.Key, exact *ring.Ref, options rpc.CallOptions, onDone func(*Route, error)) {
+	request := &message.RouteRequest{Target: key.Prefix(ring.MaxDepth), Exact: exact}
 	var held *ring.Config
 	if cached := r.FindRoute(key); cached != nil {
 		held = cached.Config
