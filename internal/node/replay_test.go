@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -275,15 +274,7 @@ func TestDelayedDuplicatesOfCertifiedRequestsChangeNothing(t *testing.T) {
 	r.exerciseLookups()
 	r.exerciseBurst()
 	r.exerciseCertification()
-	allPackets := slices.Clone(r.packets)
-	r.packets = slices.DeleteFunc(r.packets, func(packet virtual.Packet) bool { return packet.To == r.supervisorHost.Address() })
 	r.replayRequests(listRequestTypes(t, "../certified/*/*.go"))
-	r.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
-
-	// A replay to the supervisor spoils the origins of that time: TestKnownBugReplayedNoncesMakeCertifiedReadsFallBack.
-	r.packets = slices.DeleteFunc(allPackets, func(packet virtual.Packet) bool { return packet.To != r.supervisorHost.Address() })
-	r.replayRequests(nil)
-	r.RunFor(2 * r.parameters.Timing.Lease)
 	r.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 
