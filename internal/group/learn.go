@@ -147,6 +147,7 @@ func (g *Manager) join(v *view) *membership {
 			return nil
 		}
 	}
+	g.deleteUndoneEra(v.config)
 	m := g.addMembership(v)
 	m.isFirstProcess = g.precedesConfig(v)
 	m.inheritInterruption()

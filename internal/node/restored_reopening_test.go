@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,65 @@ func TestRestoredGroupIgnoresTheGenerationOfAnotherRange(t *testing.T) {
 	n.RunFor(time.Minute)
 	n.writeAll()
 	n.requireAllSaved()
+}
+
+func TestLaterPeersBringNoRecordsOfAnUndoneEra(t *testing.T) {
+	for name, isInvited := range map[string]bool{"invited": true, "assigned a slot": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4, 4, 0, disableResizes)
+			restored := slices.Clone(n.peers)
+			restore := n.backUpNetwork(restored)
+			crashPeers(restored)
+			n.addPeers(4)
+			laterPeers := n.peers[4:]
+			n.RunFor(30 * time.Minute)
+			n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+			n.waitUntilHealthy(5 * time.Minute)
+			require.NoError(t, n.put("undone"))
+
+			restore()
+			n.restartPeers(restored)
+			n.writeWhenWritable(time.Minute)
+			n.restartPeers(laterPeers)
+			hasLaterMembers := func(configs []*ring.Config) bool {
+				return len(slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return peer.index < 4 })) >= 2
+			}
+			if n.RunFor(10 * time.Second); isInvited {
+				restored[0].SetClientOnly(true)
+				restored[1].SetClientOnly(true)
+			} else {
+				n.moveSlots(n.waitUntilHealthy(time.Second)[0], laterPeers[:2])
+				n.RunFor(10 * time.Second)
+			}
+			config := n.waitUntilHealthy(10*time.Minute, hasLaterMembers)[0]
+			for _, peer := range n.listMembers(config) {
+				n.RunFor(2 * time.Second)
+				crashPeers([]*testPeer{peer})
+				n.startPeer(peer)
+				_, isStored := peer.Groups.Store().Lookup(deriveKey("undone"))
+				require.False(t, isStored, "peer %d stores a record of the undone era", peer.index)
+			}
+			n.writeWhenWritable(time.Minute)
+			n.requireAllSaved()
+		})
+	}
+}
+
+func TestReopeningAfterARestoreDoesNotReuseTheUndoneEra(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	restored := slices.Clone(n.peers)
+	restore := n.backUpNetwork(restored)
+	loseAndReopen := func() (era uint16) {
+		crashPeers(n.peers)
+		n.addPeers(4)
+		n.RunFor(30 * time.Minute)
+		n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+		return n.waitUntilHealthy(5 * time.Minute)[0].Era
+	}
+	undoneEra := loseAndReopen()
+	restore()
+	n.restartPeers(restored)
+	n.writeWhenWritable(time.Minute)
+	n.RunFor(time.Minute)
+	require.Greater(t, loseAndReopen(), undoneEra)
 }
