@@ -94,7 +94,8 @@ func (s *Supervisor) isListDue(g *group) bool {
 	case now >= g.nextListAt:
 		return true
 	case g.list == nil:
-		return config.ReplacementCount >= earlyRenewalCount
+		// After the revocation of a key, the group has no list for its recovery.
+		return config.ReplacementCount >= earlyRenewalCount || g.health.diagnosis.Health == HealthUnavailable
 	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number, s.hasLostFeature(g):
 		return true
 	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:

@@ -19,6 +19,9 @@ var (
 	ErrTooFewPeers  = errors.New("too few peers are registered")
 )
 
+// awaitsListAdvice explains why a group that has no list from this process may not request a recovery.
+const awaitsListAdvice = "a recovery may need a new candidate list, which the supervisor signs once the registry has refilled"
+
 // Recover orders the recovery that the stalled group at prefix requests, without the checks for a
 // partition. It needs promiseCount promises, or a majority if that is zero. onDone runs once, with
 // the ordered successor after it has been sent.
@@ -43,7 +46,11 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
 		case request == nil:
 			noteAttempt()
-			fail(s.admitRestoredSurvivors(config, threshold))
+			err := s.admitRestoredSurvivors(config, threshold)
+			if g.list == nil {
+				err = fmt.Errorf("%w; %s", err, awaitsListAdvice)
+			}
+			fail(err)
 		case request.Reports.Signers.Count() < min(threshold, stalled.Majority()):
 			signerCount := request.Reports.Signers.Count()
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",

@@ -49,7 +49,8 @@ func (a *recoveryAttempts) covers(config *ring.Config, answerCount int, hasReque
 // noteRecoveryAttempt records the end of an operator's recovery of config from the fewest promises.
 func (s *Supervisor) noteRecoveryAttempt(config *ring.Config, answerCount int, hadRequest bool) {
 	g, now := s.groups.find(config.Prefix), s.env.Now()
-	if g == nil || g.health.diagnosis.isServing() {
+	// Without a list, as after the revocation of a key, the survivors cannot plan a recovery.
+	if g == nil || g.health.diagnosis.isServing() || g.list == nil {
 		return
 	}
 	if !g.attempts.covers(config, answerCount, hadRequest, now) {
@@ -182,6 +183,9 @@ func (r *reopening) checkRecoveryFailed(answerCount int, request *ring.RecoveryR
 	if g == nil || g.health.diagnosis.isServing() {
 		return err
 	}
+	if g.list == nil {
+		return fmt.Errorf("%w; %s", err, awaitsListAdvice)
+	}
 	if !g.attempts.covers(r.lost, answerCount, request != nil, now) {
 		return fmt.Errorf("%w; a reopening is possible only after \"pollen ring recover '%s' --promises %d\" has failed", err, r.prefix, getStalledConfig(r.lost, request).MinPromises())
 	}
@@ -267,13 +271,13 @@ func (r *reopening) draftReopening(drawn sample) error {
 
 // chooseGenerationAndEra outranks the known configurations of the range. A restored supervisor can lack earlier
 // reopenings, so the generation is at least the clock in seconds. Eras are scarce, and follow the clock only
-// if the supervisor has not seen the range serve. A clock that is far ahead leaves half of both unused.
+// if the supervisor has not seen the range serve, or a restore may have undone one. A clock that is far ahead leaves half of both unused.
 func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
 	for _, known := range append(r.listKnownConfigs(r.prefix), r.lost) {
 		generation, era = max(generation, known.ReservedGeneration()), max(era, known.Era)
 	}
 	elapsed := max(0, r.env.WallTime().Sub(ring.ClockStart))
-	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed {
+	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed || r.lost.RestoreGeneration() > 0 {
 		era = max(era, uint16(min(elapsed/eraPeriod, maxEra/2)))
 	}
 	return ring.ChooseClockGeneration(generation, r.env.WallTime()), era + 1
