@@ -68,6 +68,8 @@ type Options struct {
 	OnNetworkUpdate func()
 	// Offload verifies proofs and BLS keys. The default is env.RunInline.
 	Offload env.Offload
+	// OpenProbeSocket, if set, lets the health show firewalls that keep new clients out.
+	OpenProbeSocket OpenProbeSocket
 }
 
 // Supervisor is the admission authority of one network.
@@ -106,6 +108,8 @@ type Supervisor struct {
 	ringProbe  *probe
 	prober     healthProber
 	peerClocks peerClocks
+	// entryChecker is nil until it has a socket.
+	entryChecker *entryChecker
 	// ringLearnedAt is the time by which every peer has named its configurations to a restarted supervisor.
 	ringLearnedAt time.Duration
 	// restoresLearnedAt is the time by which each restored group has announced its generation to a restored supervisor.
@@ -159,6 +163,9 @@ func New(options Options) (*Supervisor, error) {
 	s.serveCertifiedReads(mux)
 	if options.OnNetworkUpdate != nil {
 		s.spreadNetworkUpdates(mux, options.OnNetworkUpdate)
+	}
+	if options.OpenProbeSocket != nil {
+		s.startEntryChecker(options.OpenProbeSocket)
 	}
 	rpc.Handle(mux, s.handlePuzzleRequest)
 	rpc.Handle(mux, s.handleRegistration)

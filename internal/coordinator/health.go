@@ -42,6 +42,7 @@ type healthState struct {
 	// lastProbe is nil until a probe has ended.
 	lastProbe *healthProbe
 	diagnosis Diagnosis
+	entry     entryState
 	// needsFullProbe keeps a sample, which may consist of colluders, from ending an outage.
 	needsFullProbe bool
 	// isConfirmed is set once a probe has shown that the supervisor knew the current configuration.
@@ -168,6 +169,6 @@ func (s *Supervisor) getDiagnosis(g *group) Diagnosis {
 	case s.env.Now()-g.health.probedAt > healthLifetimeHeartbeats*s.network.Timing.Heartbeat+3*probeTimeout:
 		return Diagnosis{HealthUnknown, "The latest probe is too old.", "Check the supervisor's load and connectivity."}
 	default:
-		return g.health.diagnosis
+		return diagnoseEntry(g.health.entry, g.health.diagnosis)
 	}
 }

@@ -95,6 +95,7 @@ func (s *Supervisor) startHealthProbes() {
 			budget--
 			g.health.isProbing, g.health.nextProbeAt = true, s.env.Now()+s.network.Timing.Heartbeat
 			s.extendProbe(g, s.newHealthProbe(g), sampleSizes[0])
+			s.checkEntry(g)
 		}
 	}
 }

@@ -109,6 +109,7 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	s.state, err = coordinator.New(coordinator.Options{
 		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: network, Key: key, Store: s.store,
 		UploadLimit: options.UploadLimit, Offload: s.loop.NewOffload(verifierThreadCount), OnNetworkUpdate: updates.changed.notify,
+		OpenProbeSocket: s.newProbeSocketOpener(),
 	})
 	if err != nil {
 		return err

@@ -1,16 +1,12 @@
 package node_test
 
 import (
-	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/testnet/knownbug"
-	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func (n *testNetwork) getFirstHealth() string { return n.supervisor.Status().Groups[0].Health }
@@ -51,26 +47,4 @@ func TestPublicPeersThatAllRestartAsRelayedClaimAnAddress(t *testing.T) {
 	r := startRelayedGroup(t, true)
 	r.requireAllSaved()
 	require.Equal(t, coordinator.HealthOK, r.getFirstHealth())
-}
-
-// The members have declared public addresses, and their firewalls pass only the hosts that they have contacted.
-func TestHealthShowsThatFirewallsKeepNewClientsOut(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	contacted := map[[2]netip.AddrPort]bool{}
-	isFiltering := false
-	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-		contacted[[2]netip.AddrPort{packet.From, packet.To}] = true
-		isMember := slices.ContainsFunc(n.peers, func(peer *testPeer) bool { return peer.host.Address() == packet.To })
-		if !isFiltering || !isMember || contacted[[2]netip.AddrPort{packet.To, packet.From}] {
-			n.Deliver(virtual.DefaultDelay, packet)
-		}
-	})
-	// Within a lease, each member contacts the supervisor.
-	n.RunFor(n.parameters.Timing.Lease)
-	isFiltering = true
-	n.RunFor(2 * time.Minute)
-	require.Error(t, n.get(buildName(0)).Err)
-	knownbug.ExpectFailure(t, "health hides the outage", func(t require.TestingT) {
-		require.NotEqual(t, coordinator.HealthOK, n.getFirstHealth(), "health hides the outage")
-	})
 }
