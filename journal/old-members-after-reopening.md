@@ -26,6 +26,7 @@ and an owner saves a new value. The members and the client receive the same mess
 
 **No choice of era separates every two reopenings.** A supervisor learns an earlier reopening from any registered peer that has its route, so the bug needs all of those gone. The era is then a function of the clock alone, and must increase,
 because owners and members refuse a lower one. With 4,095 eras, some period shares one. A week lasts for 39 years with half of them spare, and a day would last under 6. The generation has the room, but records do not sign it.
+Refusing sequences whose time precedes the reopening would separate the two. It was not built: members of 770dcd6 would save such a write of a slow clock, which new readers would then refuse, and a fast supervisor clock would close the range.
 
 **Tests.** `TestMembersThatReturnAfterAReopeningStop`, `TestRestartedMembersLearnOfAReopeningWithoutTheSupervisor`, `TestReopeningOutranksOneThatTheSupervisorHasForgotten`.
 `TestMembersThatAreCutOffDuringAReopeningStop` and `TestTwoRestoredSupervisorsReopenInDifferentErasWithinAWeek` show the limits, and are expected to fail.

@@ -62,6 +62,8 @@ and `TestBackupOfAMinorityIsRefused`.
 
 **What remains.** A member of 770dcd6 that votes after a restore of the whole network cannot be told from one that was never restored, so an upgraded minority is refused and takes new identities
 (`TestUpgradedPeerKeepsItsIdentityInARestoreBesideAnEarlierRelease`, expected to fail). So is exactly half of a group (`TestHalfOfAGroupResumesAfterItsDirectoriesAreCopied`).
+That refusal is needed: 32 copies cannot show that they are current, and with 11 members that missed a write they form a stale quorum. Accepting half as a deliberate rollback would let the two halves restore different backups.
+The operator can copy the other half too, or recover the range from it with `--promises 32`.
 In a network without spare peers and with short intervals, a moved peer can be ready once its group has shrunk, so that the next move costs the quorum for some seconds.
 A restore of a majority is a rollback that the operator has declared. Whoever kept proofs or signatures from after the backup can still disturb the restored network.
 A peer that first joins within an hour of such a restore can have one restore of its own confirmed in that hour.

@@ -1,0 +1,16 @@
+# Records of an era that a restore had undone stopped the range
+
+**Found by** a model tester of the operator's tools. A range was reopened and written, and the network was then restored from an earlier backup. Peers of the reopened group got slots before they had deleted their copies.
+Their keys became unreadable, every handoff stalled, and a second reopening served values of the first.
+
+**Cause.** A record of a later era outranks every valid version, while clients count no vote for it and other members refuse it. Nothing removed it. The restored supervisor then saw the range serve in era 0, and chose era 1 again.
+
+**Fix.** A peer deletes its copy of a range that has such a record before it copies or joins the range (`undoneera.go`). What a membership holds is kept, so a returning old group cannot empty a member of the reopened one.
+`Store.Discard` would have been smaller, but its records return at a restart. The era of a reopening follows the clock once the range has been restored.
+
+**Tests**, seen to fail without the fixes: `TestLaterPeersBringNoRecordsOfAnUndoneEra` and `TestReopeningAfterARestoreDoesNotReuseTheUndoneEra`. The tester's script passes, also with a second reopening.
+
+**Cost.** One pass over the range's index for each new slot and epoch. A network that has been moved uses up its eras by the week, as one with a restored supervisor does.
+
+**Writes of the same era can return.** A later peer brings its copy along, and a former member refreshes its own from any member of the route that it knows, which made `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords`
+depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, and the test accepts either version.
