@@ -56,3 +56,8 @@ saved before any peer held its configuration. For joint acknowledgements, a memb
 
 We did not retry four others, which only scripted tests catch: a discarded joint key, a joint vote after the next freeze, a restarted late member that skips the catch-up, and serving before a freeze is durable.
 The first needs pruning, which ten keys never start. No seed runs `accept-backup`.
+
+## The operator beside an arbiter without a majority
+
+Seed 55602 failed at 1558e17: one range was in the state of [K4](successor-without-majority.md), and the stalled range before it got no order. The manual leaves such a range to the operator, but in even seeds the campaign's operator
+acted only if every group was stalled. It also acts if the arbiter's range lacks an honest majority. The second range then converges, and the seed counts as the open bug. No verdict was changed.

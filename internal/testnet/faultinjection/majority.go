@@ -16,6 +16,13 @@ func (r *run) listNeededConfigs() (needed []*ring.Config) {
 	return needed
 }
 
+// lacksMajority reports whether a configuration that the range of key needs has no majority of honest members left.
+func (r *run) lacksMajority(key keyspace.Key) bool {
+	return slices.ContainsFunc(r.listNeededConfigs(), func(config *ring.Config) bool {
+		return config.Prefix.Contains(key) && r.countSurvivors(config) < config.Majority()
+	})
+}
+
 // listDependentConfigs returns the needed configurations that have no majority without the member id.
 func (r *run) listDependentConfigs(id identity.ID) []*ring.Config {
 	return slices.DeleteFunc(r.listNeededConfigs(), func(config *ring.Config) bool {

@@ -8,7 +8,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// operator orders a recovery when no arbiter can: when every group, or the only one, is stalled.
+// operator orders a recovery when no arbiter can: when every group, or the only one, is stalled, or the arbiter lacks a majority.
 // In odd seeds it orders any requested recovery, as a real operator can, and so races with the arbiter.
 type operator struct {
 	// requests holds the valid recovery requests from the latest poll, by the polled group.
@@ -21,7 +21,7 @@ func (s *supervisor) reviewStalls() {
 	routes := s.router.Routes()
 	request, areAllStalled := s.requests[pickRandom(s.host.Random(), routes...).Config().Prefix], len(s.requests) >= len(routes)
 	clear(s.requests)
-	if request != nil && (areAllStalled || s.run.result.Seed%2 == 1) {
+	if request != nil && (areAllStalled || s.run.result.Seed%2 == 1 || s.run.lacksMajority(request.Config.Prefix.NextKey())) {
 		// A poll now would miss that the recovered group can act as an arbiter again.
 		s.orderRecovery(request)
 		return
