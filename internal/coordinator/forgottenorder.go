@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"encoding/hex"
-	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
@@ -22,11 +21,11 @@ func buildForgottenOrderStateName(arbiter keyspace.Prefix) string {
 	return forgottenOrderStatePrefix + hex.EncodeToString(key[:])
 }
 
-// hasUnsignedRecovery reports whether proof is new, and holds a recovery that may have lost a forgotten reservation.
+// hasUnsignedRecovery reports whether the verified proof is new, and follows a recovery that may have lost a forgotten reservation.
+// A shortened proof has no step for that recovery.
 func (s *Supervisor) hasUnsignedRecovery(proof *ring.Proof) bool {
 	config := proof.Config()
-	isRecovered := slices.ContainsFunc(proof.Steps, func(step ring.Step) bool { return step.Recovery != nil })
-	return isRecovered && config.Prefix.Length > 0 && s.isLearnable(config) && !s.knowsReservedOrder(config.Prefix)
+	return config.IsRecoveredSince(proof.Base.Generation) && config.Prefix.Length > 0 && s.isLearnable(config) && !s.knowsReservedOrder(config.Prefix)
 }
 
 func (s *Supervisor) markForgottenOrder(arbiter keyspace.Prefix) {

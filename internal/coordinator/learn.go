@@ -106,7 +106,8 @@ func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, p
 	s.verifying[sender] = true
 	isAccepted := offload(verify, func() {
 		if s.recordVerification(sender, err) {
-			s.learn(proof)
+			// The steps before trimmed are not verified.
+			s.learn(cmp.Or(trimmed, proof))
 		} else {
 			s.confirmByMembers(request.From, config, certified)
 		}
