@@ -61,3 +61,8 @@ The first needs pruning, which ten keys never start. No seed runs `accept-backup
 
 Seed 55602 failed at 1558e17: one range was in the state of [K4](successor-without-majority.md), and the stalled range before it got no order. The manual leaves such a range to the operator, but in even seeds the campaign's operator
 acted only if every group was stalled. It also acts if the arbiter's range lacks an honest majority. The second range then converges, and the seed counts as the open bug. No verdict was changed.
+
+## The scripted supervisor did not end an interruption
+
+Once members refused writes after a restart until the supervisor had answered, seed 67 saved no write in one range for 5 minutes. The campaign's own supervisor ignored that request, so a group wrote again only when rotation had
+brought more than f new members. Most seeds passed that way, with few writes after a power cut. It answers now (`TestScriptedSupervisorLetsAGroupWriteAfterAPowerCut`). The product's supervisor was not affected.

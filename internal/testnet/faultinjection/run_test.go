@@ -3,6 +3,7 @@ package faultinjection
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,13 @@ func TestGroupThatTheProductHasWeakenedIsAFailure(t *testing.T) {
 	r.startNetwork()
 	r.waitUntil(faultDuration, func() bool { return false })
 	require.Regexp(t, "weakened group: .* has 2 faulty members of 4", r.monitor.Findings().Violation)
+}
+
+func TestScriptedSupervisorLetsAGroupWriteAfterAPowerCut(t *testing.T) {
+	r := newRun(1, nil)
+	r.genesisDepth, r.colluderSlots, r.listInterval = 0, 0, time.Hour
+	r.faults = []fault{{"power_cut", (*run).cutPower}}
+	require.Empty(t, r.execute().Violation)
 }
 
 func TestNoFaultExcusesAForgedRead(t *testing.T) {

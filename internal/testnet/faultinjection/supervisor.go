@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -43,6 +44,13 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	host.SetReceiver(s.transport.Receive)
 	s.router = routing.New(host, s.transport, mux, r.ring, routing.Options{})
 	rpc.Handle(mux, s.handleAnnouncement)
+	// Members that were interrupted acknowledge no write until they get this reply. The campaign reopens and restores no range.
+	rpc.Handle(mux, func(request *rpc.Request, _ *message.PuzzleRequest) {
+		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}})
+	})
+	rpc.Handle(mux, func(request *rpc.Request, _ *message.Registration) {
+		request.Reply(&message.RegistrationReply{Accepted: true, Source: request.Address})
+	})
 	s.serveCertifiedReads(mux)
 	for index := range uint64(1) << r.genesisDepth {
 		s.createGroup(keyspace.Prefix{}.Extend(index, r.genesisDepth))
