@@ -23,6 +23,9 @@ const (
 	maxSequenceLead = 750 << clockShift
 	// maxClockError limits how far a wrong local clock takes a sequence from the network time.
 	maxClockError = 4 * time.Second
+	// A clock needs a ballot beyond maxTrustedClockError if the votes deviate by at most maxHiddenDeviation. Another quorum
+	// may then see no deviation, and limit that clock around a median that is up to 2 s away.
+	maxTrustedClockError, maxHiddenDeviation = 2 * time.Second, 3 * time.Second
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
 	maxStepWhileAhead = 1 << 14
@@ -138,8 +141,9 @@ func (r *reservation) sampleClock() {
 	r.cancelSample = r.client.sequenceTimeQueries.awaitSample(r.key, r.deadline, func(sample timeSample, err error) {
 		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
 		clockError, deviation := sample.endedAt.wall.Sub(sample.median.Time), sample.median.EstimateDeviation()
-		// Votes that agree do not show that those of another quorum do.
-		r.isClockInDoubt = clockError.Abs() > maxClockError
+		// Votes that agree do not show that those of another quorum do. A slow query does not show that the clock is fast.
+		isNearLimit := sample.startedAt.wall.Sub(sample.median.Time) > maxTrustedClockError || clockError < -maxTrustedClockError
+		r.isClockInDoubt = clockError.Abs() > maxClockError || isNearLimit && deviation <= maxHiddenDeviation
 		// A clock that another quorum may leave as it is must not be limited, because its writer stores no ballot.
 		// The rounding and the age of the votes add to the deviation.
 		if deviation == 0 || clockError.Abs() > maxClockError+deviation+maxTimeVoteAge {

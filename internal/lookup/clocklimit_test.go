@@ -1,0 +1,72 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/knownbug"
+)
+
+// listMisorderedOffsets returns the errors of two equal clocks at which a failed put outranks one that comes a second later.
+// Three of seven members are wrong by skew. One device's quorum has them all, and the other's has only one.
+func listMisorderedOffsets(t *testing.T, skew time.Duration) (offsets []time.Duration) {
+	c := newCluster(t)
+	members := c.addMembers(7)
+	setLoopbackDelay(members...)
+	proof := c.startGroup("*", 1, members)
+	for _, p := range members[4:] {
+		p.SetClockOffset(skew)
+	}
+	runWithout := func(absent []*testPeer, device *testPeer, name string) *record.Record {
+		for _, p := range absent {
+			p.Pause()
+			defer p.Resume()
+		}
+		defer device.Kill()
+		outcome := c.startPut(device, c.owner, record.Record{Name: name}, WriteOptions{})
+		require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(outcome.attempts) > 0 }))
+		return outcome.attempts[0]
+	}
+	dropWrites(members, true)
+	for offset := -9 * time.Second; offset <= 9*time.Second; offset += 130 * time.Millisecond {
+		for index, absent := range [][2][]*testPeer{{members[:2], members[5:]}, {members[5:], members[:2]}} {
+			name, laptop, phone := fmt.Sprint("pointer", offset, index), c.addReader(proof), c.addReader(proof)
+			setLoopbackDelay(laptop, phone)
+			laptop.SetClockOffset(offset)
+			phone.SetClockOffset(offset)
+			// The devices learn which members are absent, so that the second put does not come later than necessary.
+			for deviceIndex, device := range []*testPeer{laptop, phone} {
+				for _, p := range absent[deviceIndex] {
+					p.Pause()
+				}
+				require.NoError(t, c.get(device, record.DeriveKey(c.owner.ID(), name)).Err)
+				for _, p := range absent[deviceIndex] {
+					p.Resume()
+				}
+			}
+			failed := runWithout(absent[0], laptop, name)
+			c.RunFor(time.Second)
+			if runWithout(absent[1], phone, name).Sequence <= failed.Sequence {
+				offsets = append(offsets, offset)
+			}
+		}
+	}
+	return offsets
+}
+
+func TestClocksThatAgreeKeepTheirOrderAroundTheirLimit(t *testing.T) {
+	for _, skew := range []time.Duration{-2 * time.Second, 900 * time.Millisecond, 2 * time.Second} {
+		require.Empty(t, listMisorderedOffsets(t, skew), "skew %s", skew)
+	}
+}
+
+func TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely(t *testing.T) {
+	offsets := listMisorderedOffsets(t, 8*time.Second)
+	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
+		require.Empty(t, offsets, "the failed put outranks the later one")
+	})
+}
