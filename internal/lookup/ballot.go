@@ -19,13 +19,8 @@ import (
 // failed. Members acknowledge one record for each sequence, so no two conditional writers get the same one.
 // spec/ballot.pml is the model.
 
-const (
-	ballotPrefix = ".pollen/ballot/"
-	// ballotExpiry has passed, so a ballot does not count as a live record of its range.
-	ballotExpiry = 1
-	// A put that yields to another writer waits for one to 1 + maxBackoffFactor times the duration of its attempt.
-	firstBackoffFactor, maxBackoffFactor = 2, 4
-)
+// A put that yields to another writer waits for one to 1 + maxBackoffFactor times the duration of its attempt.
+const firstBackoffFactor, maxBackoffFactor = 2, 4
 
 // errPreempted says that another writer has the same or a higher ballot.
 var errPreempted = fmt.Errorf("%w: another device is writing the same name", ErrUnavailable)
@@ -42,7 +37,7 @@ type Proposal struct {
 }
 
 func deriveBallotName(key keyspace.Key, era uint16) string {
-	return fmt.Sprintf("%s%d/%x", ballotPrefix, era, key[:])
+	return fmt.Sprintf("%s%d/%x", record.BallotPrefix, era, key[:])
 }
 
 // readBallot reads the ballot once, and passes it to followBallot.
@@ -80,7 +75,7 @@ func (r *reservation) followBallot(retryDelay time.Duration) {
 	if err == nil {
 		// Two writers of one sequence must sign different ballots.
 		nonce := binary.BigEndian.AppendUint64(nil, c.env.Random().Uint64())
-		proposal.Ballot = &record.Record{Owner: *r.owner, Name: r.ballotName, Sequence: moveToEra(proposal.Sequence, r.ballot.era), ExpiresAt: ballotExpiry, Value: nonce}
+		proposal.Ballot = &record.Record{Owner: *r.owner, Name: r.ballotName, Sequence: moveToEra(proposal.Sequence, r.ballot.era), ExpiresAt: record.BallotExpiry, Value: nonce}
 		proposal.isContended = r.ballot.Record != nil && latest > getVersion(r.seen.Record).Sequence
 	}
 	r.finish(proposal, err)

@@ -52,7 +52,7 @@ func dropWrites(members []*testPeer, isDropping bool) {
 	for _, p := range members {
 		p.intercept = func(request *rpc.Request) bool {
 			write, isWrite := request.Message.(*message.Write)
-			return isWrite && isDropping && !strings.HasPrefix(write.Records[0].Name, ballotPrefix)
+			return isWrite && isDropping && !strings.HasPrefix(write.Records[0].Name, record.BallotPrefix)
 		}
 	}
 }

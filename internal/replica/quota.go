@@ -53,12 +53,13 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// rateAccount names the volume of one owner in a range, that of the whole range, or its new keys.
+// rateAccount names the volume of one owner in a range, that of the whole range, its new keys, or its free ballots.
 type rateAccount struct {
-	prefix       keyspace.Prefix
-	owner        identity.ID
-	isWholeRange bool
-	countsKeys   bool
+	prefix        keyspace.Prefix
+	owner         identity.ID
+	isWholeRange  bool
+	countsKeys    bool
+	countsBallots bool
 }
 
 // quota holds a token bucket for each account that was charged recently.
@@ -89,6 +90,20 @@ func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Pr
 	if fill > freeFill && delay > 0 {
 		q.addDelay(now, account, delay)
 	}
+}
+
+// takeFreeBallot reports whether a new ballot in prefix may count for nothing. The write that needs it may add no bytes to
+// its own range. No member can check that, so these keys have a KeyRate of their own.
+func (q *quota) takeFreeBallot(now time.Duration, prefix keyspace.Prefix) bool {
+	account := rateAccount{prefix: prefix, countsBallots: true}
+	bucket := q.getBucket(account)
+	isTaken := bucket.Take(now, q.limits.KeyRate)
+	q.buckets.Add(account, bucket)
+	return isTaken
+}
+
+func (c change) isNewBallot() bool {
+	return c.newKeyCount == 1 && len(c.records) == 1 && c.records[0].IsBallot()
 }
 
 // isRefusedAt reports whether a range at fill has no space for c.

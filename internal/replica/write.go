@@ -191,6 +191,9 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 		return message.VoteSaved, 0
 	}
 	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
+	if fill > freeFill && planned.isNewBallot() && v.quota.takeFreeBallot(v.env.Now(), membership.Config.Prefix) {
+		planned.newKeyCount, planned.growth = 0, 0
+	}
 	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}

@@ -89,6 +89,26 @@ func TestFullRangeAcceptsWritesThatAddNoBytes(t *testing.T) {
 	}
 }
 
+func TestFullRangeAcceptsNewBallotsAtTheKeyRate(t *testing.T) {
+	f, limits := newFixture(t), DefaultLimits()
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1}))
+	limits.MaxRecordCount, limits.KeyRate.Burst = 1, 4
+	f.voter.SetLimits(limits)
+	buildBallot := func(index int) record.Record {
+		return record.Record{Name: fmt.Sprint(record.BallotPrefix, index), Sequence: 1, ExpiresAt: record.BallotExpiry, Value: make([]byte, 8)}
+	}
+	live, large := buildBallot(0), buildBallot(0)
+	live.ExpiresAt, large.Value = 0, make([]byte, 9)
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(live))
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(large))
+	for index := range 4 {
+		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(index)))
+	}
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(buildBallot(4)))
+	f.RunFor(limits.KeyRate.Interval)
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(4)))
+}
+
 func TestVolumeOfOneOwnerDemandsNoWorkOfOthers(t *testing.T) {
 	f := newFixture(t)
 	limits := DefaultLimits()
