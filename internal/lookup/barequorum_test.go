@@ -74,3 +74,25 @@ func TestClientWithAJitteryLinkResumesAtOnceAfterAnOutage(t *testing.T) {
 		c.RunFor(5 * time.Second)
 	}
 }
+
+func TestClientWithALossyLinkResumesSoonAfterAStall(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(16)
+	reader := addJitteryReader(c, members, 0.03)
+	killPeers(members[:5])
+	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
+	for stall := range 8 {
+		for _, member := range members[5:] {
+			member.Pause()
+			member.SetReceiveDelay(time.Second)
+			c.After(3*time.Second, member.Resume)
+			c.After(4*time.Second, func() { member.SetReceiveDelay(0) })
+		}
+		// The reads of the stall and the next 4 s may time out behind each other.
+		for range 16 {
+			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(GetResult) {})
+			c.RunFor(time.Second / 2)
+		}
+		require.Zero(t, countFailedReads(c, reader, 30*time.Second), "stall %d", stall)
+	}
+}

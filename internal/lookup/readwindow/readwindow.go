@@ -49,6 +49,10 @@ func (s *Set) openRange(route *routing.Route) *rangeWindows {
 	windows, found := s.ranges.Get(route.Config.Prefix)
 	if !found {
 		windows = &rangeWindows{newSemaphore(s.env, MaxRangeReads), newSemaphore(s.env, maxRangeWrites), saturation{env: s.env, transport: s.transport}}
+		windows.saturation.onEnded = func() {
+			windows.reads.endPause()
+			windows.writes.endPause()
+		}
 		s.ranges.Add(route.Config.Prefix, windows)
 	}
 	windows.saturation.route = route

@@ -108,6 +108,11 @@ func (p *permit) pauseGrants(succeeded bool, loadDelay time.Duration) {
 	}
 }
 
+func (s *semaphore) endPause() {
+	s.pauseFactor, s.resumesAt = 0, 0
+	s.scheduleGrants()
+}
+
 // release ends or withdraws the claim. It is idempotent.
 func (p *permit) release(succeeded bool) {
 	if p == nil || p.isReleased {
