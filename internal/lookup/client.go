@@ -60,6 +60,7 @@ type Client struct {
 	windows   *readwindow.Set
 	collector *collection.Collector
 	writes    *writequeue.Queue
+	work      workQueue
 	// writeLatency is the smoothed duration of a write call.
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.

@@ -24,8 +24,34 @@ type solver struct {
 	candidate uint64
 	// bits is the current goal, or zero while the solver is idle.
 	bits uint8
-	// resumeAt is when the next slice may run.
-	resumeAt time.Duration
+	// isQueued is set while the batch waits in the workQueue, and mayRun once its turn has come.
+	isQueued, mayRun bool
+}
+
+// workQueue gives the batches of a client one slice each in turn, and leaves the event loop workSliceDelay between two.
+type workQueue struct {
+	waiting   []*batch
+	isRunning bool
+}
+
+func (q *workQueue) add(b *batch) {
+	b.solver.isQueued, q.waiting = true, append(q.waiting, b)
+	if !q.isRunning {
+		q.isRunning = true
+		b.client.env.After(0, q.runSlice)
+	}
+}
+
+func (q *workQueue) runSlice() {
+	q.waiting = slices.DeleteFunc(q.waiting, func(b *batch) bool { return b.call.IsDone() })
+	if q.isRunning = len(q.waiting) > 0; !q.isRunning {
+		return
+	}
+	b := q.waiting[0]
+	b.solver.isQueued, b.solver.mayRun, q.waiting = false, true, q.waiting[1:]
+	b.call.Advance()
+	// The time is constant during a callback, so only a later one can count the delay from the end of the slice.
+	b.client.env.After(0, func() { b.client.env.After(workSliceDelay, q.runSlice) })
 }
 
 // reviewWork runs one slice of the proof of work that a quorum needs, if any, and starts the next
@@ -38,18 +64,16 @@ func (b *batch) reviewWork() {
 		}
 		s.challenge = message.DeriveWorkChallenge(b.call.GetTarget().Config().Ref, b.call.GetDigest())
 	}
-	if b.client.env.Now() < s.resumeAt {
-		return
-	}
-	for range workSliceSize {
+	for index := 0; s.mayRun && index < workSliceSize; index++ {
 		if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
-			b.write.Work, s.bits = s.candidate, 0
+			b.write.Work, s.bits, s.mayRun = s.candidate, 0, false
 			b.call.StartRound(b.call.GetTarget().Config().Size())
 			return
 		}
 	}
-	s.resumeAt = b.client.env.Now() + workSliceDelay
-	b.client.env.After(workSliceDelay, b.call.Advance)
+	if s.mayRun = false; !s.isQueued {
+		b.client.work.add(b)
+	}
 }
 
 // findDemandedBits returns the work that completes a quorum, as far as honest members can have

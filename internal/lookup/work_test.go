@@ -1,0 +1,43 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+)
+
+// Hashes take no virtual time, so the duration of the writes is that of the delays between their slices.
+func TestConcurrentProofsOfWorkLeaveTheEventLoopTimeBetweenAllSlices(t *testing.T) {
+	const demandedBits = 17
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	writer, solutions := c.addReader(proof), map[string]uint64{}
+	corrupt(members, func(query message.Query) (message.Vote, *record.Record) {
+		write := query.(*message.Write)
+		if write.Work == 0 {
+			return message.Vote{Status: message.VoteNeedsWork, Ref: proof.Config().Ref, WorkBits: demandedBits}, nil
+		}
+		solutions[write.Records[0].Name] = write.Work
+		return message.Vote{Status: message.VoteSaved, Ref: proof.Config().Ref}, nil
+	})
+	setLoopbackDelay(append(members, writer)...)
+	startedAt, pendingCount := c.Now(), 16
+	for index := range pendingCount {
+		writer.client.Write([]*record.Record{c.signValue(fmt.Sprint("file", index), 1)}, WriteOptions{}, func(err error) {
+			require.NoError(t, err)
+			pendingCount--
+		})
+	}
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return pendingCount == 0 }))
+	var delaySum time.Duration
+	for _, hashCount := range solutions {
+		delaySum += time.Duration(hashCount/workSliceSize) * workSliceDelay
+	}
+	require.GreaterOrEqual(t, c.Now()-startedAt, delaySum)
+}
