@@ -32,7 +32,7 @@ A model tester of this fix found two faults:
 | Through one peer, a failed conditional write of a signed record replaced a later successful one whose sequence had been taken first | A conditional signed record gets 409 below any sequence that the peer has read or sent | `TestWriteThatRequiresTheNewestSequenceFailsBelowAFailedOne`, `TestConditionalWriteOfASignedRecordBelowItsBaseFails` |
 
 The next model tester found that this check also counted numbers that were only handed out, so the writers of a name that is ahead refused each other (`TestUnsentReservationRefusesNoConditionalRecord`). It also missed a failed
-record with the same sequence and a higher hash (`TestConditionalRecordFailsBelowAFailedOneWithItsSequence`). The peer compares sent versions. After a restart it knows only their sequences, and refuses every tie. That also refuses a number that was reserved before the restart, so its signer must take a new one.
+record with the same sequence and a higher hash (`TestConditionalRecordFailsBelowAFailedOneWithItsSequence`). The peer compares sent versions. After a restart it knows only their sequences, and refuses every tie. A third model tester found that this refused a number that was only reserved before the restart, so a reservation logs the number below its own (`TestReservationFromBeforeARestartServesAConditionalRecord`).
 
 ## Cost
 

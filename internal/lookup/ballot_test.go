@@ -486,6 +486,15 @@ func TestUnsentReservationRefusesNoConditionalRecord(t *testing.T) {
 	require.NoError(t, c.writeNewest(writer, c.signValue("list", first)))
 }
 
+func TestReservationFromBeforeARestartServesAConditionalRecord(t *testing.T) {
+	c, log := newCluster(t), newMemorySequenceLog()
+	proof := c.startGroup("*", 1, c.addMembers(4))
+	writer := c.startWriter(proof, log)
+	reserved := c.reserveSequence(writer, record.DeriveKey(c.owner.ID(), "list"))
+	writer.Kill()
+	require.NoError(t, c.writeNewest(c.startWriter(proof, log), c.signValue("list", reserved)))
+}
+
 func TestConditionalRecordFailsBelowAFailedOneWithItsSequence(t *testing.T) {
 	c, log := newCluster(t), newMemorySequenceLog()
 	members := c.addMembers(4)

@@ -82,7 +82,8 @@ func (s *sentSequences) markAttempted(key keyspace.Key, version record.Version) 
 // logSequence passes sequence to onDone once the reservations after a restart outrank it. Its write may never
 // come, or come through another client, so the log keeps it only until every limited clock has passed it.
 func (r *reservation) logSequence(sequence uint64, onDone func(uint64, error)) {
-	e, sent, reserved := r.client.env, &r.client.sent, SentSequence{r.key, sequence}
+	// After a restart, each entry counts as sent, and would refuse a conditional record with this very sequence. A later step is at least minStep.
+	e, sent, reserved := r.client.env, &r.client.sent, SentSequence{r.key, sequence - 1}
 	isPending := true
 	finish := func(err error) {
 		if !isPending {
@@ -104,7 +105,7 @@ func (r *reservation) logSequence(sequence uint64, onDone func(uint64, error)) {
 			sent.keepHighest(reserved)
 		} else {
 			e.After(reservationRetention, func() {
-				if sent.highest[newKeyInEra(r.key, sequence)] != sequence {
+				if sent.highest[newKeyInEra(r.key, sequence)] != reserved.Sequence {
 					sent.log.Remove(reserved)
 				}
 			})
