@@ -3,15 +3,13 @@
 A model tester of histories and a model's design review found it. B reaches one member and fails. A, with the same sequence and a lower hash, is saved. Repair orders by hash,
 so B replaces A, and a second publish of B finds it at every member and is reported as saved.
 
-## Partly fixed
+## The first fix
 
 A store marks an entry that has replaced another with the same sequence, and its member refuses to acknowledge that record. The publish fails as superseded, with an
 unknown outcome. Test: `TestRivalOfASavedRecordIsNotReportedAsSaved`. Cost: one more index lookup for each stored record, and a tied record cannot be repeated; write a higher sequence.
 
-## Open
-
-The mark does not reach new members, and a restart after a compaction loses it (`TestRivalOfASavedRecordIsNotReportedAsSavedByNewMembers`). Members without it hold exactly what
-they would hold had B alone been saved, and then a repeated publish of B must succeed. So no rule of the client or the member can fix the rest.
+That mark did not reach new members, and a restart after a compaction lost it. Members without it hold exactly what they would hold had B alone been saved, and then a repeated publish of B must succeed.
+So evidence of the tie has to travel.
 
 | Option, on paper | Why not |
 |---|---|
@@ -32,6 +30,21 @@ Among new builds it worked: the test above passed through seven handoffs. Beside
 
 A capability would delay the first such record, and a separate entry for the evidence would spare old readers. Neither removes the records again, so a rollback of the release would still lose every range that has one.
 That leaves a new datagram version, and a stop of all peers. We did not take that step for what it gains, a status code: B is by then the latest version, and durable.
+
+## Evidence beside the record
+
+A second model developer kept the evidence out of the versions, digests and checkpoints. A store that replaces a record in a tie keeps the loser's signed header in a state blob, which 770dcd6 ignores. Each repair session
+sends up to four such headers to its partner, in a new message kind. A member that holds the winner verifies the header, and keeps it too. A faulty source can withhold it, but the next partner brings it.
+It is deleted when the winner is replaced or has expired.
+
+`TestRivalOfASavedRecordIsNotReportedAsSavedByNewMembers` failed before, and passes. internal/store/rival_test.go and internal/statesync/rival_test.go cover restarts, the limit and forged headers.
+On real processes, the second publish got 409 after all four members had been replaced, and a repeat without a tie got 200. A client of 770dcd6 read the key, and so did everyone while all eight peers were rolled back to it in turn.
+
+**Cost.** While a range has such a record, each member sends one more datagram in each session, every 10 s. A store keeps at most 1,024 headers. The winner of a tie cannot be published again even if it is the one that was saved,
+because one member's evidence reaches all.
+
+**Open.** A quorum without the evidence still acknowledges B (`TestRivalOfASavedRecordIsNotReportedAsSavedByMembersThatHaveJustCopiedIt`): members of 770dcd6, new ones for a few sessions, or stores at the limit. An ordinary handoff replaces
+too few members for that. To close it, a takeover would have to wait for the evidence of a quorum, which members of 770dcd6 never send.
 
 ## No rule keeps B from replacing A
 

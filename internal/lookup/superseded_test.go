@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // A recovery from the four members that lack the newer version would make the refused record the latest one.
@@ -77,4 +78,16 @@ func TestRivalOfASavedRecordIsNotReportedAsSaved(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	c.requireRecord(c.addReader(writer.router.Find(other.Key())), other)
 	require.NoError(t, c.write(writer, c.signValue("pointer", 8)))
+}
+
+// Members learn of a tie only in a repair session after they have copied its winner, and those of 770dcd6 never do.
+func TestRivalOfASavedRecordIsNotReportedAsSavedByMembersThatHaveJustCopiedIt(t *testing.T) {
+	c := newCluster(t)
+	members, successors := c.addMembers(4), c.addMembers(4)
+	rival := c.saveAndReplaceRival(c.addReader(c.startGroup("*", 1, members)), members)
+	c.storeRecord(rival, successors)
+	err := c.write(c.addReader(c.startGroup("*", 2, successors)), rival)
+	knownbug.ExpectFailure(t, "two records with one sequence were saved", func(t require.TestingT) {
+		require.Error(t, err, "two records with one sequence were saved")
+	})
 }

@@ -210,6 +210,8 @@ func (r *recorder) exerciseMembership() {
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RestoreRequest{Token: 1})
 	// Only a group with few reachable members sends this.
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
+	// Only a member that has seen two records with one sequence sends this.
+	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RivalNotice{})
 	// Only a member with a slow disk sends this.
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
 	// The arbiter may have ordered the recovery before the operator could reserve it.

@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func (n *testNetwork) publishRecord(r *record.Record) (err error) {
@@ -38,8 +37,5 @@ func TestRivalOfASavedRecordIsNotReportedAsSavedByNewMembers(t *testing.T) {
 		n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(member.key.ID()) < 0 })
 	}
 	require.Equal(t, rivals[1].Value, n.get("pointer").Record.Value)
-	err := n.publishRecord(rivals[1])
-	knownbug.ExpectFailure(t, "two records with one sequence were saved", func(t require.TestingT) {
-		require.Error(t, err, "two records with one sequence were saved")
-	})
+	require.ErrorIs(t, n.publishRecord(rivals[1]), lookup.ErrSuperseded, "two records with one sequence were saved")
 }

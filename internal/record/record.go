@@ -149,6 +149,11 @@ func (r *Record) Verify(networkID [32]byte) error {
 	if err := r.validateFields(); err != nil {
 		return err
 	}
+	return r.VerifySignature(networkID)
+}
+
+// VerifySignature checks only that the owner has signed the header of r, which need not have its value.
+func (r *Record) VerifySignature(networkID [32]byte) error {
 	if !r.Owner.Verify(r.buildSignedMessage(networkID), r.Signature) {
 		return fmt.Errorf("%w: signature does not match owner %s in this network", ErrInvalid, r.Owner)
 	}

@@ -102,6 +102,7 @@ func New(options Options) *Service {
 	s := &Service{options, map[message.CheckpointRoot]*publication{}, map[keyspace.Prefix]*rangeCopy{}, NewSummarizer(), lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets)}
 	rpc.Handle(s.Mux, s.handleSummaryRequest)
 	rpc.Handle(s.Mux, s.handleBatchRequest)
+	rpc.Handle(s.Mux, s.handleRivalNotice)
 	return s
 }
 

@@ -32,6 +32,7 @@ func Open(disk Disk) (*Store, error) {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.fingerprints = contents.Fingerprints
+	s.markContestedEntries()
 	return s, nil
 }
 

@@ -53,8 +53,7 @@ type Entry struct {
 	// Size is the length of the record's encoding.
 	Size   uint32
 	Pruned bool
-	// IsContested says that the record has replaced another one with the same sequence. Only the log
-	// shows that, so it is lost at a restart after a compaction, and not copied to other stores.
+	// IsContested says that the record has replaced another one with the same sequence, here or in another store. See AddRival.
 	IsContested bool
 	// isHeader marks a record that only prevents a replay: a tombstone, a revocation or a pruned record.
 	isHeader bool
@@ -85,9 +84,15 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 		return false, err
 	}
 	entry := describeRecord(r)
+	var rival *record.Record
 	if current, found := s.Lookup(entry.Key); found {
 		if current.Version.Compare(entry.Version) >= 0 {
 			return false, nil
+		}
+		if current.Version.Sequence == entry.Version.Sequence {
+			if rival, err = s.Get(entry.Key); err != nil {
+				return false, err
+			}
 		}
 		s.scheduleErasure(MaxErasureDelay)
 	}
@@ -95,6 +100,9 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 		s.beforePut()
 	}
 	s.indexRecord(entry, s.appendChange(frameRecord, r))
+	if rival != nil {
+		s.AddRival(rival)
+	}
 	return true, nil
 }
 
