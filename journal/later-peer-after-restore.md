@@ -45,6 +45,7 @@ The second replaces the expected failure `TestKeyReplacementExcludesAChainFromTh
 **What remains.**
 
 - A restored group without a quorum needs a recovery, which a supervisor that has adopted an abandoned configuration refuses (`TestKnownBugLaterPeerPreventsTheRecoveryOfARestoredMajority`). The key replacement prevents that.
+  No fix was built: the supervisor would have to order a successor of a configuration that it knows to be replaced, and that refusal is what keeps old members from forking a range whose newer group is only cut off.
 - Without a quorum on this release, the group refuses writes. Letting it write would bring the bug back. [Wrong clocks](restore-beside-wrong-clocks.md) have that effect only if the supervisor's is wrong too.
   The third tester saw an epoch every few seconds then, and health that alternated with `ok`. So a group pauses between attempts, and only accepted writes end `read_only`.
 - Wrong clocks can misorder two restores, or a restore and a reopening (`TestSecondRestoreOutranksOneWithAQuorumOfFastClocks`). Nothing else orders histories that know nothing of each other. One fast proposer sufficed at first,

@@ -15,7 +15,7 @@
 | Equal stores cost under 500 bytes | 563 | `TestComparisonOfEqualStoresCostsUnder500Bytes` |
 | A certified read needs under 64 datagrams | 71, the recorded cost of [22 witnesses](witness-threshold.md) | `TestCertifiedReadsNeedFewerDatagramsThanAQuorum` |
 | f wrong clocks cause no second query for an expiry | They do, since a [majority decides](expiry-majority.md) | `TestExpiryNeedsNoCheckBesideFaultLimitLiars` |
-| A restored peer is a member again within a minute, without spares | Its new identity is on no list yet | `TestRestoredPeerTakesAVacantSlotWithinAMinute` |
+| A restored peer is a member again within a minute, without spares | It is one after 75 s, of which 60 are the probation of its new identity. Nothing tells that identity from one that a colluder has created, so the probation stays | `TestRestoredPeerTakesAVacantSlotWithinAMinute` |
 | A writer's correct clock decides its sequence, although six of seven members' clocks are hours fast | It follows their median, two hours ahead | `TestCorrectClockDecidesTheSequenceIfTheMembersClocksDisagree` |
 
 ## Restored or replaced, and passing
