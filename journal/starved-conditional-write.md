@@ -8,7 +8,7 @@
 so the condition holds where the write takes effect, even if a later put has replaced it already. It must still have the highest ballot, which shows that no conditional write has.
 `spec/ballot.pml` has the rule, and a counterexample for any other number. A lead over the clock would have replaced ordinary puts unseen.
 
-**Test.** `TestFrequentPutsStarveNoConditionThatAlwaysHolds` failed before.
+**Test.** `TestFrequentPutsStarveNoConditionThatAlwaysHolds` failed before. My first version also let a first attempt go below a newer version, which could be an earlier failed write (`TestConditionalPutOutranksAFailedWriteThatOnlyItsSecondReadFinds`).
 
 **Open.** If the frequent puts use ballots too, because the name is ahead or their clock is wrong, each outranks the ballot of the conditional write (`TestFrequentPutsWithBallotsStarveNoConditionThatAlwaysHolds`).
 The register keeps only the highest ballot, which can hide a conditional one. A second register for those would cost each conditional write another key and range.

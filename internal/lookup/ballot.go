@@ -107,7 +107,8 @@ type ballotState struct {
 	hasYielded bool
 	// preemptedSequence is the latest sequence that the key has passed while the condition held, or zero.
 	preemptedSequence uint64
-	// followsBase says that the sequence is the successor of the version on which the condition held first in this attempt.
+	// followsBase says that the key has preempted an earlier attempt, and that the sequence is the successor of the version
+	// on which the condition held first in this one. A first attempt rather outranks a newer version, which may be a failed write.
 	followsBase bool
 }
 
@@ -127,7 +128,7 @@ func (p *put) proposeSequence() {
 			p.moveWindowClaim(p.key)
 			p.finishAttempt(errPreempted)
 		default:
-			p.ballot.followsBase = proposal.Sequence == getVersion(r.seen.Record).Sequence+1
+			p.ballot.followsBase = r.preemptedSequence != 0 && proposal.Sequence == getVersion(r.seen.Record).Sequence+1
 			p.storeBallot(*proposal.Ballot)
 		}
 	}

@@ -120,3 +120,18 @@ func TestFrequentPutsWithBallotsStarveNoConditionThatAlwaysHolds(t *testing.T) {
 	require.Empty(t, outcome.attempts)
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, outcome.err) })
 }
+
+// The name is ahead, so the first sequence is the successor of its base too.
+func TestConditionalPutOutranksAFailedWriteThatOnlyItsSecondReadFinds(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer, base := c.addReader(c.startGroup("*", 1, members)), c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(base, members)
+	failed := c.signValue(base.Name, base.Sequence+minContendedStep)
+	outcome := c.runPut(writer, record.Record{Name: base.Name}, WriteOptions{Condition: func(GetResult) error {
+		c.storeRecord(failed, members[2:])
+		return nil
+	}})
+	require.NoError(t, outcome.err)
+	require.Greater(t, outcome.attempts[0].Sequence, failed.Sequence)
+}
