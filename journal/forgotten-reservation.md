@@ -28,7 +28,8 @@ The supervisor then reserves that configuration like an order, which the arbiter
 **Cost.** After a restore, a recovered group waits for its countersignature until its neighbour has taken a list. That list goes first once the registry has refilled, about 5 minutes after the start. Meanwhile it serves with a longer proof, and a stalled neighbour needs `ring recover`, as the status says.
 The barrier costs each group one more epoch, at its first recovery after the restore. There is a new state entry, which 770dcd6 ignores.
 
-**What remains.** A change of the supervisor's key removes the marks, because a revoked proof needs its countersignature at once. So the fork is possible if the key is also replaced before the barrier. A restore from a disk image is not detected.
+**What remains.** A revocation of the supervisor's key ends the marks. The arbiter's proof is then invalid without a countersignature, so it could neither serve nor take in members, and two such groups would wait for each other for ever.
+So the fork is possible if the key is also revoked before the barrier (`TestKnownBugRevocationAfterARestoreLetsARecoveredArbiterOrderARival`). Closing that needs a countersignature that proves a group without letting it order, which is a new format. A restore from a disk image is not detected.
 
 ## Three leads from reading
 

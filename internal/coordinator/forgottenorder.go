@@ -3,7 +3,9 @@ package coordinator
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -12,7 +14,7 @@ import (
 // arbiter until the range before that has taken a new list, which no forgotten order replaces. It then reserves that
 // configuration like an order, so that the arbiter refuses the requests of all earlier ones. See spec/recovered_arbiter.pml.
 
-// forgottenOrderStatePrefix marks such arbiters. The value is the supervisor's key: after a change of that, their proofs may be invalid
+// forgottenOrderStatePrefix marks such arbiters. The value is the supervisor's key: once that is revoked, their proofs are invalid
 // without a countersignature, and they could take no list.
 const forgottenOrderStatePrefix = "supervisor/forgotten-order/"
 
@@ -41,8 +43,12 @@ func (s *Supervisor) knowsReservedOrder(arbiter keyspace.Prefix) bool {
 
 // mayHaveForgottenOrder reports whether g has the mark of markForgottenOrder.
 func (s *Supervisor) mayHaveForgottenOrder(g *group) bool {
-	id := s.key.ID()
-	return g.ref.Generation > 0 && g.prefix().Length > 0 && bytes.Equal(s.store.State(buildForgottenOrderStateName(g.prefix())), id[:])
+	if g.ref.Generation == 0 || g.prefix().Length == 0 {
+		return false
+	}
+	mark := s.store.State(buildForgottenOrderStateName(g.prefix()))
+	hasMarked := func(id identity.ID) bool { return bytes.Equal(mark, id[:]) }
+	return hasMarked(s.key.ID()) || slices.ContainsFunc(s.network.PreviousSupervisorKeys, hasMarked)
 }
 
 // replaceForgottenOrder removes the mark of arbiter once the configuration of previous, the group before it in the table, can stand for that order.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -119,6 +120,28 @@ func TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival(t *testing.T) {
 	crashPeers(r.listMembers(r.waitUntilHealthy(5 * time.Minute)[0])[:3])
 	r.waitUntilHealthy(2 * time.Minute)
 	r.serveFor(time.Second)
+}
+
+// The arbiter's proof is invalid without a countersignature of the new key, so the supervisor cannot withhold that.
+func TestKnownBugRevocationAfterARestoreLetsARecoveredArbiterOrderARival(t *testing.T) {
+	r := startRivalRequests(t)
+	colluder := r.recoverArbiterWithoutReservation()
+	r.restoreSupervisorFromKey()
+	r.RunFor(time.Minute)
+	nextKey := identity.NewKey(identity.Seed{5})
+	r.parameters.Supervisor.ID, r.parameters.PreviousSupervisorKeys = nextKey.ID(), []identity.ID{supervisorKey.ID()}
+	r.restartSupervisorWithKey(nextKey)
+	r.RunFor(time.Minute)
+	require.Nil(t, r.requestRival(colluder), "while the earlier key is valid")
+
+	r.parameters.PreviousSupervisorKeys = nil
+	r.restartSupervisorWithKey(nextKey)
+	r.RunFor(time.Minute)
+	r.second.Stalled = ring.Countersign(nextKey, r.stalled)
+	order := r.requestRival(colluder)
+	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
+		require.False(t, r.first.IsRivalOf(order), "the arbiter has ordered a rival")
+	})
 }
 
 func TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -22,14 +23,16 @@ import (
 func shortenLeases(timing *ring.Timing) { timing.Lease = time.Minute }
 
 // restartSupervisor starts a new supervisor process on the disk that the previous one has left.
-func (n *testNetwork) restartSupervisor() {
+func (n *testNetwork) restartSupervisor() { n.restartSupervisorWithKey(supervisorKey) }
+
+func (n *testNetwork) restartSupervisorWithKey(key *identity.Key) {
 	n.supervisorHost.Kill()
 	n.supervisorDisk.Crash()
 	n.supervisorHost = n.AddHost("supervisor", n.makeAddress(0))
 	n.supervisorDisk.SetEnv(n.supervisorHost)
 	supervisorStore, err := store.Open(n.supervisorDisk)
 	require.NoError(n.t, err)
-	n.supervisor, err = coordinator.New(coordinator.Options{Env: n.supervisorHost, Network: n.parameters, Key: supervisorKey, Store: supervisorStore})
+	n.supervisor, err = coordinator.New(coordinator.Options{Env: n.supervisorHost, Network: n.parameters, Key: key, Store: supervisorStore})
 	require.NoError(n.t, err)
 	n.supervisorHost.SetReceiver(n.supervisor.Receive)
 }
