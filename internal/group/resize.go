@@ -147,10 +147,12 @@ func (m *membership) allowsResize(transition message.Transition) bool {
 		// An arbiter does not yield while a recovery that it ordered for the sibling is open.
 		isOrderOpen := isMergeable && m.config.Order != nil && m.config.Order.Newest.Prefix.Overlaps(m.sibling.Prefix) &&
 			m.sibling.Compare(m.config.Order.Newest) <= 0
-		// After an order for its own range, even one that came too late, a group could not confirm a
+		// After a plan or an order for its own range, even one that came too late, a group could not confirm a
 		// yield, and the arbiter would refuse to recover both halves. It yields in a later epoch.
+		// A locked yield may be decided elsewhere, so it stays due.
+		hasPlanned := len(m.recoveryPlans) > 0 && m.agreement.GetState().Lock == nil
 		isSiblingServing := env.IsRecent(m.siblingServedAt, m.env.Now(), m.timing.repair)
-		return isMergeable && m.sibling.MergePrepared && isSiblingServing && !lacksReservation && !isOrderOpen && m.ordered == nil
+		return isMergeable && m.sibling.MergePrepared && isSiblingServing && !lacksReservation && !isOrderOpen && m.ordered == nil && !hasPlanned
 	case message.TransitionMerge:
 		return m.yielded != nil && !lacksReservation
 	default:

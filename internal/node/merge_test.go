@@ -150,3 +150,27 @@ func TestMergeThatNoMemberCanDescribeCompletes(t *testing.T) {
 	require.Zero(t, n.waitUntilHealthy(20*time.Second, hasGroupCount(1))[0].Generation)
 	n.serveFor(time.Second)
 }
+
+func TestUpperHalfThatHasSignedARecoveryPlanMergesWithoutARecovery(t *testing.T) {
+	n, configs := startDisjointGroups(t, 1)
+	n.addPeers(3)
+	lower, upper := configs[0], configs[1]
+	n.sendList(lower, ring.ResizeMerge, n.listMembers(lower))
+	require.True(t, n.RunUntil(5*time.Minute, func() bool {
+		return n.hasMembership(func(status group.Status) bool { return status.Config.MergePrepared && status.State == "active" })
+	}))
+	absent, isRequested := n.listMembers(upper)[:3], false
+	crashPeers(absent)
+	n.sendList(upper, ring.ResizeMerge, n.peers[14:])
+	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isRequest := m.(*message.OrderRequest)
+		isRequested = isRequested || isRequest
+		return isRequest
+	}
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return isRequested }))
+	n.restartPeers(absent)
+	n.RunFor(30 * time.Second)
+	n.isCallDropped = nil
+	require.Zero(t, n.waitUntilHealthy(5*time.Minute, hasGroupCount(1))[0].Generation)
+	n.serveFor(time.Second)
+}
