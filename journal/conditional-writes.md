@@ -33,6 +33,7 @@ A model tester of this fix found two faults:
 
 The next model tester found that this check also counted numbers that were only handed out, so the writers of a name that is ahead refused each other (`TestUnsentReservationRefusesNoConditionalRecord`). It also missed a failed
 record with the same sequence and a higher hash (`TestConditionalRecordFailsBelowAFailedOneWithItsSequence`). The peer compares sent versions. After a restart it knows only their sequences, and refuses every tie. A third model tester found that this refused a number that was only reserved before the restart, so a reservation logs the number below its own (`TestReservationFromBeforeARestartServesAConditionalRecord`).
+The next one showed that a conditional put then took exactly the reserved number, so a restart skips one more (`TestConditionalPutAfterARestartOutranksAReservation`).
 
 ## Cost
 

@@ -11,7 +11,9 @@ The test of the newest version alone would starve a put beside a device that wri
 
 **Tests.** `TestFailedPutInheritsNoLeadFromAnUnconfirmedRecord` covers the three sources, and failed for each. `TestContinuousPutsOfAFastClockStarveNoOtherPut` fails if later versions prolong the wait. The tester's script passes.
 
-**Cost.** A put within seconds of such a failed write waits for up to 9 s, or fails unsent.
+The next model tester found that the wait covered only leads of 9 s, while a clock is not limited up to 16 s if one member's is far off. It covers 22 s, and the test has that case too. A larger lead is that of a write without a ballot.
+
+**Cost.** A put within seconds of such a failed write waits for as long as that is ahead, usually under 9 s and at most 22 s, or fails unsent.
 
 **Limits.** In that script C's own failed write then replaces the deletions, as it does without A: clocks that disagree are ordered only after 10 s. To shorten that, every put would have to read a ballot.
 Colluders that vote for the record and later retract can make it look confirmed, if enough honest members hold it to make 22 with them.

@@ -67,7 +67,7 @@ func (r *reservation) followBallot(retryDelay time.Duration) {
 	c := r.client
 	latest := moveToEra(getVersion(r.ballot.Record).Sequence, r.seen.era)
 	known := max(r.findKnown(), latest)
-	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxClockWait.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
+	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxClockLead.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
 		r.retryAfter(retryDelay)
 		return
 	}

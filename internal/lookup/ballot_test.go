@@ -495,6 +495,19 @@ func TestReservationFromBeforeARestartServesAConditionalRecord(t *testing.T) {
 	require.NoError(t, c.writeNewest(c.startWriter(proof, log), c.signValue("list", reserved)))
 }
 
+func TestConditionalPutAfterARestartOutranksAReservation(t *testing.T) {
+	c, log := newCluster(t), newMemorySequenceLog()
+	members := c.addMembers(4)
+	proof, stored := c.startGroup("*", 1, members), c.signValue("list", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	writer := c.startWriter(proof, log)
+	reserved := c.reserveSequence(writer, stored.Key())
+	writer.Kill()
+	outcome := c.runPut(c.startWriter(proof, log), record.Record{Name: stored.Name}, requireVersion(stored))
+	require.NoError(t, outcome.err)
+	require.Greater(t, outcome.attempts[0].Sequence, reserved)
+}
+
 func TestConditionalRecordFailsBelowAFailedOneWithItsSequence(t *testing.T) {
 	c, log := newCluster(t), newMemorySequenceLog()
 	members := c.addMembers(4)

@@ -14,19 +14,20 @@ import (
 )
 
 func TestFailedPutInheritsNoLeadFromAnUnconfirmedRecord(t *testing.T) {
-	for _, source := range []string{"read of the put", "earlier get", "own write"} {
+	// A clock is left as it is up to 16 s ahead if the votes deviate widely.
+	for source, lead := range map[string]time.Duration{"read of the put": maxClockError, "earlier get": maxClockError, "own write": maxClockError, "wide deviation": 16 * time.Second} {
 		t.Run(source, func(t *testing.T) {
 			c := newCluster(t)
 			members := c.addMembers(4)
 			setLoopbackDelay(members...)
 			proof := c.startGroup("*", 1, members)
 			laptop, phone := c.addReader(proof), c.addReader(proof)
-			unconfirmed := c.signValue("pointer", convertToSequence(c.WallTime().Add(maxClockError)))
+			unconfirmed := c.signValue("pointer", convertToSequence(c.WallTime().Add(lead)))
 			c.storeRecord(unconfirmed, members[3:])
 			absent := members[3]
 			dropWrites(members, true)
 			switch source {
-			case "read of the put":
+			case "read of the put", "wide deviation":
 				absent = members[0]
 			case "earlier get":
 				members[0].Pause()
@@ -36,8 +37,8 @@ func TestFailedPutInheritsNoLeadFromAnUnconfirmedRecord(t *testing.T) {
 				laptop.client.Write([]*record.Record{unconfirmed}, WriteOptions{Timeout: time.Second}, func(error) {})
 			}
 			absent.Pause()
-			failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
-			require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(failed.attempts) > 0 }))
+			failed := c.startPut(laptop, c.owner, record.Record{Name: "pointer"}, WriteOptions{Timeout: time.Minute})
+			require.True(t, c.RunUntil(time.Minute, func() bool { return len(failed.attempts) > 0 }))
 			require.Greater(t, failed.attempts[0].Sequence, unconfirmed.Sequence)
 			laptop.Kill()
 			absent.Resume()

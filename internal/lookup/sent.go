@@ -45,6 +45,8 @@ func (c *Client) UseSequenceLog(log SequenceLog, loaded []SentSequence) {
 	c.sent.log = log
 	for _, sequence := range loaded {
 		c.sent.keepHighest(sequence)
+		// The entry of a reservation is one below its sequence.
+		c.markReserved(sequence.Key, sequence.Sequence+1)
 		c.sent.markAttempted(sequence.Key, record.Version{Sequence: sequence.Sequence, Hash: [16]byte(bytes.Repeat([]byte{0xff}, 16))})
 	}
 }
@@ -82,7 +84,7 @@ func (s *sentSequences) markAttempted(key keyspace.Key, version record.Version) 
 // logSequence passes sequence to onDone once the reservations after a restart outrank it. Its write may never
 // come, or come through another client, so the log keeps it only until every limited clock has passed it.
 func (r *reservation) logSequence(sequence uint64, onDone func(uint64, error)) {
-	// After a restart, each entry counts as sent, and would refuse a conditional record with this very sequence. A later step is at least minStep.
+	// After a restart, each entry counts as sent, and would refuse a conditional record with this very sequence.
 	e, sent, reserved := r.client.env, &r.client.sent, SentSequence{r.key, sequence - 1}
 	isPending := true
 	finish := func(err error) {

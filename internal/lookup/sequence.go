@@ -32,6 +32,8 @@ const (
 	// maxClockWait covers the lead of the fastest writer's sequences over the slowest one's clock. clockWaitMargin
 	// leaves room for a random step after that wait.
 	maxClockWait, clockWaitMargin = 2*maxClockError + time.Second, 250 * time.Millisecond
+	// maxClockLead covers the lead of a clock that the widest deviation leaves as it is, 16 s, over one that needs no ballot.
+	maxClockLead = 22 * time.Second
 	// toleratedLead causes no wait. A limited clock advances in whole seconds, so the client's own burst exceeds
 	// maxSequenceLead a little. Another clock that agrees has passed both a second later.
 	toleratedLead = 100 << clockShift
