@@ -14,4 +14,8 @@ The rule is part of the derivation, so all members agree on it. A veto of the pr
 
 **Test.** `TestListFromAnotherSideOfAPartitionDoesNotShrinkTheGroup` fails without the fix. Both seeds pass with it.
 
-**Cost.** If the list omits a running member, and a sampled peer has left since, a slot stays vacant until the next list. In that state, members of 770dcd6 derive another successor for a single group, so a mixed group waits for that list.
+**Cost.** If the list omits a running member, and a sampled peer has left since, a slot stays vacant until the next list.
+
+**A regression**, found by a model tester on real processes: in that state, members of 770dcd6 derived another successor. A single group with three of them among seven decided nothing until its next list, although it served.
+The rule applies only to a list with former candidates, which a group gets only if at most f members run that release (`TestOnlyAListWithFormerCandidatesKeepsASlotForAnOmittedMember`).
+A group with more of them has no protection from such a list. One with fewer still waits for the next list if its other running members are no quorum.

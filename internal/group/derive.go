@@ -137,9 +137,13 @@ func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 		}
 		a.next.Members = append(a.next.Members, member)
 	}
-	if a.unfilled != 0 {
-		a.removeUnfilled(max(int(a.list.Size), a.countKnownPeers(), current.Size()-replacementLimit))
+	minSize := max(int(a.list.Size), current.Size()-replacementLimit)
+	// A short list has its sample once in the reserve, and former candidates only if a quorum can use them. Without
+	// those, the group needs members of release 770dcd6, which do not count the peers.
+	if hasFormerCandidates := len(a.list.Candidates) > a.list.ReserveStart()+int(a.list.Size); hasFormerCandidates && a.unfilled != 0 {
+		minSize = max(minSize, a.countKnownPeers())
 	}
+	a.removeUnfilled(minSize)
 }
 
 // countKnownPeers returns the number of peers that the supervisor has sampled, or that hold a filled slot. It exceeds the size

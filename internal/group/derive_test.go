@@ -73,6 +73,18 @@ func TestGroupShrinksOnlyToTheSizeInItsList(t *testing.T) {
 	require.Equal(t, 7, assignSlots(config, list, proposal, 2).next.Size())
 }
 
+// The list samples members 0 to 5, of which the last has crashed since. Member 6 runs.
+func TestOnlyAListWithFormerCandidatesKeepsASlotForAnOmittedMember(t *testing.T) {
+	config, list := buildGroup(7), buildList(10, 6, 6)
+	for index := range list.Candidates {
+		list.Candidates[index].ID = config.Members[index%6].ID
+	}
+	proposal := &message.Proposal{Vacant: 1 << 5}
+	require.Equal(t, 6, DeriveMembers(config, list, proposal).Size(), "the size that release 770dcd6 derives")
+	list.Candidates = append(list.Candidates, config.Contact(6))
+	require.Equal(t, 7, DeriveMembers(config, list, proposal).Size())
+}
+
 func TestGroupAtMostDoubles(t *testing.T) {
 	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).next.Size())
 }
