@@ -8,6 +8,7 @@
 
 **Test.** `TestDepartedReferencesDoNotKeepTheRateLow`.
 
-**Cost.** With fewer than three references, only the upload limit paces the peer, as it does after a start.
+**Cost.** With fewer than three references, only the upload limit paces the peer, as it does after a start. A model tester asked whether a really congested uplink could stay in that state.
+By reading it cannot: the next answered call to any reachable peer, such as a keepalive, supplies a reference.
 
 Running peers had [a related failure](mutual-throttling.md).

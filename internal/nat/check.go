@@ -24,6 +24,9 @@ const (
 	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
 	dialBackDelay = 400 * time.Millisecond
 
+	// maxRelayOutage is the time without any relay after which a peer that passes new ports claims its address.
+	maxRelayOutage = 5 * time.Minute
+
 	// One in untestedDivisor first checks without a dial-back publishes its address, and all do
 	// once the backoff has reached maxUntestedInterval, which takes three retries.
 	untestedDivisor     = 8
@@ -42,6 +45,8 @@ type check struct {
 	isDialing bool
 	// usesNewPorts is true once the observers are the dialers.
 	usesNewPorts bool
+	// passesNewPorts is true if their dial-backs have arrived.
+	passesNewPorts bool
 	// isLastResort publishes address if the network seems to have no relay.
 	isLastResort bool
 }
@@ -73,9 +78,8 @@ func (m *Monitor) startCheck() {
 func (c *check) assignRoles() (observers []ring.Contact) {
 	var unmapped, failed []ring.Contact
 	for _, seedPeer := range c.seedPeers {
-		isBootstrapPeer := c.options.IsBootstrapAddress != nil && c.options.IsBootstrapAddress(seedPeer.Address)
 		switch link := c.transport.GetLink(seedPeer.ID); {
-		case !isBootstrapPeer && !isMappingPossible(c.env, link.LastSentWithAnyKey):
+		case !c.isBootstrapAddress(seedPeer.Address) && !isMappingPossible(c.env, c.getLastSent(seedPeer)):
 			unmapped = append(unmapped, seedPeer)
 		case link.FailureCount > 0:
 			failed = append(failed, seedPeer)
@@ -93,6 +97,16 @@ func (c *check) assignRoles() (observers []ring.Contact) {
 	}
 	observers = append(observers, failed...)
 	return observers[:min(len(observers), maxObservers)]
+}
+
+// getLastSent returns the time of the latest datagram to the ID or the address of peer.
+func (c *check) getLastSent(peer ring.Contact) time.Duration {
+	sentAt, _ := c.transport.GetAddressUse(peer.Address)
+	return max(sentAt, c.transport.GetLink(peer.ID).LastSent)
+}
+
+func (c *check) isBootstrapAddress(address netip.AddrPort) bool {
+	return c.options.IsBootstrapAddress != nil && c.options.IsBootstrapAddress(address)
 }
 
 // collectObservations calls all seed peers, and reports in their order those whose reply has an address.
@@ -203,11 +217,12 @@ func (c *check) isUnsolicited(d *dialer, source netip.AddrPort) bool {
 	if c.usesNewPorts {
 		return source.Addr() == d.Address.Addr() && !slices.ContainsFunc(c.seedPeers, func(seedPeer ring.Contact) bool { return seedPeer.Address == source })
 	}
-	return source == d.Address && !isMappingPossible(c.env, max(c.transport.GetLink(d.ID).LastSentWithAnyKey, c.restartedAt))
+	return source == d.Address && !isMappingPossible(c.env, max(c.getLastSent(d.Contact), c.restartedAt))
 }
 
 // requestDialBacksFromNewPorts makes each observer dial back itself. In a small network, mappings to all other peers
-// may exist. A firewall has one for each remote port, but a NAT may pass all ports of a contacted host.
+// may exist. Most firewalls have one for each remote port, but many NATs pass all ports of a contacted host. So a translated
+// address is tested only if the network file names it.
 func (c *check) requestDialBacksFromNewPorts() {
 	observers := c.filterByAddress(c.address)
 	c.usesNewPorts, c.dialers = true, nil
@@ -237,12 +252,19 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
-	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && !c.isTranslated(c.address) {
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (!c.isTranslated(c.address) || c.isBootstrapAddress(c.address)) {
 		c.requestDialBacksFromNewPorts()
 		return
 	}
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
+	if c.usesNewPorts && dialedCount > 0 {
+		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable
+		if isReachable && !c.isBootstrapAddress(c.address) {
+			// A firewall that filters only by remote host passes them too, so they refute no earlier result.
+			dialedCount = 0
+		}
+	}
 	// Most NATs filter, so a translated address that was never dialed is the last resort.
 	isDoubtful := !c.wasDialed && !c.contact.IsReachable() && c.mappedPort == 0 && c.isTranslated(c.address)
 	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested(isDoubtful) {
@@ -251,7 +273,7 @@ func (c *check) evaluateDialBacks() {
 	}
 	switch {
 	case dialedCount == 0:
-		isReachable = c.contact.IsReachable() || !c.wasDialed && !isDoubtful
+		isReachable = c.contact.IsReachable() || !c.wasDialed && !c.blocksNewPorts && !isDoubtful
 		settled = c.settled && isReachable == c.contact.IsReachable() && (!isReachable || c.address == c.contact.Address)
 		c.isLastResort = isDoubtful
 	case isReachable && settled:
@@ -260,7 +282,7 @@ func (c *check) evaluateDialBacks() {
 		// Faulty dialers can spoil one check, and a withdrawn address costs each group an epoch.
 		isReachable, settled = true, false
 	}
-	c.wasDialed = c.wasDialed || dialedCount > 0
+	c.wasDialed = c.wasDialed || dialedCount > 0 && !c.usesNewPorts
 	if isReachable {
 		c.finishCheck(c.address, c.filterByAddress(c.address), settled)
 	} else {
@@ -287,7 +309,8 @@ func (c *check) selectRelays(settled bool) {
 		}
 	}
 	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, c.getAcceptedAddress, func(relays []observation) {
-		if len(relays) == 0 && c.isLastResort && !c.hasMetRelay {
+		hasLostAllRelays := c.passesNewPorts && len(c.contact.Relays) == 0 && c.env.Now()-c.relayedAt > maxRelayOutage
+		if len(relays) == 0 && (c.isLastResort && !c.hasMetRelay || hasLostAllRelays) {
 			c.finishCheck(c.address, c.filterByAddress(c.address), false)
 		} else {
 			c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)

@@ -68,6 +68,10 @@ type Monitor struct {
 	mappedPort  uint16
 	// wasDialed is set once any check has had a dialer, or from the start with Options.WasRelayed.
 	wasDialed, hasLostAddress bool
+	// blocksNewPorts is set while the latest dial-backs from new ports have not arrived.
+	blocksNewPorts bool
+	// relayedAt is the start of the Monitor, or the end of the latest check that began with relays.
+	relayedAt time.Duration
 	// hasMetRelay is set once any peer has answered as a relay, which shows that the network is not new.
 	hasMetRelay bool
 	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
@@ -96,6 +100,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
 		determined: options.PublicAddress.IsValid(),
 		wasDialed:  options.WasRelayed,
+		relayedAt:  e.Now(),
 	}
 	if options.WasRelayed {
 		m.restartedAt = e.Now()
@@ -181,6 +186,9 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 		m.retryCheck(maxOfflineInterval)
 	default:
 		m.retryCheck(maxCheckInterval)
+	}
+	if len(m.contact.Relays) > 0 {
+		m.relayedAt = m.env.Now()
 	}
 	hasChanged := !m.determined || !contact.Equal(m.contact)
 	m.contact, m.determined, m.partners, m.settled = contact, true, partners, settled

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -45,7 +46,9 @@ func startFirewallNetwork(options Options, isPassing func(packet virtual.Packet,
 		n.servers = append(n.servers, startPeer(index, Options{PublicAddress: virtual.MakeAddress(index)}))
 	}
 	options.FindSeedPeers = func(int) []ring.Contact { return []ring.Contact{n.servers[0].contact, n.servers[1].contact} }
-	options.IsBootstrapAddress = func(netip.AddrPort) bool { return true }
+	if options.IsBootstrapAddress == nil {
+		options.IsBootstrapAddress = func(address netip.AddrPort) bool { return address != subjectAddress }
+	}
 	n.subject = startPeer(2, options).Monitor
 	return n
 }
@@ -68,13 +71,40 @@ func TestContactFollowsTheFirewallWithoutUnmappedPeers(t *testing.T) {
 	require.True(t, n.RunUntil(2*settledCheckInterval, func() bool { return len(n.subject.contact.Relays) == 2 }))
 }
 
-func TestPublicPeerThatWasRelayedClaimsItsAddressAtOnce(t *testing.T) {
-	require.True(t, startFirewallNetwork(Options{WasRelayed: true}, passAll).becomesReachable(decisionTimeout))
+// refuseRelaying makes the servers relay for nobody, like a supervisor.
+func (n *firewallNetwork) refuseRelaying() {
+	for _, server := range n.servers {
+		rpc.Handle(server.mux, func(request *rpc.Request, _ *message.RelayRequest) { request.Reply(&message.RelayReply{}) })
+	}
+}
+
+// A firewall that filters only by remote host passes all ports of both servers.
+func TestPeerThatWasRelayedClaimsItsAddressOnlyAfterALongOutageOfAllRelays(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	require.False(t, n.becomesReachable(time.Hour))
+	n.refuseRelaying()
+	require.False(t, n.becomesReachable(maxRelayOutage))
+	require.True(t, n.becomesReachable(2*time.Minute))
+}
+
+func isNeverLocal(netip.Addr) bool { return false }
+
+func TestBootstrapPeerBehindAOneToOneNATClaimsItsAddress(t *testing.T) {
+	options := Options{WasRelayed: true, IsLocalAddress: isNeverLocal, IsBootstrapAddress: func(netip.AddrPort) bool { return true }}
+	require.True(t, startFirewallNetwork(options, passAll).becomesReachable(decisionTimeout))
+}
+
+func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passAll)
+	n.refuseRelaying()
+	isReachable := n.becomesReachable(time.Hour)
+	require.Empty(t, n.subject.contact.Relays)
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
 }
 
 // An address-restricted NAT passes all ports of both servers.
 func TestNewPortsConfirmNoTranslatedAddress(t *testing.T) {
-	n := startFirewallNetwork(Options{IsLocalAddress: func(netip.Addr) bool { return false }}, passAll)
+	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passAll)
 	require.False(t, n.becomesReachable(time.Hour))
 }
 

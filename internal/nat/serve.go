@@ -26,7 +26,8 @@ func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
 	rpc.Handle(mux, func(request *rpc.Request, m *message.DialRequest) { forwardDialRequest(t, request, m) })
 	rpc.Handle(mux, func(request *rpc.Request, m *message.DialOrder) {
 		// The target may have forgotten a mapping to this peer, for example in a restart.
-		isUnsolicited := !isMappingPossible(e, t.GetLink(m.Target.ID).LastReceived)
+		_, receivedAt := t.GetAddressUse(m.Target.Address)
+		isUnsolicited := !isMappingPossible(e, max(receivedAt, t.GetLink(m.Target.ID).LastReceived))
 		shouldDial := isUnsolicited && rpc.IsInScope(request.Address.Addr(), m.Target.Address.Addr())
 		if shouldDial {
 			for range dialBackCopyCount {

@@ -104,7 +104,6 @@ func (s *socketState) selectEndpoint(datagram []byte) *Endpoint {
 
 // mergeEphemeralLink adds what the ephemeral key has learned about peer to the view of the primary key.
 func mergeEphemeralLink(view *rpc.Link, peer *link) {
-	view.LastSentWithAnyKey = max(view.LastSent, peer.lastSent)
 	switch {
 	case peer.lastReceived > view.LastReceived:
 		view.RTT, view.LastReceived, view.FailureCount = cmp.Or(peer.rtt.smoothed, view.RTT), peer.lastReceived, peer.failureCount

@@ -87,7 +87,8 @@ func TestEphemeralTrafficCountsForMappingsAndNotForHeartbeats(t *testing.T) {
 	require.NoError(t, n.runCall(client, server.getContact(), newPayload(10), ephemeralOptions).err)
 	view := client.GetLink(server.Self())
 	require.Zero(t, view.LastSent)
-	require.NotZero(t, view.LastSentWithAnyKey)
+	sentAt, _ := client.GetAddressUse(server.host.Address())
+	require.NotZero(t, sentAt)
 	require.NotZero(t, view.LastReceived)
 	require.Equal(t, testRTT, view.RTT)
 }

@@ -187,6 +187,7 @@ func (t *Endpoint) transmit(first *outgoing, now time.Duration) (size int) {
 	t.uplink.pacer.ChargeBytes(now, size)
 	t.probe.sentBytes += size
 	t.stats.countSent(first.transfer.name, size-bundledBytes, 1, 1)
+	t.openAddressUse(first.address).sentAt = now
 	t.env.Send(first.address, datagram)
 	return size
 }
