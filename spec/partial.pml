@@ -8,7 +8,7 @@
  * saved the new record, so that takes no complete vote, and a member may still be pruning for the checkpoint.
  *
  * Checked: no read misses either saved record, no rival of the old record is saved, and the sources of
- * the next handoff hold the new one.
+ * the next handoff, or of a catch-up, hold the new one.
  */
 #define HONEST 31
 #define COLLUDER_COUNT 2
@@ -62,5 +62,7 @@ end:	do
 	/* Members without the old record vote for its absence, and acknowledge a rival with its sequence. */
 	:: assert(!can_decide(~complete))
 	:: assert(!is_saved || !can_decide(~holders) && count_votes(frozen & ~snapshot_holders) < QUORUM)
+	/* A restarted member that has the old record catches up from any quorum of voters. */
+	:: assert(!is_saved || count_votes(voters & ~holders) < QUORUM)
 	od
 }

@@ -8,7 +8,7 @@ import (
 
 // A recovered configuration serves before its newcomers have copied the range, because its proof already
 // shows that no predecessor has a quorum. A newcomer gives partial votes, which vouch only for its own
-// acknowledgements. It is a source for those after a freeze or a promise, like any member. Agreement and
+// acknowledgements. It is a source for those in a catch-up, and after a freeze or a promise. Agreement and
 // certificates still need a quorum of ready members. A member that is late in an ordinary handoff does the same
 // once the predecessor has retired, or else each slow copy would cost a vote. spec/partial.pml checks that.
 

@@ -31,6 +31,10 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	if m == nil || !m.config.Prefix.Covers(prefix) || m.isAwaitingConfirmation() {
 		return statesync.SourceRefused
 	}
+	// A member that catches up is ready, so it needs only the acknowledgements of a quorum.
+	if successor == (message.Tag{}) && m.votesPartially() {
+		return statesync.SourceRunning
+	}
 	if isTakeover(scope) {
 		v := g.views[successor]
 		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || !m.ready && m.standsForOmitted(v) {

@@ -73,6 +73,39 @@ func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
 	n.requireAllSaved()
 }
 
+// One survivor has missed the latest writes, so it must fetch those from the others.
+func TestRestartedSurvivorsCatchUpFromPartialVoters(t *testing.T) {
+	n, newcomers := recoverWithoutCopies(t)
+	n.delayCopies(newcomers, 10*time.Minute)
+	survivors := slices.DeleteFunc(n.listMembers(n.client.Router.Routes()[0].Config()), (*testPeer).votesPartially)
+	restarted := survivors[:5]
+	crashPeers(restarted[:1])
+	n.writeAll()
+	crashPeers(restarted[1:])
+	n.restartPeers(restarted)
+	isCatchingUp := func(peer *testPeer) bool {
+		_, isVoting := peer.Groups.SelectMembership(deriveKey(buildName(0)), ring.Ref{})
+		return !isVoting
+	}
+	require.True(t, n.RunUntil(30*time.Second, func() bool { return !slices.ContainsFunc(restarted, isCatchingUp) }))
+	for name, value := range n.saved {
+		stored, err := restarted[0].Groups.Store().Get(deriveKey(name))
+		require.NoError(t, err)
+		require.Equal(t, value, string(stored.Value))
+	}
+	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).votesPartially))
+	n.requireAllSaved()
+}
+
+// A restarted newcomer may have lost acknowledgements, and gets them back only with its copy.
+func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
+	n, newcomers := recoverWithoutCopies(t)
+	n.delayCopies(newcomers, 2*time.Minute)
+	crashPeers(newcomers)
+	n.restartPeers(newcomers)
+	expectSlowRead(t, n.measureRead(n.client, 10*time.Minute))
+}
+
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.
 func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
 	n := startNetwork(t, 32, 16, 0, disableResizes, disableRotation)
