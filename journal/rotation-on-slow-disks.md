@@ -22,4 +22,9 @@ That passed on virtual time, and still failed on real processes with 12 s for ea
 **Test.** `TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery` failed on 6 of 6 seeds without either part, and passes on 12 of 12. With 5 slow disks among 11 real peers, a group of 9, and 5 or 12 s for each fsync,
 4 of 4 runs had a recovery and failed gets before, and none of 4 after.
 
-**Cost.** One new message, which 770dcd6 ignores: a datagram to each member for each slow statement. Up to f slow disks beside dead or silent members can still cause a recovery (`TestFewSlowDisksBesideDeadMembersNeedNoRecovery`).
+**Cost.** One new message, which 770dcd6 ignores: a datagram to each member for each slow statement.
+
+**A regression**, which a model tester found by reading: a report counted for 5 minutes after its disk had recovered, and delayed the report of a real stall by up to 4 minutes. The first fast statement withdraws it. `TestDisksThatAreFastAgainDelayNoRecovery` fails without that.
+
+**Open.** Up to f slow disks beside dead or silent members can still cause a recovery (`TestFewSlowDisksBesideDeadMembersNeedNoRecovery`). Counting suspects as slow would end that, and was not built. Colluders that cost a quorum together with
+dead members could then claim slow disks, and postpone the recovery by 4 minutes. That is worse than a needless recovery, which stops reads for about 10 s.

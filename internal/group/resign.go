@@ -54,10 +54,11 @@ func (g *Manager) checkDisk() {
 }
 
 // recordSyncDelay keeps the time for which a Sync has waited for the disk. It tells the other members of a long
-// one, or else those with fast disks would take the wait for a stall.
+// one, or else those with fast disks would take the wait for a stall, and of the first short one after it.
 func (m *membership) recordSyncDelay(delay time.Duration) {
+	wasSlow := m.manager.disk.syncDelay > m.timing.overdue
 	m.manager.disk.syncDelay = min(delay, maxSyncDelay)
-	if delay > m.timing.overdue {
+	if wasSlow || delay > m.timing.overdue {
 		m.sendToMembers([]*ring.Config{m.config}, &message.SlowDisk{DelayMillis: uint16(m.manager.disk.syncDelay.Milliseconds())})
 	}
 }

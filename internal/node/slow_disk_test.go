@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
@@ -57,4 +60,27 @@ func TestFewSlowDisksBesideDeadMembersNeedNoRecovery(t *testing.T) {
 	n.requireAllSaved()
 	generation := n.findMaxGeneration()
 	knownbug.ExpectFailure(t, "number of recoveries", func(t require.TestingT) { require.Zero(t, generation, "number of recoveries") })
+}
+
+// No precommit arrives in the first agreement after the disks have recovered.
+func TestDisksThatAreFastAgainDelayNoRecovery(t *testing.T) {
+	n, members := startGroupOf16(t)
+	crashPeers(members[:1])
+	slow, usualDelay := members[1:8], members[1].disk.SyncDelay
+	for _, peer := range slow {
+		peer.disk.SyncDelay = 28 * time.Second
+	}
+	n.waitUntilHealthy(10 * time.Minute)
+	for _, peer := range slow {
+		peer.disk.SyncDelay = usualDelay
+	}
+	n.RunFor(30 * time.Second)
+	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isPull := m.(*message.Pull)
+		return isPull || findStatement(m, ring.ClaimPrecommit) != nil
+	}
+	crashPeers(members[8:9])
+	require.True(t, n.RunUntil(2*time.Minute, func() bool {
+		return slices.ContainsFunc(members[15].Groups.Statuses(), func(status group.Status) bool { return status.Stalled })
+	}))
 }
