@@ -66,3 +66,6 @@ acted only if every group was stalled. It also acts if the arbiter's range lacks
 
 Once members refused writes after a restart until the supervisor had answered, seed 67 saved no write in one range for 5 minutes. The campaign's own supervisor ignored that request, so a group wrote again only when rotation had
 brought more than f new members. Most seeds passed that way, with few writes after a power cut. It answers now (`TestScriptedSupervisorLetsAGroupWriteAfterAPowerCut`). The product's supervisor was not affected.
+
+Seed 25 showed the same with the product's supervisor when the timers of probes changed. Only 7 of 14 slots answered, so the supervisor postponed the order, as it must in an even partition.
+That supervisor's operator acts in the same case, if the status advises `ring recover`.

@@ -27,7 +27,7 @@ At twice that rate, blobs still fell under 1% on 2 of 9 seeds of an intermediate
 **Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
 
 **Cost.** After an overload, a client's pauses take up to about 15 s to end (computed). The first version, which trusted the load signal alone, lost the majority in 0 of 12 surges of lookups, but failed clients with lossy links.
-The first test above passes with its seed, and would not with about one seed in ten.
+The first test above [failed on some seeds](probe-timeout-at-a-load-peak.md).
 
 **Wrong guesses.**
 

@@ -129,7 +129,7 @@ func (d *Detector) Probe(contact ring.Contact) {
 	peer.isProbing, peer.probedAt = true, o.Env.Now()
 	// A peer that answers late on purpose must not start one search after another.
 	if !peer.isSuspect() && !env.IsRecent(peer.slowAt, o.Env.Now(), slowHeartbeatCount*o.Heartbeat) {
-		peer.cancelOverdue = overload.StartTimer(o.Env, o.Transport, o.OverdueDelay, overload.Fallback, func() {
+		peer.cancelOverdue = overload.StartTrackingTimer(o.Env, o.Transport, o.OverdueDelay, overload.Fallback, func() {
 			peer.isOverdue = true
 			o.OnOverdue()
 		})
@@ -143,8 +143,9 @@ func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 	o := d.options
 	timeout := overload.ExtendTimeout(o.Transport, o.ProbeTimeout, overload.Fallback) << attempt
 	deadline := o.Env.Now() + timeout
-	// Only a new suspicion is worth retransmissions.
-	o.Transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect()}, func(_ message.Message, err error) {
+	var cancelTimer env.Cancel
+	handleResult := func(_ message.Message, err error) {
+		cancelTimer.Stop()
 		now, lastReceived := o.Env.Now(), o.Transport.GetLink(contact.ID).LastReceived
 		isHeard := lastReceived > peer.probedAt
 		wasPaused := now-deadline > overload.ExtendTimeout(o.Transport, o.OverdueDelay, overload.Fallback)
@@ -162,7 +163,16 @@ func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 			peer.needsReply = isHeard
 			d.finishProbe(peer, true)
 		}
-	})
+	}
+	// Only a new suspicion is worth retransmissions.
+	cancelCall := o.Transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect()}, handleResult)
+	if attempt == 0 && timeout > o.ProbeTimeout {
+		// The first attempt ends early if the load falls.
+		cancelTimer = overload.StartTrackingTimer(o.Env, o.Transport, o.ProbeTimeout, overload.Fallback+overload.Reply, func() {
+			cancelCall()
+			handleResult(nil, rpc.ErrTimeout)
+		})
+	}
 }
 
 func (d *Detector) finishProbe(peer *health, isSuspect bool) {
@@ -212,6 +222,13 @@ func (d *Detector) filterSlots(config *ring.Config, condition func(*health) bool
 // ListSuspects returns the members of config that have probably failed.
 func (d *Detector) ListSuspects(config *ring.Config) ring.Slots {
 	return d.filterSlots(config, (*health).isSuspect)
+}
+
+// ListUnresponsive returns the suspects in config, and the members whose probes only the load keeps from timing out.
+func (d *Detector) ListUnresponsive(config *ring.Config) ring.Slots {
+	return d.filterSlots(config, func(peer *health) bool {
+		return peer.isSuspect() || peer.isProbing && d.options.Env.Now()-peer.probedAt > d.options.ProbeTimeout
+	})
 }
 
 // ListRecentlySilent returns the suspects of less than maxAge that have not announced their departure.

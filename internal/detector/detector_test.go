@@ -160,3 +160,14 @@ func TestSuspectThatCompletesABatchStartsAProbeOfAllMembers(t *testing.T) {
 	require.True(t, m.RunUntil(heartbeat, func() bool { return m.detector.ListSuspects(m.config).Has(40) && !m.watcher.IsSearching() }))
 	require.Equal(t, earlier|simultaneous, m.detector.ListSuspects(m.config))
 }
+
+// The other members answer at once, so the peak only delays the suspicion while it lasts.
+func TestProbeThatStartsAtAPeakOfTheLoadEndsAfterIt(t *testing.T) {
+	m := startMember()
+	m.loadDelay, m.replyDelays[0] = time.Second, noReply
+	m.detector.Probe(m.config.Contact(0))
+	require.Zero(t, m.collectSuspects(2*probeTimeout))
+	require.Equal(t, ring.Slots(1), m.detector.ListUnresponsive(m.config))
+	m.loadDelay = 200 * time.Millisecond
+	require.Equal(t, ring.Slots(1), m.collectSuspects(probeTimeout))
+}

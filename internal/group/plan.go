@@ -84,8 +84,8 @@ func (m *membership) reviewPlan() {
 	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
 	timeout := m.timing.batch
 	switch {
-	case m.hasManyVacancies(proposal) && len(uncapped.chosen) > 0:
-		// The learners copy no faster for waiting, and more members may fail.
+	case m.isSlackLow(proposal.Vacant|m.detector.ListUnresponsive(m.config)) && len(uncapped.chosen) > 0:
+		// The learners copy no faster for waiting, and more members may fail. Under load, a vacancy lags far behind its failure.
 		areCopied, timeout = haveAnswered, m.timing.repair
 	case m.config.IsListExhausted() && !next.IsListExhausted():
 		// Writes are refused until this epoch.
@@ -131,10 +131,14 @@ func (m *membership) expectsVacancies(proposal *message.Proposal) bool {
 	return m.watcher.IsSearching() || isRecent && m.listAccused()&^proposal.Vacant != 0
 }
 
-// hasManyVacancies reports whether a third of the slack is gone. Undetected crashes and silent
-// colluders may have taken another third.
 func (m *membership) hasManyVacancies(proposal *message.Proposal) bool {
-	return proposal.Vacant.Count() > (m.config.FaultLimit()+1)/3
+	return m.isSlackLow(proposal.Vacant)
+}
+
+// isSlackLow reports whether missing holds a third of the slack. Undetected crashes and silent
+// colluders may have taken another third.
+func (m *membership) isSlackLow(missing ring.Slots) bool {
+	return missing.Count() > (m.config.FaultLimit()+1)/3
 }
 
 // hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members

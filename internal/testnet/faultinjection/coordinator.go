@@ -59,13 +59,15 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 }
 
 // recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself. It leaves
-// out the groups that have taken a list since the restore, whatever the status says.
+// out the groups that have taken a list since the restore, whatever the status says. It also acts beside an arbiter without a majority.
 func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
 	for _, group := range supervisor.Status().Groups {
 		predatesRestore := func(config *ring.Config) bool {
 			return config.Prefix.Overlaps(group.Ref.Prefix) && config.ListNumber < r.product.restoredListNumber
 		}
-		if strings.Contains(group.NextStep, "The supervisor was restored") && slices.ContainsFunc(r.monitor.ListCurrent(), predatesRestore) {
+		isLeftByRestore := strings.Contains(group.NextStep, "The supervisor was restored") && slices.ContainsFunc(r.monitor.ListCurrent(), predatesRestore)
+		lacksArbiter := strings.Contains(group.NextStep, "ring recover") && r.lacksMajority(group.Ref.Prefix.NextKey())
+		if isLeftByRestore || lacksArbiter {
 			supervisor.Recover(group.Ref.Prefix, 0, func(successor ring.Ref, err error) {
 				r.log("operator ran ring recover", "successor", successor, "error", err)
 			})

@@ -32,6 +32,10 @@ func (b freeAuditBackend) SetPreloading(isPreloading bool) (isBypassed bool) {
 // runOverload runs a scenario of testdata/overload. With a positive cpuSlowdown, all its peers share one core.
 func runOverload(t *testing.T, name string, cpuSlowdown float64, adjust ...func(*scenario.Scenario)) *report.Report {
 	t.Parallel()
+	return simulateOverload(t, name, cpuSlowdown, adjust...)
+}
+
+func simulateOverload(t *testing.T, name string, cpuSlowdown float64, adjust ...func(*scenario.Scenario)) *report.Report {
 	loaded, err := scenario.Load("testdata/overload/" + name + ".toml")
 	require.NoError(t, err)
 	for _, change := range adjust {
@@ -98,9 +102,15 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 
 // 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
 func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
-	check := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Events[1].Duration = 90 * time.Second }).Check
-	require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
-	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.Zero(t, check.LostWrites, "unreadable saved writes") })
+	t.Parallel()
+	hasLostWrites := false
+	// The group survives on about one seed in six.
+	for seed := uint64(1); seed <= 6 && !hasLostWrites; seed++ {
+		check := simulateOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Seed, s.Events[1].Duration = seed, 90*time.Second }).Check
+		require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
+		hasLostWrites = check.LostWrites > 0
+	}
+	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.False(t, hasLostWrites, "unreadable saved writes") })
 }
 
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
