@@ -112,8 +112,8 @@ type Supervisor struct {
 	entryChecker *entryChecker
 	// ringLearnedAt is the time by which every peer has named its configurations to a restarted supervisor.
 	ringLearnedAt time.Duration
-	// restoresLearnedAt is the time by which each restored group has announced its generation to a restored supervisor.
-	restoresLearnedAt time.Duration
+	// relearningSince is when a supervisor that lacks part of its history began to learn the ring, or zero.
+	relearningSince time.Duration
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -153,9 +153,6 @@ func New(options Options) (*Supervisor, error) {
 	mux := new(rpc.Mux)
 	s.Transport.SetHandler(mux.Dispatch)
 	s.router = routing.New(e, s.Transport, mux, network, routing.Options{MaxRoutes: maxRoutes, OnLearn: s.learn})
-	if s.store.IsRestored() {
-		s.restoresLearnedAt = e.Now() + network.Timing.Heartbeat
-	}
 	if err := s.restore(); err != nil {
 		return nil, err
 	}

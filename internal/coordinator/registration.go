@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/message"
@@ -27,10 +28,22 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	s.dismissRegistrant(request, puzzleRequest.Known)
 }
 
-// mayBeReplaced reports whether the members of a configuration in known must not resume their writes. A supervisor that
-// was restored from a copy first waits for the announcements of the groups that were restored with it.
+// maxFreshGenerationAge is how long before the start of a restored supervisor a group may have been restored with it.
+const maxFreshGenerationAge = time.Minute
+
+// mayBeReplaced reports whether the members of a configuration in known must not resume their writes.
 func (s *Supervisor) mayBeReplaced(known []ring.Ref) bool {
-	return s.env.Now() < s.restoresLearnedAt || slices.ContainsFunc(known, func(ref ring.Ref) bool { return s.findReplacement(ref) != nil })
+	return slices.ContainsFunc(known, func(ref ring.Ref) bool { return s.mayHaveUnknownReplacement(ref) || s.findReplacement(ref) != nil })
+}
+
+// mayHaveUnknownReplacement reports whether a restored supervisor must wait until every peer has named its configurations.
+// For a generation that is as new as its own start, it waits only for the announcements of the other restored groups.
+func (s *Supervisor) mayHaveUnknownReplacement(ref ring.Ref) bool {
+	if s.relearningSince == 0 || s.env.Now() >= s.ringLearnedAt {
+		return s.genesis.isAllowed
+	}
+	elapsed := s.env.Now() - s.relearningSince
+	return elapsed < s.network.Timing.Heartbeat || ref.Generation < ring.ChooseClockGeneration(0, s.env.WallTime().Add(-elapsed-maxFreshGenerationAge))
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

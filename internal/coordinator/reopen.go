@@ -17,6 +17,8 @@ const (
 	maxEra = 1<<(64-record.EraShift) - 1
 	// eraPeriod is the unit of an era that follows the clock.
 	eraPeriod = 7 * 24 * time.Hour
+	// restoredEraSpread is the number of eras among which the first reopening after a restore chooses.
+	restoredEraSpread = 128
 	// requestHeartbeats is the time in which MinPromises members notice an outage and sign a request.
 	requestHeartbeats = 6
 	// catchUpHeartbeats replaces it while a quorum answers, whose members may be catching up.
@@ -279,6 +281,10 @@ func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
 	elapsed := max(0, r.env.WallTime().Sub(ring.ClockStart))
 	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed || r.lost.RestoreGeneration() > 0 {
 		era = max(era, uint16(min(elapsed/eraPeriod, maxEra/2)))
+	}
+	if restoreGeneration := r.lost.RestoreGeneration(); restoreGeneration > 0 {
+		// An undone reopening may have followed the clock in the same week, but had another RestoreGeneration or none.
+		era += 1 + uint16(restoreGeneration%restoredEraSpread)
 	}
 	return ring.ChooseClockGeneration(generation, r.env.WallTime()), era + 1
 }

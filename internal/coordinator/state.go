@@ -81,6 +81,7 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
 	} else {
 		s.setHistoryStart(pendingHistoryStart)
+		s.relearningSince = s.env.Now()
 	}
 	s.ringLearnedAt = s.env.Now() + learningTime
 	s.env.After(learningTime, s.store.MarkOriginal)

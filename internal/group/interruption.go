@@ -57,12 +57,15 @@ func (m *membership) markReviewed() {
 	m.reviewedAt, m.reviewedAtWallTime = m.env.Now(), m.env.WallTime().Round(0)
 }
 
-// inheritInterruption keeps a handoff among the returning members from ending their wait.
+// inheritInterruption keeps a handoff of the returning members from ending their wait, which more than FaultLimit newcomers could.
 func (m *membership) inheritInterruption() {
 	isWaiting := func(other *membership) bool {
 		return other.config.Prefix.Overlaps(m.config.Prefix) && other.isInterrupted()
 	}
-	if m.markReviewed(); slices.ContainsFunc(m.manager.memberships, isWaiting) {
+	isInvitedToWait := func(l *learner) bool {
+		return l.source.config.Prefix.Overlaps(m.config.Prefix) && l.hasInterruptedInviter && l.writers.Count() <= l.source.config.FaultLimit()
+	}
+	if m.markReviewed(); slices.ContainsFunc(m.manager.memberships, isWaiting) || slices.ContainsFunc(m.manager.learners, isInvitedToWait) {
 		m.startInterruption()
 	}
 }

@@ -23,6 +23,9 @@ type learner struct {
 	source  *view
 	// copyRequesters are the inviters whose latest invitation asks for the copy.
 	inviters, copyRequesters ring.Slots
+	// writers are the inviters whose latest invitation lacks IsInterrupted, and hasInterruptedInviter is set once any has had it.
+	writers               ring.Slots
+	hasInterruptedInviter bool
 	// renewedAt is the time of the latest invitation.
 	renewedAt         time.Duration
 	isInvited, copied bool
@@ -31,16 +34,16 @@ type learner struct {
 	cancelTick        env.Cancel
 }
 
-// inviter is the sender of an Invitation, with its DefersCopy.
+// inviter is the sender of an Invitation, with its flags.
 type inviter struct {
-	id         identity.ID
-	defersCopy bool
+	id                        identity.ID
+	defersCopy, isInterrupted bool
 }
 
 // handleInvitation answers at once, because the answer shows that the candidate is alive. The
 // copy starts only when more than FaultLimit members ask, so colluders cannot cause transfers.
 func (g *Manager) handleInvitation(request *rpc.Request, invitation *message.Invitation) {
-	status, from := &message.LearnerStatus{Tag: invitation.Tag}, inviter{request.From, invitation.DefersCopy}
+	status, from := &message.LearnerStatus{Tag: invitation.Tag}, inviter{request.From, invitation.DefersCopy, invitation.IsInterrupted}
 	if !g.isFullyKnown(invitation.Tag) {
 		g.requestDescription(invitation.Tag, buildSenderContact(request))
 		g.rememberInvitation(invitation.Tag, from)
@@ -79,6 +82,11 @@ func (g *Manager) countInvitation(v *view, from inviter) *learner {
 	if l == nil || l.source != v {
 		return nil
 	}
+	if l.hasInterruptedInviter = l.hasInterruptedInviter || from.isInterrupted; !from.isInterrupted {
+		l.writers = l.writers.With(slot)
+	} else {
+		l.writers = l.writers.Without(slot)
+	}
 	if l.copyRequesters = l.copyRequesters.With(slot); from.defersCopy {
 		l.copyRequesters = l.copyRequesters.Without(slot)
 	}
@@ -97,7 +105,7 @@ func (g *Manager) findLearner(v *view) *learner {
 				if v.config.Era < l.source.config.Era {
 					g.deleteUndoneEra(v.config)
 				}
-				l.source, l.inviters, l.copyRequesters = v, 0, 0
+				l.source, l.inviters, l.copyRequesters, l.writers = v, 0, 0, 0
 			}
 			return l
 		}

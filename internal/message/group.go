@@ -234,6 +234,8 @@ type Invitation struct {
 	Tag Tag
 	// DefersCopy means that the sender needs no copy now. It revokes the sender's earlier request for one.
 	DefersCopy bool
+	// IsInterrupted means that the sender acknowledges no write, because its configuration may have been replaced.
+	IsInterrupted bool
 }
 
 // Code implements wire.Value.
@@ -241,6 +243,9 @@ func (m *Invitation) Code(c *wire.Codec) {
 	m.Tag.Code(c)
 	if c.HasMore() {
 		c.Flags(&m.DefersCopy)
+	}
+	if c.HasMore() {
+		c.Flags(&m.IsInterrupted)
 	}
 }
 

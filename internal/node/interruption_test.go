@@ -42,31 +42,65 @@ func stopHosts(peers []*testPeer, stop func(*virtual.Host)) (resume func()) {
 	}
 }
 
-// The new group and the supervisor are down when the old members return, so nobody can tell them.
+// reopenWithout silences the only group, which has 7 members, and spareCount further peers. It reopens the range with 7 new ones,
+// stops those and the supervisor, and lets the others return, so nobody can tell them.
+func (n *testNetwork) reopenWithout(spareCount int, interrupt func(*testNetwork, []*testPeer) func()) (newPeers []*testPeer) {
+	n.addPeers(spareCount)
+	n.RunFor(20 * time.Minute)
+	resume := interrupt(n, slices.Clone(n.peers))
+	n.addPeers(7)
+	n.RunFor(30 * time.Minute)
+	isReopened := false
+	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) {
+		require.NoError(n.t, err)
+		isReopened = true
+	})
+	n.RunFor(time.Minute)
+	require.True(n.t, isReopened)
+	n.supervisorHost.Kill()
+	newPeers = n.peers[7+spareCount:]
+	crashPeers(newPeers)
+	resume()
+	return newPeers
+}
+
+func TestNewcomersDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes)
+	n.reopenWithout(6, interruptions["pause"])
+	n.RunFor(time.Minute)
+	for _, peer := range n.listMembers(n.waitUntilHealthy(time.Minute)[0])[:3] {
+		crashPeers([]*testPeer{peer})
+		n.client.Router.Add(ring.Countersign(supervisorKey, n.waitUntilHealthy(5 * time.Minute)[0]))
+	}
+	n.RunFor(5 * time.Minute)
+	n.requireAllSaved()
+	require.Error(t, n.put(buildName(0)), "the old group has saved a write")
+}
+
+func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	newPeers := n.reopenWithout(0, interruptions["restart"])
+	n.restoreSupervisorFromKey()
+	// A running peer can take a third of a lease to register again.
+	for deadline := n.Now() + n.parameters.Timing.Lease/3; n.Now() < deadline; {
+		require.Error(t, n.put(buildName(0)), "the old group has saved a write")
+	}
+	n.restartPeers(newPeers)
+	n.writeWhenWritable(5 * time.Minute)
+	require.NotZero(t, n.waitUntilHealthy(time.Minute)[0].Era)
+}
+
 func TestQuorumThatReturnsAfterAReopeningSavesNoWrite(t *testing.T) {
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
-			n.RunFor(time.Minute)
-			resume := interrupt(n, n.peers[:7])
-			n.addPeers(7)
-			n.RunFor(30 * time.Minute)
-			isReopened := false
-			n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) {
-				require.NoError(t, err)
-				isReopened = true
-			})
-			n.RunFor(time.Minute)
-			require.True(t, isReopened)
-			n.supervisorHost.Kill()
-			crashPeers(n.peers[7:])
-			resume()
+			newPeers := n.reopenWithout(0, interrupt)
 			for range 6 {
 				require.Error(t, n.put(buildName(0)), "the old group has saved a write")
 			}
 
 			n.restartSupervisor()
-			n.restartPeers(n.peers[7:])
+			n.restartPeers(newPeers)
 			n.writeWhenWritable(2 * time.Minute)
 			n.requireAllSaved()
 			require.NotZero(t, n.waitUntilHealthy(time.Minute)[0].Era)

@@ -85,11 +85,24 @@ func TestLaterPeersBringNoRecordsOfAnUndoneEra(t *testing.T) {
 }
 
 func TestReopeningAfterARestoreDoesNotReuseTheUndoneEra(t *testing.T) {
+	for _, history := range []string{"plain", "supervisor restarted", "moved"} {
+		t.Run(history, func(t *testing.T) { checkEraAfterARestore(t, history) })
+	}
+}
+
+func checkEraAfterARestore(t *testing.T, history string) {
 	n := startNetwork(t, 4, 4, 0, disableResizes)
+	if history == "moved" {
+		n.restoreWholeNetwork()
+		n.restartPeers(n.peers)
+		n.writeWhenWritable(time.Minute)
+	}
 	restored := slices.Clone(n.peers)
 	restore := n.backUpNetwork(restored)
 	loseAndReopen := func() (era uint16) {
-		crashPeers(n.peers)
+		if crashPeers(n.peers); history == "supervisor restarted" {
+			n.restartSupervisor()
+		}
 		n.addPeers(4)
 		n.RunFor(30 * time.Minute)
 		n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
@@ -100,5 +113,5 @@ func TestReopeningAfterARestoreDoesNotReuseTheUndoneEra(t *testing.T) {
 	n.restartPeers(restored)
 	n.writeWhenWritable(time.Minute)
 	n.RunFor(time.Minute)
-	require.Greater(t, loseAndReopen(), undoneEra)
+	require.NotEqual(t, undoneEra, loseAndReopen())
 }
