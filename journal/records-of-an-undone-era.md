@@ -8,9 +8,12 @@ Their keys became unreadable, every handoff stalled, and a second reopening serv
 **Fix.** A peer deletes its copy of a range that has such a record before it copies or joins the range (`undoneera.go`). What a membership holds is kept, so a returning old group cannot empty a member of the reopened one.
 `Store.Discard` would have been smaller, but its records return at a restart. The era of a reopening follows the clock once the range has been restored.
 
+That was a regression, which the next model tester found: an undone reopening that had followed the clock too had the same era for a week. So the restore generation also selects one of the next 128 eras. That differs from the era of a history
+that was never restored, and from that of another restore 127 times in 128. It may be lower than the undone era, whose records the peers delete.
+
 **Tests**, seen to fail without the fixes: `TestLaterPeersBringNoRecordsOfAnUndoneEra` and `TestReopeningAfterARestoreDoesNotReuseTheUndoneEra`. The tester's script passes, also with a second reopening.
 
-**Cost.** One pass over the range's index for each new slot and epoch. A network that has been moved uses up its eras by the week, as one with a restored supervisor does.
+**Cost.** One pass over the range's index for each new slot and epoch. The first reopening after each restore uses up to 128 of the 2,048 spare eras, besides those of the clock.
 
 **Writes of the same era can return.** A later peer brings its copy along, and a former member refreshes its own from any member of the route that it knows, which made `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords`
 depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, and the test accepts either version.

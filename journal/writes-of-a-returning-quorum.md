@@ -7,7 +7,16 @@ They saved writes, which the new configuration then hid.
 
 **Fix** (`internal/group/interruption.go`). A reopening needs 43 members to be silent, and a restore stops all daemons. A member can notice that: it has restarted, its clocks have jumped by a heartbeat, or it has heard from fewer than 22 members.
 It then acknowledges no write until the supervisor knows no replacement, or until 22 other members acknowledge writes, of which one is honest and was not silent. So single restarts need no supervisor.
-A supervisor that was restored from a copy answers so only after a heartbeat, in which the restored groups announce their generations. The rule only withholds acknowledgements, so it changes no quorum.
+The rule only withholds acknowledgements, so it changes no quorum.
+
+Another model tester found two gaps in the first version. Each test fails without its repair.
+
+| Gap | Repair | Test |
+|---|---|---|
+| The returning group replaced departed members, and 22 newcomers then ended the wait of all others | An invitation says whether its sender waits, and the candidate then does too, unless 22 inviters do not | `TestNewcomersDoNotEndTheWaitOfAReplacedQuorum` |
+| A supervisor that was restored from its keys confirmed at once, and one from a copy after 20 s, before the reopened group had registered | It confirms nothing for half a lease. A generation that is as new as its own start waits only for a heartbeat, in which the restored groups announce theirs | `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` |
+
+Making every newcomer ask was built first. It stopped the writes of six existing tests, in which merges and handoffs without the supervisor keep too few members to confirm the others.
 
 | Rejected | Why |
 |---|---|
@@ -22,7 +31,7 @@ A supervisor that was restored from a copy answers so only after a heartbeat, in
 `TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor` and `TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor` bound the cost.
 
 **Cost.** If 43 members of a group are silent at once during a supervisor outage, it is read-only until the supervisor returns. In a network of one peer, that is any restart. One case of `TestMembersThatRestartAtNewAddressesNeedNoRecovery` wrote in that state;
-it reads there, and writes once the supervisor is back. Each restart costs one small request for each slot, and 63 probes if the supervisor is silent. Writes resume 20 s after the start of a restored supervisor.
+it reads there, and writes once the supervisor is back. Each restart costs one small request for each slot, and 63 probes if the supervisor is silent. After a restore of the supervisor, such a group waits for 5 minutes, or for 20 s in a restore of the whole network.
 
-**What remains.** Reads of such a quorum are stale, and one that stays connected on its side of a partition notices nothing. [No rule stops those](old-members-after-reopening.md). Members of 770dcd6 do not wait, and its supervisor
-confirms every configuration. A restored supervisor also confirms a later group if no restored one has reached it within the heartbeat; the manual's key replacement excludes that.
+**What remains.** Reads of such a quorum are stale, and one that stays connected on its side of a partition, or is paused with all its clocks, notices nothing. [No rule stops those](old-members-after-reopening.md). Members of 770dcd6 do not wait, 22 of them end the wait of the others, and its supervisor
+confirms every configuration. A restored supervisor also confirms a replaced group if no peer has named the replacement within half a lease, and a newcomer that has restarted since its invitation does not wait.
