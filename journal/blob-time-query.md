@@ -4,8 +4,15 @@
 
 **Cause.** The address of a blob includes its expiry, so the writer needs the network time before it knows the blob's range. It asked one arbitrary range, and for a large value always the same one.
 
-**Fix.** After 1, 2 and 4 s without a result, Go also asks the other quarters of the ring. JavaScript asks another random range after 1.5 s, and a third one 3 s later.
+**Fix.** After 1, 2 and 4 s without a result, Go also asks the other quarters of the ring. JavaScript adds another random range after 1.5 s, and a third one 3 s later.
 
 **Tests.** `TestBlobWithALifetimeAsksAnotherRangeForTheTime`, and "asks another range for the time of a blob if the first one is unavailable" in clients/js/test/client.test.js. Both fail without the fix.
 
-**Cost.** Up to three more time queries during an outage. On a link where that call takes over 1.5 s, JavaScript loses that time once.
+**Cost.** Up to three more time queries during an outage.
+
+A model tester of this fix found two faults:
+
+| Fault | Fix | Test |
+|---|---|---|
+| JavaScript cancelled the first query, so a slow link lost 1.5 s | The queries run side by side | "takes the time of a blob from a slow range that answers first" |
+| A blob claimed the write window in the range of its key without the expiry. Those of an unavailable range thus delayed puts of a healthy one by up to 9 s | The expiry is set before the claim, so the lifetime of a blob includes a short wait in the queue | `TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange` |

@@ -11,3 +11,6 @@ My first fix only let idle pongs end it, and the tester's script still failed up
 **Test.** `TestClientWithALossyLinkResumesSoonAfterAStall` failed before. In two runs of the tester's script, six clients failed 4 of 360 gets, and those of 770dcd6 failed 6.
 
 **Cost.** A few more pings at the start of each saturation.
+
+**Open.** The next model tester showed the limit: after a stall of 13 s, 205 of 540 gets failed, against 96 for 770dcd6 (`TestClientWithALossyLinkResumesSoonAfterALongStall`). A client cannot tell its end from a
+saturation that the pauses of all clients have just relieved. No fix was tried.

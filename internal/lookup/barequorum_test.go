@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -75,24 +76,35 @@ func TestClientWithAJitteryLinkResumesAtOnceAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestClientWithALossyLinkResumesSoonAfterAStall(t *testing.T) {
+// countFailedReadsAfterStalls stalls the running members of a bare quorum eight times for duration.
+func countFailedReadsAfterStalls(t *testing.T, duration time.Duration) (failureCount int) {
 	c := newCluster(t)
 	members := c.addMembers(16)
 	reader := addJitteryReader(c, members, 0.03)
 	killPeers(members[:5])
 	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
-	for stall := range 8 {
+	for range 8 {
 		for _, member := range members[5:] {
 			member.Pause()
 			member.SetReceiveDelay(time.Second)
 			c.After(3*time.Second, member.Resume)
-			c.After(4*time.Second, func() { member.SetReceiveDelay(0) })
+			c.After(duration, func() { member.SetReceiveDelay(0) })
 		}
 		// The reads of the stall and the next 4 s may time out behind each other.
-		for range 16 {
+		for range 2*duration/time.Second + 8 {
 			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(GetResult) {})
 			c.RunFor(time.Second / 2)
 		}
-		require.Zero(t, countFailedReads(c, reader, 30*time.Second), "stall %d", stall)
+		failureCount += countFailedReads(c, reader, 30*time.Second)
 	}
+	return failureCount
+}
+
+func TestClientWithALossyLinkResumesSoonAfterAStall(t *testing.T) {
+	require.Zero(t, countFailedReadsAfterStalls(t, 4*time.Second))
+}
+
+func TestClientWithALossyLinkResumesSoonAfterALongStall(t *testing.T) {
+	failureCount := countFailedReadsAfterStalls(t, 16*time.Second)
+	knownbug.ExpectFailure(t, "reads failed after the stall", func(t require.TestingT) { require.Zero(t, failureCount, "reads failed after the stall") })
 }

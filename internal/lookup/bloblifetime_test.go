@@ -29,3 +29,16 @@ func TestBlobWithALifetimeAsksAnotherRangeForTheTime(t *testing.T) {
 		writer.client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, func(_ time.Time, err error) { onDone(err) })
 	}))
 }
+
+func TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange(t *testing.T) {
+	c := newCluster(t)
+	others := c.addMembers(4)
+	lower := c.startGroup("0", 1, c.addMembers(4))
+	writer := c.addReader(lower, c.startGroup("1", 1, others))
+	killPeers(others)
+	name := c.findNameApartFromBallot(lower.Config().Prefix, "pointer")
+	for index := range 60 {
+		c.startPut(writer, c.owner, record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2500d", index)}, WriteOptions{Lifetime: time.Hour})
+		require.NoError(t, c.runPut(writer, record.Record{Name: name, Value: make([]byte, record.MaxValueSize)}, WriteOptions{Timeout: 4 * time.Second}).err)
+	}
+}

@@ -27,8 +27,10 @@ type put struct {
 	onDone   func(*record.Record, error)
 
 	// queryCount is the number of queries that must end before draft is complete.
-	queryCount    int
-	timeSample    timeSample
+	queryCount int
+	timeSample timeSample
+	// hasExpiry says that the expiry of draft follows timeSample.
+	hasExpiry     bool
 	ballot        ballotState
 	cancels       []env.Cancel
 	cancelTimeout env.Cancel
@@ -82,13 +84,17 @@ func (p *put) enqueue() {
 		})
 		return
 	}
+	// The expiry selects the range of a blob, in which its claim must count.
+	if p.draft.Kind == record.KindBlob {
+		p.applyLifetime()
+	}
 	p.claimWindow(p.completeDraft)
 }
 
 // claimWindow runs onStart when the write window has space for p.
 func (p *put) claimWindow(onStart func()) {
-	p.claimedKey = p.key
-	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.key, estimateSize(&p.draft), p.deadline, func(err error) {
+	p.claimedKey = p.draft.Key()
+	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.claimedKey, estimateSize(&p.draft), p.deadline, func(err error) {
 		if err != nil {
 			p.finish(nil, err)
 			return
@@ -125,7 +131,7 @@ func (p *put) queryTime(onDone func(error)) {
 	}
 	p.cancels = append(p.cancels, awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
-		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
+		if p.timeSample, p.hasExpiry = sample, false; err == nil && !p.options.RequiresLive {
 			err = p.client.checkExpiry(&p.draft, sample.time)
 		}
 		onDone(err)
@@ -139,15 +145,22 @@ func (p *put) finishQuery(err error) {
 	} else if p.queryCount > 0 {
 		return
 	}
-	if now, lifetime := p.client.readClocks(), p.options.Lifetime; lifetime > 0 {
-		if now.since(p.timeSample.startedAt) > max(maxTimeVoteAge, lifetime/lifetimeDivisor) {
-			p.startTimeQuery()
-			return
-		}
-		// Only monotonic time is added, because the wall clock may have stepped forward.
-		p.draft.ExpiresAt = uint64(max(p.timeSample.time.Add(now.monotonic-p.timeSample.endedAt.monotonic).Add(lifetime).Round(time.Second).Unix(), 1))
+	if lifetime := p.options.Lifetime; lifetime > 0 && p.client.readClocks().since(p.timeSample.startedAt) > max(maxTimeVoteAge, lifetime/lifetimeDivisor) {
+		p.startTimeQuery()
+		return
 	}
+	p.applyLifetime()
+	p.moveWindowClaim(p.draft.Key())
 	p.signAndWrite()
+}
+
+// applyLifetime sets the expiry of the draft, once for each timeSample.
+func (p *put) applyLifetime() {
+	if p.options.Lifetime > 0 && !p.hasExpiry {
+		// Only monotonic time is added, because the wall clock may have stepped forward.
+		now := p.timeSample.time.Add(p.client.env.Now() - p.timeSample.endedAt.monotonic)
+		p.draft.ExpiresAt, p.hasExpiry = uint64(max(now.Add(p.options.Lifetime).Round(time.Second).Unix(), 1)), true
+	}
 }
 
 func (p *put) signAndWrite() {

@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { type NextSequence, reserveWithBallot } from "./ballot.js";
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
@@ -24,8 +25,8 @@ import { type PendingWrite, type StoredWrite, WriteQueue, computeLiveUntil, star
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
-/** The time after which a blob asks another range for the network time. It doubles with each attempt. */
-const FIRST_TIME_QUERY_TIMEOUT_MS = 1500;
+/** The delays after which a blob asks one more range for the network time, while none has answered. */
+const TIME_QUERY_DELAYS_MS = [0, 1500, 4500];
 
 export type ConnectOptions = PeerLocation & {
   /** If set, connect fails unless the peer is in this network. */
@@ -260,18 +261,16 @@ export class PollenClient {
     const query = encodeExpiry(options);
     if (!query) return { address: {} };
     if (query.expires_in === undefined) return { address: { expiresAt: new Date(Number(query.expires_at) * 1000) } };
-    for (let timeoutMs = FIRST_TIME_QUERY_TIMEOUT_MS; ; timeoutMs *= 2) {
-      const isLastAttempt = deadline.getRemainingMs() < 2 * timeoutMs;
-      const attempt = isLastAttempt ? deadline : new Deadline({ signal: deadline.signal, timeoutMs });
+    const finished = new AbortController();
+    const attempts = TIME_QUERY_DELAYS_MS.map(async (delayMs) => {
+      await sleep(delayMs, undefined, { signal: finished.signal });
+      const attempt = new Deadline({ signal: finished.signal, timeoutMs: deadline.getRemainingMs() });
       const liveUntilMs = computeLiveUntil(query.expires_in);
-      try {
-        // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
-        const { expires_at } = await this.#reserveSequence("self", randomUUID(), attempt, { ...query, ballot: "true" });
-        return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, liveUntilMs };
-      } catch (error) {
-        if (isLastAttempt || !hasCode(error, "unavailable")) throw error;
-      }
-    }
+      // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
+      const { expires_at } = await this.#reserveSequence("self", randomUUID(), attempt, { ...query, ballot: "true" });
+      return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, liveUntilMs };
+    });
+    return deadline.waitFor(Promise.race(attempts), "the network time").finally(() => finished.abort());
   }
 
   async #storeBlob(

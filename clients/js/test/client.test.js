@@ -354,7 +354,18 @@ test("asks another range for the time of a blob if the first one is unavailable"
     const path = request.url?.split("?")[0];
     unavailablePath ??= path;
     if (path !== unavailablePath) return forwardRequest(request, response, 0);
-    response.writeHead(503).end(JSON.stringify({ code: "unavailable" }));
+  });
+  assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
+});
+
+test("takes the time of a blob from a slow range that answers first", async (t) => {
+  let queryCount = 0;
+  const client = await connectToFakePeer(t, async (request, response) => {
+    if (request.method === "GET") {
+      if (queryCount++ > 0) return;
+      await sleep(2000);
+    }
+    await forwardRequest(request, response, 0);
   });
   assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
 });
