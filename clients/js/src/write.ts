@@ -35,7 +35,7 @@ export function startWrite<Value>(
     if (savedInMs === 0) return value;
     await deadline.waitFor(sleepAtLeast(savedInMs), "the commit wait of a stored write", true);
     if (performance.now() >= liveUntilMs) {
-      const message = `the write is stored, but its lifetime ends during the commit wait of ${savedInMs} ms; give a longer lifetime, or wait only until it is stored`;
+      const message = `the write is stored, but its lifetime may have ended during the commit wait of ${savedInMs} ms; give a longer lifetime, or wait only until it is stored`;
       throw new PollenError("unavailable", message, { outcomeUnknown: true });
     }
     return value;
