@@ -27,7 +27,7 @@ It sees the same as a home peer behind an address-restricted NAT. Forgetting aft
 
 **Firewalls that filter only by remote host**, found by a model tester of this fix. They pass a new port of an observer, and 7 of 16 such peers claimed an address after a restart.
 So a dial-back from a new port proves a firewall if it is lost, and proves little if it arrives. A peer that was relayed, and is no bootstrap peer, claims its address on that evidence only after 5 minutes without any relay.
-`TestPeerThatWasRelayedClaimsItsAddressOnlyAfterALongOutageOfAllRelays` covers that, and the tester's script showed no claim in one run. The 26 and 44 s above predate that wait. In so long an outage of all public peers, such a peer can still claim falsely.
+`TestPeerThatWasRelayedClaimsItsAddressOnlyAfterALongOutageOfAllRelays` covers that, and the tester's script showed no claim in one run. The 26 and 44 s above predate that wait: with it, new clients read after 348 s, in one run. In so long an outage of all public peers, such a peer can still claim falsely.
 
 **Mappings of the ephemeral key**, found by a model tester of the transport. Both sides of a dial-back looked for earlier datagrams by the other's ID, but lookups use a key that nobody else can attribute. After a restart of either side,
 dial-backs passed through those mappings, and up to 24 of 24 firewalled peers claimed an address. The transport records the latest datagrams of each address, for 4,096 addresses. `TestMappingsOfTheEphemeralKeyOfThePreviousRunAreNotEvidence` and
