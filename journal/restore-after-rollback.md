@@ -12,6 +12,7 @@ once the result is durable. `rsync --inplace --delete` removes that file, but sk
 `TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles` and `TestBackupFromBeforeARollbackIsDetectedIfItOverwritesChangedFiles` fail without the two rules, and the tester's script passes with both tools.
 
 **What remains.** `rsync --inplace --delete` and then `chown -R` leave exactly what `chown -R` alone leaves on the stopped original, so no rule separates them (`TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner`, expected to fail).
+Another model tester reached that state with `-I`, or without `-t`, which rewrite the marker too.
 Deleting the marker before a rollback closes that gap, and the changelog says so.
 
 **Cost.** The lock file has a new name.
