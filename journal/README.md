@@ -29,6 +29,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [An abandoned put is signed after its caller saw it fail](abandoned-put.md)
 - [An acceptance outlived a rollback, and silenced peers at the next upgrade](acceptance-after-rollback.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
+- [Ballots made deletions fail in a nearly full range](ballots-in-a-full-range.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
 - [A blob with a lifetime asked an unavailable range for the time](blob-time-query.md)
 - [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)
@@ -41,9 +42,11 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [One unavailable range failed batches and delayed watches (U36)](dead-range-holds-shared-slots.md)
 - [The default read depends on no clock (U8, U9, K7)](default-read.md)
 - [The last public peer throttled itself to 8 kB/s](departed-references.md)
+- [Nobody could test the reachability of a peer in a small network](dial-back-from-a-new-port.md)
 - [A member that is restored from a disk image votes for old versions (K2)](disk-image-restores.md)
 - [Writes while the members' clocks disagree](disputed-network-time.md)
 - [Frames embedded in a value (K9)](embedded-frames.md)
+- [Equal clocks on both sides of the 4 s limit lost their order](equal-clocks-at-the-limit.md)
 - [Former members kept a reopened range and its expired values (U46)](erasure-after-reopening.md)
 - [Wrong clocks decided expiry and erasure (K8)](expiry-majority.md)
 - [A dead range delayed reads of healthy ones (U36, witnesses)](failed-witness-group.md)
@@ -73,41 +76,53 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
 - [A put was reported as saved after it had expired in its commit wait](lifetime-in-commit-wait.md)
 - [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
+- [A list from another side of a partition shrank a group](list-from-another-side.md)
 - [Tests that were loosened after a failure (K40)](loosened-tests.md)
 - [A client with a lossy link could not read from a bare quorum](lossy-link-and-bare-quorum.md)
 - [A client's minimum version blocked a key (U30)](minimum-version-without-record.md)
 - [A partition let the arbiter and the supervisor each recover one side (U1)](minority-recovery.md)
 - [Groups with members of 770dcd6 were not recovered](mixed-version-recovery.md)
+- [Public members throttled each other to 8 kB/s in a recovery](mutual-throttling.md)
 - [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
 - [Colluders can use an old origin, and a group can ignore its order (K31)](old-origins-and-ignored-orders.md)
 - [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
 - [`ring recover` counted the promises of the wrong configuration](operator-threshold-of-another-size.md)
 - [Overload and the 2 s promise: what stays open (K14, K15, K16, K33)](overload-limits.md)
+- [A stall of 4 s made a client pause for 20 s more](pause-after-a-stall.md)
 - [Without bootstrap peers, a peer that had missed a key replacement stayed cut off](peer-misses-key-replacement.md)
 - [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
+- [A probe kept the timeout of one peak of the load](probe-timeout-at-a-load-peak.md)
 - [CI checked the promises only with quorum reads and without partitions (K39)](promise-check-in-ci.md)
 - [A read that spans a recovery waits until its timeout](read-across-a-recovery.md)
 - [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
 - [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
+- [Records of an era that a restore had undone stopped the range](records-of-an-undone-era.md)
 - [A restarted supervisor ordered no recovery, and waited for client-only peers (U28)](recovery-after-restart.md)
 - [After eight failed recoveries a range never served again (U7)](recovery-chain.md)
 - [A recovery tolerates 11 colluders instead of 21 (K6)](recovery-fault-limit.md)
 - [`ring recover --promises N` could not repair a restored minority](recovery-of-a-restored-minority.md)
 - [A restored supervisor reported a stuck recovery as healthy](recovery-that-never-ends.md)
 - [A relative `cache_dir` starts at the working directory](relative-cache-directory.md)
+- [A relay reveals the address of a linked peer (K28)](relay-reveals-addresses.md)
 - [`ring reopen` discarded a recoverable range, or took effect late (U16)](reopen-discarded-recoverable-range.md)
+- [After a key revocation, a reopening discarded a recoverable range](reopening-before-the-first-list.md)
+- [Replayed nonces made certified reads fall back](replayed-nonces.md)
 - [The next sequence went back after a restart](reservation-after-restart.md)
+- [Restarted survivors of a recovery waited for the newcomers' copies](restart-during-recovery-copies.md)
 - [A backup from just before a rollback to 770dcd6 passed as the original](restore-after-rollback.md)
 - [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
+- [Wrong clocks kept a restored network from serving](restore-beside-wrong-clocks.md)
 - [Restores that were missed, and changes that were taken for one (K17, U11)](restore-detection-marker.md)
 - [A restore that undoes a reopening blocks keys at running clients](restore-undoes-reopening.md)
 - [A restored arbiter recovered no neighbour without the supervisor](restored-arbiter.md)
 - [A restored member contradicts itself (K1, U10, K13, U29)](restored-member-identity.md)
+- [Restored spares joined an abandoned configuration](restored-spares-join-abandoned-group.md)
 - [A restored supervisor left a stalled handoff without advice](restored-supervisor-advice.md)
 - [A member of a thief's group used its revoked route again](revoked-route-after-restart.md)
 - [A range was recovered twice after a supervisor outage or restore (U4)](rival-orders.md)
 - [Moving peers one by one cost the quorum](rolling-move.md)
 - [Very slow disks turned a rotation into a recovery (U40)](rotation-on-slow-disks.md)
+- [Only the supervisor knew a group that had lost all its reachable members](route-offers.md)
 - [`Saved` returned just before `SavedAt`](saved-before-saved-at.md)
 - [A saved update hid the hosts of the shipped file](saved-update-hid-shipped-hosts.md)
 - [A supervisor restored from before genesis created a second ring](second-ring.md)
@@ -124,6 +139,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [`verifyRecord` accepted an owner for which anyone can sign](small-order-owner.md)
 - [A restored memory snapshot could repeat nonces (K30)](snapshot-repeats-nonces.md)
 - [Known peers were unreachable after a new default route (U35)](source-address-after-route-change.md)
+- [Restored spares refused to join the recovery of a restored minority](spares-of-a-restored-minority.md)
 - [Frequent puts starved a condition that always holds](starved-conditional-write.md)
 - [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
 - [The stolen-key procedure left ranges unavailable (U15)](stolen-key-lost-ranges.md)
@@ -132,6 +148,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A store served another network, or two daemons (U34)](store-of-another-network.md)
 - [One address filled the call table, or saturated a member (U42)](stranger-exhausts-calls-and-processor.md)
 - [A majority stays unavailable if its successor has lost its own (K4)](successor-without-majority.md)
+- [A group chose a successor without any reachable member](successor-without-reachable-members.md)
 - [A superseded write becomes the latest version (U19)](superseded-write-outcome.md)
 - [The supervisor bound loopback, and SIGHUP ended the daemons (U48)](supervisor-bind-and-sighup.md)
 - [One departure stopped the copies of a minority recovery](survivor-leaves-during-copies.md)
@@ -139,7 +156,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Tests that failed on other seeds (K41)](tests-that-failed-by-chance.md)
 - [A burst of writes with an expiry crashes the client](time-query-burst.md)
 - [Tombstones filled a range (U41)](tombstone-backlog.md)
-- [A tunnelled datagram exceeds the minimum MTU of IPv6 (K37)](tunnel-mtu.md)
+- [A tunnelled datagram exceeded the minimum MTU of IPv6 (K37)](tunnel-mtu.md)
 - [A long supervisor outage loses ranges (K10)](turnover-without-supervisor.md)
 - [Tombstones and injected records grow without a limit (K22, K25)](unbounded-growth-of-a-range.md)
 - [A client on a forged route could miss a revocation for any time (K29)](unbounded-revocation-delay.md)
@@ -153,8 +170,12 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A watch vouched for an old state for minutes (U18)](watch-keeps-old-state.md)
 - [Ended watches counted against the quota (U44)](watch-quota.md)
 - [A watch asked for the time without a pause](watch-time-query-loop.md)
+- [Certified reads time out beside a wide watch when few members are public](wide-watch-on-few-uplinks.md)
 - [Stale certified reads after a pause (U9, K7)](witness-threshold.md)
+- [Proof of work blocked the whole process](work-blocks-event-loop.md)
 - [A signed write after a revocation is reported as saved (U21)](write-after-revocation.md)
 - [Puts for a dead range saturate the client (U36)](write-queue-dead-range.md)
 - [Uploads stay slow and queued puts fail after an outage (U38)](writes-after-outage.md)
 - [Writes are refused for minutes after the supervisor returns (K21)](writes-after-the-supervisor-returns.md)
+- [A quorum that returned after a reopening or a restore saved writes that were lost (U17)](writes-of-a-returning-quorum.md)
+- [An upper half yielded although it could not confirm that](yield-after-a-plan.md)
