@@ -296,7 +296,7 @@ func TestRestoredGroupSavesWritesBesideAThirdOfWrongClocks(t *testing.T) {
 }
 
 // No quorum agrees with the supervisor or with a proposer. A third of members that run 770dcd6 have the same effect.
-func TestRestoredGroupIsReadOnlyUntilItsClocksAgree(t *testing.T) {
+func TestRestoredGroupSavesWritesBesideWrongClocksOfMembersAndSupervisor(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0, disableResizes)
 	n.restoreWholeNetwork()
 	n.supervisorHost.SetClockOffset(-1000 * time.Hour)
@@ -307,7 +307,8 @@ func TestRestoredGroupIsReadOnlyUntilItsClocksAgree(t *testing.T) {
 	n.RunFor(2 * time.Minute)
 	require.False(t, n.RunUntil(5*time.Minute, func() bool { return n.getFirstHealth() != coordinator.HealthReadOnly }))
 	n.requireAllSaved()
-	require.Error(t, n.put(buildName(0)))
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
 
 	for _, peer := range n.peers[:3] {
 		peer.host.SetClockOffset(0)
