@@ -16,4 +16,5 @@ that was never restored, and from that of another restore 127 times in 128. It m
 **Cost.** One pass over the range's index for each new slot and epoch. The first reopening after each restore uses up to 128 of the 2,048 spare eras, besides those of the clock.
 
 **Writes of the same era can return.** A later peer brings its copy along, and a former member refreshes its own from any member of the route that it knows, which made `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords`
-depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, and the test accepts either version.
+depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, the test accepts either version, and `TestWriteFromAfterTheBackupDoesNotReturnWithALaterPeer` is expected to fail.
+A peer could delete its copy when a restore ends its membership. That was not built, and would miss former members.

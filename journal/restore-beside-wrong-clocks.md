@@ -10,6 +10,7 @@ Model testers of restores and of the operator's tools found these four. Each tes
 | A later peer spread a revision that was signed with a fast clock, and the advised key replacement never outranked it | The commands ignored the update that the supervisor had saved | They sign a higher revision | `TestEditOutranksASavedRevisionOfAFastClock` |
 
 **Cost.** The reply to a puzzle request is 7 bytes longer. A restored peer joins a reopening one round trip later. In the last case, the network is down from the start of the later peer until the operator repeats the replacement.
+If the supervisor's clock is wrong too, the first case remains (`TestRestoredGroupSavesWritesBesideWrongClocksOfMembersAndSupervisor`, expected to fail).
 
 **A quorum of fast clocks still misorders two restores** (`TestSecondRestoreOutranksOneWithAQuorumOfFastClocks`). Both start from the same bytes and exchange no message, so only a clock can order them, and each choice of clocks has a fault that defeats it.
 The supervisor's alone would need one wrong clock instead of 43. The lower of the two would let one slow supervisor rank a restore below the previous one. Demanding that both agree would stop the writes of every restored group beside one wrong supervisor clock,
