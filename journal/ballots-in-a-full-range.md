@@ -5,7 +5,7 @@
 **Cause.** The first ballot of a name is a new key, and so needed up to 24 bits of work or was refused, although its write added no bytes.
 
 **Fix.** A member counts a new key with the form of a ballot for nothing. It cannot check that the name exists, because that is in another range, so these keys have a rate of their own: 2,048 at once, and then one in 10 s.
-To go without the ballot sooner would have lost updates.
+A model tester read that my first version still charged them to the rate of the other keys, which the test covers too. To go without the ballot sooner would have lost updates.
 
 **Test.** `TestFullRangeAcceptsNewBallotsAtTheKeyRate` failed before. The tester's script, which fills a range for 23 minutes, was not rerun.
 

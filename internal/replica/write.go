@@ -124,7 +124,7 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 		vote.Status = message.VotePaused
 		return vote, nil
 	}
-	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
+	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, &change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
 	return vote, nil
@@ -185,8 +185,8 @@ func computeGrowth(r *record.Record, stored store.Entry) int {
 	return max(len(wire.Encode(&normalized))-int(stored.Size), 0)
 }
 
-// checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits.
-func (v *Replica) checkQuota(membership Membership, write *message.Write, planned change) (message.VoteStatus, uint8) {
+// checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits. It removes a free ballot from the counts of planned.
+func (v *Replica) checkQuota(membership Membership, write *message.Write, planned *change) (message.VoteStatus, uint8) {
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
@@ -197,7 +197,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}
-	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
+	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, *planned)
 	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
 		return message.VoteNeedsWork, bits
 	}

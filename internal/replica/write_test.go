@@ -105,6 +105,7 @@ func TestFullRangeAcceptsNewBallotsAtTheKeyRate(t *testing.T) {
 		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(index)))
 	}
 	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(buildBallot(4)))
+	require.Zero(t, f.voter.quota.getBucket(rateAccount{countsKeys: true}), "free ballots have used the rate of other keys")
 	f.RunFor(limits.KeyRate.Interval)
 	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(4)))
 }

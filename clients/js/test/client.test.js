@@ -363,6 +363,10 @@ test("takes the time of a blob from a slow range that answers first", async (t) 
   const client = await connectToFakePeer(t, async (request, response) => {
     if (request.method === "GET") {
       if (queryCount++ > 0) return;
+      // A real peer gives up at the timeout of the request.
+      if (parseFloat(String(new URL(String(request.url), "http://peer").searchParams.get("timeout"))) < 2000) {
+        return response.writeHead(503).end(JSON.stringify({ code: "unavailable" }));
+      }
       await sleep(2000);
     }
     await forwardRequest(request, response, 0);
