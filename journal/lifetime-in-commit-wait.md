@@ -5,7 +5,8 @@
 **Cause.** The lifetime was checked only before each send. So a longer one could end in the commit wait after a slow write too, or while the last acknowledgement was under way.
 
 **Fix.** The write checks it again when a quorum has answered. If it has ended, the write is not reported as stored. If it ends in the commit wait, the write is stored, and then fails with an unknown outcome and a message that names the remedy.
-JavaScript runs that wait itself. It does not know when the lifetime began, so it counts from the start of its request, and can fail a slow write that is still live. A model tester showed that with a lifetime of 8 s after an outage of 5.5 s. The expiry in the receipt would need a correct local clock.
+JavaScript runs that wait itself. It does not know when the lifetime began. My first version counted from the start of its request, and a model tester showed that this failed a slow write that was still live.
+So once that bound has passed, it asks for the network time ("reports a slow write as saved if its lifetime began late enough").
 
 An earlier fix had left this, because an error breaks programs that put such values for watches. They keep working if they wait only until the write is stored. A refusal before the send would have left them no way,
 and a later expiry would keep a value alive for longer than its owner asked.

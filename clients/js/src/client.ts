@@ -281,14 +281,29 @@ export class PollenClient {
   ): Promise<StoredWrite<BlobAddress>> {
     const draft = { kind: "blob", name: "", value, sequence: 1n, expiresAt: encodeTime(address.expiresAt) } as const;
     const query = { if_expired: liveUntilMs === undefined ? "succeed" : "fail" };
-    const { value: receipt, savedInMs } = await (key
+    const stored = await (key
       ? this.#storeSigned(key.sign(this.networkId, draft), deadline, query)
       : this.#storeOwn(
           { method: "POST", path: "/v1/blobs/self", query: { ...query, ...encodeExpiry(address) } },
           draft,
           deadline,
         ));
-    return { value: { owner: receipt.owner, valueHash: computeHash(value), ...address }, savedInMs, liveUntilMs };
+    return this.#addLifetimeCheck(
+      { ...stored, value: { owner: stored.value.owner, valueHash: computeHash(value), ...address } },
+      liveUntilMs,
+      deadline,
+    );
+  }
+
+  /** The lifetime may have begun late in the call, so the network time decides once liveUntilMs has passed. */
+  #addLifetimeCheck<Value>(stored: StoredWrite<Value>, liveUntilMs: number | undefined, deadline: Deadline): StoredWrite<Value> {
+    if (liveUntilMs === undefined) return stored;
+    const checkLive = async () => {
+      if (performance.now() < liveUntilMs) return true;
+      const nextSecond = await this.#resolveExpiry({ lifetimeMs: 1000 }, deadline).catch(() => deadline.signal?.throwIfAborted());
+      return !!nextSecond && encodeTime(nextSecond.address.expiresAt) <= stored.expiresAt;
+    };
+    return { ...stored, checkLive };
   }
 
   async #store(request: ApiRequest, expected: ExpectedRecord, deadline: Deadline): Promise<StoredWrite<Receipt>> {
@@ -319,7 +334,11 @@ export class PollenClient {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
       const liveUntilMs = computeLiveUntil(lifetime.expires_in);
       if (!key)
-        return { ...(await this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline)), liveUntilMs };
+        return this.#addLifetimeCheck(
+          await this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline),
+          liveUntilMs,
+          deadline,
+        );
       const next = await reserveWithBallot(
         deadline,
         () => this.#reserveSequence(key.owner, draft.name, deadline, { ...lifetime, ballot: "true" }),
@@ -327,7 +346,8 @@ export class PollenClient {
       );
       const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
       const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };
-      return { ...(await this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query)), liveUntilMs };
+      const stored = await this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
+      return this.#addLifetimeCheck(stored, liveUntilMs, deadline);
     });
   }
 

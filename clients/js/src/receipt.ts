@@ -34,7 +34,7 @@ export function verifyReceipt({ headers, body }: ApiResponse, expected: Expected
     if (record.kind === "blob" ? json.address !== blobAddress : json.hash !== hash) throw new Error("it names another record");
     const savedIn = String(headers["pollen-saved-in-ms"]);
     if (!/^\d+$/.test(savedIn)) throw new Error(`Pollen-Saved-In-Ms is ${savedIn}`);
-    return { value: { owner, name, sequence, hash }, savedInMs: Number(savedIn) };
+    return { value: { owner, name, sequence, hash }, savedInMs: Number(savedIn), expiresAt };
   } catch (error) {
     throw new PollenError("invalid", `the peer returned an invalid receipt: ${error}`, { cause: error, outcomeUnknown: true });
   }

@@ -17,8 +17,10 @@ export interface PendingWrite<Value> {
 export interface StoredWrite<Value> {
   value: Value;
   savedInMs: number;
-  /** The performance.now() from which the lifetime of the value, if it has one, may have ended. */
-  liveUntilMs?: number;
+  /** In Unix seconds. */
+  expiresAt: number;
+  /** Set if the value has a lifetime. Resolves to false unless that is known not to have ended. */
+  checkLive?: () => Promise<boolean>;
 }
 
 /** Runs store, and then the rest of the commit wait, within one deadline. */
@@ -31,10 +33,10 @@ export function startWrite<Value>(
     return { deadline, ...(await store(deadline)) };
   })();
   const stored = storing.then(({ value }) => value);
-  const saved = storing.then(async ({ deadline, value, savedInMs, liveUntilMs = Infinity }) => {
+  const saved = storing.then(async ({ deadline, value, savedInMs, checkLive }) => {
     if (savedInMs === 0) return value;
     await deadline.waitFor(sleepAtLeast(savedInMs), "the commit wait of a stored write", true);
-    if (performance.now() >= liveUntilMs) {
+    if (checkLive && !(await checkLive())) {
       const message = `the write is stored, but its lifetime may have ended during the commit wait of ${savedInMs} ms; give a longer lifetime, or wait only until it is stored`;
       throw new PollenError("unavailable", message, { outcomeUnknown: true });
     }
@@ -44,7 +46,7 @@ export function startWrite<Value>(
   return { stored, saved };
 }
 
-/** Returns the StoredWrite.liveUntilMs of a lifetime that starts now or later. expiresIn is in seconds. */
+/** Returns the performance.now() before which a lifetime that starts now or later cannot end. expiresIn is in seconds. */
 export function computeLiveUntil(expiresIn?: string): number | undefined {
   return expiresIn === undefined ? undefined : performance.now() + Number(expiresIn) * 1000 - EXPIRY_ROUNDING_MS;
 }

@@ -347,6 +347,14 @@ test("reports no write as saved whose lifetime ends during the commit wait", asy
   await Promise.all(results);
 });
 
+test("reports a slow write as saved if its lifetime began late enough", async (t) => {
+  const client = await connectToFakePeer(t, async (request, response) => {
+    if (request.method === "PUT") await sleep(4000);
+    await forwardRequest(request, response, 1000);
+  });
+  await client.put("slow", "x", { lifetimeMs: 5000, timeoutMs: 30_000 });
+});
+
 test("asks another range for the time of a blob if the first one is unavailable", async (t) => {
   /** @type {string | undefined} */
   let unavailablePath;
