@@ -32,3 +32,6 @@ So a dial-back from a new port proves a firewall if it is lost, and proves littl
 **Mappings of the ephemeral key**, found by a model tester of the transport. Both sides of a dial-back looked for earlier datagrams by the other's ID, but lookups use a key that nobody else can attribute. After a restart of either side,
 dial-backs passed through those mappings, and up to 24 of 24 firewalled peers claimed an address. The transport records the latest datagrams of each address, for 4,096 addresses. `TestMappingsOfTheEphemeralKeyOfThePreviousRunAreNotEvidence` and
 `TestMappingsToOtherKeysOfDialersAreNotEvidence` fail without that, and both of the tester's scripts showed no claim, in one run each. If both sides restart, only a peer that was relayed is protected.
+
+**Open: the wait.** A model tester opened the firewalls of ten relayed peers, restarted them and stopped the other public peers. Lookups failed for about 320 s, and with 770dcd6 they did not. Such a peer cannot tell
+an open firewall from one that filters only by host, and a false claim lasts longer than that wait (`TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft`).

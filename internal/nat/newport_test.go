@@ -102,6 +102,14 @@ func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t
 	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
 }
 
+func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n.refuseRelaying()
+	isReachable := n.becomesReachable(time.Minute)
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
+	require.True(t, n.becomesReachable(2*maxRelayOutage))
+}
+
 // An address-restricted NAT passes all ports of both servers.
 func TestNewPortsConfirmNoTranslatedAddress(t *testing.T) {
 	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passAll)
