@@ -103,7 +103,8 @@ func (s *Supervisor) restore() error {
 		return nil
 	}
 	s.startRefill("restart")
-	s.startLearning(len(names) > 0 && !s.store.IsRestored())
+	// A restored supervisor that stopped before its first list has learned only part of the ring.
+	s.startLearning(len(names) > 0 && !s.store.IsRestored() && s.getHistoryStart() != pendingHistoryStart)
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}

@@ -78,9 +78,19 @@ func TestNewcomersDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
 }
 
 func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"one process": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) { checkSupervisorFromItsKey(t, isRestarted) })
+	}
+}
+
+func checkSupervisorFromItsKey(t *testing.T, isRestarted bool) {
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
 	newPeers := n.reopenWithout(0, interruptions["restart"])
-	n.restoreSupervisorFromKey()
+	if n.restoreSupervisorFromKey(); isRestarted {
+		n.RunFor(30 * time.Second)
+		require.NotEmpty(t, n.supervisor.Proofs())
+		n.restartSupervisor()
+	}
 	// A running peer can take a third of a lease to register again.
 	for deadline := n.Now() + n.parameters.Timing.Lease/3; n.Now() < deadline; {
 		require.Error(t, n.put(buildName(0)), "the old group has saved a write")
