@@ -16,6 +16,8 @@ Another model tester found two gaps in the first version. Each test fails withou
 | The returning group replaced departed members, and 22 newcomers then ended the wait of all others | An invitation says whether its sender waits, and the candidate then does too, unless 22 inviters do not | `TestNewcomersDoNotEndTheWaitOfAReplacedQuorum` |
 | A supervisor that was restored from its keys confirmed at once, and one from a copy after 20 s, before the reopened group had registered | It confirms nothing for half a lease. A generation that is as new as its own start waits only for a heartbeat, in which the restored groups announce theirs | `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` |
 
+A third tester restarted such a supervisor within those minutes, which ended the wait. The wait applies until it has signed its first list, and the test has that case.
+
 Making every newcomer ask was built first. It stopped the writes of six existing tests, in which merges and handoffs without the supervisor keep too few members to confirm the others.
 
 | Rejected | Why |
@@ -30,7 +32,7 @@ Making every newcomer ask was built first. It stopped the writes of six existing
 **Tests**, seen to fail without the fix: `TestQuorumThatReturnsAfterAReopeningSavesNoWrite` with restarts, pauses, suspends and isolation, and `TestWritesOfALaterGroupSurviveARestoreThatItHasNotHeardOf`.
 `TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor` and `TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor` bound the cost.
 
-**Cost.** If 43 members of a group are silent at once during a supervisor outage, it is read-only until the supervisor returns. In a network of one peer, that is any restart. One case of `TestMembersThatRestartAtNewAddressesNeedNoRecovery` wrote in that state;
+**Cost.** If 43 members of a group are silent at once during a supervisor outage, it is read-only until the supervisor returns. In a network of one peer, that is any restart, and behind NAT a short stop of all relays suffices (`TestGroupThatWasCutOffForAMinuteWritesWithoutTheSupervisor`, expected to fail). A longer minimum isolation would leave that long a window for a reopening. One case of `TestMembersThatRestartAtNewAddressesNeedNoRecovery` wrote in that state;
 it reads there, and writes once the supervisor is back. Each restart costs one small request for each slot, and 63 probes if the supervisor is silent. After a restore of the supervisor, such a group waits for 5 minutes, or for 20 s in a restore of the whole network.
 
 **What remains.** Reads of such a quorum are stale, and one that stays connected on its side of a partition, or is paused with all its clocks, notices nothing. [No rule stops those](old-members-after-reopening.md). Members of 770dcd6 do not wait, 22 of them end the wait of the others, and its supervisor

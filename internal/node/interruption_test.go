@@ -9,6 +9,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -151,4 +152,17 @@ func TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor(t *testing.T) 
 			n.requireAllSaved()
 		})
 	}
+}
+
+// Members behind NAT are isolated like this while their few relays are down.
+func TestGroupThatWasCutOffForAMinuteWritesWithoutTheSupervisor(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes)
+	n.supervisorHost.Kill()
+	resume := interruptions["isolation"](n, n.peers)
+	n.RunFor(time.Minute)
+	resume()
+	n.RunFor(5 * time.Minute)
+	n.requireAllSaved()
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
 }
