@@ -67,6 +67,18 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 	}
 }
 
+// computeThresholdOffset returns the offset of an order that needs threshold promises of stalled. If the operator has
+// accepted the fewest, that holds for each predecessor in plan, also a larger one.
+func computeThresholdOffset(stalled *ring.Config, plan *ring.Succession, threshold int) int {
+	offset := threshold - stalled.Majority()
+	if offset < 0 && threshold == stalled.MinPromises() {
+		for _, predecessor := range plan.Predecessors {
+			offset = min(offset, predecessor.MinPromises()-predecessor.Majority())
+		}
+	}
+	return offset
+}
+
 // sendOrder saves the order for plan, and then sends it to the members of stalled.
 func (s *Supervisor) sendOrder(g *group, stalled *ring.Config, plan *ring.Succession, threshold int, onDone func(ring.Ref, error)) {
 	successor := plan.Config
@@ -80,7 +92,7 @@ func (s *Supervisor) sendOrder(g *group, stalled *ring.Config, plan *ring.Succes
 			return
 		}
 		s.env.Logger().Warn("recovery ordered", "successor", successor.Ref, "promise_count", threshold, "group_size", stalled.Size())
-		order := &message.Description{Succession: *plan, Order: ring.SignOrder(s.key, successor, threshold-stalled.Majority())}
+		order := &message.Description{Succession: *plan, Order: ring.SignOrder(s.key, successor, computeThresholdOffset(stalled, plan, threshold))}
 		s.callAllMembers(stalled, order, func(replies []message.Message) {
 			if len(replies) == 0 {
 				onDone(ring.Ref{}, fmt.Errorf("no member acknowledged the order for %s", successor.Ref))

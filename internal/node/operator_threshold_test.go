@@ -53,6 +53,18 @@ func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
 	n.serveFor(time.Second)
 }
 
+// Three of 7 members are left, and 5 of the 12 in their successor, which needs at least 4.
+func TestFewestPromisesApplyToALargerSuccessorToo(t *testing.T) {
+	n := stallResizingHandoff(t, 7, 12, 3)
+	newcomers := slices.DeleteFunc(n.listMembers(n.supervisor.Proofs()[0].Config()), func(peer *testPeer) bool { return len(peer.Groups.Proofs()) > 1 })
+	crashPeers(newcomers[:3])
+	n.RunFor(3 * time.Minute)
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 3))
+	n.isWithheld, n.isCallDropped = nil, nil
+	require.EqualValues(t, 1, n.waitUntilHealthy(5 * time.Minute)[0].Generation)
+	n.requireAllSaved()
+}
+
 func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *testing.T) {
 	n := stallResizingHandoff(t, 10, 7, 4)
 	reopen := func() (err error) {
