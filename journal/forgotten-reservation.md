@@ -23,6 +23,9 @@ The supervisor then reserves that configuration like an order, which the arbiter
 
 **A failed attempt.** While it withholds a proof, the supervisor's router needs the group's own. A search when it learned the configuration left the old route in one of two groups. It takes the proof from the announcements instead.
 
+**A regression**, found by a model tester on real processes: beside a range that stayed down, the wait had no end. The recovered group's proof filled up, it stopped replacing members, and was lost too. That needs no colluder, so it is worse than the fork.
+The supervisor countersigns once the proof has three quarters of its limit, and logs a warning (`TestRecoveredGroupKeepsReplacingMembersBesideALostNeighbour`, which fails without that). The fork is possible from then on.
+
 **Tests.** `TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival` was an expected failure. `TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures` shows that groups do not wait for each other for ever.
 
 **Cost.** After a restore, a recovered group waits for its countersignature until its neighbour has taken a list. That list goes first once the registry has refilled, about 5 minutes after the start. Meanwhile it serves with a longer proof, and a stalled neighbour needs `ring recover`, as the status says.

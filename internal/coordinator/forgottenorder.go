@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
 )
 
 // A restored supervisor cannot renew a reservation that its store lacks. So it withholds the countersignature of a recovered
@@ -53,7 +54,16 @@ func (s *Supervisor) mayHaveForgottenOrder(g *group) bool {
 
 // replaceForgottenOrder removes the mark of arbiter once the configuration of previous, the group before it in the table, can stand for that order.
 func (s *Supervisor) replaceForgottenOrder(previous, arbiter *group) {
-	if !s.mayHaveForgottenOrder(arbiter) || previous.prefix().NextKey() != arbiter.prefix().FirstKey() {
+	if !s.mayHaveForgottenOrder(arbiter) {
+		return
+	}
+	if isNearlyFull(s.router.Find(arbiter.prefix().FirstKey())) {
+		// The group would stop replacing its members, and so be lost like its neighbour.
+		s.env.Logger().Warn("recovered group countersigned although the range before it has taken no list", "config", arbiter.ref)
+		s.removeForgottenOrder(arbiter)
+		return
+	}
+	if previous.prefix().NextKey() != arbiter.prefix().FirstKey() {
 		return
 	}
 	if !s.knowsEveryOrder(previous.config()) {
@@ -66,8 +76,17 @@ func (s *Supervisor) replaceForgottenOrder(previous, arbiter *group) {
 	if !s.knowsReservedOrder(arbiter.prefix()) {
 		s.saveReservedOrder(&reservedOrder{request: buildBarrierRequest(previous.config())})
 	}
+	s.removeForgottenOrder(arbiter)
+}
+
+func (s *Supervisor) removeForgottenOrder(arbiter *group) {
 	s.store.SetState(buildForgottenOrderStateName(arbiter.prefix()), nil)
 	s.releaseProof(arbiter)
+}
+
+// isNearlyFull reports whether proof, which may be nil, has three quarters of the steps or of the size at which a group stops changing.
+func isNearlyFull(proof *ring.Proof) bool {
+	return proof != nil && (len(proof.Steps) > ring.MaxProofSteps*3/4 || len(wire.Encode(proof)) > ring.MaxProofSize*3/4)
 }
 
 // buildBarrierRequest returns a request for config itself, as if from its previous epoch. A reservation needs no signatures of members.

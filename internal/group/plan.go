@@ -10,10 +10,6 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// maxProofSize is the encoded size at which a proof takes no further step. Such a group waits
-// for a countersignature, because a longer proof would not fit a message.
-const maxProofSize = 56 << 10
-
 // initialEpochCount is the number of epochs after genesis in which wrong addresses are common.
 const initialEpochCount = 4
 
@@ -150,7 +146,7 @@ func (m *membership) hasManyMoves(proposal *message.Proposal) bool {
 
 func (m *membership) isProofFull() bool {
 	stepCount := len(m.proof.Steps)
-	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > maxProofSize
+	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > ring.MaxProofSize
 }
 
 // buildMemberProposal returns the member changes that the reports justify.

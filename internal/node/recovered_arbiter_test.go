@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -142,6 +143,21 @@ func TestKnownBugRevocationAfterARestoreLetsARecoveredArbiterOrderARival(t *test
 	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
 		require.False(t, r.first.IsRivalOf(order), "the arbiter has ordered a rival")
 	})
+}
+
+func TestRecoveredGroupKeepsReplacingMembersBesideALostNeighbour(t *testing.T) {
+	n := startNetwork(t, 90, 7, 1, disableResizes, shortenLeases, func(timing *ring.Timing) { timing.ListInterval = 30 * time.Second })
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	n.RunFor(time.Minute)
+	crashPeers(n.listMembers(n.waitUntilHealthy(time.Minute)[1])[:3])
+	configs := n.waitUntilHealthy(2 * time.Minute)
+	crashPeers(n.listMembers(configs[0])[:4])
+	n.restoreSupervisorFromKey()
+	expectedEpoch := configs[1].Epoch + 5*ring.MaxProofSteps
+	for deadline := n.Now() + 4*time.Hour; !n.hasMembership(func(status group.Status) bool { return status.Config.Epoch >= expectedEpoch }); n.RunFor(time.Minute) {
+		require.Less(t, n.Now(), deadline, "the group has stopped changing")
+	}
 }
 
 func TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 const (
 	// MaxProofSteps limits the steps of a Proof.
 	MaxProofSteps = 64
+	// MaxProofSize is the encoded size at which a proof takes no further step. Such a group waits
+	// for a countersignature, because a longer proof would not fit a message.
+	MaxProofSize = 56 << 10
 
 	countersignDomain = "pollen countersignature v1\x00"
 )
