@@ -12,7 +12,7 @@ believes without a signature. Both keys share one socket, upload limit and call 
 The thief is left with one faulty member.
 
 **Tests.** `TestStolenKeyForgesNoQuorumForItsPeer`, `TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue` and `TestStolenKeyImpersonatesNoWitnessToItsPeer` fail without the second key, and
-`TestReplyUnderTheStoredKeyAnswersNoEphemeralCall` without the check of a response. They replace an expected failure at the level of datagrams, whose property still holds for the stored key.
+`TestReplyUnderTheStoredKeyAnswersNoEphemeralCall` without the check of a response. `TestKnownBugStolenKeyImpersonatesAnyPeerToItsOwner` stays an expected failure, because it holds for each key.
 
 **Considered.** An ephemeral share in the header would keep one identity. But 770dcd6 cannot answer it, and the thief could pose as that build.
 

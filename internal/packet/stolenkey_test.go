@@ -9,8 +9,17 @@ import (
 )
 
 // The thief has the key of the receiver, and only the public ID of the sender.
+
 func TestKnownBugStolenKeyDecryptsRecordedDatagrams(t *testing.T) {
 	recorded := NewSealer(senderKey).Seal(deriveKeys(t, senderKey, receiverKey), &Header{Form: FormResponse}, []byte("vote"))
 	plaintext, _ := Open(deriveKeys(t, receiverKey, senderKey), recorded)
 	knownbug.ExpectFailure(t, "no forward secrecy", func(t require.TestingT) { require.Empty(t, plaintext, "no forward secrecy") })
+}
+
+// A direct vote has no other authentication, so the thief of a lookup key can answer for a whole quorum.
+func TestKnownBugStolenKeyImpersonatesAnyPeerToItsOwner(t *testing.T) {
+	victimKeys, thiefKeys := deriveKeys(t, receiverKey, senderKey), deriveKeys(t, receiverKey, senderKey)
+	thiefKeys.send = thiefKeys.receive
+	_, err := Open(victimKeys, NewSealer(receiverKey).Seal(thiefKeys, &Header{Form: FormResponse}, []byte("vote")))
+	knownbug.ExpectFailure(t, "the forged reply is authentic", func(t require.TestingT) { require.Error(t, err, "the forged reply is authentic") })
 }
