@@ -61,3 +61,11 @@ A model that wrote none of these changes checked them. It found four of our own 
 
 Once clients paused for saturated members, the overload scenario passed without the retry delay (84% of the lookups, seed 1), so its mutation test failed. Its mutant ignores the wait for the processor altogether, which
 removes the retry delay and the local part of the load signal, and collapses below the same 75%. No scenario shows the gain of the retry delay alone any more; `internal/overload` and `internal/lookup` test its rules.
+
+## Two tests that a model reviewer found loosened
+
+- `TestSaturatedGroupKeepsSavingWrites` had got half the puts and a tenth of the lookups. Its old workload saves 0.7 to 1.3% of the puts on 8 of 8 draws, against a limit of 1.5%, so that was no chance. It is back as `TestKnownBugHeavierOverloadSavesFewerPuts`.
+  The reviewer also measured that the lighter workload saves 3.9 to 5.1%, against 5.4 to 7.0% at 6c8f93c. Nobody has traced that.
+- `TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor` had got a bootstrap peer. The case without one is back as `TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers`.
+
+The same reviewer noted that the campaign's operator acted at once beside an arbiter without a majority, which could hide a missing automatic order. With the product's supervisor, it waits 3 minutes after the faults.

@@ -116,12 +116,16 @@ func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
 
 // requireAllSavedThrough reads all records through a client that starts with routes.
 func (n *testNetwork) requireAllSavedThrough(routes ...*ring.Proof) {
+	n.replaceClient(routes...)
+	n.requireAllSaved()
+}
+
+func (n *testNetwork) replaceClient(routes ...*ring.Proof) {
 	host := n.AddHost("late client", n.makeAddress(10001))
 	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: routes})
 	require.NoError(n.t, err)
 	host.SetReceiver(client.Receive)
 	n.client = client
-	n.requireAllSaved()
 }
 
 // The bootstrap peer holds no slot, and knows only the route whose reachable members have left.
@@ -137,6 +141,18 @@ func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.
 	n.requireAllSavedThrough(route)
 	n.requireAllSavedThrough()
 	n.writeAll()
+}
+
+// The route names no running peer that the client can reach, and there is no bootstrap peer.
+func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *testing.T) {
+	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	route := n.replaceReachableMembers(false)
+	n.RunFor(10 * time.Minute)
+	n.replaceClient(route)
+	n.expectUnreadable()
+	n.restartSupervisor()
+	n.RunFor(time.Minute)
+	n.requireAllSaved()
 }
 
 // There is no bootstrap peer, so only the other group can name the successor.

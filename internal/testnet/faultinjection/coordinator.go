@@ -18,6 +18,8 @@ import (
 const (
 	// operatorInterval is the time between two looks of the operator at the status.
 	operatorInterval = 10 * heartbeat
+	// operatorDelay is the time after the faults for which the operator waits for an automatic recovery, as the status advises.
+	operatorDelay = 3 * time.Minute
 	// registrationDelay is the time that a peer needs to register and pass its probation.
 	registrationDelay = 2 * heartbeat
 )
@@ -66,7 +68,7 @@ func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
 			return config.Prefix.Overlaps(group.Ref.Prefix) && config.ListNumber < r.product.restoredListNumber
 		}
 		isLeftByRestore := strings.Contains(group.NextStep, "The supervisor was restored") && slices.ContainsFunc(r.monitor.ListCurrent(), predatesRestore)
-		lacksArbiter := strings.Contains(group.NextStep, "ring recover") && r.lacksMajority(group.Ref.Prefix.NextKey())
+		lacksArbiter := r.network.Now() > faultDuration+operatorDelay && strings.Contains(group.NextStep, "ring recover") && r.lacksMajority(group.Ref.Prefix.NextKey())
 		if isLeftByRestore || lacksArbiter {
 			supervisor.Recover(group.Ref.Prefix, 0, func(successor ring.Ref, err error) {
 				r.log("operator ran ring recover", "successor", successor, "error", err)

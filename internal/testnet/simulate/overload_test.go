@@ -100,6 +100,18 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 	}
 }
 
+// This is twice the puts of TestSaturatedGroupKeepsSavingWrites, and ten times its lookups.
+func TestKnownBugHeavierOverloadSavesFewerPuts(t *testing.T) {
+	result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
+		s.Events, s.Load.LookupRate, s.Load.WriteRate = s.Events[:1], 0.01, 0.06
+	})
+	require.True(t, result.Check.Passed(), result.Check.Examples)
+	t.Log("share of saved puts:", result.Writes.SuccessShare)
+	knownbug.ExpectFailure(t, "share of saved puts", func(t require.TestingT) {
+		require.Greater(t, float64(result.Writes.SuccessShare), 0.015, "share of saved puts")
+	})
+}
+
 // 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
 func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
 	t.Parallel()
