@@ -21,7 +21,7 @@ them took all the time of the members, whose receive queues grew to 19 s, and pi
 | Lookups | 3 of 3 | 2 of 20 |
 | Puts | 4 of 4, with only the first change | 5 of 20 |
 
-Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 5 and 7%, and blobs from 0.8% to between 15 and 24% (4 and 10 seeds).
+Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 5 and 7% (3.9 to 5.1% at aab9cd2), and blobs from 0.8% to between 15 and 24% (4 and 10 seeds).
 At twice that rate, blobs still fell under 1% on 2 of 9 seeds of an intermediate build. The test first used that rate, and so depended on its seed.
 
 **Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
