@@ -9,6 +9,7 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func (p *testPeer) votesPartially() bool {
@@ -104,6 +105,23 @@ func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
 	crashPeers(newcomers)
 	n.restartPeers(newcomers)
 	expectSlowRead(t, n.measureRead(n.client, 10*time.Minute))
+}
+
+// Five survivors and seven newcomers keep running, but only complete voters end the wait of a restarted member.
+func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsTheirWait(t *testing.T) {
+	n, newcomers := recoverWithoutCopies(t)
+	n.delayCopies(newcomers, 10*time.Minute)
+	n.supervisorHost.Kill()
+	survivors := slices.DeleteFunc(n.listMembers(n.client.Router.Routes()[0].Config()), (*testPeer).votesPartially)
+	crashPeers(survivors[:4])
+	n.restartPeers(survivors[:4])
+	n.RunFor(30 * time.Second)
+	n.requireAllSaved()
+	err := n.put("new")
+	knownbug.ExpectFailure(t, "usable votes", func(t require.TestingT) { require.NoError(t, err) })
+	n.restartSupervisor()
+	n.RunFor(30 * time.Second)
+	n.writeAll()
 }
 
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.
