@@ -15,4 +15,6 @@ A model tester of this fix found two faults:
 | Fault | Fix | Test |
 |---|---|---|
 | JavaScript cancelled the first query, so a slow link lost 1.5 s | The queries run side by side | "takes the time of a blob from a slow range that answers first" |
-| A blob claimed the write window in the range of its key without the expiry. Those of an unavailable range thus delayed puts of a healthy one by up to 9 s | The expiry is set before the claim, so the lifetime of a blob includes a short wait in the queue | `TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange` |
+| A blob claimed the write window in the range of its key without the expiry. Those of an unavailable range thus delayed puts of a healthy one by up to 9 s | The claim follows the expiry | `TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange` |
+
+My first repair of the second fault fixed the expiry before the queue, and another model tester showed that short-lived blobs of a burst then expired there. It is set again after the wait (`TestLifetimeOfABlobExcludesItsWaitInTheQueue`).

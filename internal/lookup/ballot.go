@@ -67,7 +67,12 @@ func (r *reservation) followBallot(retryDelay time.Duration) {
 	c := r.client
 	latest := moveToEra(getVersion(r.ballot.Record).Sequence, r.seen.era)
 	known := max(r.findKnown(), latest)
-	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxClockLead.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
+	maxWait := maxClockLead
+	if known <= r.seen.confirmedSequence+maxSequenceLead {
+		// No clock has caused that difference, but the steps of a signer without ballots.
+		maxWait = maxClockWait
+	}
+	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxWait.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
 		r.retryAfter(retryDelay)
 		return
 	}
@@ -152,7 +157,7 @@ func (p *put) scheduleRetry(delay time.Duration, retry func()) env.Cancel {
 func (p *put) moveWindowClaim(key keyspace.Key) {
 	if key != p.claimedKey {
 		p.releaseWindow(false)
-		p.claimedKey, p.releaseWindow = key, p.client.writes.Continue(key, estimateSize(&p.draft))
+		p.claimedKey, p.releaseWindow = key, p.client.writes.Continue(&p.draft, key, estimateSize(&p.draft))
 	}
 }
 

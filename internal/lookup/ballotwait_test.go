@@ -136,3 +136,15 @@ func TestConditionalPutOutranksAFailedWriteThatOnlyItsSecondReadFinds(t *testing
 	require.NoError(t, outcome.err)
 	require.Greater(t, outcome.attempts[0].Sequence, failed.Sequence)
 }
+
+func TestUnusedReservationDelaysNoPutOfANameThatIsAhead(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	for _, lead := range []time.Duration{8 * time.Second, 15 * time.Second, 21 * time.Second, 40 * time.Second} {
+		stored := c.signValue(fmt.Sprint("pointer", lead), convertToSequence(c.WallTime().Add(lead)))
+		c.storeRecord(stored, members)
+		reserved := c.reserveSequence(writer, stored.Key())
+		require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, reserved)
+	}
+}

@@ -42,3 +42,17 @@ func TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange(t *testing.T) {
 		require.NoError(t, c.runPut(writer, record.Record{Name: name, Value: make([]byte, record.MaxValueSize)}, WriteOptions{Timeout: 4 * time.Second}).err)
 	}
 }
+
+func TestLifetimeOfABlobExcludesItsWaitInTheQueue(t *testing.T) {
+	c := newCluster(t)
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(7)))
+	var outcomes []*putOutcome
+	for index := range 25 {
+		draft := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4000d", index)}
+		outcomes = append(outcomes, c.startPut(writer, c.owner, draft, WriteOptions{Lifetime: 2 * time.Second, Timeout: time.Minute}))
+	}
+	c.awaitPuts(outcomes...)
+	for _, outcome := range outcomes {
+		require.NoError(t, outcome.err)
+	}
+}

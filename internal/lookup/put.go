@@ -27,10 +27,8 @@ type put struct {
 	onDone   func(*record.Record, error)
 
 	// queryCount is the number of queries that must end before draft is complete.
-	queryCount int
-	timeSample timeSample
-	// hasExpiry says that the expiry of draft follows timeSample.
-	hasExpiry     bool
+	queryCount    int
+	timeSample    timeSample
 	ballot        ballotState
 	cancels       []env.Cancel
 	cancelTimeout env.Cancel
@@ -84,7 +82,7 @@ func (p *put) enqueue() {
 		})
 		return
 	}
-	// The expiry selects the range of a blob, in which its claim must count.
+	// The expiry selects the range of a blob, in which its claim must count. After a wait, finishQuery moves both.
 	if p.draft.Kind == record.KindBlob {
 		p.applyLifetime()
 	}
@@ -131,7 +129,7 @@ func (p *put) queryTime(onDone func(error)) {
 	}
 	p.cancels = append(p.cancels, awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
 		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
-		if p.timeSample, p.hasExpiry = sample, false; err == nil && !p.options.RequiresLive {
+		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
 			err = p.client.checkExpiry(&p.draft, sample.time)
 		}
 		onDone(err)
@@ -154,12 +152,12 @@ func (p *put) finishQuery(err error) {
 	p.signAndWrite()
 }
 
-// applyLifetime sets the expiry of the draft, once for each timeSample.
+// applyLifetime makes the lifetime of the draft count from the present time.
 func (p *put) applyLifetime() {
-	if p.options.Lifetime > 0 && !p.hasExpiry {
+	if p.options.Lifetime > 0 {
 		// Only monotonic time is added, because the wall clock may have stepped forward.
 		now := p.timeSample.time.Add(p.client.env.Now() - p.timeSample.endedAt.monotonic)
-		p.draft.ExpiresAt, p.hasExpiry = uint64(max(now.Add(p.options.Lifetime).Round(time.Second).Unix(), 1)), true
+		p.draft.ExpiresAt = uint64(max(now.Add(p.options.Lifetime).Round(time.Second).Unix(), 1))
 	}
 }
 

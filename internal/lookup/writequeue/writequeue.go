@@ -100,10 +100,7 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 		})
 		return func(bool) { cancel() }
 	}
-	source := flow{first.Owner, first.Kind == record.KindBlob}
-	if source.isBlob {
-		size = min(size*blobWeight, maxBlobClaim)
-	}
+	source, size := flow{first.Owner, first.Kind == record.KindBlob}, computeClaim(first, size)
 	w := &queuedWrite{
 		key: key, size: size, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(size),
 		queuedAt: q.env.Now(), deadline: deadline, onStart: onStart,
@@ -116,13 +113,20 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 }
 
 // Continue is Enqueue for a write that has just released its claim, and goes on at once in the range of key.
-func (q *Queue) Continue(key keyspace.Key, size int) (release func(succeeded bool)) {
-	w := &queuedWrite{key: key, size: size, startedAt: q.env.Now(), expectedDuration: q.duration}
+func (q *Queue) Continue(first *record.Record, key keyspace.Key, size int) (release func(succeeded bool)) {
+	w := &queuedWrite{key: key, size: computeClaim(first, size), startedAt: q.env.Now(), expectedDuration: q.duration}
 	if route := q.findRoute(key); route != nil {
 		w.prefix = route.Config().Prefix
 	}
 	q.running = append(q.running, w)
 	return func(succeeded bool) { q.release(w, succeeded) }
+}
+
+func computeClaim(first *record.Record, size int) int {
+	if first.Kind == record.KindBlob {
+		return min(size*blobWeight, maxBlobClaim)
+	}
+	return size
 }
 
 func insertSorted(writes []*queuedWrite, w *queuedWrite) []*queuedWrite {
