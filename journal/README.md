@@ -97,6 +97,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
 - [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
 - [Records of an era that a restore had undone stopped the range](records-of-an-undone-era.md)
+- [Seven recoveries in a row did not activate](recoveries-that-never-activate.md)
 - [A restarted supervisor ordered no recovery, and waited for client-only peers (U28)](recovery-after-restart.md)
 - [After eight failed recoveries a range never served again (U7)](recovery-chain.md)
 - [A recovery tolerates 11 colluders instead of 21 (K6)](recovery-fault-limit.md)
@@ -109,6 +110,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Replayed nonces made certified reads fall back](replayed-nonces.md)
 - [The next sequence went back after a restart](reservation-after-restart.md)
 - [Restarted survivors of a recovery waited for the newcomers' copies](restart-during-recovery-copies.md)
+- [Restarted survivors of a recovery refuse writes in a supervisor outage](restarted-survivors-wait.md)
 - [A backup from just before a rollback to 770dcd6 passed as the original](restore-after-rollback.md)
 - [An old client's update stopped a restored network (U31)](restore-and-network-updates.md)
 - [Wrong clocks kept a restored network from serving](restore-beside-wrong-clocks.md)

@@ -35,3 +35,6 @@ dial-backs passed through those mappings, and up to 24 of 24 firewalled peers cl
 
 **Open: the wait.** A model tester opened the firewalls of ten relayed peers, restarted them and stopped the other public peers. Lookups failed for about 320 s, and with 770dcd6 they did not. Such a peer cannot tell
 an open firewall from one that filters only by host, and a false claim lasts longer than that wait (`TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft`).
+
+**Open: the claim after that wait.** The same tester stopped all public peers for 340 s. Then 9 and 12 of 16 peers behind firewalls that filter only by host claimed an address, and kept it after the relays had returned
+(`TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays`). Withdrawing such a claim when a relay answers was not tried.

@@ -20,6 +20,9 @@ which tolerates no colluder and no partition, and it ignored a rival order of th
 **A further find** of a model tester, on real processes: an order carries one offset from the majority. The fewest promises of 7 members, 3, meant 6 of a successor of 12, which could do with 4. So the command had no effect, and `reopen` then discarded a range that could be recovered.
 The fewest promises now mean the fewest of each predecessor (`TestFewestPromisesApplyToALargerSuccessorToo`, which fails without that).
 
+Another model tester found that members ignored a second, lower order if the recovered group was smaller. They compared the two thresholds only in that group, where both were the minimum. They compare them in each predecessor too
+(`TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup`, which fails without that).
+
 **What remains.** The advice in `ring status` counts the members of the successor, which the supervisor probes. The command's refusal names the right count (`TestKnownBugStatusCountsTheSuccessorOfAStalledHandoff`).
 
 **Cost.** An invalid `--promises` is reported after the poll, which takes up to 4 s if members are missing.

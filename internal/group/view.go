@@ -50,16 +50,25 @@ func (g *Manager) internDescription(description *message.Description) *view {
 			v.order = &proof.Steps[stepCount-1].Recovery.Order
 		}
 	}
-	// The supervisor lowers the threshold of an order that lacks promises.
-	if v.order == nil || description.Order != nil && description.Order.Threshold(v.config) < v.order.Threshold(v.config) {
-		v.order = description.Order
-	}
 	if !v.isComplete() && description.IsComplete() {
 		for _, predecessor := range description.Predecessors {
 			v.predecessors = append(v.predecessors, g.internView(predecessor))
 		}
 	}
+	// The supervisor lowers the threshold of an order that lacks promises.
+	if v.order == nil || description.Order != nil && v.sumThresholds(description.Order) < v.sumThresholds(v.order) {
+		v.order = description.Order
+	}
 	return v
+}
+
+// sumThresholds ranks the orders of the recovery v. Two can differ only in a predecessor, if that is larger than v.
+func (v *view) sumThresholds(order *ring.OrderProof) int {
+	sum := order.Threshold(v.config)
+	for _, predecessor := range v.predecessors {
+		sum += order.Threshold(predecessor.config)
+	}
+	return sum
 }
 
 // collectViews forgets the views that no membership or learner refers to.

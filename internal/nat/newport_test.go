@@ -110,6 +110,17 @@ func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
 	require.True(t, n.becomesReachable(2*maxRelayOutage))
 }
 
+func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testing.T) {
+	passServerHosts := func(packet virtual.Packet, _ bool) bool {
+		return packet.From.Addr() == virtual.MakeAddress(0).Addr() || packet.From.Addr() == virtual.MakeAddress(1).Addr()
+	}
+	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	require.False(t, n.becomesReachable(time.Hour))
+	n.refuseRelaying()
+	isReachable := n.becomesReachable(2 * maxRelayOutage)
+	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, isReachable, "false claim") })
+}
+
 // An address-restricted NAT passes all ports of both servers.
 func TestNewPortsConfirmNoTranslatedAddress(t *testing.T) {
 	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passAll)

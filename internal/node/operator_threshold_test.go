@@ -85,3 +85,19 @@ func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *test
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 4))
 	require.ErrorContains(t, reopen(), "may still recover")
 }
+
+// The recovered group has five slots, for which both orders have the same threshold.
+func TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup(t *testing.T) {
+	n := startNetwork(t, 10, 10, 0, disableResizes, shortenLeases)
+	n.RunFor(time.Minute)
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	crashPeers(members[5:])
+	n.RunFor(5 * time.Minute)
+	crashPeers(members[4:5])
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 5))
+	n.RunFor(time.Minute)
+	require.False(t, slices.ContainsFunc(members[:4], func(peer *testPeer) bool { return peer.Groups.Proofs()[0].Config().Generation > 0 }))
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 4))
+	n.RunFor(2 * time.Minute)
+	n.requireAllSaved()
+}
