@@ -114,6 +114,8 @@ type Supervisor struct {
 	ringLearnedAt time.Duration
 	// relearningSince is when a supervisor that lacks part of its history began to learn the ring, or zero.
 	relearningSince time.Duration
+	// firstContactAt is the time of the first puzzle request, before which the supervisor may have been unreachable.
+	firstContactAt time.Duration
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if index := slices.IndexFunc(puzzleRequest.Known, s.groups.isNew); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
+	s.firstContactAt = cmp.Or(s.firstContactAt, s.env.Now())
 	reply.MayBeReplaced, reply.UnixMilliseconds = s.mayBeReplaced(puzzleRequest.Known), uint64(max(0, s.env.WallTime().UnixMilli()))
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
@@ -39,7 +41,7 @@ func (s *Supervisor) mayBeReplaced(known []ring.Ref) bool {
 // mayHaveUnknownReplacement reports whether a restored supervisor must wait until every peer has named its configurations.
 // For a generation that is as new as its own start, it waits only for the announcements of the other restored groups.
 func (s *Supervisor) mayHaveUnknownReplacement(ref ring.Ref) bool {
-	if s.relearningSince == 0 || s.env.Now() >= s.ringLearnedAt {
+	if s.relearningSince == 0 || s.env.Now() >= max(s.ringLearnedAt, s.firstContactAt+s.network.Timing.Lease/2) {
 		return s.genesis.isAllowed
 	}
 	elapsed := s.env.Now() - s.relearningSince

@@ -279,8 +279,12 @@ func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
 		generation, era = max(generation, known.ReservedGeneration()), max(era, known.Era)
 	}
 	elapsed := max(0, r.env.WallTime().Sub(ring.ClockStart))
-	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed || r.lost.RestoreGeneration() > 0 {
-		era = max(era, uint16(min(elapsed/eraPeriod, maxEra/2)))
+	clockEra := uint16(min(elapsed/eraPeriod, maxEra/2))
+	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed {
+		// A forgotten reopening may have followed a restore.
+		era = max(era, clockEra+restoredEraSpread+1)
+	} else if r.lost.RestoreGeneration() > 0 {
+		era = max(era, clockEra)
 	}
 	if restoreGeneration := r.lost.RestoreGeneration(); restoreGeneration > 0 {
 		// An undone reopening may have followed the clock in the same week, but had another RestoreGeneration or none.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -79,15 +80,19 @@ func TestNewcomersDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
 }
 
 func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
-	for name, isRestarted := range map[string]bool{"one process": false, "restarted": true} {
-		t.Run(name, func(t *testing.T) { checkSupervisorFromItsKey(t, isRestarted) })
+	for _, start := range []string{"plain", "restarted", "unreachable at first"} {
+		t.Run(start, func(t *testing.T) { checkSupervisorFromItsKey(t, start) })
 	}
 }
 
-func checkSupervisorFromItsKey(t *testing.T, isRestarted bool) {
+func checkSupervisorFromItsKey(t *testing.T, start string) {
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
 	newPeers := n.reopenWithout(0, interruptions["restart"])
-	if n.restoreSupervisorFromKey(); isRestarted {
+	if n.restoreSupervisorFromKey(); start == "unreachable at first" {
+		n.supervisorHost.SetReceiver(func(netip.AddrPort, []byte) {})
+		n.RunFor(n.parameters.Timing.Lease)
+		n.supervisorHost.SetReceiver(n.supervisor.Receive)
+	} else if start == "restarted" {
 		n.RunFor(30 * time.Second)
 		require.NotEmpty(t, n.supervisor.Proofs())
 		n.restartSupervisor()
@@ -98,7 +103,9 @@ func checkSupervisorFromItsKey(t *testing.T, isRestarted bool) {
 	}
 	n.restartPeers(newPeers)
 	n.writeWhenWritable(5 * time.Minute)
-	require.NotZero(t, n.waitUntilHealthy(time.Minute)[0].Era)
+	// The old members learn of the reopening at their next query.
+	require.NotZero(t, n.waitUntilHealthy(n.parameters.Timing.Lease / 2)[0].Era)
+	n.requireAllSaved()
 }
 
 func TestQuorumThatReturnsAfterAReopeningSavesNoWrite(t *testing.T) {
@@ -165,4 +172,23 @@ func TestGroupThatWasCutOffForAMinuteWritesWithoutTheSupervisor(t *testing.T) {
 	n.requireAllSaved()
 	err := n.put(buildName(0))
 	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
+}
+
+// The group and the client stay connected on their side of the partition.
+func TestGroupOnTheOtherSideOfAReopeningSavesNoWrite(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n.reopenWithout(0, func(n *testNetwork, peers []*testPeer) func() {
+		isInside := map[netip.AddrPort]bool{n.makeAddress(1): true}
+		for _, peer := range peers {
+			isInside[peer.host.Address()] = true
+		}
+		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+			if isInside[packet.From] == isInside[packet.To] {
+				n.Deliver(virtual.DefaultDelay, packet)
+			}
+		})
+		return func() {}
+	})
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "the old group has saved a write", func(t require.TestingT) { require.Error(t, err, "the old group has saved a write") })
 }

@@ -115,3 +115,27 @@ func checkEraAfterARestore(t *testing.T, history string) {
 	n.RunFor(time.Minute)
 	require.NotEqual(t, undoneEra, loseAndReopen())
 }
+
+func TestSupervisorFromBeforeAMoveReopensInALaterEra(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	n.RunFor(2 * time.Second)
+	supervisorFiles := n.supervisorDisk.Snapshot()
+	n.restoreWholeNetwork()
+	n.restartPeers(n.peers)
+	n.writeWhenWritable(time.Minute)
+	n.RunFor(time.Minute)
+	reopen := func() (era uint16) {
+		n.addPeers(4)
+		n.RunFor(30 * time.Minute)
+		n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
+		return n.waitUntilHealthy(5 * time.Minute)[0].Era
+	}
+	crashPeers(n.peers)
+	forgottenEra := reopen()
+	crashPeers(n.peers)
+	n.supervisorHost.Kill()
+	n.supervisorDisk.Crash()
+	n.supervisorDisk.RestoreFiles(supervisorFiles)
+	n.restartSupervisor()
+	require.Greater(t, reopen(), forgottenEra)
+}
