@@ -10,6 +10,8 @@ Their keys became unreadable, every handoff stalled, and a second reopening serv
 
 That was a regression, which the next model tester found: an undone reopening that had followed the clock too had the same era for a week. So the restore generation also selects one of the next 128 eras. That differs from the era of a history
 that was never restored, and from that of another restore 127 times in 128. It may be lower than the undone era, whose records the peers delete.
+A third tester found that a supervisor from before a move then chose a lower era than the reopening that it had forgotten. One that has not seen the range serve starts above those 128 (`TestSupervisorFromBeforeAMoveReopensInALaterEra`, which fails without that).
+If the forgotten one had not seen it serve either, its era is still higher. That case has no test: without the spread it would share an era after a restore, which is a wrong answer instead of an outage.
 
 **Tests**, seen to fail without the fixes: `TestLaterPeersBringNoRecordsOfAnUndoneEra` and `TestReopeningAfterARestoreDoesNotReuseTheUndoneEra`. The tester's script passes, also with a second reopening.
 

@@ -16,7 +16,7 @@ Another model tester found two gaps in the first version. Each test fails withou
 | The returning group replaced departed members, and 22 newcomers then ended the wait of all others | An invitation says whether its sender waits, and the candidate then does too, unless 22 inviters do not | `TestNewcomersDoNotEndTheWaitOfAReplacedQuorum` |
 | A supervisor that was restored from its keys confirmed at once, and one from a copy after 20 s, before the reopened group had registered | It confirms nothing for half a lease. A generation that is as new as its own start waits only for a heartbeat, in which the restored groups announce theirs | `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` |
 
-A third tester restarted such a supervisor within those minutes, which ended the wait. The wait applies until it has signed its first list, and the test has that case.
+A third tester restarted such a supervisor within those minutes, which ended the wait. It also kept one unreachable for them. The wait applies again at each start before the first list, and counts from the first request of a peer. The test has both cases.
 
 Making every newcomer ask was built first. It stopped the writes of six existing tests, in which merges and handoffs without the supervisor keep too few members to confirm the others.
 
