@@ -20,3 +20,6 @@ If the forgotten one had not seen it serve either, its era is still higher. That
 **Writes of the same era can return.** A later peer brings its copy along, and a former member refreshes its own from any member of the route that it knows, which made `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords`
 depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, the test accepts either version, and `TestWriteFromAfterTheBackupDoesNotReturnWithALaterPeer` is expected to fail.
 A peer could delete its copy when a restore ends its membership. That was not built, and would miss former members.
+
+**Open: later peers of 770dcd6.** They lack that rule, and join with their records. Once over f had slots, a model tester found all restored keys unavailable, in 8 of 8 runs on real processes.
+Their upgrade did not help within 100 s, because a peer keeps whatever a membership holds. No fix was tried, and there is no test.

@@ -173,3 +173,22 @@ func TestGroupThatWasCutOffForAMinuteWritesWithoutTheSupervisor(t *testing.T) {
 	err := n.put(buildName(0))
 	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
 }
+
+// The group and the client stay connected on their side of the partition.
+func TestGroupOnTheOtherSideOfAReopeningSavesNoWrite(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n.reopenWithout(0, func(n *testNetwork, peers []*testPeer) func() {
+		isInside := map[netip.AddrPort]bool{n.makeAddress(1): true}
+		for _, peer := range peers {
+			isInside[peer.host.Address()] = true
+		}
+		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+			if isInside[packet.From] == isInside[packet.To] {
+				n.Deliver(virtual.DefaultDelay, packet)
+			}
+		})
+		return func() {}
+	})
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "the old group has saved a write", func(t require.TestingT) { require.Error(t, err, "the old group has saved a write") })
+}
