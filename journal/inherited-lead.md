@@ -13,6 +13,7 @@ The test of the newest version alone would starve a put beside a device that wri
 
 The next model tester found that the wait covered only leads of 9 s, while a clock is not limited up to 16 s if one member's is far off. It covers 22 s, and the test has that case too. A larger lead is that of a write without a ballot.
 A third one found that a put then waited behind its own peer's unused reservation on a name that was 11 to 22 s ahead. So the longer wait needs a lead of over 750 ms beyond the confirmed sequence (`TestUnusedReservationDelaysNoPutOfANameThatIsAhead`).
+A fourth showed that 25 such reservations exceed that lead. That stays open (`TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead`).
 
 **Cost.** A put within seconds of such a failed write waits for as long as that is ahead, usually under 9 s and at most 22 s, or fails unsent.
 

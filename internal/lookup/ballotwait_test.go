@@ -148,3 +148,17 @@ func TestUnusedReservationDelaysNoPutOfANameThatIsAhead(t *testing.T) {
 		require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, reserved)
 	}
 }
+
+func TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(21*time.Second)))
+	c.storeRecord(stored, members)
+	for range 25 {
+		c.reserveSequence(writer, stored.Key())
+	}
+	outcome := c.startPut(writer, c.owner, record.Record{Name: stored.Name}, WriteOptions{})
+	c.awaitPuts(outcome)
+	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
+}
