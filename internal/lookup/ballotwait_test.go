@@ -161,4 +161,9 @@ func TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead(t *testing.T)
 	outcome := c.startPut(writer, c.owner, record.Record{Name: stored.Name}, WriteOptions{})
 	c.awaitPuts(outcome)
 	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
+	// An unavailable group or a stuck write would match that pattern too.
+	require.Empty(t, outcome.attempts, "the put has sent its record")
+	c.requireRecord(writer, stored)
+	c.RunFor(maxClockLead)
+	require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, stored.Sequence)
 }

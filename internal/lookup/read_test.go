@@ -200,6 +200,8 @@ func TestGetIsMonotonic(t *testing.T) {
 
 	c.readOtherKeys(reader, members[2:])
 	c.requireRecord(reader, unsaved)
+	c.fillRecordCache(reader)
+	c.requireRecord(reader, unsaved)
 }
 
 func TestExpiryFollowsTheMembers(t *testing.T) {
