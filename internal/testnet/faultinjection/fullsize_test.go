@@ -1,0 +1,30 @@
+package faultinjection
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Every seed with the product's supervisor and certified reads starts a group of over minGroupSize
+// members as a growing one, which gets no old disk images, and no clock steps beside expiring values.
+func TestFullSizeRingWithCertifiedReadsAndTheProductSupervisorBreaksNoInvariant(t *testing.T) {
+	const seedStep, maxSeed = 20, 200
+	runCount := 0
+	for seed := uint64(seedStep); seed <= maxSeed; seed += seedStep {
+		r := newRun(seed, nil)
+		if !r.isGrowing {
+			continue
+		}
+		require.NotZero(t, r.certificateLifetime)
+		r.isGrowing = false
+		runCount++
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := r.execute()
+			require.False(t, result.IsFailure(), "without growth: %s", result.Describe())
+		})
+	}
+	require.Positive(t, runCount)
+}
