@@ -236,37 +236,58 @@ func TestRestoredMembersAreReplaced(t *testing.T) {
 	}
 }
 
-// The backups are older than the peers' slots in the upper group.
+// restoreForgottenGroup restores two peers from backups that are older than their slots in the upper group, and requires
+// that its range is unavailable. It then restarts the members that hold the latest writes. The lower group's list is older by listLag.
+func restoreForgottenGroup(t *testing.T, listLag time.Duration, afterRestore func(*testNetwork, []*testPeer)) *testNetwork {
+	n := startNetwork(t, 24, 7, 1, disableResizes, disableRotation)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:2]
+	others := n.listSparePeers(configs[0])[:5]
+	absent, current := others[:2], others[2:]
+	restoreFiles := backUpPeers(restored)
+	upper := n.sendDecision(configs[1], func(next *ring.Config) {
+		next.Members, next.ListNumber = toMembers(slices.Concat(restored, others)), next.ListNumber+uint64(listLag.Milliseconds())
+	})
+	if listLag != 0 {
+		// It would give the lower group a current list.
+		n.supervisorHost.Kill()
+	}
+	n.RunFor(6 * time.Minute)
+	require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
+
+	crashPeers(absent)
+	n.writeAll()
+	crashPeers(slices.Concat(restored, current))
+	restoreFiles()
+	afterRestore(n, restored)
+	n.restartPeers(restored)
+	n.RunFor(2 * time.Minute)
+	n.restartPeers(absent)
+	n.RunFor(5 * time.Minute)
+	for index := range recordCount {
+		if name := buildName(index); upper.Prefix.Contains(deriveKey(name)) {
+			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+		}
+	}
+	n.restartRefusedPeers()
+	n.restartPeers(current)
+	return n
+}
+
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
 	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := startNetwork(t, 24, 7, 1, disableResizes, disableRotation)
-		n.RunFor(time.Minute)
-		configs := n.waitUntilHealthy(time.Second)
-		restored := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })[:2]
-		others := n.listSparePeers(configs[0])[:5]
-		absent, current := others[:2], others[2:]
-		restoreFiles := backUpPeers(restored)
-		upper := n.sendDecision(configs[1], func(next *ring.Config) { next.Members = toMembers(slices.Concat(restored, others)) })
-		n.RunFor(6 * time.Minute)
-		require.Equal(t, upper.Ref, n.waitUntilHealthy(time.Second)[1].Ref)
-
-		crashPeers(absent)
-		n.writeAll()
-		crashPeers(slices.Concat(restored, current))
-		restoreFiles()
-		afterRestore(n, restored)
-		n.restartPeers(restored)
-		n.RunFor(2 * time.Minute)
-		n.restartPeers(absent)
-		n.RunFor(5 * time.Minute)
-		for index := range recordCount {
-			if name := buildName(index); upper.Prefix.Contains(deriveKey(name)) {
-				require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
-			}
-		}
-		n.restartRefusedPeers()
-		n.restartPeers(current)
+		n := restoreForgottenGroup(t, 0, afterRestore)
 		n.waitUntilHealthy(3 * time.Minute)
+		n.requireAllSaved()
+	})
+}
+
+// Without the supervisor, the lower group keeps its old list, and nothing replaces the restored members of the upper one.
+func TestRestoredPeersDoNotVouchForAGroupWithAMuchNewerList(t *testing.T) {
+	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
+		n := restoreForgottenGroup(t, 10*time.Hour, afterRestore)
+		n.RunFor(time.Minute)
 		n.requireAllSaved()
 	})
 }
