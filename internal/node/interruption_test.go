@@ -103,9 +103,23 @@ func checkSupervisorFromItsKey(t *testing.T, start string) {
 	}
 	n.restartPeers(newPeers)
 	n.writeWhenWritable(5 * time.Minute)
-	// The old members learn of the reopening at their next query.
-	require.NotZero(t, n.waitUntilHealthy(n.parameters.Timing.Lease / 2)[0].Era)
+	timeout := time.Minute
+	if start == "unreachable at first" {
+		// The old members learn of the reopening at their next query, whose interval has reached its maximum.
+		timeout = n.parameters.Timing.Lease / 3
+	}
+	require.NotZero(t, n.waitUntilHealthy(timeout)[0].Era)
 	n.requireAllSaved()
+}
+
+// The peers that know of the reopening stay down for longer than the supervisor waits.
+func TestKnownBugSupervisorFromItsKeyConfirmsAReplacedQuorumAfterHalfALease(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n.reopenWithout(0, interruptions["restart"])
+	n.restoreSupervisorFromKey()
+	n.RunFor(2 * n.parameters.Timing.Lease)
+	err := n.put(buildName(0))
+	knownbug.ExpectFailure(t, "the old group has saved a write", func(t require.TestingT) { require.Error(t, err, "the old group has saved a write") })
 }
 
 func TestQuorumThatReturnsAfterAReopeningSavesNoWrite(t *testing.T) {
