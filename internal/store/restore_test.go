@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // waitForNextTimestamp returns once the clock of the file system has advanced.
@@ -81,6 +82,36 @@ func TestRestoredFilesAreDetectedUntilMarkedOriginal(t *testing.T) {
 			f.MarkOriginal()
 			f.waitUntilIdle()
 			require.False(t, f.reopen(t).IsRestored())
+		})
+	}
+}
+
+// Only the first rename of a process is synced, so a power loss can return the marker to the offset of a backup
+// of the running peer. Release 770dcd6 detected these restores by the times of the files.
+func TestRestoreInPlaceIsDetectedAfterAPowerLossHasRevertedTheMarker(t *testing.T) {
+	for name, command := range map[string]string{
+		"all files overwritten":                      "cp -a backup/. store",
+		"changed files overwritten with their times": "touch -d '1 minute ago' backup/*; cp -p backup/*.log backup/*.header store",
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			f := openFileFixture(t, filepath.Join(directory, "store"))
+			if f.fingerprints.Marker == "" {
+				t.Skip("the file system records no birth time")
+			}
+			f.SetState("key", []byte{1})
+			f.MarkOriginal()
+			f.waitUntilIdle()
+			backupOffset := f.pendingOffset
+			runShell(t, directory, "cp -a store backup")
+			f.SetState("key", []byte{2})
+			f.waitUntilIdle()
+			require.NoError(t, f.files.marker.setOffset(backupOffset))
+			require.NoError(t, f.files.Close())
+			runShell(t, directory, command)
+			f = f.reopen(t)
+			require.Equal(t, []byte{1}, f.State("key"))
+			knownbug.ExpectFailure(t, "the restore is undetected", func(t require.TestingT) { require.True(t, f.IsRestored(), "the restore is undetected") })
 		})
 	}
 }
