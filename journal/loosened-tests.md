@@ -69,3 +69,15 @@ removes the retry delay and the local part of the load signal, and collapses bel
 - `TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor` had got a bootstrap peer. The case without one is back as `TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers`.
 
 The same reviewer noted that the campaign's operator acted at once beside an arbiter without a majority, which could hide a missing automatic order. With the product's supervisor, it waits 3 minutes after the faults.
+
+## A review of the fixes up to 113616d and from aab9cd2 to ea47abd
+
+A model that wrote none of those changes found these.
+
+| What was loosened | Now |
+|---|---|
+| The test of restored files dropped its two cases in which the marker matches the overwritten log | A power loss can lead there, and the restore is then missed, unlike in 770dcd6. `TestRestoreInPlaceIsDetectedAfterAPowerLossHasRevertedTheMarker` is expected to fail. It reverts the rename itself; no real power loss was tried |
+| `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` waited 5 minutes in all cases, because a new one takes 67 s | The old cases have their minute again, and the new one the 200 s between two queries. The old quorum serves reads meanwhile. `TestKnownBugSupervisorFromItsKeyConfirmsAReplacedQuorumAfterHalfALease` shows its lost write |
+| `TestGetIsMonotonic` no longer evicted the reader's records, so the package passed with a client that keeps no unconfirmed one | It evicts them again, and fails with that client |
+| The forgotten group lost its case with a much newer list and no supervisor | `TestRestoredPeersDoNotVouchForAGroupWithAMuchNewerList`. It requires every write within a minute instead of a full group, since the restored peers have new identities |
+| Growth took over every campaign seed with the product's supervisor, certified reads and a group of over four. Growing rings get no old disk images | `TestFullSizeRingWithCertifiedReadsAndTheProductSupervisorBreaksNoInvariant` runs them without growth. The 53 such seeds up to 2,000 passed |
