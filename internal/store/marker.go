@@ -18,14 +18,14 @@ type marker struct {
 	directory string
 	// offsets are those of the existing files, in ascending order. A restore can add a second file.
 	offsets []int64
-	// isRenamed is set once this process has durably renamed the file.
-	isRenamed bool
+	// syncDirectory is fileio.SyncDirectory, unless a test observes it.
+	syncDirectory func(directory string) error
 }
 
 // openMarker finds the marker in directory, or creates one.
 func openMarker(directory string) (*marker, error) {
 	offsets, err := listFileNumbers(directory, markerNameFormat)
-	m := &marker{directory: directory, offsets: offsets}
+	m := &marker{directory: directory, offsets: offsets, syncDirectory: fileio.SyncDirectory}
 	if err != nil || len(offsets) > 0 {
 		return m, err
 	}
@@ -45,8 +45,8 @@ func (m *marker) buildPath(offset int64) string {
 	return filepath.Join(m.directory, fmt.Sprintf(markerNameFormat, offset))
 }
 
-// setOffset runs once the header that ends at offset is durable. Only the first call can lower the
-// offset. A later one need not be durable or succeed, because a marker behind the log is valid.
+// setOffset runs once the header that ends at offset is durable. The commit waits for it, because a marker
+// behind an acknowledged commit could match a backup that lacks that commit.
 func (m *marker) setOffset(offset int64) error {
 	for len(m.offsets) > 1 {
 		if err := os.Remove(m.buildPath(m.offsets[0])); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -55,15 +55,14 @@ func (m *marker) setOffset(offset int64) error {
 		m.offsets = m.offsets[1:]
 	}
 	err := os.Rename(m.getPath(), m.buildPath(offset))
-	if err == nil {
-		m.offsets[0] = offset
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // A store whose marker was deleted opens as a copy.
 	}
-	if m.isRenamed {
-		return nil
+	if err != nil {
+		return err
 	}
-	err = errors.Join(err, fileio.SyncDirectory(m.directory))
-	m.isRenamed = err == nil
-	return err
+	m.offsets[0] = offset
+	return m.syncDirectory(m.directory)
 }
 
 // listFileNumbers returns the sorted numbers for which directory has a file named by nameFormat.

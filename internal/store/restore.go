@@ -50,7 +50,7 @@ func (s *Store) MarkRestored() {
 	s.SetState(fingerprintStateName, []byte(restoredFingerprint))
 }
 
-// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A kill can leave
+// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A crash can leave
 // the marker one commit behind. One that is further behind proves nothing, because a release without markers may have run last.
 func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
 	marker, files := s.State(markerStateName), s.State(fingerprintStateName)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // waitForNextTimestamp returns once the clock of the file system has advanced.
@@ -86,9 +85,8 @@ func TestRestoredFilesAreDetectedUntilMarkedOriginal(t *testing.T) {
 	}
 }
 
-// Only the first rename of a process is synced, so a power loss can return the marker to the offset of a backup
-// of the running peer. Release 770dcd6 detected these restores by the times of the files.
-func TestRestoreInPlaceIsDetectedAfterAPowerLossHasRevertedTheMarker(t *testing.T) {
+// A power loss undoes each rename of the marker that no sync of the directory has followed.
+func TestRestoreInPlaceIsDetectedAfterAPowerLoss(t *testing.T) {
 	for name, command := range map[string]string{
 		"all files overwritten":                      "cp -a backup/. store",
 		"changed files overwritten with their times": "touch -d '1 minute ago' backup/*; cp -p backup/*.log backup/*.header store",
@@ -102,16 +100,20 @@ func TestRestoreInPlaceIsDetectedAfterAPowerLossHasRevertedTheMarker(t *testing.
 			f.SetState("key", []byte{1})
 			f.MarkOriginal()
 			f.waitUntilIdle()
-			backupOffset := f.pendingOffset
+			durableOffset := f.pendingOffset
+			f.files.marker.syncDirectory = func(directory string) error {
+				durableOffset = f.files.marker.getOffset()
+				return fileio.SyncDirectory(directory)
+			}
 			runShell(t, directory, "cp -a store backup")
 			f.SetState("key", []byte{2})
 			f.waitUntilIdle()
-			require.NoError(t, f.files.marker.setOffset(backupOffset))
+			require.NoError(t, f.files.marker.setOffset(durableOffset))
 			require.NoError(t, f.files.Close())
 			runShell(t, directory, command)
 			f = f.reopen(t)
 			require.Equal(t, []byte{1}, f.State("key"))
-			knownbug.ExpectFailure(t, "the restore is undetected", func(t require.TestingT) { require.True(t, f.IsRestored(), "the restore is undetected") })
+			require.True(t, f.IsRestored())
 		})
 	}
 }
