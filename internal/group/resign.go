@@ -55,12 +55,19 @@ func (g *Manager) checkDisk() {
 
 // recordSyncDelay keeps the time for which a Sync has waited for the disk. It tells the other members of a long
 // one, or else those with fast disks would take the wait for a stall, and of the first short one after it.
+// That one goes to every group of the peer, since any of them may have a report.
 func (m *membership) recordSyncDelay(delay time.Duration) {
 	wasSlow := m.manager.disk.syncDelay > m.timing.overdue
 	m.manager.disk.syncDelay = min(delay, maxSyncDelay)
-	if wasSlow || delay > m.timing.overdue {
-		m.sendToMembers([]*ring.Config{m.config}, &message.SlowDisk{DelayMillis: uint16(m.manager.disk.syncDelay.Milliseconds())})
+	var configs []*ring.Config
+	if delay > m.timing.overdue {
+		configs = append(configs, m.config)
+	} else if wasSlow {
+		for _, other := range m.manager.memberships {
+			configs = append(configs, other.config)
+		}
 	}
+	m.sendToMembers(configs, &message.SlowDisk{DelayMillis: uint16(m.manager.disk.syncDelay.Milliseconds())})
 }
 
 // getSyncDelay returns the time for which each step waits for the local disk, or for those that every quorum needs.

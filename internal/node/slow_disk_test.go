@@ -84,3 +84,30 @@ func TestDisksThatAreFastAgainDelayNoRecovery(t *testing.T) {
 		return slices.ContainsFunc(members[15].Groups.Statuses(), func(status group.Status) bool { return status.Stalled })
 	}))
 }
+
+func TestDiskThatIsFastAgainIsReportedToEveryGroupOfThePeer(t *testing.T) {
+	n := startNetwork(t, 12, 7, 1, disableResizes)
+	configs := n.waitUntilHealthy(time.Minute)
+	listExclusiveMembers := func(index int) []*testPeer {
+		return slices.DeleteFunc(n.listMembers(configs[index]), func(peer *testPeer) bool { return configs[1-index].FindSlot(peer.key.ID()) >= 0 })
+	}
+	shared := slices.DeleteFunc(n.listMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) < 0 })[0]
+	usualDelay := shared.disk.SyncDelay
+	shared.disk.SyncDelay = 16 * time.Second
+	crashPeers(listExclusiveMembers(0)[:1])
+	configs = n.waitUntilHealthy(5 * time.Minute)
+	n.RunFor(time.Minute)
+
+	shared.disk.SyncDelay = usualDelay
+	withdrawalCount := 0
+	n.isWithheld = func(sender *testPeer, m message.Message) bool {
+		if report, isReport := m.(*message.SlowDisk); isReport && sender == shared && report.DelayMillis < 1000 {
+			withdrawalCount++
+		}
+		return false
+	}
+	otherMemberCount := configs[1].Size() - 1 + len(listExclusiveMembers(0))
+	crashPeers(listExclusiveMembers(1)[:1])
+	n.waitUntilHealthy(5 * time.Minute)
+	require.GreaterOrEqual(t, withdrawalCount, otherMemberCount)
+}
