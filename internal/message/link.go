@@ -114,6 +114,8 @@ type RelayReply struct {
 	Observed netip.AddrPort
 	// IsFull says that the peer relays, but for too many others.
 	IsFull bool
+	// IsProvisional says that the peer claims its address only because it has found no other relay.
+	IsProvisional bool
 }
 
 // Code implements wire.Value.
@@ -122,6 +124,9 @@ func (m *RelayReply) Code(c *wire.Codec) {
 	c.Address(&m.Observed)
 	if c.HasMore() {
 		c.Flags(&m.IsFull)
+	}
+	if c.HasMore() {
+		c.Flags(&m.IsProvisional)
 	}
 }
 

@@ -24,8 +24,8 @@ const (
 	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
 	dialBackDelay = 400 * time.Millisecond
 
-	// maxRelayOutage is the time without any relay after which a peer that passes new ports claims its address.
-	maxRelayOutage = 5 * time.Minute
+	// maxRelayOutage is the time without any relay after which a peer that passes new ports makes a provisional claim.
+	maxRelayOutage = 30 * time.Second
 
 	// One in untestedDivisor first checks without a dial-back publishes its address, and all do
 	// once the backoff has reached maxUntestedInterval, which takes three retries.
@@ -45,7 +45,7 @@ type check struct {
 	isDialing bool
 	// usesNewPorts is true once the observers are the dialers.
 	usesNewPorts bool
-	// passesNewPorts is true if their dial-backs have arrived.
+	// passesNewPorts is true if their dial-backs have arrived, or nothing has refuted a provisional claim.
 	passesNewPorts bool
 	// isLastResort publishes address if the network seems to have no relay.
 	isLastResort bool
@@ -64,6 +64,10 @@ func (m *Monitor) startCheck() {
 	c := m.check
 	found := slices.Clone(m.options.FindSeedPeers(maxSeedPeers))
 	m.env.Random().Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	if m.isProvisional {
+		// Provisional claims can displace them from the seed peers.
+		found = append(found, m.formerRelays...)
+	}
 	for _, seedPeer := range append(listSeedPeers(m.partners), found...) {
 		isDuplicate := func(other ring.Contact) bool { return other.ID == seedPeer.ID || other.Address == seedPeer.Address }
 		if seedPeer.IsReachable() && seedPeer.ID != m.contact.ID && !slices.ContainsFunc(c.seedPeers, isDuplicate) {
@@ -222,7 +226,7 @@ func (c *check) isUnsolicited(d *dialer, source netip.AddrPort) bool {
 
 // requestDialBacksFromNewPorts makes each observer dial back itself. In a small network, mappings to all other peers
 // may exist. Most firewalls have one for each remote port, but many NATs pass all ports of a contacted host. So a translated
-// address is tested only if the network file names it.
+// address is tested only if the network file names it, or for a provisional claim.
 func (c *check) requestDialBacksFromNewPorts() {
 	observers := c.filterByAddress(c.address)
 	c.usesNewPorts, c.dialers = true, nil
@@ -252,28 +256,31 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
-	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (!c.isTranslated(c.address) || c.isBootstrapAddress(c.address)) {
+	isLocalOrListed := !c.isTranslated(c.address) || c.isBootstrapAddress(c.address)
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (isLocalOrListed || c.mayClaimProvisionally()) {
 		c.requestDialBacksFromNewPorts()
 		return
 	}
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
+	c.passesNewPorts = c.isProvisional && dialedCount == 0 && c.address == c.contact.Address
 	if c.usesNewPorts && dialedCount > 0 {
-		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable
+		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable && isLocalOrListed
 		if isReachable && !c.isBootstrapAddress(c.address) {
 			// A firewall that filters only by remote host passes them too, so they refute no earlier result.
 			dialedCount = 0
 		}
 	}
+	hasAddress := c.contact.IsReachable() && !c.isProvisional
 	// Most NATs filter, so a translated address that was never dialed is the last resort.
-	isDoubtful := !c.wasDialed && !c.contact.IsReachable() && c.mappedPort == 0 && c.isTranslated(c.address)
+	isDoubtful := !c.wasDialed && !hasAddress && c.mappedPort == 0 && c.isTranslated(c.address)
 	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested(isDoubtful) {
 		c.retryCheck(maxCheckInterval)
 		return
 	}
 	switch {
 	case dialedCount == 0:
-		isReachable = c.contact.IsReachable() || !c.wasDialed && !c.blocksNewPorts && !isDoubtful
+		isReachable = hasAddress || !c.wasDialed && !c.blocksNewPorts && !isDoubtful
 		settled = c.settled && isReachable == c.contact.IsReachable() && (!isReachable || c.address == c.contact.Address)
 		c.isLastResort = isDoubtful
 	case isReachable && settled:
@@ -284,7 +291,7 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.wasDialed = c.wasDialed || dialedCount > 0 && !c.usesNewPorts
 	if isReachable {
-		c.finishCheck(c.address, c.filterByAddress(c.address), settled)
+		c.finishCheck(c.address, c.filterByAddress(c.address), settled, false)
 	} else {
 		c.selectRelays(settled)
 	}
@@ -297,28 +304,44 @@ func (c *check) shouldPublishUntested(isDoubtful bool) bool {
 	return c.checkInterval >= maxUntestedInterval || !isDoubtful && c.env.Random().IntN(untestedDivisor) == 0
 }
 
-// selectRelays prefers the observers that answered, which start with the current relays.
+// mayClaimProvisionally reports whether the peer has a provisional claim, or has lacked relays for maxRelayOutage and has no last resort.
+func (m *Monitor) mayClaimProvisionally() bool {
+	hasContact := m.contact.IsReachable() || len(m.contact.Relays) > 0
+	return m.isProvisional || !hasContact && (m.wasDialed || m.hasMetRelay) && m.env.Now()-m.relayedAt > maxRelayOutage
+}
+
+// selectRelays prefers the observers that answered, which start with the current relays. A peer with a provisional
+// claim asks all seed peers, because most of them may have one too. It ignores those, or else all would withdraw at once.
 func (c *check) selectRelays(settled bool) {
 	candidates := listSeedPeers(c.observations)
 	for _, seedPeer := range c.seedPeers {
 		isSeedPeer := func(other ring.Contact) bool { return other.ID == seedPeer.ID }
 		// A dialer stays unmapped for the next check while the result is open and others can relay.
 		isSpared := !settled && len(c.observations) > conclusiveCount
-		if len(candidates) < maxRelayCandidates && !isSpared && !slices.ContainsFunc(candidates, isSeedPeer) {
+		if (c.isProvisional || len(candidates) < maxRelayCandidates && !isSpared) && !slices.ContainsFunc(candidates, isSeedPeer) {
 			candidates = append(candidates, seedPeer)
 		}
 	}
-	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, c.getAcceptedAddress, func(relays []observation) {
-		hasLostAllRelays := c.passesNewPorts && len(c.contact.Relays) == 0 && c.env.Now()-c.relayedAt > maxRelayOutage
-		if len(relays) == 0 && (c.isLastResort && !c.hasMetRelay || hasLostAllRelays) {
-			c.finishCheck(c.address, c.filterByAddress(c.address), false)
+	getAddress := func(reply *message.RelayReply) netip.AddrPort {
+		if reply.IsProvisional && c.isProvisional && c.passesNewPorts {
+			return netip.AddrPort{}
+		}
+		return c.getAcceptedAddress(reply)
+	}
+	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAddress, func(relays []observation) {
+		isProvisional := c.passesNewPorts && c.mayClaimProvisionally()
+		if len(relays) == 0 && (c.isLastResort && !c.hasMetRelay || isProvisional) {
+			c.finishCheck(c.address, c.filterByAddress(c.address), false, isProvisional)
 		} else {
-			c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled)
+			c.finishCheck(netip.AddrPort{}, relays[:min(len(relays), ring.MaxRelays)], settled, false)
 		}
 	})
 }
 
 func (m *Monitor) getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
+	if reply.IsFull && !reply.IsProvisional {
+		m.relayedAt = m.env.Now()
+	}
 	if m.hasMetRelay = m.hasMetRelay || reply.Accepted || reply.IsFull; !reply.Accepted {
 		return netip.AddrPort{}
 	}

@@ -7,6 +7,9 @@
 // A peer that is not reachable publishes relays instead. If nobody can dial back and there is no previous
 // result, a peer claims an address of its own interfaces, because a new network would otherwise have no relays.
 //
+// A filter that ignores remote ports passes new ports too. So a peer that has needed relays makes only a provisional
+// claim on that evidence: after an outage of all relays, and until one accepts it whose own claim is not provisional.
+//
 // A reachable address that is on no local interface is flagged as translated. Its router holds a
 // mapping for each remote peer, so clients avoid it, and it rarely relays.
 package nat
@@ -47,7 +50,9 @@ type Options struct {
 	IsLocalAddress func(address netip.Addr) bool
 	// WasRelayed says that the peer had no address before its restart. It then claims none without a dial-back.
 	WasRelayed bool
-	// OnChange, if set, runs after each check that changes the contact.
+	// WasProvisional says that the peer had a provisional claim before its restart, which it resumes if new ports still pass.
+	WasProvisional bool
+	// OnChange, if set, runs after each check that changes the contact or IsProvisional.
 	OnChange func(ring.Contact)
 }
 
@@ -70,8 +75,12 @@ type Monitor struct {
 	wasDialed, hasLostAddress bool
 	// blocksNewPorts is set while the latest dial-backs from new ports have not arrived.
 	blocksNewPorts bool
-	// relayedAt is the start of the Monitor, or the end of the latest check that began with relays.
+	// relayedAt is the start of the Monitor, the end of the latest check that began with relays, or the latest reply of a full relay.
 	relayedAt time.Duration
+	// formerRelays are those of the latest contact that had any.
+	formerRelays []ring.Contact
+	// isProvisional is set while the peer claims its address only because it has found no relay.
+	isProvisional bool
 	// hasMetRelay is set once any peer has answered as a relay, which shows that the network is not new.
 	hasMetRelay bool
 	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
@@ -97,10 +106,11 @@ type observation struct {
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 	m := &Monitor{
 		env: e, transport: t, options: options,
-		contact:    ring.Contact{ID: t.Self(), Address: options.PublicAddress},
-		determined: options.PublicAddress.IsValid(),
-		wasDialed:  options.WasRelayed,
-		relayedAt:  e.Now(),
+		contact:       ring.Contact{ID: t.Self(), Address: options.PublicAddress},
+		isProvisional: options.WasProvisional && !options.PublicAddress.IsValid(),
+		determined:    options.PublicAddress.IsValid(),
+		wasDialed:     options.WasRelayed,
+		relayedAt:     e.Now(),
 	}
 	if options.WasRelayed {
 		m.restartedAt = e.Now()
@@ -122,6 +132,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 
 // Contact returns the contact to publish, and false until the first seed peer has answered.
 func (m *Monitor) Contact() (contact ring.Contact, determined bool) { return m.contact, m.determined }
+
+// IsProvisional reports whether the address of the contact is withdrawn once a relay answers.
+func (m *Monitor) IsProvisional() bool { return m.isProvisional }
 
 // SetMappedPort reports the external port that the router forwards, or zero. A new mapping repeats
 // the check, and so does the first renewal after the peer has lost its reachability.
@@ -170,7 +183,7 @@ func (m *Monitor) retryCheck(maxInterval time.Duration) {
 }
 
 // finishCheck publishes address, or else the partners as relays.
-func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, settled bool) {
+func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, settled, isProvisional bool) {
 	contact := ring.Contact{ID: m.contact.ID, Address: address}
 	if !contact.IsReachable() {
 		contact.Relays = listSeedPeers(partners)
@@ -182,20 +195,20 @@ func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, se
 	case settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays):
 		m.check, m.checkInterval = nil, 0
 		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
-	case !contact.IsReachable() && len(contact.Relays) == 0:
+	case isProvisional || !contact.IsReachable() && len(contact.Relays) == 0:
 		m.retryCheck(maxOfflineInterval)
 	default:
 		m.retryCheck(maxCheckInterval)
 	}
 	if len(m.contact.Relays) > 0 {
-		m.relayedAt = m.env.Now()
+		m.relayedAt, m.formerRelays = m.env.Now(), m.contact.Relays
 	}
-	hasChanged := !m.determined || !contact.Equal(m.contact)
-	m.contact, m.determined, m.partners, m.settled = contact, true, partners, settled
+	hasChanged := !m.determined || !contact.Equal(m.contact) || isProvisional != m.isProvisional
+	m.contact, m.determined, m.partners, m.settled, m.isProvisional = contact, true, partners, settled, isProvisional
 	if !hasChanged {
 		return
 	}
-	m.env.Logger().Info("contact changed", "reachable", contact.IsReachable(), "relay_count", len(contact.Relays), "settled", settled)
+	m.env.Logger().Info("contact changed", "reachable", contact.IsReachable(), "relay_count", len(contact.Relays), "settled", settled, "provisional", isProvisional)
 	if m.options.OnChange != nil {
 		m.options.OnChange(contact)
 	}

@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -92,33 +91,6 @@ func isNeverLocal(netip.Addr) bool { return false }
 func TestBootstrapPeerBehindAOneToOneNATClaimsItsAddress(t *testing.T) {
 	options := Options{WasRelayed: true, IsLocalAddress: isNeverLocal, IsBootstrapAddress: func(netip.AddrPort) bool { return true }}
 	require.True(t, startFirewallNetwork(options, passAll).becomesReachable(decisionTimeout))
-}
-
-func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passAll)
-	n.refuseRelaying()
-	isReachable := n.becomesReachable(time.Hour)
-	require.Empty(t, n.subject.contact.Relays)
-	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
-}
-
-func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
-	n.refuseRelaying()
-	isReachable := n.becomesReachable(time.Minute)
-	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
-	require.True(t, n.becomesReachable(2*maxRelayOutage))
-}
-
-func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testing.T) {
-	passServerHosts := func(packet virtual.Packet, _ bool) bool {
-		return packet.From.Addr() == virtual.MakeAddress(0).Addr() || packet.From.Addr() == virtual.MakeAddress(1).Addr()
-	}
-	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
-	require.False(t, n.becomesReachable(time.Hour))
-	n.refuseRelaying()
-	isReachable := n.becomesReachable(2 * maxRelayOutage)
-	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, isReachable, "false claim") })
 }
 
 // An address-restricted NAT passes all ports of both servers.

@@ -63,5 +63,5 @@ func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayReque
 		client.source = ratelimit.GetSource(request.Address)
 	}
 	isAccepted := m.contact.IsReachable() && m.clients.admitClient(client)
-	request.Reply(&message.RelayReply{Accepted: isAccepted, Observed: request.Address, IsFull: m.contact.IsReachable() && !isAccepted})
+	request.Reply(&message.RelayReply{Accepted: isAccepted, Observed: request.Address, IsFull: m.contact.IsReachable() && !isAccepted, IsProvisional: m.isProvisional})
 }

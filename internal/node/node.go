@@ -171,13 +171,15 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
-		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network) | capabilities.Shrink},
+		IsProvisional: n.isProvisional,
+		Build:         capabilities.Build{Version: capabilities.GetVersion(), Capabilities: getCapabilities(network) | capabilities.Shrink},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:      options.PublicAddress,
 		IsLocalAddress:     options.IsLocalAddress,
 		IsBootstrapAddress: network.IsBootstrapAddress,
 		WasRelayed:         n.wasRelayed(),
+		WasProvisional:     n.wasProvisional(),
 		NeedsRelays:        func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
 		FindSeedPeers: func(count int) []ring.Contact {
 			seedPeers := slices.Concat(n.enrollment.SeedPeers(), n.Router.SampleContacts(count))

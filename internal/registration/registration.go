@@ -54,6 +54,8 @@ type Options struct {
 	Proofs func() []*ring.Proof
 	// IsResigning, if set, reports that the peer must not be sampled at present.
 	IsResigning func() bool
+	// IsProvisional, if set, reports that the peer looks for relays although its contact has an address.
+	IsProvisional func() bool
 	// Build is advertised to the supervisor.
 	Build capabilities.Build
 	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
@@ -169,7 +171,8 @@ func (c *Client) requestPuzzle() {
 	proofs := c.options.Proofs()
 	proofs = proofs[:min(len(proofs), message.MaxKnownRefs)]
 	contact, _ := c.options.Contact()
-	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || len(proofs) == 0}
+	isProvisional := c.options.IsProvisional != nil && c.options.IsProvisional()
+	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || isProvisional || len(proofs) == 0}
 	for _, proof := range proofs {
 		request.Known = append(request.Known, proof.Config().Ref)
 	}

@@ -1,0 +1,114 @@
+package nat
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// runWithBothAddressKinds runs test for a peer that was relayed, with its address on an interface and behind a NAT.
+func runWithBothAddressKinds(t *testing.T, test func(*testing.T, Options)) {
+	t.Run("local", func(t *testing.T) { test(t, Options{WasRelayed: true}) })
+	t.Run("translated", func(t *testing.T) { test(t, Options{WasRelayed: true, IsLocalAddress: isNeverLocal}) })
+}
+
+func passServerHosts(packet virtual.Packet, _ bool) bool {
+	return packet.From.Addr() == virtual.MakeAddress(0).Addr() || packet.From.Addr() == virtual.MakeAddress(1).Addr()
+}
+
+// setRelayReply makes the servers answer each RelayRequest with reply and the observed address.
+func (n *firewallNetwork) setRelayReply(reply message.RelayReply) {
+	for _, server := range n.servers {
+		rpc.Handle(server.mux, func(request *rpc.Request, _ *message.RelayRequest) {
+			reply.Observed = request.Address
+			request.Reply(&reply)
+		})
+	}
+}
+
+func (n *firewallNetwork) losesAddress(timeout time.Duration) bool {
+	return n.RunUntil(timeout, func() bool { return !n.subject.contact.IsReachable() })
+}
+
+func TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft(t *testing.T) {
+	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
+		n := startFirewallNetwork(options, passAll)
+		n.refuseRelaying()
+		require.True(t, n.becomesReachable(time.Minute))
+		require.False(t, n.losesAddress(time.Hour))
+	})
+}
+
+func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
+	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
+		n := startFirewallNetwork(options, passServerHosts)
+		for range 2 {
+			require.False(t, n.becomesReachable(time.Hour))
+			n.refuseRelaying()
+			require.True(t, n.becomesReachable(10*time.Minute))
+			n.RunFor(time.Hour)
+			n.setRelayReply(message.RelayReply{Accepted: true})
+			require.True(t, n.losesAddress(2*maxOfflineInterval))
+			require.Len(t, n.subject.contact.Relays, 2)
+		}
+	})
+}
+
+func TestProvisionalClaimEndsWhenAFormerRelayReturnsThatIsNoSeedPeer(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	require.False(t, n.becomesReachable(time.Minute))
+	n.servers[1].host.Suspend()
+	n.refuseRelaying()
+	require.True(t, n.becomesReachable(10*time.Minute))
+	n.subject.options.FindSeedPeers = func(int) []ring.Contact { return nil }
+	n.RunFor(time.Minute)
+	rpc.Handle(n.servers[1].mux, n.servers[1].handleRelayRequest)
+	n.servers[1].host.Resume()
+	require.True(t, n.losesAddress(2*maxOfflineInterval))
+}
+
+func TestProvisionalRelaysEndNoProvisionalClaim(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true, WasProvisional: true}, passAll)
+	n.setRelayReply(message.RelayReply{Accepted: true, IsProvisional: true})
+	require.True(t, n.becomesReachable(2*decisionTimeout))
+	require.False(t, n.losesAddress(time.Hour))
+	n.isPassing = passContacted
+	require.True(t, n.losesAddress(2*maxOfflineInterval))
+	require.Len(t, n.subject.contact.Relays, 2)
+}
+
+func TestProvisionalClaimOutlastsObserversThatDoNotDial(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n.refuseRelaying()
+	require.True(t, n.becomesReachable(time.Minute))
+	n.HasNewPorts = false
+	require.False(t, n.losesAddress(time.Hour))
+	require.True(t, n.subject.IsProvisional())
+}
+
+func TestPeerMakesNoProvisionalClaimBehindAPortFilterOrBesideFullRelays(t *testing.T) {
+	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
+		n := startFirewallNetwork(options, passContacted)
+		n.refuseRelaying()
+		require.False(t, n.becomesReachable(time.Hour))
+
+		n = startFirewallNetwork(options, passServerHosts)
+		n.setRelayReply(message.RelayReply{IsFull: true})
+		require.False(t, n.becomesReachable(time.Hour))
+	})
+}
+
+// The peer has only met a relay, so nothing but the claim's own state keeps it from counting as untested.
+func TestTranslatedPeerThatWasNeverDialedKeepsItsClaimProvisional(t *testing.T) {
+	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passServerHosts)
+	require.False(t, n.becomesReachable(time.Minute))
+	n.refuseRelaying()
+	require.True(t, n.becomesReachable(10*time.Minute))
+	require.False(t, n.RunUntil(time.Hour, func() bool { return !n.subject.IsProvisional() }))
+}
