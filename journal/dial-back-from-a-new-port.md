@@ -20,8 +20,7 @@ With 12 real peers behind kernel firewalls, 4 and 8 claimed an address before, a
 **Cost.** One more round trip in such a check. A network in which every peer is behind a firewall has no relay, and its health says so; before, its peers claimed addresses that no new client could reach.
 If the outgoing ports of all observers are filtered without an error, a public peer needs `--public-address`. The emulated links of the simulator have no further ports.
 
-**Open.** A server behind a one-to-one NAT that has used a relay, and is no bootstrap peer, claims no address after all relays have left (`TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft`).
-It sees the same as a home peer behind an address-restricted NAT. Forgetting after a timeout that it has met a relay would bring the false claims of all home peers back.
+A server behind a one-to-one NAT that had used a relay claimed no address after all relays had left. [Provisional claims](provisional-claims.md) fix that.
 
 ## Two regressions
 
@@ -33,8 +32,4 @@ So a dial-back from a new port proves a firewall if it is lost, and proves littl
 dial-backs passed through those mappings, and up to 24 of 24 firewalled peers claimed an address. The transport records the latest datagrams of each address, for 4,096 addresses. `TestMappingsOfTheEphemeralKeyOfThePreviousRunAreNotEvidence` and
 `TestMappingsToOtherKeysOfDialersAreNotEvidence` fail without that, and both of the tester's scripts showed no claim, in one run each. If both sides restart, only a peer that was relayed is protected.
 
-**Open: the wait.** A model tester opened the firewalls of ten relayed peers, restarted them and stopped the other public peers. Lookups failed for about 320 s, and with 770dcd6 they did not. Such a peer cannot tell
-an open firewall from one that filters only by host, and a false claim lasts longer than that wait (`TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft`).
-
-**Open: the claim after that wait.** The same tester stopped all public peers for 340 s. Then 9 and 12 of 16 peers behind firewalls that filter only by host claimed an address, and kept it after the relays had returned
-(`TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays`). Withdrawing such a claim when a relay answers was not tried.
+The next model tester found that wait too long for a public peer, and the claim after it lasting for a firewalled one. Both led to [provisional claims](provisional-claims.md).

@@ -25,6 +25,7 @@ That passed on virtual time, and still failed on real processes with 12 s for ea
 **Cost.** One new message, which 770dcd6 ignores: a datagram to each member for each slow statement.
 
 **A regression**, which a model tester found by reading: a report counted for 5 minutes after its disk had recovered, and delayed the report of a real stall by up to 4 minutes. The first fast statement withdraws it. `TestDisksThatAreFastAgainDelayNoRecovery` fails without that.
+The next model tester read that only the group of that statement heard of it. All groups of the peer do, at one more datagram for each of their members (`TestDiskThatIsFastAgainIsReportedToEveryGroupOfThePeer` failed before).
 
 **Open.** Up to f slow disks beside dead or silent members can still cause a recovery (`TestFewSlowDisksBesideDeadMembersNeedNoRecovery`). Counting suspects as slow would end that, and was not built. Colluders that cost a quorum together with
 dead members could then claim slow disks, and postpone the recovery by 4 minutes. That is worse than a needless recovery, which stops reads for about 10 s.

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -43,6 +44,15 @@ func TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft(t *testing.T) {
 		require.True(t, n.becomesReachable(time.Minute))
 		require.False(t, n.losesAddress(time.Hour))
 	})
+}
+
+// The peer sees the same as the server of the previous test.
+func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	require.False(t, n.becomesReachable(time.Hour))
+	n.refuseRelaying()
+	isReachable := n.becomesReachable(10 * time.Minute)
+	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, isReachable, "false claim") })
 }
 
 func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
