@@ -256,20 +256,15 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
-	isLocalOrListed := !c.isTranslated(c.address) || c.isBootstrapAddress(c.address)
-	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (isLocalOrListed || c.mayClaimProvisionally()) {
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (c.isLocalOrBootstrap() || c.mayClaimProvisionally()) {
 		c.requestDialBacksFromNewPorts()
 		return
 	}
 	isReachable := confirmedCount >= conclusiveCount || confirmedCount > 0 && dialedCount <= conclusiveCount
 	settled := confirmedCount >= conclusiveCount || confirmedCount == 0 && dialedCount >= conclusiveCount
-	c.passesNewPorts = c.isProvisional && dialedCount == 0 && c.address == c.contact.Address
-	if c.usesNewPorts && dialedCount > 0 {
-		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable && isLocalOrListed
-		if isReachable && !c.isBootstrapAddress(c.address) {
-			// A firewall that filters only by remote host passes them too, so they refute no earlier result.
-			dialedCount = 0
-		}
+	if c.recordNewPortResult(dialedCount, isReachable); c.passesNewPorts && !c.isBootstrapAddress(c.address) {
+		// A firewall that filters only by remote host passes them too, so they refute no earlier result.
+		dialedCount = 0
 	}
 	hasAddress := c.contact.IsReachable() && !c.isProvisional
 	// Most NATs filter, so a translated address that was never dialed is the last resort.
@@ -294,6 +289,19 @@ func (c *check) evaluateDialBacks() {
 		c.finishCheck(c.address, c.filterByAddress(c.address), settled, false)
 	} else {
 		c.selectRelays(settled)
+	}
+}
+
+func (c *check) isLocalOrBootstrap() bool {
+	return !c.isTranslated(c.address) || c.isBootstrapAddress(c.address)
+}
+
+// recordNewPortResult sets passesNewPorts and blocksNewPorts from the dial-backs of the check.
+func (c *check) recordNewPortResult(dialedCount int, isReachable bool) {
+	if dialedCount == 0 {
+		c.passesNewPorts = c.isProvisional && c.address == c.contact.Address
+	} else if c.usesNewPorts {
+		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable && c.isLocalOrBootstrap()
 	}
 }
 
