@@ -117,7 +117,26 @@ func (g *Manager) applyProven(v *view) {
 	}
 	g.publishRoute(v)
 	if v.isComplete() {
+		g.joinPredecessors(v)
 		g.join(v)
+	}
+}
+
+// joinPredecessors makes the promises to the proven recovery v that applyOrder would have made. Nobody spreads the
+// order after the proof, and the takeover needs the members that missed it as sources if a promiser fails.
+func (g *Manager) joinPredecessors(v *view) {
+	if v.config.Origin != ring.OriginRecovery || v.isActive() {
+		return
+	}
+	isOmitted := func(hash ring.Hash) bool { return !slices.Contains(v.config.Predecessors, hash) }
+	for _, predecessor := range v.predecessors {
+		// Without the proof of predecessor, standsForOmitted cannot tell that v needs its ready members.
+		if v.sharesPredecessor(predecessor) && slices.ContainsFunc(predecessor.config.Predecessors, isOmitted) {
+			continue
+		}
+		if m := g.join(predecessor); m != nil {
+			m.promise(v)
+		}
 	}
 }
 
