@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -67,19 +68,34 @@ func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
 	c.waitForRing(time.Minute, 1, 5)
 }
 
+// growRing grows a ring from 12 to 60 peers. Each split waits for random rotation, so the duration depends on seed.
+func growRing(t *testing.T, seed uint64) (c *cluster, duration time.Duration) {
+	c = newSeededCluster(t, seed, 12, 0)
+	c.addPeers(12)
+	c.waitForRing(10*time.Second, 1, 8)
+	startedAt := c.Now()
+	c.addPeers(48)
+	c.waitForRing(5*time.Minute, 8, 8)
+	return c, c.Now() - startedAt
+}
+
+// About one seed in seven exceeds the limit.
+func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
+	var duration time.Duration
+	for seed := uint64(1); seed <= 100 && duration <= 3*time.Minute; seed++ {
+		_, duration = growRing(t, seed)
+	}
+	knownbug.ExpectFailure(t, "is not less than or equal to", func(t require.TestingT) { require.LessOrEqual(t, duration, 3*time.Minute) })
+}
+
 func TestRingFollowsPopulation(t *testing.T) {
-	// Each split waits for random rotation, so the duration of the growth depends on the seed.
 	var c *cluster
 	const seedCount = 13
 	var durations []time.Duration
 	for seed := uint64(seedCount); seed > 0; seed-- {
-		c = newSeededCluster(t, seed, 12, 0)
-		c.addPeers(12)
-		c.waitForRing(10*time.Second, 1, 8)
-		startedAt := c.Now()
-		c.addPeers(48)
-		c.waitForRing(5*time.Minute, 8, 8)
-		durations = append(durations, c.Now()-startedAt)
+		var duration time.Duration
+		c, duration = growRing(t, seed)
+		durations = append(durations, duration)
 	}
 	slices.Sort(durations)
 	require.Less(t, durations[seedCount/2], 3*time.Minute)
