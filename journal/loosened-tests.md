@@ -11,6 +11,7 @@
 | Old assertion | Measured | Test |
 |---|---|---|
 | A storm at most doubles the mean upload | 4.4 times, with 128 simulated peers. The absolute limit that replaced it fails too | `TestKnownBugStormMoreThanDoublesTheUpload` |
+| Growth from 12 to 60 peers within 3 minutes | The time is random: 111 to 196 s in 60 seeds, with a mean of 152. `TestRingFollowsPopulation` limits the median and the mean of 13 | `TestKnownBugGrowthOfARingCanTakeOverThreeMinutes` |
 | A merge copies no record that a quorum lacks | It copies one from each of 43 sources | `TestMergeRefutesEachKeySeparately` |
 | Equal stores cost under 500 bytes | 563 | `TestComparisonOfEqualStoresCostsUnder500Bytes` |
 | A certified read needs under 64 datagrams | 71, the recorded cost of [22 witnesses](witness-threshold.md) | `TestCertifiedReadsNeedFewerDatagramsThanAQuorum` |
@@ -44,7 +45,6 @@
 | What was loosened | Why |
 |---|---|
 | `max_write_p99_ms` of `reference` is 5,000 | With quorum reads a stored write is saved, so `max_write_stored_p99_ms = 1000` is the old limit. It held with 128 simulated peers |
-| Growth from 12 to 60 peers within 3 minutes | The time is random: 111 to 196 s in 60 seeds, with a mean of 152. A limit on one seed fails by chance, so the test limits the median of 13. That is still weaker than the original |
 | No writes are required after a storm without the supervisor | The guarantees exclude them. `TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned` covers their return |
 | "Full" accepts 3 vacancies of 64 | That is the documented batch, and `TestFailuresShareAnEpoch` bounds its wait. Its harm is `TestKnownBugRestartsBesideDeadMembersStopLookups` |
 | `open_network_no_supervisor` lasts 20 minutes | Each 5 minutes keep the old limits. Only the required reconfiguration needs longer |
