@@ -11,8 +11,12 @@
 once the result is durable. `rsync --inplace --delete` removes that file, but skips the unchanged marker, which `chown -R` does not. So a backdated header that has changed over 2 s after the marker has the same effect.
 `TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles` and `TestBackupFromBeforeARollbackIsDetectedIfItOverwritesChangedFiles` fail without the two rules, and the tester's script passes with both tools.
 
-**What remains.** `rsync --inplace --delete` and then `chown -R` leave exactly what `chown -R` alone leaves on the stopped original, so no rule separates them (`TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner`, expected to fail).
-Another model tester reached that state with `-I`, or without `-t`, which rewrite the marker too.
-Deleting the marker before a rollback closes that gap, and the changelog says so.
+**Third fix.** `rsync --inplace --delete` and then `chown -R` leave in the store exactly what `chown -R` alone leaves on the stopped original. Another model tester reached that state with `-I`, or without `-t`, which rewrite the marker too.
+We held that no rule separates them, but had looked only at the store. A peer of 770dcd6 deletes each file in `sequences-*/` whose number the clock has passed. So a peer keeps one with the number 0, and records its birth time in the log
+(`internal/daemon/sentinel.go`). A restore from before the rollback has to create that file again, and another birth time marks the store as restored. A missing file proves nothing, and is created again.
+`TestBackupFromBeforeARollbackIsDetectedIfItDeletesTheLockFile` has those variants, and fails without that. The tester's script detects all its seven restores, and keeps the identity of the eighth peer.
 
-**Cost.** The lock file has a new name.
+**What remains.** A supervisor of 770dcd6 deletes and replaces no file, so for its directory the two states are equal (`TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner`, expected to fail).
+Counting both as a copy would make each `chown -R` a restore. Deleting the marker before a rollback closes that gap, and the changelog says so.
+
+**Cost.** The lock file has a new name, and a peer has one more empty file. Replacing only `sequences-*/` by a copy costs a peer its identity.

@@ -75,6 +75,7 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 	case !bytes.Equal(saved, networkID[:]):
 		return fmt.Errorf("data directory %s belongs to network %x, not %x: use another directory", directory, saved, networkID)
 	}
+	newSentinel(directory, networkID).check(h.store)
 	if disk.MayHaveOutdatedMarker {
 		// The log holds a detected restore by then. A file that remains only repeats the stricter check.
 		h.store.Sync(func() { _ = os.Remove(earlierLockPath) })

@@ -29,6 +29,7 @@ func (f rollbackFixture) commitValue(value byte) (isRestored bool) {
 	h, directory := newHost(nil), filepath.Join(f.directory, "peer")
 	require.NoError(f.t, h.lockDirectory(directory))
 	require.NoError(f.t, h.changeStore(directory, [32]byte{1}, func(s *store.Store) {
+		newSentinel(directory, [32]byte{1}).create(s)
 		if isRestored = s.IsRestored(); !isRestored {
 			s.MarkOriginal()
 		}
@@ -46,8 +47,8 @@ func newRollbackFixture(t *testing.T) rollbackFixture {
 	}
 	f.runShell("cp -a peer backup")
 	f.commitValue(2)
-	// That release creates its lock file, and does not rename the marker.
-	f.runShell("touch peer/lock; mv peer/store/*.marker peer/store/$(basename backup/store/*.marker)")
+	// That release creates its lock file, deletes old sequence files, and does not rename the marker.
+	f.runShell("touch peer/lock; rm -f peer/sequences-*/*; mv peer/store/*.marker peer/store/$(basename backup/store/*.marker)")
 	return f
 }
 
@@ -56,6 +57,32 @@ func TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles(t *testing.T)
 	f.runShell("cp -a backup/. peer")
 	require.True(t, f.commitValue(3))
 	require.True(t, f.commitValue(4), "the detection outlasts the lock file")
+}
+
+// Each command does what rsync --inplace --delete does with the named options.
+func TestBackupFromBeforeARollbackIsDetectedIfItDeletesTheLockFile(t *testing.T) {
+	const copyChanged = " backup/store/*.log backup/store/*.header peer/store; cp -a backup/sequences-* peer"
+	for name, command := range map[string]string{
+		"-a -I":                 "cp -a backup/. peer",
+		"-r":                    "cp -r backup/. peer",
+		"-r -c":                 "cp" + copyChanged,
+		"-a, and a later chown": "cp -p" + copyChanged + "; chown -R $(id -u):$(id -g) peer",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRollbackFixture(t)
+			f.runShell("rm peer/lock; " + command)
+			require.True(t, f.commitValue(3))
+			require.True(t, f.commitValue(4), "the detection outlasts the new birth time of the sentinel")
+		})
+	}
+}
+
+func TestDeletedSentinelKeepsTheOriginal(t *testing.T) {
+	f := newRollbackFixture(t)
+	require.False(t, f.commitValue(3))
+	f.runShell("rm -r peer/sequences-*; chmod -R g-r peer")
+	require.False(t, f.commitValue(4))
+	require.False(t, f.commitValue(5))
 }
 
 func TestSecondUpgradeKeepsTheOriginalAndAllowsAChangeOfMode(t *testing.T) {

@@ -47,11 +47,13 @@ type sequenceChange struct {
 	onDurable func(error)
 }
 
+func buildSequenceDirectory(dataDirectory string, networkID [32]byte) string {
+	return filepath.Join(dataDirectory, fmt.Sprintf("sequences-%x", networkID[:8]))
+}
+
 // openSequenceLog must precede the start of the event loop, so that the log stops after it.
 func (d *Daemon) openSequenceLog(dataDirectory string) {
-	log := &sequenceLog{
-		directory: filepath.Join(dataDirectory, fmt.Sprintf("sequences-%x", d.network.ID[:8])), client: d.node.Client, post: d.loop.Post, changed: newSignal(),
-	}
+	log := &sequenceLog{directory: buildSequenceDirectory(dataDirectory, d.network.ID), client: d.node.Client, post: d.loop.Post, changed: newSignal()}
 	log.client.UseSequenceLog(log, log.loadSequences())
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped, markStopped := context.WithCancel(context.Background())

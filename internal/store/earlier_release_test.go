@@ -9,7 +9,7 @@ import (
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// commitWithoutMarker commits like release 770dcd6, or like a commit whose rename a power loss undoes. It closes f.
+// commitWithoutMarker commits like release 770dcd6. It closes f.
 func commitWithoutMarker(t *testing.T, f *fileFixture, commitCount byte) {
 	markerPath := f.files.marker.getPath()
 	for value := range commitCount {
@@ -50,7 +50,8 @@ func TestBackupFromBeforeARollbackIsDetectedIfItOverwritesChangedFiles(t *testin
 	require.True(t, restoreAfterRollback(t, "sleep 2.1; cp -p backup/*.log backup/*.header store").IsRestored())
 }
 
-// The restore has deleted the lock file of the earlier release, which FileDisk.MayHaveOutdatedMarker stands for.
+// The restore has deleted the lock file of the earlier release, which FileDisk.MayHaveOutdatedMarker stands for. A peer
+// has further evidence, in package daemon. A supervisor has none.
 func TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner(t *testing.T) {
 	f := restoreAfterRollback(t, "cp -p backup/*.log backup/*.header store; chown -R $(id -u):$(id -g) store")
 	knownbug.ExpectFailure(t, "the backup counts as the original", func(t require.TestingT) {
@@ -62,7 +63,7 @@ func TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner(t *testing.T) {
 func TestKnownBugChangeOfOwnerCountsAsACopyWithoutACurrentMarker(t *testing.T) {
 	const changeOwner = "chown -R $(id -u):$(id -g) store"
 	for name, isRestored := range map[string]func(t *testing.T, directory string) bool{
-		"after a power loss": func(t *testing.T, directory string) bool {
+		"after a rollback to 770dcd6": func(t *testing.T, directory string) bool {
 			f := writeOriginal(t, directory)
 			commitWithoutMarker(t, f.reopen(t), 2)
 			runShell(t, directory, changeOwner)

@@ -32,6 +32,12 @@ func readPathMetadata(path string) (fileMetadata, error) {
 	return readMetadata(file)
 }
 
+// ReadBirthTime returns the time at which path was created, which no copy preserves. It is zero if the file system records none.
+func ReadBirthTime(path string) (time.Time, error) {
+	metadata, err := readPathMetadata(path)
+	return metadata.createdAt, err
+}
+
 // readEvidence pairs inode numbers, which are reused, with a time. The birth times of the marker and the header survive
 // a change of owner or mode. The change time of the lock file, which the store never writes, exists on every file system.
 func (d *FileDisk) readEvidence() (Evidence, error) {
