@@ -43,8 +43,11 @@ On real processes, the second publish got 409 after all four members had been re
 **Cost.** While a range has such a record, each member sends one more datagram in each session, every 10 s. A store keeps at most 1,024 headers. The winner of a tie cannot be published again even if it is the one that was saved,
 because one member's evidence reaches all.
 
-**Open.** A quorum without the evidence still acknowledges B (`TestRivalOfASavedRecordIsNotReportedAsSavedByMembersThatHaveJustCopiedIt`): members of 770dcd6, new ones for a few sessions, or stores at the limit. An ordinary handoff replaces
-too few members for that. To close it, a takeover would have to wait for the evidence of a quorum, which members of 770dcd6 never send.
+**New members.** They got the evidence only after a few sessions. So a member that supplies a contested record to a copy, merge or repair sends the rival's header with it, and the receiver keeps a header that arrives first.
+`TestRivalsArriveWithTheirWinners` failed before. That costs one more datagram for up to four such records.
+
+**Open.** A quorum without the evidence still acknowledges B (`TestRivalOfASavedRecordIsNotReportedAsSavedByMembersThatHaveJustCopiedIt`): members of 770dcd6, stores at the limit, and for a few sessions new members whose supplier
+was one of those or faulty, or whose datagram was lost. To close it, a takeover would have to wait for the evidence of a quorum, which members of 770dcd6 never send.
 
 ## No rule keeps B from replacing A
 

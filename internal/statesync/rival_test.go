@@ -2,6 +2,7 @@ package statesync_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,14 +12,39 @@ import (
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
-func TestRepairSpreadsTheRivalsThatTheOwnerHasSigned(t *testing.T) {
-	g := syncgroup.New(t, 1)
-	losers, winners := syncgroup.SignRecords(t, 10, 1, 1), syncgroup.SignRecords(t, 10, 1, 2)
+func signTies(t *testing.T, tieCount int) (losers, winners []*record.Record) {
+	losers, winners = syncgroup.SignRecords(t, tieCount, 1, 1000), syncgroup.SignRecords(t, tieCount, 1, 1001)
 	for index := range losers {
 		if losers[index].Version().Compare(winners[index].Version()) > 0 {
 			losers[index], winners[index] = winners[index], losers[index]
 		}
 	}
+	return losers, winners
+}
+
+func TestRivalsArriveWithTheirWinners(t *testing.T) {
+	for name, transfer := range map[string]func(*syncgroup.Group, *syncgroup.Peer, peers){
+		"copy": func(g *syncgroup.Group, member *syncgroup.Peer, sources peers) { runCopy(g, member, sources) },
+		"merge": func(g *syncgroup.Group, member *syncgroup.Peer, sources peers) {
+			runMerge(g, member, describeMerge(sources))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := syncgroup.New(t, 1)
+			losers, winners := signTies(t, 100)
+			sources, member := g.AddPeers(7, losers...), g.AddPeer()
+			syncgroup.PutRecords(sources, winners...)
+			transfer(g, member, sources)
+			g.RunFor(time.Second)
+			member.RequireHolds(winners...)
+			require.Len(t, member.Store.ListContestedKeys(keyspace.Prefix{}), len(winners))
+		})
+	}
+}
+
+func TestRepairSpreadsTheRivalsThatTheOwnerHasSigned(t *testing.T) {
+	g := syncgroup.New(t, 1)
+	losers, winners := signTies(t, 10)
 	forged := *losers[0]
 	forged.Signature[0]++
 	syncgroup.PutRecords(peers{g.AddPeer(append([]*record.Record{&forged}, losers[1:]...)...)}, winners...)

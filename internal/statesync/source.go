@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -178,24 +179,30 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 		return
 	}
 	var batch message.RecordBatch
+	var contestedKeys []keyspace.Key
 	for index, key := range m.Keys {
 		if isFull(batch) {
 			break
 		}
 		// The index decides, so that a record that is left out costs no disk read.
-		if entry, _ := s.Store.Lookup(key); index < len(m.MinSequences) && entry.Version.Sequence < m.MinSequences[index] {
+		entry, _ := s.Store.Lookup(key)
+		if index < len(m.MinSequences) && entry.Version.Sequence < m.MinSequences[index] {
 			continue
 		}
 		if r, _ := s.Store.Get(key); r != nil {
 			batch.Records = append(batch.Records, r)
 		}
+		if entry.IsContested {
+			contestedKeys = append(contestedKeys, key)
+		}
 	}
-	s.chargeReply(request, message.CountValueBytes(batch.Records)+len(batch.Records)*recordReadCost)
+	s.chargeReply(request, message.CountValueBytes(batch.Records)+(len(batch.Records)+len(contestedKeys))*recordReadCost)
 	if m.Bulk {
 		request.Reply(&message.BulkRecordBatch{RecordBatch: batch})
 	} else {
 		request.Reply(&batch)
 	}
+	s.sendRivalsOf(contestedKeys, ring.Contact{ID: request.From})
 }
 
 func isFull(batch message.RecordBatch) bool {
