@@ -29,7 +29,7 @@ Tests: internal/lookup/lifetime_test.go. `TestInterruptedPutStoresNoExpiredValue
 One member that accepts the record suffices, because repair spreads it, and most groups of 64 have a slow clock. So a member also refuses by the network time that it measures for its erasures
 (`TestMemberWithASlowClockRefusesTheExpiredValueOfAPausedPut`). Its votes still follow its own clock.
 
-An older build, a colluder, or a slow member in its first two minutes still accepts it (`TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut`), and the put reports an unknown outcome. No fix is possible against a colluder. The writer
+Two [further gaps](expired-value-after-a-refusal.md) were closed later. An older build or a colluder still accepts it (`TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut`), and the put reports an unknown outcome. No fix is possible against a colluder. The writer
 cannot check and send in one step, so the signed record leaves it. A new member that is then offered the expired record by one source cannot tell this run from one in which it was saved in time, and that source is the only honest
 holder among those that it reaches. There it must take the record, or the older value returns.
 

@@ -11,10 +11,12 @@ import (
 //
 // The local clocks miss a pause of the whole machine, so the members are asked to refuse the record if it
 // has expired by their clocks. Those may be wrong too. So a refusal only makes the batch measure the
-// network time again, which then decides.
+// network time again, which then decides for one round.
 type lifetimeCheck struct {
 	isRefused, isMeasuring bool
-	cancelQuery            env.Cancel
+	// measuredRound is the round of the call in which the latest measurement ended.
+	measuredRound int
+	cancelQuery   env.Cancel
 }
 
 // reviewLifetime runs before each send. It ends b if the record has expired, and reports whether b must wait.
@@ -28,7 +30,7 @@ func (b *batch) reviewLifetime() (isSuspended bool) {
 		return true
 	}
 	check.isRefused = check.isRefused || b.call.GetTarget().FilterStatus(message.VotePaused) != 0
-	if b.write.RequiresLive && check.isRefused && b.call.GetRound() > 0 {
+	if check.isRefused && b.call.GetRound() > check.measuredRound {
 		check.isMeasuring = true
 		check.cancelQuery = b.client.expiryTimeQueries.awaitSample(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
 			if err != nil {
@@ -36,6 +38,7 @@ func (b *batch) reviewLifetime() (isSuspended bool) {
 				return
 			}
 			b.job.timeSample, b.write.RequiresLive, check.isMeasuring = sample, false, false
+			check.measuredRound = b.call.GetRound()
 			b.call.Advance()
 		})
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -98,6 +100,40 @@ func TestPutIsNotRepeatedAfterItsLifetime(t *testing.T) {
 	require.ErrorIs(t, c.runPut(writer, record.Record{Name: live.Name}, lifetimeOptions).err, ErrUnavailable)
 	c.RunFor(2 * valueLifetime)
 	c.requireRecord(writer, live)
+}
+
+// The members refuse writes, as in a handoff, and the writer is paused between two of its rounds.
+func TestPutThatIsPausedAfterRefusalsStoresNoExpiredValue(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	proof := c.startGroup("*", 1, members)
+	writer := c.addReader(proof)
+	live := c.put(writer, record.Record{Name: "presence"})
+	isRefusing, unconditionalCount := true, 0
+	for _, p := range members {
+		p.intercept = func(request *rpc.Request) bool {
+			write, isWrite := request.Message.(*message.Write)
+			if !isWrite || !isRefusing {
+				return false
+			}
+			if !write.RequiresLive {
+				unconditionalCount++
+			}
+			request.Reply(message.PackVoteReply(message.VoteReply{Vote: message.Vote{Status: message.VotePaused, Ref: proof.Config().Ref}}, nil))
+			return true
+		}
+	}
+	setLoopbackDelay(append(members, writer)...)
+	outcome := c.startPut(writer, c.owner, record.Record{Name: live.Name}, lifetimeOptions)
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return unconditionalCount > 0 }))
+	c.RunFor(20 * time.Millisecond)
+	writer.SuspendAllClocks()
+	c.RunFor(2 * valueLifetime)
+	isRefusing = false
+	writer.Resume()
+	c.awaitPuts(outcome)
+	require.Zero(t, countHolders(members, outcome.attempts[0]))
+	require.ErrorIs(t, outcome.err, ErrUnavailable)
 }
 
 func TestMembersWithFastClocksDoNotBlockAPutWithALifetime(t *testing.T) {

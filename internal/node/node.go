@@ -166,7 +166,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		return err
 	}
 	voter := replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
-	voter.UseNetworkTime(pruner.HasPassed)
+	voter.UseNetworkTime(pruner)
 	voter.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{

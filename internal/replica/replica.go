@@ -59,8 +59,8 @@ type Replica struct {
 	store     *store.Store
 	authority Authority
 
-	// hasNetworkTimePassed may be nil.
-	hasNetworkTimePassed func(unixSeconds uint64) bool
+	// networkClock may be nil.
+	networkClock NetworkClock
 
 	quota         quota
 	forwarder     *forwarder
@@ -68,6 +68,12 @@ type Replica struct {
 	subscriptions subscriptionTable
 	// forgedAt holds the time of the latest invalid signature of each sender.
 	forgedAt *lru.Cache[identity.ID, time.Duration]
+}
+
+// NetworkClock is a pruning.Pruner.
+type NetworkClock interface {
+	MayHavePassed(unixSeconds uint64) bool
+	AwaitMeasurement(key keyspace.Key, onDone func())
 }
 
 // New registers a Replica with DefaultLimits in mux.
@@ -86,9 +92,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 }
 
 // UseNetworkTime lets a member with a slow clock refuse an expired record, if its writer asks for that. Votes follow the local clock.
-func (v *Replica) UseNetworkTime(hasPassed func(unixSeconds uint64) bool) {
-	v.hasNetworkTimePassed = hasPassed
-}
+func (v *Replica) UseNetworkTime(clock NetworkClock) { v.networkClock = clock }
 
 // SetLimits replaces the write quotas.
 func (v *Replica) SetLimits(limits Limits) { v.quota.limits = limits }

@@ -38,6 +38,16 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		v.forgedAt.Add(request.From, v.env.Now())
 		return
 	}
+	key := write.Records[0].Key()
+	if write.RequiresLive && v.networkClock != nil && v.authority.FindConfig(write.Ref) != nil {
+		v.networkClock.AwaitMeasurement(key, func() { v.answerWrite(request, write) })
+	} else {
+		v.answerWrite(request, write)
+	}
+	v.forward(request, write, key)
+}
+
+func (v *Replica) answerWrite(request *rpc.Request, write *message.Write) {
 	vote, conflict := v.voteOnWrite(write)
 	switch {
 	case request.IsOneWay:
@@ -47,7 +57,6 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	default:
 		v.sendVote(request, write, vote, conflict)
 	}
-	v.forward(request, write, write.Records[0].Key())
 }
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
@@ -131,7 +140,7 @@ func (v *Replica) storeWrite(membership Membership, write *message.Write) (messa
 }
 
 func (v *Replica) mayHaveExpired(r *record.Record) bool {
-	return v.hasPassed(r.ExpiresAt) || r.ExpiresAt != 0 && v.hasNetworkTimePassed != nil && v.hasNetworkTimePassed(r.ExpiresAt)
+	return v.hasPassed(r.ExpiresAt) || r.ExpiresAt != 0 && v.networkClock != nil && v.networkClock.MayHavePassed(r.ExpiresAt)
 }
 
 // checkRecords returns VoteSaved if the checks that need no stored record pass.

@@ -1,0 +1,15 @@
+# Honest members accepted the expired value of a paused put
+
+**Found by** a model developer, by reading the [fix of paused puts](lifetime-saved-expired.md). Both gaps were shown on virtual time only.
+
+| Gap | Fix | Test, which failed before |
+|---|---|---|
+| A member with a slow clock first measured the network time two minutes after its start, and accepted the record until then | A member without a measurement makes one before it votes on such a write, and refuses if that fails | `TestJustStartedMemberWithASlowClockRefusesTheExpiredValueOfAPausedPut` |
+| After any refusal, as in a handoff, the writer measured once, and sent all later rounds without the flag. After a pause between two, every member stored the expired value | It measures before each round | `TestPutThatIsPausedAfterRefusalsStoresNoExpiredValue` |
+
+A plain refusal by an unmeasured member would have been smaller. But in a new network all members would refuse the first put, and so make it drop the flag.
+
+**Cost.** The first put with a lifetime after a member's start waits for one more query there, for at most 4 s. A refused put makes one query for each round, which concurrent puts share.
+
+**Open.** A member that is paused with the writer, like a peer on the same virtual machine, has the same outdated time (`TestMemberThatIsPausedWithTheWriterRefusesItsExpiredValue`). No local clock shows the pause, and a query by every member for every write
+would only move the gap to after that query. The same holds for a pause between the writer's repeated measurement and its send. Without that send, members with fast clocks could block every short lifetime.
