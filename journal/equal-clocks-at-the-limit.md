@@ -12,6 +12,19 @@ The error of a fast clock counts from the start of the query, so that a slow lin
 
 **Cost.** In a group with good clocks, a device that is 1 to 4 s wrong can use ballots: two more round trips, a second range, and one more key for each name.
 
-**Open.** One quorum can see a wide deviation and the other none (`TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely`). That needs 22 members of 64 whose clocks are wrong by over 2 s in one direction, nearly all others exact,
-and two devices that share the error of those 22. A ballot whenever the median is that uncertain would close it. But with the clocks of the scenarios, which are spread over 5 s in both directions, nearly every put would then store one, which doubles the keys (computed).
-A threshold of 2 s at any deviation would have raised that share from 36% to 68% (computed), and closed nothing more.
+## Wider deviations
+
+One quorum can see a wide deviation and the other none: 22 members of 64 are wrong by over 2 s in one direction, the others are exact, and two devices share the error of those 22. A model developer built two rules, and
+simulated 400 s of `calm.toml` with 130 peers and five times its writes, whose clocks are spread over 5 s in both directions (one run each):
+
+| A writer also stores a ballot if | Write, p50 / p99 | Mean upload |
+|---|--:|--:|
+| Never | 533 / 1,240 ms | 10.1 kB/s |
+| Its votes deviate by over 2 s | 949 / 1,560 ms | 11.0 kB/s |
+| A majority may agree to within a second, on a time that is over 2 s from its clock | 558 / 1,240 ms | 10.1 kB/s |
+
+Both close that case: `TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely` failed before. The first makes nearly every put of such a network store a ballot, which doubles its keys. Each put then needs two ranges,
+fails where the second is full, and starves `If-Match: *` if it is frequent. And it pays that where the bug cannot occur, because no quorum of evenly spread clocks agrees. The second was kept. It needs 12 equal votes among 43.
+
+**Open.** A quorum sees no deviation from 23 equal clocks on, which another may miss almost entirely. So the order can still fail if 23 to 32 clocks agree, and 22 others are wrong in one direction
+(`TestClocksThatAgreeKeepTheirOrderIfNoMajorityOfMembersAgrees`). Only the first rule covers that.

@@ -149,21 +149,41 @@ func TestUnusedReservationDelaysNoPutOfANameThatIsAhead(t *testing.T) {
 	}
 }
 
-func TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead(t *testing.T) {
+// putAfterUnusedReservations makes reservationCount concurrent reservations of a name that is 21 s ahead, and then a put.
+func putAfterUnusedReservations(t *testing.T, reservationCount int) error {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	writer := c.addReader(c.startGroup("*", 1, members))
 	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(21*time.Second)))
 	c.storeRecord(stored, members)
-	for range 25 {
-		c.reserveSequence(writer, stored.Key())
+	var reserved []uint64
+	for range reservationCount {
+		writer.client.ReserveSequence(stored.Key(), 0, func(sequence uint64, err error) {
+			require.NoError(t, err)
+			reserved = append(reserved, sequence)
+		})
 	}
-	outcome := c.startPut(writer, c.owner, record.Record{Name: stored.Name}, WriteOptions{})
-	c.awaitPuts(outcome)
-	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
-	// An unavailable group or a stuck write would match that pattern too.
+	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(reserved) == reservationCount }))
+	require.IsIncreasing(t, reserved)
+	outcome := c.runPut(writer, record.Record{Name: stored.Name}, WriteOptions{})
+	if outcome.err == nil {
+		require.Greater(t, outcome.attempts[0].Sequence, reserved[reservationCount-1])
+		return nil
+	}
+	// An unavailable group or a stuck write would cause a timeout too.
 	require.Empty(t, outcome.attempts, "the put has sent its record")
 	c.requireRecord(writer, stored)
 	c.RunFor(maxClockLead)
 	require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, stored.Sequence)
+	return outcome.err
+}
+
+func TestManyUnusedReservationsDelayNoPutOfANameThatIsAhead(t *testing.T) {
+	require.NoError(t, putAfterUnusedReservations(t, 25))
+	require.NoError(t, putAfterUnusedReservations(t, 1300))
+}
+
+func TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead(t *testing.T) {
+	err := putAfterUnusedReservations(t, 1500)
+	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, err) })
 }

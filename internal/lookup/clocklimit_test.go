@@ -12,8 +12,9 @@ import (
 )
 
 // listMisorderedOffsets returns the errors of two equal clocks at which a failed put outranks one that comes a second later.
-// Three of seven members are wrong by skew. One device's quorum has them all, and the other's has only one.
-func listMisorderedOffsets(t *testing.T, skew time.Duration) (offsets []time.Duration) {
+// Three of seven members are wrong by skew. One device's quorum has them all, and the other's has only one. A fourth
+// member, which is in both, is wrong by fourthSkew.
+func listMisorderedOffsets(t *testing.T, skew, fourthSkew time.Duration) (offsets []time.Duration) {
 	c := newCluster(t)
 	members := c.addMembers(7)
 	setLoopbackDelay(members...)
@@ -21,6 +22,7 @@ func listMisorderedOffsets(t *testing.T, skew time.Duration) (offsets []time.Dur
 	for _, p := range members[4:] {
 		p.SetClockOffset(skew)
 	}
+	members[2].SetClockOffset(fourthSkew)
 	runWithout := func(absent []*testPeer, device *testPeer, name string) *record.Record {
 		for _, p := range absent {
 			p.Pause()
@@ -60,12 +62,18 @@ func listMisorderedOffsets(t *testing.T, skew time.Duration) (offsets []time.Dur
 
 func TestClocksThatAgreeKeepTheirOrderAroundTheirLimit(t *testing.T) {
 	for _, skew := range []time.Duration{-2 * time.Second, 900 * time.Millisecond, 2 * time.Second} {
-		require.Empty(t, listMisorderedOffsets(t, skew), "skew %s", skew)
+		require.Empty(t, listMisorderedOffsets(t, skew, 0), "skew %s", skew)
 	}
 }
 
 func TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely(t *testing.T) {
-	offsets := listMisorderedOffsets(t, 8*time.Second)
+	for _, skew := range []time.Duration{3 * time.Second, -5 * time.Second, 8 * time.Second} {
+		require.Empty(t, listMisorderedOffsets(t, skew, 0), "skew %s", skew)
+	}
+}
+
+func TestClocksThatAgreeKeepTheirOrderIfNoMajorityOfMembersAgrees(t *testing.T) {
+	offsets := listMisorderedOffsets(t, 8*time.Second, -8*time.Second)
 	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
 		require.Empty(t, offsets, "the failed put outranks the later one")
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -24,7 +25,8 @@ const (
 	// maxClockError limits how far a wrong local clock takes a sequence from the network time.
 	maxClockError = 4 * time.Second
 	// A clock needs a ballot beyond maxTrustedClockError if the votes deviate by at most maxHiddenDeviation. Another quorum
-	// may then see no deviation, and limit that clock around a median that is up to 2 s away.
+	// may then see no deviation, and limit that clock around a median that is up to 2 s away. Among wider votes, it may
+	// see the clocks of a majority that agree.
 	maxTrustedClockError, maxHiddenDeviation = 2 * time.Second, 3 * time.Second
 	// maxStepWhileAhead limits the random step of a key that is further ahead. It lets the clock catch
 	// up with a key that is written up to 30 times a second.
@@ -144,8 +146,12 @@ func (r *reservation) sampleClock() {
 		// Even a disputed median lies between two correct clocks, unless more than f are wrong.
 		clockError, deviation := sample.endedAt.wall.Sub(sample.median.Time), sample.median.EstimateDeviation()
 		// Votes that agree do not show that those of another quorum do. A slow query does not show that the clock is fast.
-		isNearLimit := sample.startedAt.wall.Sub(sample.median.Time) > maxTrustedClockError || clockError < -maxTrustedClockError
-		r.isClockInDoubt = clockError.Abs() > maxClockError || isNearLimit && deviation <= maxHiddenDeviation
+		isNearLimit := func(median time.Time) bool {
+			return sample.startedAt.wall.Sub(median) > maxTrustedClockError || median.Sub(sample.endedAt.wall) > maxTrustedClockError
+		}
+		r.isClockInDoubt = clockError.Abs() > maxClockError ||
+			deviation <= maxHiddenDeviation && isNearLimit(sample.median.Time) ||
+			deviation >= maxHiddenDeviation && slices.ContainsFunc(sample.median.AgreedTimes, isNearLimit)
 		// A clock that another quorum may leave as it is must not be limited, because its writer stores no ballot.
 		// The rounding and the age of the votes add to the deviation.
 		if deviation == 0 || clockError.Abs() > maxClockError+deviation+maxTimeVoteAge {
@@ -272,6 +278,9 @@ func (r *reservation) chooseSequence(known uint64, hasBallot bool) uint64 {
 		step = 1
 	case hasBallot:
 		step = 1 + c.env.Random().Uint64N(maxBallotStep)
+	case isOwn && !own.hasBallot && r.measureExcess(known) > 0 && known > max(r.seenSequence, c.sent.highest[newKeyInEra(r.key, known)]):
+		// The unsent reservation has taken the large step. Further ones would add up to a lead for which a put waits.
+		step = minStep
 	default:
 		least, stepRange := uint64(minStep), (limit-base)/2
 		if base >= limit {

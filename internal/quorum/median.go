@@ -21,12 +21,21 @@ type MedianTime struct {
 	// uncertainty is the width of the interval in which the other members could put the median of all. A majority
 	// is at or after its start, and one is at or before its end, so no minority can move it past the other clocks.
 	uncertainty time.Duration
+	// AgreedTimes are those on which a majority may agree to within a second, together with the members that have not voted.
+	AgreedTimes []time.Time
 }
 
 // ComputeMedianTime sorts times, which are those of at least a majority of config, and returns their median.
 func ComputeMedianTime(times []time.Time, config *ring.Config) MedianTime {
 	slices.SortFunc(times, time.Time.Compare)
-	return MedianTime{times[(len(times)-1)/2], times[config.Majority()-1].Sub(times[len(times)-config.Majority()])}
+	median := MedianTime{Time: times[(len(times)-1)/2], uncertainty: times[config.Majority()-1].Sub(times[len(times)-config.Majority()])}
+	minVoteCount := max(config.Majority()-(config.Size()-len(times)), 1)
+	for index, last := range times[minVoteCount-1:] {
+		if last.Sub(times[index]) <= time.Second {
+			median.AgreedTimes = append(median.AgreedTimes, times[index], last)
+		}
+	}
+	return median
 }
 
 // IsExact reports whether m needs no further clocks.
