@@ -68,7 +68,7 @@ func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOp
 		return WithExpiry(chosen.at), err
 	}
 	// The address only selects the first group to ask.
-	now, err := queryGroup(ctx, c, "get network time for", Address{owner, "time"}, (*lookup.Client).GetTimeOfAnyGroup)
+	now, err := c.queryTime(ctx, Address{owner, "time"}, chosen.lifetime, (*lookup.Client).GetTimeOfAnyGroup)
 	return func(e *expiry) { *e = expiry{at: now.Add(chosen.lifetime).Round(time.Second), requiresLive: true} }, err
 }
 

@@ -164,7 +164,16 @@ func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence
 // GetNetworkTime returns the time by which a record at address expires, to within about a second:
 // the median of the clocks of a quorum.
 func (c *Client) GetNetworkTime(ctx context.Context, address Address) (time.Time, error) {
-	return queryGroup(ctx, c, "get network time for", address, (*lookup.Client).GetNetworkTime)
+	return c.queryTime(ctx, address, daemon.GetLifetime(ctx), (*lookup.Client).GetTimeForLifetime)
+}
+
+// timeQuery is a method of lookup.Client that returns the time from which lifetime counts.
+type timeQuery func(client *lookup.Client, key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel
+
+func (c *Client) queryTime(ctx context.Context, address Address, lifetime time.Duration, query timeQuery) (time.Time, error) {
+	return queryGroup(ctx, c, "get network time for", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+		return query(client, key, lifetime, timeout, onDone)
+	})
 }
 
 // groupQuery is a method of lookup.Client that asks the group of key.

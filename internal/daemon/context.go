@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"time"
 
 	"pollen.example/pollen/internal/lookup"
 )
@@ -10,6 +11,7 @@ import (
 type (
 	cancelCheckKey    struct{}
 	conditionKey      struct{}
+	lifetimeKey       struct{}
 	requiresLiveKey   struct{}
 	requiresNewestKey struct{}
 )
@@ -31,6 +33,17 @@ func WithCondition(ctx context.Context, condition func(lookup.GetResult) error) 
 func GetCondition(ctx context.Context) func(lookup.GetResult) error {
 	condition, _ := ctx.Value(conditionKey{}).(func(lookup.GetResult) error)
 	return condition
+}
+
+// WithLifetime returns a context that sets the lifetime of lookup.Client.GetTimeForLifetime for a query of the network time.
+func WithLifetime(ctx context.Context, lifetime time.Duration) context.Context {
+	return context.WithValue(ctx, lifetimeKey{}, lifetime)
+}
+
+// GetLifetime returns the lifetime of WithLifetime, or zero.
+func GetLifetime(ctx context.Context) time.Duration {
+	lifetime, _ := ctx.Value(lifetimeKey{}).(time.Duration)
+	return lifetime
 }
 
 // WithRequiresLive returns a context that sets lookup.WriteOptions.RequiresLive for a record with an absolute expiry.

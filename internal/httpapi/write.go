@@ -177,7 +177,7 @@ func (a *peerAPI) getNextSequence(w http.ResponseWriter, r *http.Request) error 
 		next.Ballot = &ballotDraft{ballot.Name, ballot.Sequence}
 	}
 	if lifetime > 0 {
-		now, err := a.client.GetNetworkTime(r.Context(), address)
+		now, err := a.client.GetNetworkTime(daemon.WithLifetime(r.Context(), time.Duration(lifetime)*time.Second), address)
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func TestBlobWithALifetimeAsksAnotherRangeForTheTime(t *testing.T) {
 	}
 	require.Zero(t, unsentCount, "blobs got no time")
 	require.NoError(t, await(c, func(onDone func(error)) {
-		writer.client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, func(_ time.Time, err error) { onDone(err) })
+		writer.client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, 0, func(_ time.Time, err error) { onDone(err) })
 	}))
 }
 

@@ -57,24 +57,35 @@ func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
 // GetNetworkTime passes the median time of the group of key to onDone, to within about a
 // second. It repeats a query that took too long for that.
 func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	return c.measureNetworkTime(c.expiryTimeQueries.awaitSample, key, timeout, onDone)
+	return c.GetTimeForLifetime(key, 0, timeout, onDone)
 }
 
-// GetTimeOfAnyGroup is GetNetworkTime, and also asks other groups while that of key does not answer.
-func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	return c.measureNetworkTime(c.expiryTimeQueries.awaitSampleOfAnyGroup, key, timeout, onDone)
+// GetTimeForLifetime is GetNetworkTime, whose result may be earlier by as much as lifetime allows.
+func (c *Client) GetTimeForLifetime(key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.measureNetworkTime(c.expiryTimeQueries.awaitSample, key, lifetime, timeout, onDone)
 }
 
-func (c *Client) measureNetworkTime(awaitSample timeQuery, key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+// GetTimeOfAnyGroup is GetTimeForLifetime, and also asks other groups while that of key does not answer.
+func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.measureNetworkTime(c.expiryTimeQueries.awaitSampleOfAnyGroup, key, lifetime, timeout, onDone)
+}
+
+// computeMaxVoteAge returns the age of the time votes from which lifetime may count.
+func computeMaxVoteAge(lifetime time.Duration) time.Duration {
+	return max(maxTimeVoteAge, lifetime/lifetimeDivisor)
+}
+
+func (c *Client) measureNetworkTime(awaitSample timeQuery, key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
 	var cancel env.Cancel
 	var handleSample func(timeSample, error)
 	deadline := c.computeDeadline(timeout)
 	handleSample = func(sample timeSample, err error) {
-		if err == nil && sample.endedAt.since(sample.startedAt) > maxTimeVoteAge {
+		duration := sample.endedAt.since(sample.startedAt)
+		if err == nil && duration > computeMaxVoteAge(lifetime) {
 			cancel = awaitSample(key, deadline, handleSample)
 			return
 		}
-		if err == nil {
+		if err == nil && duration <= maxTimeVoteAge {
 			c.latestTimeSample = sample
 		}
 		onDone(sample.time, err)

@@ -143,7 +143,7 @@ func (p *put) finishQuery(err error) {
 	} else if p.queryCount > 0 {
 		return
 	}
-	if lifetime := p.options.Lifetime; lifetime > 0 && p.client.readClocks().since(p.timeSample.startedAt) > max(maxTimeVoteAge, lifetime/lifetimeDivisor) {
+	if lifetime := p.options.Lifetime; lifetime > 0 && p.client.readClocks().since(p.timeSample.startedAt) > computeMaxVoteAge(lifetime) {
 		p.startTimeQuery()
 		return
 	}

@@ -1,5 +1,4 @@
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { type NextSequence, reserveWithBallot } from "./ballot.js";
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
@@ -20,13 +19,12 @@ import {
 } from "./record.js";
 import type { Result, ResultJson } from "./result.js";
 import type { PeerStatus } from "./status.js";
+import { TimeQueryPool } from "./timequery.js";
 import { ChangeFilter, streamResults } from "./watch.js";
 import { type PendingWrite, type StoredWrite, WriteQueue, computeLiveUntil, startWrite } from "./write.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
-/** The delays after which a blob asks one more range for the network time, while none has answered. */
-const TIME_QUERY_DELAYS_MS = [0, 1500, 4500];
 
 export type ConnectOptions = PeerLocation & {
   /** If set, connect fails unless the peer is in this network. */
@@ -78,6 +76,7 @@ export class PollenClient {
   readonly networkId: string;
   /** The owner of the records that the peer signs. */
   readonly owner: string;
+  readonly #timeQueries = new TimeQueryPool<BlobExpiry>();
   readonly #connection: Connection;
   readonly #writeQueue = new WriteQueue();
 
@@ -261,16 +260,12 @@ export class PollenClient {
     const query = encodeExpiry(options);
     if (!query) return { address: {} };
     if (query.expires_in === undefined) return { address: { expiresAt: new Date(Number(query.expires_at) * 1000) } };
-    const finished = new AbortController();
-    const attempts = TIME_QUERY_DELAYS_MS.map(async (delayMs) => {
-      await sleep(delayMs, undefined, { signal: finished.signal });
-      const attempt = new Deadline({ signal: finished.signal, timeoutMs: deadline.getRemainingMs() });
+    return this.#timeQueries.awaitResult(query.expires_in, deadline, async (attempt) => {
       const liveUntilMs = computeLiveUntil(query.expires_in);
       // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
       const { expires_at } = await this.#reserveSequence("self", randomUUID(), attempt, { ...query, ballot: "true" });
       return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, liveUntilMs };
     });
-    return deadline.waitFor(Promise.race(attempts), "the network time").finally(() => finished.abort());
   }
 
   async #storeBlob(
