@@ -11,4 +11,4 @@ A model tester read that my first version still charged them to the rate of the 
 
 **Cost.** Anyone can add 8,640 expired headers a day to a range that is over half full, without work.
 
-**Limit.** Beyond that rate, or at members of 770dcd6, a ballot counts as before.
+**Limit.** Beyond that rate, or at members of 770dcd6, a ballot counts as before, and its refusal [fails the write](put-without-its-ballot.md).

@@ -46,6 +46,9 @@ ballot is outranked between its last two reads fails with an unknown outcome. To
 the higher sequence. B's peer passes its check, and its datagrams are delayed. A's peer sees no trace of B, as in a run without B, so it must succeed. B then reaches one member that missed A, and
 repair spreads it. Only a trace from before B's send prevents that, and members store nothing that the owner has not signed. A ballot under a key that anyone can derive would let anyone block the name.
 
+A model developer built the one remaining answer, a refusal of every signed record with a condition. That also removes the case that is atomic, all writes through one peer, which 770dcd6 documents:
+`TestConditionalWritesThroughOnePeerLoseNoUpdate` failed. A peer cannot tell the two cases apart, and a signer that drops the header loses more updates. It was not kept.
+
 **An ordinary put of another device** that chose its sequence first, and is stored after the conditional write's last check, is replaced unseen (`TestConditionalPutReplacesNoSlowOrdinaryPut`).
 No fix keeps the other promises. Let the ordinary put P choose its sequence, and let its datagrams be delayed. The conditional write C starts a second later. It sees what it would see had P failed at one
 member that it does not reach, so it must outrank P, and it succeeds. P's datagrams then arrive just before C's, or just after. P has three possible ends:
@@ -56,4 +59,5 @@ member that it does not reach, so it must outrank P, and it succeeds. P's datagr
 | It fails | Overlapping puts both succeed. Each plain put would also have to read a ballot after its write, and so depend on two ranges |
 | It signs again, above C | A put takes effect at most once: a reader can see P, C and P again |
 
-A read just before C's send would pass the test, and only shorten the window to one round trip.
+C has no better end. If it took the number just above its base, P would win, but so would a P that had failed an hour earlier. If members refused C above a version that it has not seen, one member that P has
+missed would still store C, and repair would spread it. A read just before C's send would pass the test, and only shorten the window to one round trip.

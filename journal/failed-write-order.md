@@ -84,8 +84,12 @@ The wait remains only because a signer that stores no ballot has nothing else. D
 A put could also [inherit the lead of a failed record](inherited-lead.md).
 
 **Open:** a failed write without a ballot, on a name that is far ahead or that it takes far ahead (`TestOtherDeviceOutranksAFailedWriteThatIsAheadWithoutABallot`). Its writer is 770dcd6, or an application that
-signs by itself, or the ballot's range was full. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it. Without a ballot, two equally wrong clocks
+signs by itself. It leaves no trace that a quorum must find, so the argument above applies, and the small step of a ballot usually loses to it. Without a ballot, two equally wrong clocks
 also keep their order only after the disagreement of the members' clocks.
+
+A model developer then made the call for a number without a ballot fail on a name that is over 9 s ahead. Seven passing tests failed, among them `TestSignerWithoutABallotOutranksAFailedPutWithOne`. That call is the only one
+that programs and the JavaScript client of 770dcd6 know, so one write of a clock that was a day fast would block their name for a day. The bug would also remain for an application that chooses its numbers itself: a peer cannot refuse
+its record for a lead, because that is also how a saved record is published again. It was not kept. A put whose [ballot is refused](put-without-its-ballot.md) fails.
 
 ## Cost
 

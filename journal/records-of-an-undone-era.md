@@ -19,7 +19,10 @@ If the forgotten one had not seen it serve either, its era is still higher. That
 
 **Writes of the same era can return.** A later peer brings its copy along, and a former member refreshes its own from any member of the route that it knows, which made `TestRestoredPeersDoNotRecoverAnAbandonedGroupWithoutItsRecords`
 depend on the random draws. Those are newer signed versions, so nothing is rolled back, and no peer can tell them from writes that a quorum has yet to store. The manual says so, the test accepts either version, and `TestWriteFromAfterTheBackupDoesNotReturnWithALaterPeer` is expected to fail.
-A peer could delete its copy when a restore ends its membership. That was not built, and would miss former members.
+
+A model developer built two fixes. Deleting the copy at each invitation by a restored group left the test failing, because a peer can join without one. Deleting it when a configuration with a later restore generation ends a membership
+passed the test, and destroyed saved writes elsewhere. In a simulation of [two restores that wrong clocks misorder](later-peer-after-restore.md), one peer of the first displaced the group of the second. All four members then deleted a write that they had saved,
+which they otherwise keep. A peer cannot know which history the operator meant, so neither was kept. No fix is complete either: anyone who has read such a record can publish it again, and only a new era, which also voids the restored records, would refuse it.
 
 **Open: later peers of 770dcd6.** They lack that rule, and join with their records. Once over f had slots, a model tester found all restored keys unavailable, in 8 of 8 runs on real processes.
 Their upgrade did not help within 100 s, because a peer keeps whatever a membership holds. No fix was tried, and there is no test.

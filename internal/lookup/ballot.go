@@ -173,9 +173,6 @@ func (p *put) storeBallot(draft record.Record) {
 		switch {
 		case errors.Is(err, ErrSuperseded):
 			p.finishAttempt(errPreempted)
-		case errors.Is(err, ErrQuota) && p.options.Condition == nil:
-			// Existing names must stay writable, or no deletion could empty the range.
-			p.finishAttempt(nil)
 		case err != nil:
 			p.finishAttempt(fmt.Errorf("store the ballot of key %.8s: %w", p.key, err))
 		case p.options.Condition != nil:

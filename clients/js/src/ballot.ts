@@ -35,8 +35,6 @@ export async function reserveWithBallot(
       return next;
     } catch (error) {
       if (!(error instanceof PollenError)) throw error;
-      // Existing names must stay writable, or no deletion could empty the range.
-      if (error.code === "quota") return next;
       // The record itself has not been sent, so its outcome is known.
       if (error.code !== "superseded") throw new PollenError(error.code, `store the ballot: ${error.message}`, { cause: error });
     }

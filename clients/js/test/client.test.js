@@ -366,6 +366,27 @@ test("asks another range for the time of a blob if the first one is unavailable"
   assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
 });
 
+test("shares the time query of concurrent blobs with one lifetime, even if the first is aborted", async (t) => {
+  /** @type {Set<string | null>} */
+  const lifetimes = new Set();
+  let queryCount = 0;
+  const aborted = new AbortController();
+  const client = await connectToFakePeer(t, (request, response) => {
+    if (request.method !== "GET") return forwardRequest(request, response, 0);
+    queryCount++;
+    aborted.abort();
+    const lifetime = new URL(String(request.url), "http://peer").searchParams.get("expires_in");
+    lifetimes.add(lifetime);
+    response.end(JSON.stringify({ sequence: "1", expires_at: String(Math.round(Date.now() / 1000) + Number(lifetime)) }));
+  });
+  const first = assert.rejects(client.putBlob("x", { lifetimeMs: 60_000, signal: aborted.signal }), { name: "AbortError" });
+  const blobs = await Promise.all([60, 60, 60, 600].map((s, index) => client.putBlob(`${index}`, { lifetimeMs: 1000 * s })));
+  await first;
+  assert.deepEqual(lifetimes, new Set(["60", "600"]));
+  assert.ok(queryCount < blobs.length, `${queryCount} queries`);
+  assert.ok(Number(blobs[3]?.expiresAt) - Number(blobs[2]?.expiresAt) > 500_000);
+});
+
 test("takes the time of a blob from a slow range that answers first", async (t) => {
   let queryCount = 0;
   const client = await connectToFakePeer(t, async (request, response) => {
@@ -406,6 +427,18 @@ test("signs no other name as a ballot, and knows the outcome of a put whose ball
   await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "invalid" });
   ballot.name = ".pollen/ballot/0/00";
   await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "unavailable", outcomeUnknown: false });
+});
+
+test("sends no record whose ballot a full range has refused", async (t) => {
+  let writeCount = 0;
+  const client = await connectToFakePeer(t, ({ method }, response) => {
+    if (method === "GET")
+      return response.end(JSON.stringify({ sequence: "1", ballot: { name: ".pollen/ballot/0/00", sequence: "1" } }));
+    writeCount++;
+    response.writeHead(429).end(JSON.stringify({ code: "quota" }));
+  });
+  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "quota", outcomeUnknown: false });
+  assert.equal(writeCount, 1);
 });
 
 test("verifies each receipt", async (t) => {
