@@ -13,4 +13,4 @@ Both fail without the syncs, and the second also if the save at exit is synced. 
 **Cost.** Two syncs when a cache changes. A model tester then found that `pollen get` waited for them beyond its timeout on a slow disk. So the save at exit is not synced.
 
 **The save at exit** could therefore still damage the route cache. It keeps the file that it replaces as `previous-routes-*`, if that is valid and was synced or is a minute old, and a damaged cache falls back to it
-(`TestRouteCacheSurvivesAPowerLossAfterAnExit`, which truncates the file; no real power loss was run). That costs up to 3 MB more. The minute assumes the usual writeback of 30 s, and a first cache has no predecessor.
+(`TestRouteCacheSurvivesAPowerLossAfterAnExit`, which truncates the file, and fails without the kept one; no real power loss was run). That costs up to 3 MB more. The minute assumes the usual writeback of 30 s, and a first cache has no predecessor.

@@ -309,6 +309,34 @@ test("reports a watch as unavailable if its peer keeps ending it", { timeout: 60
   await results.return();
 });
 
+// A known issue. Remove the assertion of the failure when it is fixed.
+test("is expected to leave a watch unavailable if its peer returns with a lower version", { timeout: 60_000 }, async (t) => {
+  const key = new OwnerKey();
+  const [address, other] = [`${key.owner}/a`, `${key.owner}/b`];
+  const buildResult = (/** @type {bigint} */ sequence) => ({
+    address,
+    outcome: "ok",
+    record: encodeRecord(key.sign(writer.networkId, { name: "a", sequence, value: "x" })),
+  });
+  const events = [
+    buildResult(2n),
+    { address, outcome: "unavailable" },
+    buildResult(1n),
+    { address: other, outcome: "not_found" },
+  ];
+  const client = await connectToFakePeer(t, (_, response) =>
+    response.write(events.map((event) => `data: ${JSON.stringify(event)}\n\n`).join("")),
+  );
+  /** @type {string[]} */
+  const outcomes = [];
+  for await (const result of client.watch([address, other])) {
+    if (result.address === other) break;
+    outcomes.push(result.outcome);
+  }
+  assert.deepEqual(outcomes.slice(0, 2), ["ok", "unavailable"]);
+  assert.throws(() => assert.equal(outcomes.at(-1), "ok"), "the known issue did not show");
+});
+
 test("fails a blob or a large value that outlasts its lifetime", async (t) => {
   // The real peer gets each write with an expiry that has passed.
   const client = await connectToFakePeer(t, async (request, response) => {
