@@ -3,7 +3,7 @@
  * up to ABANDONED, and the clock is beyond them. The group reserves that generation and then takes it. Any decision
  * can stay unknown to the signers of a recovery, which leaves its proof outside the history that continues.
  *
- * Checked: no proof outside that history outranks a configuration that has saved a write.
+ * Checked: no proof outside that history outranks a configuration that has saved a write. restore_permit.pml checks when the group may reserve.
  */
 #define QUORUM 3
 #define ABANDONED 2

@@ -105,6 +105,7 @@ func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.En
 // publishConfig countersigns a durable configuration from draftConfig and tells its members.
 func (s *Supervisor) publishConfig(config *ring.Config) {
 	if s.groups.isNew(config.Ref) {
+		s.raiseWatermark(config.Ref)
 		g, _ := s.adopt(config)
 		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
 		g.health.isConfirmed = true

@@ -117,6 +117,7 @@ func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
 
 // recordHealth ends the probe p of g.
 func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis) {
+	s.recordWriters(p)
 	h, now := &g.health, s.env.Now()
 	if h.isProbing = false; p.config != g.config() && diagnosis.Health != HealthOK {
 		// Members that have just been replaced no longer vote.

@@ -26,6 +26,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	}
 	s.firstContactAt = cmp.Or(s.firstContactAt, s.env.Now())
 	reply.MayBeReplaced, reply.UnixMilliseconds = s.mayBeReplaced(puzzleRequest.Known), uint64(max(0, s.env.WallTime().UnixMilli()))
+	reply.IsSuperseded, reply.IsBeingReopened = slices.ContainsFunc(puzzleRequest.Known, s.isBelowWatermark), slices.ContainsFunc(puzzleRequest.Known, s.isBeingReopened)
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
 }

@@ -76,7 +76,9 @@ func (m *membership) retireIfReplaced() {
 }
 
 // answersReads reports whether the member may vote on reads.
-func (m *membership) answersReads() bool { return m.caughtUp && m.state <= stateFrozen }
+func (m *membership) answersReads() bool {
+	return m.caughtUp && m.state <= stateFrozen && !m.isStaleBackup()
+}
 
 // isOpen reports whether the member may acknowledge writes and vote on a successor.
 func (m *membership) isOpen() bool { return m.state == stateActive }

@@ -26,6 +26,7 @@ type membership struct {
 	lingering
 	resumption
 	continuity
+	permit restorePermit
 	planning
 	recoveryState
 	arbitration
@@ -145,6 +146,7 @@ func (m *membership) tick() {
 func (m *membership) runPeriodicChecks() {
 	m.detector.SendHeartbeats(m.config)
 	m.reviewRelays()
+	m.renewRestorePermit()
 	if m.isAwaitingConfirmation() {
 		m.findMovedMembers()
 		return

@@ -31,6 +31,9 @@ func (m *membership) needsRestoreGeneration() bool {
 	if m.config.AwaitsRestoreGeneration() || !m.isRolledBack() {
 		return m.config.AwaitsRestoreGeneration()
 	}
+	if !m.permit.isGranted() {
+		return false
+	}
 	if m.isRestoreRetry() {
 		return m.env.Now()-m.createdAt >= m.timing.stall
 	}
@@ -45,7 +48,7 @@ func (m *membership) chooseRestoreGeneration() uint32 {
 	if m.config.AwaitsRestoreGeneration() {
 		return m.config.RestoreGeneration()
 	}
-	return ring.ChooseClockGeneration(m.config.ReservedGeneration(), m.env.WallTime())
+	return ring.ChooseClockGeneration(m.config.ReservedGeneration(), m.permit.localTime)
 }
 
 // deriveRestore returns the successor that reserves or takes generation, or nil if that is no valid step.
@@ -69,12 +72,6 @@ func (m *membership) isRestoreJustified(generation uint64) bool {
 	if m.config.AwaitsRestoreGeneration() {
 		return true
 	}
-	requesterCount := 0
-	for _, member := range m.config.Members {
-		if requestedAt, _ := m.manager.restoreRequesters.Peek(member.ID); env.IsRecent(requestedAt, m.env.Now(), m.timing.batch) {
-			requesterCount++
-		}
-	}
 	maxSkew := maxGenerationSkew
 	if m.isRestoreRetry() {
 		maxSkew = maxRetryGenerationSkew
@@ -84,8 +81,19 @@ func (m *membership) isRestoreJustified(generation uint64) bool {
 		return (time.Duration(int64(generation)-int64(expected)) * time.Second).Abs() <= maxSkew
 	}
 	// A member whose own clock is wrong follows a proposer that agrees with the supervisor.
-	isTimely := matchesClock(m.env.WallTime(), maxSkew) || matchesClock(m.getSupervisorTime(), maxGenerationSkew)
-	return (m.isRolledBack() || requesterCount > m.config.FaultLimit()) && isTimely
+	isTimely := matchesClock(m.permit.localTime, maxSkew) || matchesClock(m.permit.supervisorTime, maxGenerationSkew)
+	return (m.isRolledBack() || m.hasRestoreRequesters()) && m.permit.isGranted() && isTimely
+}
+
+// hasRestoreRequesters reports whether an honest member has recently asked the peer to confirm a restore.
+func (m *membership) hasRestoreRequesters() bool {
+	requesterCount := 0
+	for _, member := range m.config.Members {
+		if requestedAt, _ := m.manager.restoreRequesters.Peek(member.ID); env.IsRecent(requestedAt, m.env.Now(), m.timing.batch) {
+			requesterCount++
+		}
+	}
+	return requesterCount > m.config.FaultLimit()
 }
 
 // getSupervisorTime returns the supervisor's clock, or the local one until querySupervisor has learned that.

@@ -89,7 +89,11 @@ type PuzzleReply struct {
 	Missing *ring.Ref
 	// MayBeReplaced reports that a reopening or a restore has ended an entry of Known, or that the supervisor cannot tell yet.
 	MayBeReplaced bool
-	// UnixMilliseconds is the supervisor's clock. Release 770dcd6 sends neither field.
+	// IsSuperseded reports that the supervisor has reopened a newer configuration than an entry of Known, or has seen one accept writes.
+	IsSuperseded bool
+	// IsBeingReopened reports that a reopening of an entry of Known is in progress.
+	IsBeingReopened bool
+	// UnixMilliseconds is the supervisor's clock. Release 770dcd6 sends neither it nor the flags.
 	UnixMilliseconds uint64
 }
 
@@ -99,7 +103,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
 	if c.HasMore() {
-		c.Flags(&m.MayBeReplaced)
+		c.Flags(&m.MayBeReplaced, &m.IsSuperseded, &m.IsBeingReopened)
 		wire.Uint(c, &m.UnixMilliseconds)
 	}
 }

@@ -34,6 +34,9 @@ func (w withholder) Call(to ring.Contact, m message.Message, options rpc.CallOpt
 	if w.network.isCallOverloaded != nil && w.network.isCallOverloaded(m) {
 		return w.peer.host.After(0, func() { onReply(nil, rpc.ErrOverloaded) })
 	}
+	if _, isPuzzleRequest := m.(*message.PuzzleRequest); isPuzzleRequest && w.network.isPuzzleRequestMocked && !options.IsAddressFixed {
+		return w.peer.host.After(0, func() { onReply(&message.PuzzleReply{MayBeReplaced: true}, nil) })
+	}
 	return w.Transport.Call(to, m, options, onReply)
 }
 

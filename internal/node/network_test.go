@@ -50,6 +50,8 @@ type testNetwork struct {
 	isCallDropped func(*testPeer, ring.Contact, message.Message) bool
 	// isCallOverloaded, if set, selects the requests that fail with rpc.ErrOverloaded.
 	isCallOverloaded func(message.Message) bool
+	// isPuzzleRequestMocked makes a mock answer the queries of memberships to the supervisor. It permits restore generations and no write.
+	isPuzzleRequestMocked bool
 	// getCallDelay, if set, returns the time for which a peer holds a request back.
 	getCallDelay func(*testPeer, message.Message) time.Duration
 	// retryDelay is the minimum of GetRetryDelay at every peer. A positive value means a busy processor.

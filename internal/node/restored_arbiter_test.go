@@ -10,14 +10,17 @@ import (
 )
 
 // restoreWithoutSupervisor restores all peers from current backups, and returns the groups once they have their new generations.
+// The supervisor permits those, and stops before it has countersigned one.
 func (n *testNetwork) restoreWithoutSupervisor() []*ring.Config {
 	n.supervisorHost.Kill()
 	crashPeers(n.peers)
 	backUpPeers(n.peers)()
 	n.acceptBackups(n.peers)
+	n.isPuzzleRequestMocked = true
 	n.restartPeers(n.peers)
 	// An arbiter that has just been isolated orders nothing for a minute.
 	n.RunFor(3 * time.Minute)
+	n.isPuzzleRequestMocked = false
 	configs := n.waitUntilHealthy(time.Minute)
 	for _, config := range configs {
 		require.Positive(n.t, config.RestoreGeneration())

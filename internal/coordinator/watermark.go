@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
+)
+
+// A restored group takes a generation that outranks every other configuration of its range. That is right only for those
+// that the restore has abandoned. The table cannot tell, because later peers bring abandoned proofs. So the supervisor saves a
+// watermark for each prefix: the newest configuration that it has reopened or seen to accept writes. A directory from
+// the backup has none of the abandoned history. spec/restore_permit.pml checks that.
+
+const (
+	watermarkStatePrefix = "supervisor/watermark/"
+	// hasWatermarksStateName is absent from the stores of release 770dcd6 and earlier.
+	hasWatermarksStateName = "supervisor/has-watermarks"
+)
+
+// restoreWatermarks runs after the table is loaded, which stands for the watermarks in the store of an earlier release.
+func (s *Supervisor) restoreWatermarks() error {
+	s.watermarks = map[keyspace.Prefix]ring.Ref{}
+	for _, name := range s.store.StateNames(watermarkStatePrefix) {
+		var ref ring.Ref
+		if err := s.readState(name, &ref); err != nil {
+			return err
+		}
+		s.watermarks[ref.Prefix] = ref
+	}
+	if s.store.State(hasWatermarksStateName) == nil {
+		for _, g := range s.groups {
+			s.raiseWatermark(g.ref)
+		}
+		s.writeState(hasWatermarksStateName, wire.Func(func(*wire.Codec) {}))
+	}
+	return nil
+}
+
+func (s *Supervisor) raiseWatermark(ref ring.Ref) {
+	if ref.Compare(s.watermarks[ref.Prefix]) > 0 {
+		s.watermarks[ref.Prefix] = ref
+		s.writeState(watermarkStatePrefix+ref.Prefix.String(), &ref)
+	}
+}
+
+// recordWriters raises the watermark if the finished probe p shows that its configuration accepts writes.
+func (s *Supervisor) recordWriters(p *healthProbe) {
+	if p.writerCount >= p.config.Quorum() || !p.isFull() && p.hasPassed() {
+		s.raiseWatermark(p.config.Ref)
+	}
+}
+
+// isBelowWatermark reports whether a watermark supersedes ref. Like findReplacement, it tries the first few groups of a wide prefix.
+func (s *Supervisor) isBelowWatermark(ref ring.Ref) bool {
+	hasNewerWatermark := func(prefix keyspace.Prefix) bool {
+		for length := range uint8(ring.MaxDepth + 1) {
+			if s.watermarks[prefix.FirstKey().Prefix(length)].Supersedes(ref) {
+				return true
+			}
+		}
+		return false
+	}
+	overlapping, _ := s.groups.findOverlapping(ref.Prefix)
+	overlapping = overlapping[:min(len(overlapping), ring.MaxPredecessors)]
+	if len(overlapping) == 1 && overlapping[0].ref == ref {
+		return false
+	}
+	return hasNewerWatermark(ref.Prefix) || slices.ContainsFunc(overlapping, func(g *group) bool { return hasNewerWatermark(g.prefix()) })
+}
+
+// isBeingReopened reports whether Reopen runs for a key of ref. Its draft may have a generation from before the present.
+func (s *Supervisor) isBeingReopened(ref ring.Ref) bool {
+	for prefix := range s.reopenings {
+		if prefix.Overlaps(ref.Prefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,79 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+)
+
+// queryConfig returns the supervisor's answer to a member of ref.
+func (c *cluster) queryConfig(ref ring.Ref) (reply *message.PuzzleReply) {
+	endpoint, _ := c.addEndpoint()
+	rpc.Call(endpoint, c.network.Supervisor, &message.PuzzleRequest{Known: []ring.Ref{ref}}, rpc.CallOptions{Timeout: time.Second}, func(result *message.PuzzleReply, err error) {
+		require.NoError(c.t, err)
+		reply = result
+	})
+	c.waitUntil(2*time.Second, func() bool { return reply != nil })
+	return reply
+}
+
+func TestWatermarksSupersedeTheParentOfASplit(t *testing.T) {
+	for _, state := range []string{"intact", "earlier release", "backup before the split"} {
+		t.Run(state, func(t *testing.T) {
+			c := newCluster(t, 12, 0)
+			c.addPeers(12)
+			c.waitForRing(10*time.Second, 1, 8)
+			parent, snapshot := c.getFirstConfig().Ref, c.disk.Snapshot()
+			c.addPeers(12)
+			c.waitForRing(2*time.Minute, 2, 8)
+			c.RunFor(20 * time.Second)
+			for _, p := range c.peers {
+				p.host.Kill()
+			}
+			c.RunFor(5 * time.Second)
+			half := c.getFirstConfig().Ref
+			if state == "earlier release" {
+				c.host.Kill()
+				c.disk.Crash()
+				c.disk.SetEnv(c.AddHost("operator", c.makeAddress(1000)))
+				s, err := store.Open(c.disk)
+				require.NoError(t, err)
+				for _, name := range append(s.StateNames("supervisor/watermark/"), "supervisor/has-watermarks") {
+					require.NotNil(t, s.State(name))
+					s.SetState(name, nil)
+				}
+				c.RunFor(5 * time.Second)
+			}
+			if state != "backup before the split" {
+				snapshot = c.disk.Snapshot()
+			}
+			c.restartSupervisor(snapshot)
+			require.Equal(t, state != "backup before the split", c.queryConfig(parent).IsSuperseded)
+			require.False(t, c.queryConfig(half).IsSuperseded)
+		})
+	}
+}
+
+func TestSupervisorReportsAReopeningInProgress(t *testing.T) {
+	c := startSettledRing(t)
+	lost := c.getFirstConfig().Ref
+	for _, member := range c.listFirstMembers() {
+		c.killPeer(member)
+	}
+	c.RunFor(3 * time.Minute)
+	require.False(t, c.queryConfig(lost).IsBeingReopened)
+	isDone := false
+	c.supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) {
+		require.NoError(t, err)
+		isDone = true
+	})
+	require.True(t, c.queryConfig(lost).IsBeingReopened)
+	c.waitUntil(time.Minute, func() bool { return isDone })
+	require.True(t, c.queryConfig(lost).IsSuperseded)
+}

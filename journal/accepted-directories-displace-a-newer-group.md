@@ -1,0 +1,34 @@
+# Accepted directories displaced a newer group, and its saved writes were lost
+
+**Found by** a model tester of the operator's tools, in two forms. The first was a regression from 770dcd6.
+
+- A network was moved, and one group's machines did not boot. The range was reopened and written. Those machines booted later, and reached only each other for 8 s.
+- A range was reopened and written, and the network was then moved with the directories of the replaced members, which started first.
+
+Each time, the old values returned, and the reopened group gave way and deleted its records.
+
+**Cause.** A restored group [takes a generation from the clock](later-peer-after-restore.md), and did so alone. That outranks every configuration of its range, also one that the operator never meant to abandon.
+The members cannot tell: their directories are the same in both cases.
+
+**Fix** (`internal/group/restorepermit.go`, `internal/coordinator/watermark.go`, `spec/restore_permit.pml`). The supervisor's directory defines the history that continues.
+
+| Rule | Without it |
+|---|---|
+| A member votes for a restore generation only with the supervisor's permit | The bug |
+| The supervisor refuses if it has reopened a newer configuration, or has seen one accept writes. It saves that watermark for each prefix | Judging by its table would let one later peer stop a deliberate restore. Judging by reopenings alone would miss recoveries and ordinary epochs |
+| The generation is the clock at the permit, and none is given during a reopening | Members that pause after their permit would outrank a reopening in that pause |
+| A member that is refused votes on no read | It would serve old values until the newer group starts |
+| In the store of an earlier release, the table stands for the watermarks | A backup of 770dcd6 would have none |
+
+**Rejected on paper.** The time of `accept-backup` as the generation misses the second form, and the first if the command runs when the machines finally boot.
+A supervisor that refuses to learn a lower era would not save the reopened members, which yield to the proof from any peer. It would also ignore the real ring for good, if its copy predates a restore that undid the reopening.
+
+**Tests** in `internal/node`, each seen to fail without the fix: `TestAcceptedDirectoriesDoNotDisplaceALaterReopening`, `TestMoveDoesNotReviveAGroupThatAReopeningHasReplaced`,
+`TestAcceptedCopiesDoNotDisplaceTheSuccessorsOfTheirGroup` and `TestPermitFromBeforeAReopeningDoesNotDisplaceIt`. `TestRestoreUndoesAReopeningThatTheSupervisorHasRelearned` guards the deliberate restore.
+The two tests of [restored arbiters](restored-arbiter.md) took generations without a supervisor. A mock gives them the permits, and their checks are unchanged.
+
+**Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves one more small entry for each epoch.
+Peers that are restored beside a supervisor directory that is newer than their backup serve nothing in the ranges that have moved on, until the supervisor is restored from that backup or from its keys. Their log says so.
+
+**What remains.** A supervisor whose own directory lacks the newer group, and that has not yet seen it accept writes, permits the generation
+(`TestKnownBugSupervisorFromBeforeAReopeningLetsAcceptedDirectoriesDisplaceIt`). Every running process then has the state that it has in a deliberate restore, so no rule can tell the two apart. The supervisor of 770dcd6 permits every generation.
