@@ -18,7 +18,7 @@ A quorum of them also kept serving its abandoned group, and the writes that it s
 | Restored peers screen the configurations that they learn (below) | Later peers that are online at the start would win the race |
 | Other members vote for it once more than f have asked them to confirm a restore | A restored majority below a quorum, or its recovery, could never write |
 
-The supervisor takes no part. It may adopt an abandoned configuration at first, and replaces it like any outranked one. A newer group that serves has every write of the backup, so the members yield to it.
+The supervisor only [permits the generation](accepted-directories-displace-a-newer-group.md). It may adopt an abandoned configuration at first, and replaces it like any outranked one. A newer group that serves has every write of the backup, so the members yield to it.
 
 **The first screening was too narrow.** It covered only a peer's own ranges, and trusted any sender that was restored too. A third model tester broke both. A restored peer joined the abandoned configuration of another range,
 in which it had a slot but no records. It passed that on to the members of its other group. And with such empty members, the arbiter recovered the abandoned group, which answered "not found", and the real holders deleted their records.
