@@ -18,7 +18,7 @@ entries are not: a tool that overwrites files cannot undo a rename.
 | Into a new directory, or with deletion of other files | The marker is another file |
 | Over the existing files, even only the changed ones, with or without their times | The newer marker is still there, ahead of the log |
 
-Only the first rename of a process is synced, since a marker that lags behind causes no false detection. A log that records no marker, or whose marker lags, is judged by the rules of 770dcd6, and
+At first only the first rename of a process was synced, [which was wrong](marker-after-a-power-loss.md). A log that records no marker, or whose marker lags, is judged by the rules of 770dcd6, and
 also counts as a copy if its header was not written after its creation, which finds copies of format 1. A rollback to 770dcd6 ignores the marker.
 
 The renamed directory needs no detection: the copy takes a new identity, so the old one has merely been off.
