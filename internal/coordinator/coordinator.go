@@ -114,10 +114,8 @@ type Supervisor struct {
 	entryChecker *entryChecker
 	// ringLearnedAt is the time by which every peer has named its configurations to a restarted supervisor.
 	ringLearnedAt time.Duration
-	// relearningSince is when a supervisor that lacks part of its history began to learn the ring, or zero.
-	relearningSince time.Duration
-	// firstContactAt is the time of the first puzzle request, before which the supervisor may have been unreachable.
-	firstContactAt time.Duration
+	// relearning is nil unless the supervisor lacks part of its history, and still waits for the peers.
+	relearning *relearning
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -193,6 +191,7 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 
 func (s *Supervisor) reviewGroups() {
 	s.reviewGenesis()
+	s.reviewRelearning()
 	s.refreshSummaries()
 	s.renewReservations()
 	if !s.refill.isActive {

@@ -57,7 +57,9 @@ func (s *Supervisor) replaceForgottenOrder(previous, arbiter *group) {
 	if !s.mayHaveForgottenOrder(arbiter) {
 		return
 	}
-	if isNearlyFull(s.router.Find(arbiter.prefix().FirstKey())) {
+	// The range before it has had no list yet if the proof was nearly full at the start.
+	hadTimeForList := s.relearning == nil && s.env.Now() >= s.ringLearnedAt+s.network.Timing.ListInterval
+	if hadTimeForList && isNearlyFull(s.router.Find(arbiter.prefix().FirstKey())) {
 		// The group would stop replacing its members, and so be lost like its neighbour.
 		s.env.Logger().Warn("recovered group countersigned although the range before it has taken no list", "config", arbiter.ref)
 		s.removeForgottenOrder(arbiter)

@@ -79,12 +79,13 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 	learningTime := s.network.Timing.Lease / 2
 	if hasHistory {
 		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
+		s.env.After(learningTime, s.store.MarkOriginal)
 	} else {
 		s.setHistoryStart(pendingHistoryStart)
-		s.relearningSince = s.env.Now()
+		s.store.MarkRestored()
+		s.relearning = &relearning{startedAt: s.env.Now()}
 	}
 	s.ringLearnedAt = s.env.Now() + learningTime
-	s.env.After(learningTime, s.store.MarkOriginal)
 }
 
 func (s *Supervisor) restore() error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -16,9 +17,8 @@ import (
 // continuity is the state from which a member notices an interruption.
 type continuity struct {
 	// interruption is nil unless the member refuses writes.
-	interruption       *interruption
-	reviewedAt         time.Duration
-	reviewedAtWallTime time.Time
+	interruption *interruption
+	pauses       env.PauseDetector
 	// isCutOff is set while the member hears from too few others to prevent a reopening.
 	isCutOff bool
 }
@@ -30,50 +30,60 @@ type interruption struct {
 
 // isInterrupted also detects a pause, because a waiting write can be handled before the next tick.
 func (m *membership) isInterrupted() bool {
-	// A reopening needs two polls that time out.
-	if m.reviewedAt != 0 && m.measureReviewAge() > max(m.timing.heartbeat, 2*callTimeout) {
+	if m.pauses.MeasureGap(m.env) > m.timing.pause {
 		m.startInterruption()
 	}
 	return m.interruption != nil
 }
 
-// measureReviewAge uses both clocks, because the monotonic one may stop in a suspend.
-func (m *membership) measureReviewAge() time.Duration {
-	return max(m.env.Now()-m.reviewedAt, m.env.WallTime().Round(0).Sub(m.reviewedAtWallTime))
-}
-
 // reviewContinuity runs at each tick.
 func (m *membership) reviewContinuity() {
-	isCutOff := m.config.Size()-m.detector.ListSuspects(m.config).Count() < m.config.MinPromises()
+	isCutOff := m.config.Size()-m.detector.ListSuspects(m.config).Count() < m.config.MinPromises() || m.isUnwatchedAndSilent()
 	if m.isInterrupted(); isCutOff != m.isCutOff {
 		// An answer from before the end of the isolation may be outdated.
 		m.isCutOff = isCutOff
 		m.startInterruption()
 	}
-	m.markReviewed()
+	m.pauses.Mark(m.env)
 }
 
-func (m *membership) markReviewed() {
-	m.reviewedAt, m.reviewedAtWallTime = m.env.Now(), m.env.WallTime().Round(0)
+// isUnwatchedAndSilent detects the isolation of a member that watches nobody, because its configuration is not active.
+// Its pulls get several replies per heartbeat.
+func (m *membership) isUnwatchedAndSilent() bool {
+	since := m.env.Now() - m.timing.pause
+	return !m.isActive() && m.proof != nil && m.config.MinPromises() > 1 && m.createdAt < since && m.listHeardSince(m.config, since) == 0
 }
 
-// inheritInterruption keeps a handoff of the returning members from ending their wait, which more than FaultLimit newcomers could.
+// inheritInterruption keeps a handoff of returning members from ending their wait, which more than FaultLimit newcomers could.
+// A new member waits unless its own membership or its inviters show that the range had no interruption.
 func (m *membership) inheritInterruption() {
-	isWaiting := func(other *membership) bool {
-		return other.config.Prefix.Overlaps(m.config.Prefix) && other.isInterrupted()
+	m.pauses.Mark(m.env)
+	isContinuous := len(m.config.Predecessors) == 0 || slices.ContainsFunc(m.manager.learners, func(l *learner) bool {
+		return l.source.config.Prefix.Overlaps(m.config.Prefix) && l.writers.Count() > l.source.config.FaultLimit() && !l.checkPaused()
+	})
+	for _, other := range m.manager.memberships {
+		if other != m && other.config.Prefix.Overlaps(m.config.Prefix) {
+			if isContinuous = !other.isInterrupted(); !isContinuous {
+				break
+			}
+		}
 	}
-	isInvitedToWait := func(l *learner) bool {
-		return l.source.config.Prefix.Overlaps(m.config.Prefix) && l.hasInterruptedInviter && l.writers.Count() <= l.source.config.FaultLimit()
-	}
-	if m.markReviewed(); slices.ContainsFunc(m.manager.memberships, isWaiting) || slices.ContainsFunc(m.manager.learners, isInvitedToWait) {
+	if !isContinuous {
 		m.startInterruption()
 	}
+}
+
+// checkPaused reports whether the peer has ever paused since the learner started. Its invitations may then be of any age.
+func (l *learner) checkPaused() bool {
+	l.hasPaused = l.hasPaused || l.pauses.MeasureGap(l.env) > l.timing.pause
+	l.pauses.Mark(l.env)
+	return l.hasPaused
 }
 
 func (m *membership) startInterruption() {
 	current := &interruption{startedAt: m.env.Now()}
 	m.interruption = current
-	m.markReviewed()
+	m.pauses.Mark(m.env)
 	var retry func()
 	retry = func() {
 		if m.interruption == current && !m.dropped && !m.isReplaced() {

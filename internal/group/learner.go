@@ -23,9 +23,10 @@ type learner struct {
 	source  *view
 	// copyRequesters are the inviters whose latest invitation asks for the copy.
 	inviters, copyRequesters ring.Slots
-	// writers are the inviters whose latest invitation lacks IsInterrupted, and hasInterruptedInviter is set once any has had it.
-	writers               ring.Slots
-	hasInterruptedInviter bool
+	// writers are the inviters whose latest invitation lacks IsInterrupted.
+	writers   ring.Slots
+	pauses    env.PauseDetector
+	hasPaused bool
 	// renewedAt is the time of the latest invitation.
 	renewedAt         time.Duration
 	isInvited, copied bool
@@ -82,7 +83,7 @@ func (g *Manager) countInvitation(v *view, from inviter) *learner {
 	if l == nil || l.source != v {
 		return nil
 	}
-	if l.hasInterruptedInviter = l.hasInterruptedInviter || from.isInterrupted; !from.isInterrupted {
+	if !from.isInterrupted {
 		l.writers = l.writers.With(slot)
 	} else {
 		l.writers = l.writers.Without(slot)
@@ -114,6 +115,7 @@ func (g *Manager) findLearner(v *view) *learner {
 		return nil
 	}
 	l := &learner{services: &g.services, manager: g, source: v, renewedAt: g.env.Now()}
+	l.pauses.Mark(g.env)
 	l.cancelTick = env.Repeat(g.env, g.timing.tick, l.tick)
 	g.learners = append(g.learners, l)
 	return l
@@ -160,6 +162,7 @@ func (l *learner) buildSource() (*ring.Config, statesync.Scope) {
 }
 
 func (l *learner) tick() {
+	l.checkPaused()
 	prefix := l.source.config.Prefix
 	hasJoined := slices.ContainsFunc(l.manager.memberships, func(m *membership) bool {
 		return m.caughtUp && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)

@@ -40,6 +40,8 @@ type timing struct {
 	stall time.Duration
 	// linger is how long a replaced membership stays a source: 30 s.
 	linger time.Duration
+	// pause is the longest silence that a member overlooks: 20 s.
+	pause time.Duration
 	// retention is how long records outlive the membership that needed them: 5 min.
 	retention time.Duration
 }
@@ -59,6 +61,7 @@ func newTiming(heartbeat time.Duration) timing {
 		vacancy:   45 * heartbeat,
 		stall:     max(2*heartbeat, 8*roundTimeout),
 		linger:    heartbeat * 3 / 2,
+		pause:     max(heartbeat, 2*callTimeout),
 		retention: 15 * heartbeat,
 	}
 }

@@ -80,7 +80,7 @@ func TestNewcomersDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
 }
 
 func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
-	for _, start := range []string{"plain", "restarted", "unreachable at first"} {
+	for _, start := range []string{"plain", "restarted", "unreachable at first", "reached by one peer", "reached by one peer and restarted", "paused", "suspended"} {
 		t.Run(start, func(t *testing.T) { checkSupervisorFromItsKey(t, start) })
 	}
 }
@@ -88,14 +88,32 @@ func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
 func checkSupervisorFromItsKey(t *testing.T, start string) {
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
 	newPeers := n.reopenWithout(0, interruptions["restart"])
-	if n.restoreSupervisorFromKey(); start == "unreachable at first" {
-		n.supervisorHost.SetReceiver(func(netip.AddrPort, []byte) {})
-		n.RunFor(n.parameters.Timing.Lease)
+	admitOnly := func(address netip.AddrPort) {
+		n.supervisorHost.SetReceiver(func(from netip.AddrPort, datagram []byte) {
+			if from == address {
+				n.supervisor.Receive(from, datagram)
+			}
+		})
+		n.RunFor(2 * n.parameters.Timing.Lease)
 		n.supervisorHost.SetReceiver(n.supervisor.Receive)
-	} else if start == "restarted" {
+	}
+	switch n.restoreSupervisorFromKey(); start {
+	case "unreachable at first":
+		admitOnly(netip.AddrPort{})
+	case "reached by one peer":
+		admitOnly(n.peers[0].host.Address())
+	case "reached by one peer and restarted":
+		admitOnly(n.peers[0].host.Address())
+		n.restartSupervisor()
+	case "restarted":
 		n.RunFor(30 * time.Second)
 		require.NotEmpty(t, n.supervisor.Proofs())
 		n.restartSupervisor()
+	case "paused", "suspended":
+		n.RunFor(n.parameters.Timing.Lease / 3)
+		map[string]func(){"paused": n.supervisorHost.Pause, "suspended": n.supervisorHost.Suspend}[start]()
+		n.RunFor(n.parameters.Timing.Lease / 2)
+		n.supervisorHost.Resume()
 	}
 	// A running peer can take a third of a lease to register again.
 	for deadline := n.Now() + n.parameters.Timing.Lease/3; n.Now() < deadline; {

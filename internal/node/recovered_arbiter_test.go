@@ -123,6 +123,27 @@ func TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival(t *testing.T) {
 	r.serveFor(time.Second)
 }
 
+// The other members have shortened the proof that the colluder announces.
+func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *testing.T) {
+	r := startRivalRequests(t)
+	colluder := r.recoverArbiterWithoutReservation()
+	proof := colluder.Groups.Proofs()[0]
+	for range ring.MaxProofSteps * 3 / 4 {
+		next := *proof.Config()
+		next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{proof.Config().Hash()}
+		precommits := buildCertificate(r.signAsMembers(proof.Config(), ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
+		succession := ring.Succession{Config: &next, Predecessors: []*ring.Config{proof.Config()}}
+		proof = proof.Extend(ring.Step{Config: &next, Certificate: precommits})
+		r.sendToRange(next.Prefix.FirstKey(), &message.Description{Succession: succession, Proof: proof})
+		r.RunFor(5 * time.Second)
+	}
+	require.Equal(t, proof.Config().Ref, colluder.Groups.Proofs()[0].Config().Ref)
+	r.restoreSupervisorFromKey()
+	colluder.Transport.Call(r.parameters.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
+	r.RunFor(5 * time.Minute)
+	require.Nil(t, r.requestRival(colluder))
+}
+
 // The arbiter's proof is invalid without a countersignature of the new key, so the supervisor cannot withhold that.
 func TestKnownBugRevocationAfterARestoreLetsARecoveredArbiterOrderARival(t *testing.T) {
 	r := startRivalRequests(t)

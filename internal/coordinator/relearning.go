@@ -1,0 +1,61 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
+)
+
+// maxFreshGenerationAge is how long before the start of a restored supervisor a group may have been restored with it.
+const maxFreshGenerationAge = time.Minute
+
+// relearning is the state of a supervisor that lacks part of its history, until every peer has named its configurations.
+type relearning struct {
+	startedAt time.Duration
+	// reachedAt is zero until a group has reached the supervisor since its start or its latest pause.
+	reachedAt time.Duration
+	pauses    env.PauseDetector
+}
+
+// reviewRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few peers
+// do not show the latter: they may run beside it, behind the same firewall.
+func (s *Supervisor) reviewRelearning() {
+	r, now := s.relearning, s.env.Now()
+	if r == nil {
+		return
+	}
+	if r.pauses.MeasureGap(s.env) > max(s.network.Timing.Heartbeat, 2*callTimeout) {
+		r.reachedAt = 0
+	}
+	r.pauses.Mark(s.env)
+	switch {
+	case r.reachedAt == 0 && s.registry.EntryCount() > 0 && slices.ContainsFunc(s.groups, s.hasRegisteredMembers):
+		r.reachedAt = now
+	case r.reachedAt != 0 && now-r.reachedAt >= s.network.Timing.Lease/2:
+		s.relearning, s.ringLearnedAt = nil, now
+		s.store.MarkOriginal()
+	}
+}
+
+// hasRegisteredMembers reports whether more than FaultLimit members of g are registered.
+func (s *Supervisor) hasRegisteredMembers(g *group) bool {
+	config, registeredCount := g.config(), 0
+	for _, member := range config.Members {
+		if s.registry.Find(member.ID) != nil {
+			registeredCount++
+		}
+	}
+	return registeredCount > config.FaultLimit()
+}
+
+// mayHaveUnknownReplacement reports whether a restored supervisor must wait until every peer has named its configurations.
+// For a generation that is as new as its own start, it waits only for the announcements of the other restored groups.
+func (s *Supervisor) mayHaveUnknownReplacement(ref ring.Ref) bool {
+	if s.relearning == nil {
+		return s.genesis.isAllowed
+	}
+	elapsed := s.env.Now() - s.relearning.startedAt
+	return elapsed < s.network.Timing.Heartbeat || ref.Generation < ring.ChooseClockGeneration(0, s.env.WallTime().Add(-elapsed-maxFreshGenerationAge))
+}
