@@ -26,6 +26,8 @@ const (
 	// A failed recovery permits a reopening for attemptHeartbeats, and at least for minAttemptLifetime.
 	attemptHeartbeats  = 45
 	minAttemptLifetime = 15 * time.Minute
+	// silenceHeartbeats is the time in which members notice that they are paused or isolated, and stop acknowledging writes.
+	silenceHeartbeats = 3
 	// maxPollDuration is the longest poll whose timeouts show that members are gone.
 	maxPollDuration = callTimeout + 2*time.Second
 	// unprovenSuccessorTimeout limits how long after its start rejected proofs, which anyone can send, keep a supervisor from reopening.
@@ -68,6 +70,8 @@ type reopening struct {
 	prefix keyspace.Prefix
 	// lost is the configuration that ends, and draft its replacement or nil.
 	lost, draft *ring.Config
+	// silentSince is the time from which the members of lost are known to have been silent.
+	silentSince time.Duration
 	// onDone is nil once the reopening has ended.
 	onDone func(ring.Ref, error)
 }
@@ -80,7 +84,10 @@ func (s *Supervisor) Reopen(prefix keyspace.Prefix, onDone func(ring.Ref, error)
 		return s.env.After(0, func() { onDone(ring.Ref{}, fmt.Errorf("reopen %s: %w", prefix, errReopeningInProgress)) })
 	}
 	s.reopenings[prefix] = true
-	r := &reopening{Supervisor: s, prefix: prefix, onDone: onDone}
+	r := &reopening{Supervisor: s, prefix: prefix, silentSince: s.env.Now(), onDone: onDone}
+	if g := s.groups.find(prefix); g != nil && g.health.isInOutage() {
+		r.silentSince = g.health.outageStartedAt
+	}
 	s.env.After(0, func() {
 		var err error
 		if r.lost, err = s.findLostConfig(prefix); r.mayContinue(err) {
@@ -229,7 +236,9 @@ func (r *reopening) drawMembers() {
 			return
 		}
 		r.addAnchor(r.draft)
-		r.store.Sync(r.checkDraft)
+		r.store.Sync(func() {
+			r.env.After(max(0, r.silentSince+silenceHeartbeats*r.network.Timing.Heartbeat-r.env.Now()), r.checkDraft)
+		})
 	})
 }
 

@@ -25,6 +25,7 @@ func TestNewcomersWithoutAnInvitationDoNotEndTheWaitOfAReplacedQuorum(t *testing
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
 	n.reopenWithout(3, interruptions["pause"])
 	n.RunFor(time.Minute)
+	interruptions["restart"](n, n.peers[7:10])()
 	n.moveSlots(n.waitUntilHealthy(time.Minute)[0], n.peers[7:10])
 	n.requireReadOnly()
 }

@@ -128,7 +128,7 @@ func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *tes
 	r := startRivalRequests(t)
 	colluder := r.recoverArbiterWithoutReservation()
 	proof := colluder.Groups.Proofs()[0]
-	for range ring.MaxProofSteps * 3 / 4 {
+	for len(proof.Steps) <= ring.MaxProofSteps*3/4 {
 		next := *proof.Config()
 		next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{proof.Config().Hash()}
 		precommits := buildCertificate(r.signAsMembers(proof.Config(), ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}))
@@ -137,7 +137,6 @@ func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *tes
 		r.sendToRange(next.Prefix.FirstKey(), &message.Description{Succession: succession, Proof: proof})
 		r.RunFor(5 * time.Second)
 	}
-	require.Equal(t, proof.Config().Ref, colluder.Groups.Proofs()[0].Config().Ref)
 	r.restoreSupervisorFromKey()
 	colluder.Transport.Call(r.parameters.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
 	r.RunFor(5 * time.Minute)

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// The operator reopens the range a second after the members have fallen silent, and they return as soon as that is done.
+func TestQuorumThatReturnsJustAfterAReopeningSavesNoWrite(t *testing.T) {
+	for name, interrupt := range interruptions {
+		for _, groupSize := range []int{4, 16, 64} {
+			t.Run(fmt.Sprint(name, " of ", groupSize), func(t *testing.T) {
+				n := startNetwork(t, groupSize, groupSize, 0, disableResizes, disableRotation)
+				n.addPeers(groupSize)
+				n.RunFor(10 * time.Minute)
+				n.writeAll()
+				members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+				resume := interrupt(n, members)
+				n.RunFor(time.Second)
+				isReopened := false
+				n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { isReopened = err == nil })
+				require.True(t, n.RunUntil(time.Minute, func() bool { return isReopened }))
+				n.supervisorHost.Kill()
+				crashPeers(slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
+				resume()
+				require.Error(t, n.put(buildName(0)), "the old group has saved a write")
+			})
+		}
+	}
+}
