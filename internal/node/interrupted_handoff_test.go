@@ -23,10 +23,10 @@ func (n *testNetwork) requireReadOnly() {
 // Such a newcomer has restarted since its invitation, or its learner has expired.
 func TestNewcomersWithoutAnInvitationDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
-	n.reopenWithout(3, interruptions["pause"])
+	n.reopenWithout(0, interruptions["pause"])
 	n.RunFor(time.Minute)
-	interruptions["restart"](n, n.peers[7:10])()
-	n.moveSlots(n.waitUntilHealthy(time.Minute)[0], n.peers[7:10])
+	n.addPeers(3)
+	n.moveSlots(n.waitUntilHealthy(time.Minute)[0], n.peers[14:])
 	n.requireReadOnly()
 }
 

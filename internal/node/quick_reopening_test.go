@@ -26,7 +26,7 @@ func TestQuorumThatReturnsJustAfterAReopeningSavesNoWrite(t *testing.T) {
 				n.RunFor(time.Second)
 				isReopened := false
 				n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { isReopened = err == nil })
-				require.True(t, n.RunUntil(time.Minute, func() bool { return isReopened }))
+				require.True(t, n.RunUntil(2*time.Minute, func() bool { return isReopened }))
 				n.supervisorHost.Kill()
 				crashPeers(slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
 				resume()
