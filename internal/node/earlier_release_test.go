@@ -30,7 +30,10 @@ func (w withholder) SetHandler(handler func(*rpc.Request)) {
 		case *message.VoteProbe:
 			sendReply := request.Reply
 			request.Reply = func(reply message.Message) {
-				reply.(*message.VoteProbeReply).IsFromEarlierRelease = true
+				probeReply := reply.(*message.VoteProbeReply)
+				probeReply.IsFromEarlierRelease = true
+				// It waits after no interruption.
+				probeReply.CanWrite = probeReply.CanWrite || probeReply.CanRead && request.From != supervisorKey.ID()
 				sendReply(reply)
 			}
 		}

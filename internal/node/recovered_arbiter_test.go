@@ -123,10 +123,8 @@ func TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival(t *testing.T) {
 	r.serveFor(time.Second)
 }
 
-// The other members have shortened the proof that the colluder announces.
-func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *testing.T) {
-	r := startRivalRequests(t)
-	colluder := r.recoverArbiterWithoutReservation()
+// passEpochs lets the group of colluder pass dozens of epochs. It returns the proof of all, which the other members shorten.
+func (r *rivalRequests) passEpochs(colluder *testPeer) *ring.Proof {
 	proof := colluder.Groups.Proofs()[0]
 	for len(proof.Steps) <= ring.MaxProofSteps*3/4 {
 		next := *proof.Config()
@@ -137,10 +135,39 @@ func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *tes
 		r.sendToRange(next.Prefix.FirstKey(), &message.Description{Succession: succession, Proof: proof})
 		r.RunFor(5 * time.Second)
 	}
+	return proof
+}
+
+func (r *rivalRequests) announceProof(member *testPeer, proof *ring.Proof) {
+	member.Transport.Call(r.parameters.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
+}
+
+func TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof(t *testing.T) {
+	r := startRivalRequests(t)
+	colluder := r.recoverArbiterWithoutReservation()
+	proof := r.passEpochs(colluder)
 	r.restoreSupervisorFromKey()
-	colluder.Transport.Call(r.parameters.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
-	r.RunFor(5 * time.Minute)
+	r.announceProof(colluder, proof)
+	r.RunFor(10 * time.Minute)
 	require.Nil(t, r.requestRival(colluder))
+}
+
+func TestKnownBugArbiterWithANearlyFullProofOrdersARivalBesideALostRange(t *testing.T) {
+	r := startRivalRequests(t)
+	colluder := r.recoverArbiterWithoutReservation()
+	r.restoreSupervisorFromKey()
+	r.RunFor(2 * r.parameters.Timing.ListInterval)
+	require.Nil(t, r.requestRival(colluder), "with a short proof")
+
+	r.supervisorHost.Suspend()
+	proof := r.passEpochs(colluder)
+	r.supervisorHost.Resume()
+	r.announceProof(colluder, proof)
+	r.RunFor(2 * time.Minute)
+	order := r.requestRival(colluder)
+	knownbug.ExpectFailure(t, "ordered a rival", func(t require.TestingT) {
+		require.False(t, r.first.IsRivalOf(order), "the arbiter has ordered a rival")
+	})
 }
 
 // The arbiter's proof is invalid without a countersignature of the new key, so the supervisor cannot withhold that.

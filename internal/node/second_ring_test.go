@@ -10,10 +10,19 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // restoreSupervisorFromNewDirectory restarts the supervisor from a copy of the directory that was created with the network.
 func (n *testNetwork) restoreSupervisorFromNewDirectory() {
+	disk := n.createSupervisorDirectory()
+	disk.RestoreFiles(disk.Snapshot())
+	n.supervisorDisk = disk
+	n.restartSupervisor()
+}
+
+// createSupervisorDirectory returns the directory of "pollen network init".
+func (n *testNetwork) createSupervisorDirectory() *store.MemoryDisk {
 	disk := store.NewMemoryDisk(n.supervisorHost)
 	created, err := store.Open(disk)
 	require.NoError(n.t, err)
@@ -21,9 +30,7 @@ func (n *testNetwork) restoreSupervisorFromNewDirectory() {
 	isDurable := false
 	created.Sync(func() { isDurable = true })
 	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDurable }))
-	disk.RestoreFiles(disk.Snapshot())
-	n.supervisorDisk = disk
-	n.restartSupervisor()
+	return disk
 }
 
 // waitForGenesis reports whether one of peers becomes a member of a new ring within a lease.
@@ -85,4 +92,15 @@ func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing
 	n.restartPeers(n.peers[:4])
 	n.waitUntilHealthy(time.Minute)
 	n.requireAllSaved()
+}
+
+// A confirmed copy has created the ring. The original has never run, so it equals the directory of a new network.
+func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	crashPeers(n.peers)
+	n.supervisorDisk = n.createSupervisorDirectory()
+	n.restartSupervisor()
+	n.addPeers(4)
+	hasSecondRing := n.waitForGenesis(n.peers[4:])
+	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
 }

@@ -1,0 +1,15 @@
+# A restored supervisor ended its wait before the peers could reach it
+
+**Found by** a model tester, by reading the last repair of [that wait](writes-of-a-returning-quorum.md), and reproduced on virtual time by a model developer.
+
+**Symptom.** The supervisor confirmed a quorum that a reopening had replaced, which then saved writes that were lost.
+
+**Cause.** The half lease in which all peers name their configurations began with the first request of any peer, such as one behind the same firewall. It also ran on while the supervisor was paused or suspended.
+
+**Fix** (`internal/coordinator/relearning.go`). It begins once more than f members of some group are registered, and again after a pause. The store counts as restored until it has ended, so a restart repeats it.
+
+**Test.** The cases "reached by one peer", "paused" and "suspended" of `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` failed before the fix. "Reached by one peer and restarted" passed before it too.
+
+**Cost.** The wait starts when a third of a group has registered instead of one peer. If no group runs, the first one that returns waits for 5 minutes.
+
+**What remains.** A supervisor that the reopened group does not reach in that time cannot know of it.
