@@ -13,10 +13,11 @@
 | It was suspended with the group, and its invitations were from before that | `TestLearnersThatWereSuspendedDoNotEndTheWaitOfAReplacedQuorum` |
 | It was isolated while its recovered group copied the range. Only active configurations run the failure detector | `TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite` |
 
-**Fix.** The default is reversed. A new member waits unless its own memberships of the range do not, or more than f inviters do not and it has not paused since its learner started. A configuration without predecessors comes straight from the supervisor, and needs no evidence.
+**Fix.** The default is reversed. A new member waits unless its own memberships of the range do not, or more than f inviters do not and it has not paused since its learner started. Otherwise it asks the members of its predecessors, of which more than f must not wait. Without that query, eight existing tests failed, whose handoffs replace most members without invitations or a supervisor.
+A configuration without predecessors comes straight from the supervisor, and needs no evidence.
 A member of a configuration that is not active counts as cut off after a heartbeat without a datagram from any other.
 
-**Cost.** A member without evidence sends one request to the supervisor, or probes the others after 1.25 s, before it acknowledges writes.
+**Cost.** A member without evidence sends one request to the supervisor and one to each member of its predecessors, before it acknowledges writes. `VoteProbeReply` has one more flag.
 
 **What remains.** A recovered group that is not yet active notices no partition that leaves each member some others. For that reason its partial voters still end nobody's wait, and
 `TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsTheirWait` stays. Probing the others at once would let a faster rolling restart keep its writers without the supervisor, but would cost 63 probes for each slot at every restart. It was not built.

@@ -17,6 +17,9 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 		if request.From == g.network.Supervisor.ID {
 			m.queryReplacement()
 		}
+		if m.config.Ref == probe.Ref && m.isActive() && !m.isReplaced() && !m.isInterrupted() {
+			reply.IsContinuous = true
+		}
 		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed
 			reply.HasNewerConfig, reply.IsStalled = m.config.Compare(probe.Ref) > 0, m.stalled

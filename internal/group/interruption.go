@@ -55,7 +55,7 @@ func (m *membership) isUnwatchedAndSilent() bool {
 }
 
 // inheritInterruption keeps a handoff of returning members from ending their wait, which more than FaultLimit newcomers could.
-// A new member waits unless its own membership or its inviters show that the range had no interruption.
+// A new member waits unless its own membership, its inviters or the members of a predecessor show that the range had no interruption.
 func (m *membership) inheritInterruption() {
 	m.pauses.Mark(m.env)
 	isContinuous := len(m.config.Predecessors) == 0 || slices.ContainsFunc(m.manager.learners, func(l *learner) bool {
@@ -68,8 +68,12 @@ func (m *membership) inheritInterruption() {
 			}
 		}
 	}
-	if !isContinuous {
-		m.startInterruption()
+	if isContinuous {
+		return
+	}
+	m.startInterruption()
+	for _, predecessor := range m.predecessors {
+		m.queryMembers(predecessor.config, func(reply *message.VoteProbeReply) bool { return reply.IsContinuous })
 	}
 }
 
@@ -101,27 +105,34 @@ func (m *membership) queryReplacement() {
 	if current == nil || !m.tryStartInterval(&current.askedAt, m.timing.debounce) {
 		return
 	}
-	isCurrent := func() bool { return !m.dropped && m.isInterrupted() && m.interruption == current }
 	m.manager.querySupervisor([]ring.Ref{m.config.Ref}, func(reply *message.PuzzleReply) {
-		if !reply.MayBeReplaced && isCurrent() {
+		if !reply.MayBeReplaced && m.isCurrentInterruption(current) {
 			m.interruption = nil
 		}
 	})
 	m.env.After(m.timing.overdue, func() {
-		if !isCurrent() {
-			return
-		}
-		writerCount := 0
-		for slot := range m.listOtherSlots(m.config).All() {
-			rpc.Call(m.transport, m.config.Contact(slot), &message.VoteProbe{Ref: m.config.Ref}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.VoteProbeReply, err error) {
-				if err == nil && reply.CanWrite && !reply.HasNewerConfig {
-					if writerCount++; writerCount > m.config.FaultLimit() && isCurrent() {
-						m.interruption = nil
-					}
-				}
-			})
+		if m.isCurrentInterruption(current) {
+			m.queryMembers(m.config, func(reply *message.VoteProbeReply) bool { return reply.CanWrite && !reply.HasNewerConfig })
 		}
 	})
+}
+
+func (m *membership) isCurrentInterruption(candidate *interruption) bool {
+	return !m.dropped && m.isInterrupted() && m.interruption == candidate
+}
+
+// queryMembers ends the present interruption once the replies of more than FaultLimit members of config satisfy isConfirmation.
+func (m *membership) queryMembers(config *ring.Config, isConfirmation func(*message.VoteProbeReply) bool) {
+	current, confirmationCount := m.interruption, 0
+	for slot := range m.listOtherSlots(config).All() {
+		rpc.Call(m.transport, config.Contact(slot), &message.VoteProbe{Ref: config.Ref}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.VoteProbeReply, err error) {
+			if err == nil && isConfirmation(reply) {
+				if confirmationCount++; confirmationCount > config.FaultLimit() && m.isCurrentInterruption(current) {
+					m.interruption = nil
+				}
+			}
+		})
+	}
 }
 
 // querySupervisor runs onReply unless the call fails. A PuzzleRequest is small, is never shed, and makes

@@ -34,7 +34,9 @@ type VoteProbeReply struct {
 	VotesPartially bool
 	// IsResigning reports that the peer asks to be replaced, and holds no lease.
 	IsResigning bool
-	// IsFromEarlierRelease stands for a reply that lacks the previous two fields.
+	// IsContinuous reports that it is a member of Ref, which no successor has replaced, and has no interruption to wait for.
+	IsContinuous bool
+	// IsFromEarlierRelease stands for a reply that lacks the previous three fields.
 	IsFromEarlierRelease bool
 }
 
@@ -44,7 +46,7 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
 	if !m.IsFromEarlierRelease && c.HasMore() {
-		c.Flags(&m.VotesPartially, &m.IsResigning)
+		c.Flags(&m.VotesPartially, &m.IsResigning, &m.IsContinuous)
 	} else {
 		m.IsFromEarlierRelease = true
 	}
