@@ -15,23 +15,25 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// The network has no bootstrap peer, and the only member of the cached route has left.
+// The network has no bootstrap peer that runs, and the only member of the cached route has left.
 func TestPeerThatMissedAKeyReplacementAsksTheSupervisor(t *testing.T) {
-	for _, isClientRole := range []bool{false, true} {
-		t.Run(fmt.Sprint("client role: ", isClientRole), func(t *testing.T) {
-			c := startCluster(t)
-			c.publishKeys(secondKey)
-			c.RunFor(5 * time.Minute)
-			c.original.Bootstrap = nil
-			departed := ring.Member{ID: identity.GenerateKey(c.Random()).ID(), Address: virtual.MakeAddress(1000)}
-			late := c.startProcess(c.original, true)
-			late.SetClientOnly(isClientRole)
-			late.Router.Add(ring.Countersign(firstKey, &ring.Config{NetworkID: c.original.ID, Members: []ring.Member{departed}}))
-			late.Router.Resolve(keyspace.Key{}, true, func(*ring.Proof, error) {})
-			c.RunFor(10 * time.Second)
-			require.Equal(t, c.published.Revision, late.network.Revision)
-			c.readRecord(late, 0)
-		})
+	for _, bootstrap := range [][]ring.Contact{nil, {{Address: virtual.MakeAddress(1001)}}} {
+		for _, isClientRole := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d bootstrap peers, client role: %t", len(bootstrap), isClientRole), func(t *testing.T) {
+				c := startCluster(t)
+				c.publishKeys(secondKey)
+				c.RunFor(5 * time.Minute)
+				c.original.Bootstrap = bootstrap
+				departed := ring.Member{ID: identity.GenerateKey(c.Random()).ID(), Address: virtual.MakeAddress(1000)}
+				late := c.startProcess(c.original, true)
+				late.SetClientOnly(isClientRole)
+				late.Router.Add(ring.Countersign(firstKey, &ring.Config{NetworkID: c.original.ID, Members: []ring.Member{departed}}))
+				late.Router.Resolve(keyspace.Key{}, true, func(*ring.Proof, error) {})
+				c.RunFor(10 * time.Second)
+				require.Equal(t, c.published.Revision, late.network.Revision)
+				c.readRecord(late, 0)
+			})
+		}
 	}
 }
 

@@ -101,17 +101,22 @@ func (s *Service) getBootstrapCheckInterval() time.Duration {
 	return bootstrapCheckLeases * s.network.Timing.Lease
 }
 
-// checkBootstrapPeer asks the next bootstrap peer if that is due, or the supervisor in a network without any.
+// checkBootstrapPeer asks the next bootstrap peer if that is due. It asks the supervisor if there is none, or that peer
+// does not answer: the missed update may have replaced the whole list.
 func (s *Service) checkBootstrapPeer() {
 	if s.env.Now() < s.nextBootstrapCheckAt {
 		return
 	}
 	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
-	peer := s.network.Supervisor
-	if len(s.network.Bootstrap) > 0 {
-		peer = s.takeBootstrapPeer()
+	retrySoon := func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 }
+	if len(s.network.Bootstrap) == 0 {
+		s.compareRevisions(s.network.Supervisor, retrySoon)
+		return
 	}
-	s.compareRevisions(peer, func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 })
+	s.compareRevisions(s.takeBootstrapPeer(), func() {
+		retrySoon()
+		s.compareRevisions(s.network.Supervisor, func() {})
+	})
 }
 
 // CheckNextBootstrapPeer compares revisions with one bootstrap peer now, if there is any.

@@ -83,3 +83,14 @@ func TestKnownBugUpgradedMembersKeepRecordsOfAnUndoneEra(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, result.Err) })
 }
+
+// The supervisor has run on a copy of its directory, and returns to the original, which nothing has changed.
+func TestKnownBugSupervisorOnTheDirectoryThatItHasLeftConfirmsAReplacedQuorum(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	original := n.supervisorDisk.Snapshot()
+	n.reopenWithout(0, interruptions["restart"])
+	n.supervisorDisk.Crash()
+	n.supervisorDisk.Restore(original)
+	n.restartSupervisor()
+	n.expectWriteOfAReplacedQuorum()
+}
