@@ -26,6 +26,8 @@ type arbitration struct {
 	// found most of the members missing that the request replaces.
 	postponedAt, confirmedAt time.Duration
 
+	stalledHandoff stalledHandoff
+
 	// recoveryOrderedAt is the time of the latest order.
 	recoveryOrderedAt time.Duration
 	// pendingReservation is the last one that was sent to this group as an arbiter, until it has succeeded or failed.

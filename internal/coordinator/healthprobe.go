@@ -136,6 +136,7 @@ func (s *Supervisor) advanceProbe(g *group, p *healthProbe) {
 	case p.isFull():
 		s.prober.fullProbeCount--
 		s.recordHealth(g, p, diagnoseClientReach(p, diagnoseGroup(p, g.health.lastProbe)))
+		s.pollStalledHandoff(g, p)
 	case p.hasPassed() && !g.health.needsFullProbe:
 		s.recordHealth(g, p, Diagnosis{Health: HealthOK})
 	case hasCapacity:

@@ -109,7 +109,7 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
 	status := GroupStatus{
-		Diagnosis: s.getDiagnosis(g), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
+		Diagnosis: s.adviseOnStalledHandoff(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
 		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && g.announcedAt == 0,
 	}
 	if config.CertificateLifetime() != 0 {

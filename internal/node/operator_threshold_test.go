@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // stallResizingHandoff stalls the handoff of a single group of size to a successor of successorSize, and crashes all but the first
@@ -55,9 +54,9 @@ func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
 }
 
 // The supervisor probes only the successor, of which five are a majority.
-func TestKnownBugStatusCountsTheSuccessorOfAStalledHandoff(t *testing.T) {
+func TestStatusCountsThePredecessorOfAStalledHandoff(t *testing.T) {
 	advice := stallResizingHandoff(t, 10, 7, 5).supervisor.Status().Groups[0].NextStep
-	knownbug.ExpectFailure(t, "does not contain", func(t require.TestingT) { require.Contains(t, advice, "--promises 5") })
+	require.Contains(t, advice, "--promises 5")
 }
 
 // Three of 7 members are left, and 5 of the 12 in their successor, which needs at least 4.
