@@ -24,7 +24,10 @@ The supervisor then reserves that configuration like an order, which the arbiter
 **A failed attempt.** While it withholds a proof, the supervisor's router needs the group's own. A search when it learned the configuration left the old route in one of two groups. It takes the proof from the announcements instead.
 
 **A regression**, found by a model tester on real processes: beside a range that stayed down, the wait had no end. The recovered group's proof filled up, it stopped replacing members, and was lost too. That needs no colluder, so it is worse than the fork.
-The supervisor countersigns once the proof has three quarters of its limit, and logs a warning (`TestRecoveredGroupKeepsReplacingMembersBesideALostNeighbour`, which fails without that). The fork is possible from then on.
+The supervisor countersigns once the proof has three quarters of its limit, and logs a warning (`TestRecoveredGroupKeepsReplacingMembersBesideALostNeighbour`, which fails without that). The fork is possible from then on (`TestKnownBugArbiterWithANearlyFullProofOrdersARivalBesideALostRange`).
+
+Another model tester read that this rule applied at once to a proof that was nearly full at the restore. A colluder can even keep such a proof after the others have shortened theirs. So the supervisor first allows one list interval after it has relearned the ring,
+in which a running neighbour takes a list (`TestRestoredSupervisorWithholdsTheCountersignatureOfANearlyFullProof`, which fails without that). A group whose proof is full waits those 20 minutes longer to replace members.
 
 **Tests.** `TestRestoredSupervisorLetsNoRecoveredArbiterOrderARival` was an expected failure. `TestGroupsThatAreAllRecoveredAfterARestoreServeAndGetCountersignatures` shows that groups do not wait for each other for ever.
 

@@ -23,6 +23,7 @@ The fewest promises now mean the fewest of each predecessor (`TestFewestPromises
 Another model tester found that members ignored a second, lower order if the recovered group was smaller. They compared the two thresholds only in that group, where both were the minimum. They compare them in each predecessor too
 (`TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup`, which fails without that).
 
-**What remains.** The advice in `ring status` counts the members of the successor, which the supervisor probes. The command's refusal names the right count (`TestKnownBugStatusCountsTheSuccessorOfAStalledHandoff`).
+**The advice in `ring status`** counted the members of the successor, which the supervisor probes. After a minute of an outage in which no member acknowledges writes, the supervisor also asks them for a recovery request, and advises by
+the configuration that has signed it. That costs one poll of such a group each minute. `TestStatusCountsThePredecessorOfAStalledHandoff` was the expected failure.
 
 **Cost.** An invalid `--promises` is reported after the poll, which takes up to 4 s if members are missing.

@@ -6,6 +6,6 @@
 
 **Fix.** It also asks the supervisor when the bootstrap peer of that check does not answer.
 
-**Test.** The cases with a bootstrap peer of `TestPeerThatMissedAKeyReplacementAsksTheSupervisor` failed before the fix.
+**Test.** The cases with a bootstrap peer of `TestPeerThatMissedAKeyReplacementAsksTheSupervisor` failed before the fix. The tester's script passes.
 
 **Cost.** One discovery and one small request to the supervisor for each failed check. While all bootstrap peers are down, that is every 150 s for each active client.

@@ -11,7 +11,7 @@ Their keys became unreadable, every handoff stalled, and a second reopening serv
 That was a regression, which the next model tester found: an undone reopening that had followed the clock too had the same era for a week. So the restore generation also selects one of the next 128 eras. That differs from the era of a history
 that was never restored, and from that of another restore 127 times in 128. It may be lower than the undone era, whose records the peers delete.
 A third tester found that a supervisor from before a move then chose a lower era than the reopening that it had forgotten. One that has not seen the range serve starts above those 128 (`TestSupervisorFromBeforeAMoveReopensInALaterEra`, which fails without that).
-If the forgotten one had not seen it serve either, its era is still higher. That case has no test: without the spread it would share an era after a restore, which is a wrong answer instead of an outage.
+If the forgotten one had not seen it serve either, its era is still higher. That case stays open (`TestKnownBugSupervisorFromBeforeAMoveReopensInAnEarlierEra`): without the spread it would share an era after a restore, which is a wrong answer instead of an outage.
 
 **Tests**, seen to fail without the fixes: `TestLaterPeersBringNoRecordsOfAnUndoneEra` and `TestReopeningAfterARestoreDoesNotReuseTheUndoneEra`. The tester's script passes, also with a second reopening.
 
@@ -25,4 +25,7 @@ passed the test, and destroyed saved writes elsewhere. In a simulation of [two r
 which they otherwise keep. A peer cannot know which history the operator meant, so neither was kept. No fix is complete either: anyone who has read such a record can publish it again, and only a new era, which also voids the restored records, would refuse it.
 
 **Open: later peers of 770dcd6.** They lack that rule, and join with their records. Once over f had slots, a model tester found all restored keys unavailable, in 8 of 8 runs on real processes.
-Their upgrade did not help within 100 s, because a peer keeps whatever a membership holds. No fix was tried, and there is no test.
+Their upgrade did not help within 100 s, because a peer keeps whatever a membership holds. `TestKnownBugUpgradedMembersKeepRecordsOfAnUndoneEra` is expected to fail.
+
+**A failed attempt.** An upgraded member discarded such records at its start, before its catch-up. That repaired a group of 4 in which two or three held them. With all four, which rotation reached within 20 s in the tester's run, a saved key read as "not found":
+the later record had replaced the restored version everywhere. A member cannot tell the two cases apart, and a wrong answer is worse than the outage.

@@ -36,4 +36,4 @@ Making every newcomer ask was built first. It stopped the writes of six existing
 it reads there, and writes once the supervisor is back. Each restart costs one small request for each slot, and 63 probes if the supervisor is silent. After a restore of the supervisor, such a group waits for 5 minutes, or for 20 s in a restore of the whole network.
 
 **What remains.** Reads of such a quorum are stale, and one that stays connected on its side of a partition, or is paused with all its clocks, notices nothing. [No rule stops those](old-members-after-reopening.md). Members of 770dcd6 do not wait, 22 of them end the wait of the others, and its supervisor
-confirms every configuration. A restored supervisor also confirms a replaced group if no peer has named the replacement within half a lease, and a newcomer that has restarted since its invitation does not wait.
+confirms every configuration. A restored supervisor also confirms a replaced group if no peer has named the replacement within half a lease. Later repairs concern [newcomers](newcomers-of-a-replaced-quorum.md), [that wait](wait-of-a-restored-supervisor.md) and [quick reopenings](reopening-before-members-notice.md).
