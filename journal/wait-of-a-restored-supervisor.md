@@ -8,7 +8,9 @@
 
 **Fix** (`internal/coordinator/relearning.go`). It begins once more than f members of some group are registered, and again after a pause. The store counts as restored until it has ended, so a restart repeats it.
 
-**Test.** The cases "reached by one peer", "paused" and "suspended" of `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` failed before the fix. "Reached by one peer and restarted" passed before it too.
+**Test.** The cases "reached by one peer", "paused" and "suspended" of `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` failed before the fix. "Reached by one peer and restarted" passed before it too. A model tester of the operator's tools showed the first case on real processes, and that script passes.
+
+**A regression**, found by reading: the first version also marked the store of a running supervisor that had found a ring before genesis, at which a daemon exits. `TestOriginalOfAConfirmedCopyKeepsRunningOnceItFindsTheRing` failed with it.
 
 **Cost.** The wait starts when a third of a group has registered instead of one peer. If no group runs, the first one that returns waits for 5 minutes.
 

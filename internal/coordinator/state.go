@@ -82,7 +82,6 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 		s.env.After(learningTime, s.store.MarkOriginal)
 	} else {
 		s.setHistoryStart(pendingHistoryStart)
-		s.store.MarkRestored()
 		s.relearning = &relearning{startedAt: s.env.Now()}
 	}
 	s.ringLearnedAt = s.env.Now() + learningTime
@@ -106,6 +105,10 @@ func (s *Supervisor) restore() error {
 	s.startRefill("restart")
 	// A restored supervisor that stopped before its first list has learned only part of the ring.
 	s.startLearning(len(names) > 0 && !s.store.IsRestored() && s.getHistoryStart() != pendingHistoryStart)
+	if s.relearning != nil {
+		// A restart repeats the wait, even after the first list.
+		s.store.MarkRestored()
+	}
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}

@@ -88,22 +88,22 @@ func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
 func checkSupervisorFromItsKey(t *testing.T, start string) {
 	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
 	newPeers := n.reopenWithout(0, interruptions["restart"])
-	admitOnly := func(address netip.AddrPort) {
+	admitOnly := func(address netip.AddrPort, duration time.Duration) {
 		n.supervisorHost.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 			if from == address {
 				n.supervisor.Receive(from, datagram)
 			}
 		})
-		n.RunFor(2 * n.parameters.Timing.Lease)
+		n.RunFor(duration)
 		n.supervisorHost.SetReceiver(n.supervisor.Receive)
 	}
 	switch n.restoreSupervisorFromKey(); start {
 	case "unreachable at first":
-		admitOnly(netip.AddrPort{})
+		admitOnly(netip.AddrPort{}, n.parameters.Timing.Lease)
 	case "reached by one peer":
-		admitOnly(n.peers[0].host.Address())
+		admitOnly(n.peers[0].host.Address(), 2*n.parameters.Timing.Lease)
 	case "reached by one peer and restarted":
-		admitOnly(n.peers[0].host.Address())
+		admitOnly(n.peers[0].host.Address(), 2*n.parameters.Timing.Lease)
 		n.restartSupervisor()
 	case "restarted":
 		n.RunFor(30 * time.Second)

@@ -104,3 +104,19 @@ func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
 	hasSecondRing := n.waitForGenesis(n.peers[4:])
 	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
 }
+
+// A daemon exits if its store becomes restored while it runs.
+func TestOriginalOfAConfirmedCopyKeepsRunningOnceItFindsTheRing(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0)
+	disk := n.createSupervisorDirectory()
+	n.supervisorHost.Kill()
+	host := n.AddHost("supervisor", n.makeAddress(0))
+	disk.SetEnv(host)
+	original, err := store.Open(disk)
+	require.NoError(t, err)
+	supervisor, err := coordinator.New(coordinator.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: original})
+	require.NoError(t, err)
+	host.SetReceiver(supervisor.Receive)
+	require.True(t, n.RunUntil(n.parameters.Timing.Lease, func() bool { return len(supervisor.Proofs()) > 0 }))
+	require.False(t, original.IsRestored())
+}
