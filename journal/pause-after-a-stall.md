@@ -13,4 +13,8 @@ My first fix only let idle pongs end it, and the tester's script still failed up
 **Cost.** A few more pings at the start of each saturation.
 
 **Open.** The next model tester showed the limit: after a stall of 13 s, 205 of 540 gets failed, against 96 for 770dcd6 (`TestClientWithALossyLinkResumesSoonAfterALongStall`). A client cannot tell its end from a
-saturation that the pauses of all clients have just relieved. No fix was tried.
+saturation that the pauses of all clients have just relieved.
+
+**Failed attempt.** A model developer let a client with waiting operations ping every 2 s during any saturation, and end it after 4 s of idle pongs. That passed the test. But in `TestSaturatedGroupKeepsSavingWrites`,
+saved blobs then fell under 3% on 3 of 24 seeds, and on none before. A collapse under overload is worse than this bug, so it was dropped.
+Pinging only after a first idle pong did not pass the test.

@@ -22,6 +22,12 @@
 
 These samples do not show that the shorter wait helps beyond doubt. In the two remaining failures, two rounds failed, and a crash hit a handoff with a bare quorum.
 
+Another model developer traced the 2 failures of 80 at ea47abd. In both, the first decision came with a bare quorum, and that was lost before the successor was active: once by a crash, and once by a promise to a recovery that was ordered in the same second.
+The recovery that remained needs one plan from nearly all survivors, and each further crash changed the plan before they had agreed or even noticed it.
+
+**Failed attempt.** Those traces show members that withdraw a report of a stall whenever the load signal rises. Keeping the report changed nothing measurable: 2 of 80 seeds failed either way, and 13 instead of 16 of 80 with the crashes within 120 s.
+It could cause needless recoveries under load, so it was dropped.
+
 **Test.** `TestProbeThatStartsAtAPeakOfTheLoadEndsAfterIt`.
 
 **Cost.** Under a load that fluctuates, a slow member has the time that its lowest value allows, and never less than without load.

@@ -19,7 +19,7 @@ Three gaps showed on the way:
 **Tests.** `TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft` replaces two expected failures. `TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer` and `TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress`
 fail without the fix, and `TestProvisionalClaimEndsWhenARelayReturns` and its neighbours cover the rule.
 
-With the tester's scripts on real processes, no claim was left 33 s after the return in any of five runs, and every new client read and wrote. They included restarts in the outage, address-restricted NATs and relays of 770dcd6.
+With the tester's scripts on real processes, no claim was left 33 s after the return in any of five runs of this or an intermediate build, and every new client read and wrote. They included restarts in the outage, address-restricted NATs and relays of 770dcd6.
 Reachable peers served again within 48 s of the last relay's exit, with their address on an interface and behind a one-to-one NAT (one run each).
 
 **Cost.** One more byte in the reply of a relay, which earlier builds skip. Up to about 40 small requests in each 15 s while a claim is provisional. Reachable claimants return to relays when a public peer joins.

@@ -24,6 +24,10 @@ them took all the time of the members, whose receive queues grew to 19 s, and pi
 Lookups that succeed in that surge rose from 0.1% to 13%, which is about the capacity. With 18 writes a second and no crashes, saved puts rose from 0.3% to between 5 and 7% (3.9 to 5.1% at aab9cd2), and blobs from 0.8% to between 15 and 24% (4 and 10 seeds).
 At twice that rate, blobs still fell under 1% on 2 of 9 seeds of an intermediate build. The test first used that rate, and so depended on its seed.
 
+A model developer traced that later fall of the saved puts, with 8 seeds for each figure. The one clear step is the [ephemeral key](stolen-transport-key.md), from 6.1% to 5.0%. The scenario's surge starts 10 s into the load, when few of that key's links exist.
+With 200 s of load before the surge, the shares are 6.6% before that commit and 6.1% at ea47abd, or 6.2% without the key. Without the key and with the early surge, ea47abd saves 5.1% instead of 4.8%, so later commits add a cost
+of the start too, which was not traced. Nothing points to a livelock or a lasting state, and nothing was changed.
+
 **Tests.** `TestSaturatedGroupReplacesItsDeadMembers` and `TestSaturatedGroupKeepsSavingWrites` fail without the fix. `TestCongestedRoundsArePausedOnlyWhileTheLoadSignalIsRaised` covers the rule.
 
 **Cost.** After an overload, a client's pauses take up to about 15 s to end (computed). The first version, which trusted the load signal alone, lost the majority in 0 of 12 surges of lookups, but failed clients with lossy links.
