@@ -9,6 +9,13 @@ import (
 	"time"
 )
 
+const (
+	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
+	getTimeout = 30 * time.Second
+	// watchReadTimeout is the fixed timeout of each read of a watch.
+	watchReadTimeout = 10 * time.Second
+)
+
 type outcome string
 
 const (
@@ -158,9 +165,18 @@ func (h history) checkOutcome(o operation, report reportFunc) {
 		report("P4", "answered while less than a majority was reachable")
 	case o.IsAudit && !o.isAnswer():
 		report("P2", "the key is unreadable after the last fault")
-	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage:
+	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage && !h.isResumedInTime(o):
 		report("P6", "unavailable with at most f faulty members")
 	}
+}
+
+// isResumedInTime reports whether o is an event after which its daemon delivered the state again within
+// getTimeout of the start of the failed read. So a watch has as much time as a get.
+func (h history) isResumedInTime(o operation) bool {
+	deadline := o.End - watchReadTimeout + getTimeout
+	return o.IsEvent && slices.ContainsFunc(h.Operations, func(other operation) bool {
+		return other.IsEvent && other.isAnswer() && other.Name == o.Name && other.getPeerName() == o.getPeerName() && o.End < other.End && other.End <= deadline
+	})
 }
 
 // checkAuthenticity checks that the record of a successful operation is one that the owner sent.

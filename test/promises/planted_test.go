@@ -151,6 +151,9 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.interruptWatch()
 	assert.Empty(t, checkHistory(h), "a watch repeats its state after an interruption")
 
+	h.Outages = nil
+	assert.Empty(t, checkHistory(h), "a watch may take as long as a get")
+
 	h = buildValidHistory()
 	h.missStoredWrite()
 	h.revokeKey()
@@ -187,6 +190,14 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"P6", "unavailable while another daemon is cut off", func(h *history) {
 			h.setFailure(getOfSecond, outcomeUnavailable)
 			h.isolatePeer("b", getOfSecond)
+		}},
+		{"P6", "watch stays unavailable", func(h *history) {
+			h.interruptWatch()
+			h.Outages, h.Operations[otherClientGet].Client = nil, "another stream"
+		}},
+		{"P6", "watch resumes later than a get may take", func(h *history) {
+			h.interruptWatch()
+			h.Outages, h.Operations[otherClientGet].End = nil, h.Operations[getOfUnknown].End+21*time.Second
 		}},
 		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
 		{"expiry", "value after its expiry", func(h *history) { h.setExpiry(45) }},

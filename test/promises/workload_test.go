@@ -34,8 +34,6 @@ const (
 	maxRequestsInFlight = 512
 	maxCommandsInFlight = 4
 	maxAuditsInFlight   = 8
-	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
-	getTimeout = 30 * time.Second
 )
 
 // writeTimeouts includes values that interrupt a write, so that only some members hold it.
