@@ -17,6 +17,22 @@ Only a daemon that is cut off may fail a lookup beside f lost members, and it mu
 
 **Result.** No promise broke in four runs on five shared cores. An earlier run shared those with a production network and a starving job, and failed lookups in all three networks.
 
+## Watch events on saturated processors
+
+Two model developers saw it fail with a single P6 violation: a watch of a busy key was "unavailable" with 6 votes of 7, while f members were missing. It repeated at the first try with two networks on two shared cores.
+
+**Cause.** With a bare quorum, a read needs every running member. On saturated processors a round trip took seconds, and the [overload policy](overload-policy.md) put up to 9 s between two rounds. The checker gives a get 30 s for that reason,
+but one read of a watch has a fixed 10 s. We found no fault that is specific to watches:
+
+| Networks on two cores | Slowest get outside an outage | Violations |
+|---|--:|---|
+| One | 0.7 s | None |
+| Two | 9.1 s | None; one watch event in another run |
+| Three, beside other tests | 30 s | Dozens in each network, of gets too |
+
+**Fix.** Such an event is a violation unless its daemon delivers the state again within 30 s of the start of the failed read. The workload and its timing are unchanged.
+`TestWatchOfABusyKeyStaysAvailableWhileFaultLimitMembersAreReplaced` allows no such event on virtual time. **The check still needs about one core for each network;** with less, the product really fails lookups.
+
 ## The production check
 
 Its load and watches ended after 10 minutes, which is about the length of its faults. So its last fault could run without load, and one run failed because its watches had stopped. The bound is 20 minutes now.

@@ -9,7 +9,6 @@ The fourth, a newcomer, learned only the proof. That made it promise in the memb
 One of the three promisers was the colluder, which advertised records and supplied older ones. So the honest members never had three sources. The same holds in a group of 64 with 33 promisers, of which one withholds its records.
 
 **Fix.** A peer that learns a proven recovery joins its predecessors and promises there, as it would have on the order. That state was always reachable by a delayed order, so no quorum rule changes.
-It skips a predecessor that may [stand for omitted recoveries](recovery-chain.md), whose sources must be ready.
 
 **Wrong guesses.** We suspected [K4](successor-without-majority.md) and the limit of the chain. Every configuration had a running majority.
 

@@ -10,6 +10,10 @@ the recoveries that the latest proven one replaces, once a majority is ready the
 **Wrong guess.** We first relied on the ready majority alone. The successor merges any majority, which may share only colluders with it (`WEAK_UNREADY_SOURCE`).
 The rule for sources then covered every omitted predecessor. That included a configuration which had handed off before a late order, whose recovery could then have lacked sources. We found that by reading.
 
+**A gap in that rule,** which a model developer found by reading: it applied only at a member that held the proof of its own configuration. A newcomer that had missed that proof was a source without any record,
+and 22 of them with 11 colluders could have hidden a saved write. Such a member refuses if the plan and its own configuration name more predecessors together than one plan can, which every omission implies.
+Only a unit test shows it. If an order that really is unproven meets that condition, its range stays unavailable.
+
 **Tests.** `TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries`, `TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered`, `TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName`.
 
 **Cost.** A plan waits for the candidates' answers, which are normally there before the stall is reported.

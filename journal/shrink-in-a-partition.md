@@ -12,10 +12,20 @@ Six slots tolerate one colluder. No answer was wrong, but two colluders are then
 **Why no rule avoids it.** The supervisor and the six peers receive the same datagrams as if the other four had crashed for good. In that run the group [must follow its population](shrinking-ring.md), or it
 is lost with a majority of its members running. Any rule that shrinks there shrinks here.
 
+**Failed attempts.** We built two rules, and ran each on virtual time: a group of 7 with two colluders that loses its spares and one to three members for 20 minutes, and 16 honest peers of which one leaves every 5 minutes.
+
+| Rule | Size after 1, 2 and 3 lost members; two colluders need 7 | The 16 peers |
+|---|---|---|
+| The product's | 6, 5, 4 | Serve down to 6, the end of the run |
+| Remove slots only in a recovery | 7, 7, 4, so the bug remains | Serve at each check, but have at most one member more than a quorum from 12 peers down |
+| Remove no slot | 7, 7, 7; unavailable in the last case | Unavailable from 10 peers on, although those are a majority and hold every write. With 8, the majority is gone |
+
+The second rule thus loses a range in plain use, without any attacker, which is worse than the bug. It also fails six tests of shrinking networks, and the first fails three. Leaving the shrink to the operator has the same result whenever nobody acts in time,
+and the operator cannot tell the two runs apart either.
+
 | Option, on paper | Why it does not help |
 |---|---|
 | Wait longer | A longer partition has the same result |
-| Remove a slot only if the quorum falls, or only in a recovery | It saves this seed. With one or two more members cut off, the group still falls to 5 or 4 |
 | Keep the old fault limit b, with quorums of (n + b + 1) / 2 | A group of 64 that falls to 33 needs 28 members, and one of 22 needs all. A ring that has really shrunk would lose its quorum at almost every crash |
 
 The colluders must be a third of all peers that the supervisor and the group can still reach, and those must be fewer than one group. The group grows again when the partition ends.

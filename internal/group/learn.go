@@ -128,12 +128,7 @@ func (g *Manager) joinPredecessors(v *view) {
 	if v.config.Origin != ring.OriginRecovery || v.isActive() {
 		return
 	}
-	isOmitted := func(hash ring.Hash) bool { return !slices.Contains(v.config.Predecessors, hash) }
 	for _, predecessor := range v.predecessors {
-		// Without the proof of predecessor, standsForOmitted cannot tell that v needs its ready members.
-		if v.sharesPredecessor(predecessor) && slices.ContainsFunc(predecessor.config.Predecessors, isOmitted) {
-			continue
-		}
 		if m := g.join(predecessor); m != nil {
 			m.promise(v)
 		}

@@ -63,8 +63,14 @@ func (v *view) holdsPredecessorState() bool {
 // standsForOmitted reports whether successor relies on the proven recovery v for earlier recoveries that it leaves out.
 // Only ready members of v are its sources then. See spec/recovery_chain.pml.
 func (v *view) standsForOmitted(successor *view) bool {
-	if v.config.Origin != ring.OriginRecovery || v.proof == nil || !successor.sharesPredecessor(v) {
+	if v.config.Origin != ring.OriginRecovery || !successor.sharesPredecessor(v) {
 		return false
+	}
+	if v.proof == nil {
+		// The member may have missed the proof. A plan omits recoveries only if it cannot name them all.
+		named := successor.config.Predecessors
+		omitted := slices.DeleteFunc(slices.Clone(v.config.Predecessors), func(hash ring.Hash) bool { return slices.Contains(named, hash) })
+		return len(named)+len(omitted) > ring.MaxPredecessors
 	}
 	return !v.isComplete() || slices.ContainsFunc(v.predecessors, func(earlier *view) bool {
 		return earlier.config.Origin == ring.OriginRecovery && successor.sharesPredecessor(earlier) && !successor.succeeds(earlier)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,16 @@ func TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries(t *testing.T)
 	decided := addView(ring.OriginChange, stalled)
 	late := addView(ring.OriginRecovery, stalled, decided)
 	require.True(t, isSource(late, addView(ring.OriginRecovery, decided, late), false), "the plan omits only a configuration that has handed off")
+
+	late.proof = nil
+	require.True(t, isSource(late, addView(ring.OriginRecovery, decided, late), false), "nobody is ready in an unproven order")
+
+	chain := []*view{stalled}
+	for len(chain) <= ring.MaxPredecessors {
+		chain = append(chain, addView(ring.OriginRecovery, slices.Clone(chain)...))
+	}
+	last, previous := chain[len(chain)-1], chain[len(chain)-2]
+	last.proof, last.predecessors, previous.proof = nil, nil, nil
+	require.False(t, isSource(last, addView(ring.OriginRecovery, stalled, last), false), "the member has missed the proof")
+	require.True(t, isSource(previous, last, false), "a full plan omits nothing")
 }
