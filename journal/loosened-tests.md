@@ -33,7 +33,7 @@
 | The "half" partition no longer reached the supervisor's check | The test sends the half's request itself |
 | `TestReaderKeepsAVersionThatAllMembersHaveLost` lost its later put | It has it again |
 | The bound on the lead of 500 puts was deleted | `TestBurstOnANameThatIsSlightlyAheadStaysNearTheClock` |
-| Contending devices: 200 rounds and one tie, instead of 2,000 and none | `TestDevicesThatContendInABurstTieAtMostOnce` has 2,000 again. One seed of 16 has a tie, which is a listed known issue, so the test still allows one |
+| Contending devices: 200 rounds and one tie, instead of 2,000 and none | `TestDevicesThatContendInABurstDoNotTie` has 2,000 and none again. One seed of 16 has a tie, which is a listed known issue, so a change that moves the random draws can fail it |
 | The supervisor's load test ignores late lists and failed challenges | `TestRestartOfTheSupervisorFailsNoChallengeAndDelaysNoList` requires neither on virtual time, with 64 peers. It lets a list that is due at the restart wait for a lease: 2 of 6 seeds had a gap of 1.52 intervals |
 | `popular_key` had no limit on writes | It has the usual 98%. We did not run it at its size; its last report saved 71.6% |
 | The order of copies with 6 crashed members instead of 5 | Such a group no longer waits for copies, so the test of the idle group above replaces it |

@@ -11,7 +11,7 @@ import (
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-func TestDevicesThatContendInABurstTieAtMostOnce(t *testing.T) {
+func TestDevicesThatContendInABurstDoNotTie(t *testing.T) {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	proof := c.startGroup("*", 1, members)
@@ -27,8 +27,8 @@ func TestDevicesThatContendInABurstTieAtMostOnce(t *testing.T) {
 			tieCount++
 		}
 	}
-	// A first tie is the known issue of TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed, and changes the residues.
-	require.LessOrEqual(t, tieCount, 1)
+	// About one seed in 16 has a tie, which is the known issue of TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence.
+	require.Zero(t, tieCount)
 }
 
 func TestBurstOnANameThatIsSlightlyAheadStaysNearTheClock(t *testing.T) {
