@@ -19,7 +19,7 @@ Only a daemon that is cut off may fail a lookup beside f lost members, and it mu
 
 ## Watch events on saturated processors
 
-Two model developers saw it fail P6. In the log that we have, a watch of a busy key was "unavailable" with 6 votes of 7, while f members were missing. It repeated at the first try with two networks on two shared cores.
+Two model developers saw it fail P6 beside other test suites: watches, mostly of busy keys, were "unavailable" with 6 votes of 7, while f members were missing. It repeated at the first try with two networks on two shared cores.
 
 **Cause.** With a bare quorum, a read needs every running member. On saturated processors a round trip took seconds, and the [overload policy](overload-policy.md) put up to 9 s between two rounds. The checker gives a get 30 s for that reason,
 but one read of a watch has a fixed 10 s. We found no fault that is specific to watches:
