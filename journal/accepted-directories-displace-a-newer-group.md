@@ -18,16 +18,17 @@ The members cannot tell: their directories are the same in both cases.
 | The supervisor refuses if it has reopened a newer configuration, or has seen one accept writes. It saves that watermark for each prefix | Judging by its table would let one later peer stop a deliberate restore. Judging by reopenings alone would miss recoveries and ordinary epochs |
 | The generation is the clock at the permit, and none is given during a reopening | Members that pause after their permit would outrank a reopening in that pause |
 | A member that is refused votes on no read | It would serve old values until the newer group starts |
+| A supervisor from its keys permits nothing until the peers have had half a lease to register | Old members that reach it first would displace a group that runs |
 | In the store of an earlier release, the table stands for the watermarks | A backup of 770dcd6 would have none |
 
 **Rejected on paper.** The time of `accept-backup` as the generation misses the second form, and the first if the command runs when the machines finally boot.
 A supervisor that refuses to learn a lower era would not save the reopened members, which yield to the proof from any peer. It would also ignore the real ring for good, if its copy predates a restore that undid the reopening.
 
 **Tests** in `internal/node`, each seen to fail without the fix: `TestAcceptedDirectoriesDoNotDisplaceALaterReopening`, `TestMoveDoesNotReviveAGroupThatAReopeningHasReplaced`,
-`TestAcceptedCopiesDoNotDisplaceTheSuccessorsOfTheirGroup` and `TestPermitFromBeforeAReopeningDoesNotDisplaceIt`. `TestRestoreUndoesAReopeningThatTheSupervisorHasRelearned` guards the deliberate restore.
+`TestAcceptedCopiesDoNotDisplaceTheSuccessorsOfTheirGroup`, `TestSupervisorFromItsKeyPermitsNoGenerationBeforeThePeersHaveRegistered` and `TestPermitFromBeforeAReopeningDoesNotDisplaceIt`. `TestRestoreUndoesAReopeningThatTheSupervisorHasRelearned` guards the deliberate restore.
 The two tests of [restored arbiters](restored-arbiter.md) took generations without a supervisor. A mock gives them the permits, and their checks are unchanged.
 
-**Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves one more small entry for each epoch.
+**Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway, and 5 minutes later if that has only its keys. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves one more small entry for each epoch.
 Peers that are restored beside a supervisor directory that is newer than their backup serve nothing in the ranges that have moved on, until the supervisor is restored from that backup or from its keys. Their log says so.
 
 **What remains.** A supervisor whose own directory lacks the newer group, and that has not yet seen it accept writes, permits the generation

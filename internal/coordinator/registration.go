@@ -23,7 +23,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 		reply.Missing = &puzzleRequest.Known[index]
 	}
 	reply.MayBeReplaced, reply.UnixMilliseconds = s.mayBeReplaced(puzzleRequest.Known), uint64(max(0, s.env.WallTime().UnixMilli()))
-	reply.IsSuperseded, reply.IsBeingReopened = slices.ContainsFunc(puzzleRequest.Known, s.isBelowWatermark), slices.ContainsFunc(puzzleRequest.Known, s.isBeingReopened)
+	reply.IsSuperseded, reply.MayBeSuperseded = slices.ContainsFunc(puzzleRequest.Known, s.isBelowWatermark), slices.ContainsFunc(puzzleRequest.Known, s.mayBeSuperseded)
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
 }

@@ -39,7 +39,7 @@ func (s *Supervisor) restoreWatermarks() error {
 }
 
 func (s *Supervisor) raiseWatermark(ref ring.Ref) {
-	if ref.Compare(s.watermarks[ref.Prefix]) > 0 {
+	if watermark, found := s.watermarks[ref.Prefix]; !found || ref.Compare(watermark) > 0 {
 		s.watermarks[ref.Prefix] = ref
 		s.writeState(watermarkStatePrefix+ref.Prefix.String(), &ref)
 	}
@@ -52,30 +52,37 @@ func (s *Supervisor) recordWriters(p *healthProbe) {
 	}
 }
 
-// isBelowWatermark reports whether a watermark supersedes ref. Like findReplacement, it tries the first few groups of a wide prefix.
-func (s *Supervisor) isBelowWatermark(ref ring.Ref) bool {
-	hasNewerWatermark := func(prefix keyspace.Prefix) bool {
+// hasWatermark reports whether a watermark that shares a key with prefix satisfies condition. Like findReplacement, it tries the
+// first few groups of a wide prefix.
+func (s *Supervisor) hasWatermark(prefix keyspace.Prefix, condition func(ring.Ref) bool) bool {
+	isSatisfiedAt := func(key keyspace.Key) bool {
 		for length := range uint8(ring.MaxDepth + 1) {
-			if s.watermarks[prefix.FirstKey().Prefix(length)].Supersedes(ref) {
+			if watermark, found := s.watermarks[key.Prefix(length)]; found && watermark.Prefix.Overlaps(prefix) && condition(watermark) {
 				return true
 			}
 		}
 		return false
 	}
-	overlapping, _ := s.groups.findOverlapping(ref.Prefix)
+	overlapping, _ := s.groups.findOverlapping(prefix)
 	overlapping = overlapping[:min(len(overlapping), ring.MaxPredecessors)]
-	if len(overlapping) == 1 && overlapping[0].ref == ref {
-		return false
-	}
-	return hasNewerWatermark(ref.Prefix) || slices.ContainsFunc(overlapping, func(g *group) bool { return hasNewerWatermark(g.prefix()) })
+	return isSatisfiedAt(prefix.FirstKey()) || slices.ContainsFunc(overlapping, func(g *group) bool { return isSatisfiedAt(g.prefix().FirstKey()) })
 }
 
-// isBeingReopened reports whether Reopen runs for a key of ref. Its draft may have a generation from before the present.
-func (s *Supervisor) isBeingReopened(ref ring.Ref) bool {
+// isBelowWatermark reports whether a watermark supersedes ref.
+func (s *Supervisor) isBelowWatermark(ref ring.Ref) bool {
+	if g := s.groups.find(ref.Prefix); g != nil && g.ref == ref {
+		return false
+	}
+	return s.hasWatermark(ref.Prefix, func(watermark ring.Ref) bool { return watermark.Supersedes(ref) })
+}
+
+// mayBeSuperseded reports whether Reopen runs for a key of ref, whose draft may have a generation from before the present.
+// A supervisor from its keys has no watermark, and first waits until a newer group has registered.
+func (s *Supervisor) mayBeSuperseded(ref ring.Ref) bool {
 	for prefix := range s.reopenings {
 		if prefix.Overlaps(ref.Prefix) {
 			return true
 		}
 	}
-	return false
+	return s.mayHaveUnknownReplacement(ref) && !s.hasWatermark(ref.Prefix, func(ring.Ref) bool { return true })
 }

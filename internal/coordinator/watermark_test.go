@@ -67,13 +67,13 @@ func TestSupervisorReportsAReopeningInProgress(t *testing.T) {
 		c.killPeer(member)
 	}
 	c.RunFor(3 * time.Minute)
-	require.False(t, c.queryConfig(lost).IsBeingReopened)
+	require.False(t, c.queryConfig(lost).MayBeSuperseded)
 	isDone := false
 	c.supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) {
 		require.NoError(t, err)
 		isDone = true
 	})
-	require.True(t, c.queryConfig(lost).IsBeingReopened)
+	require.True(t, c.queryConfig(lost).MayBeSuperseded)
 	c.waitUntil(time.Minute, func() bool { return isDone })
 	require.True(t, c.queryConfig(lost).IsSuperseded)
 }

@@ -49,7 +49,7 @@ func (m *membership) renewRestorePermit() {
 				"or restore the supervisor from the same backup or from its keys to abandon its writes", "configuration", m.config.Ref)
 		}
 		m.permit = restorePermit{askedAt: m.permit.askedAt, isAnswered: true, isSuperseded: reply.IsSuperseded}
-		if !reply.IsSuperseded && !reply.IsBeingReopened {
+		if !reply.IsSuperseded && !reply.MayBeSuperseded {
 			m.permit.localTime, m.permit.supervisorTime = localTime, m.getSupervisorTime().Add(askedAt-m.env.Now())
 		}
 		m.manager.advance()

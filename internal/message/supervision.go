@@ -91,8 +91,8 @@ type PuzzleReply struct {
 	MayBeReplaced bool
 	// IsSuperseded reports that the supervisor has reopened a newer configuration than an entry of Known, or has seen one accept writes.
 	IsSuperseded bool
-	// IsBeingReopened reports that a reopening of an entry of Known is in progress.
-	IsBeingReopened bool
+	// MayBeSuperseded reports that the supervisor cannot tell that yet, as during a reopening.
+	MayBeSuperseded bool
 	// UnixMilliseconds is the supervisor's clock. Release 770dcd6 sends neither it nor the flags.
 	UnixMilliseconds uint64
 }
@@ -103,7 +103,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
 	if c.HasMore() {
-		c.Flags(&m.MayBeReplaced, &m.IsSuperseded, &m.IsBeingReopened)
+		c.Flags(&m.MayBeReplaced, &m.IsSuperseded, &m.MayBeSuperseded)
 		wire.Uint(c, &m.UnixMilliseconds)
 	}
 }

@@ -172,3 +172,25 @@ func TestKnownBugSupervisorFromBeforeAReopeningLetsAcceptedDirectoriesDisplaceIt
 	era := n.waitUntilHealthy(time.Minute)[0].Era
 	knownbug.ExpectFailure(t, "the reopened group is displaced", func(t require.TestingT) { require.Positive(t, era, "the reopened group is displaced") })
 }
+
+// The old members are the first to reach the supervisor.
+func TestSupervisorFromItsKeyPermitsNoGenerationBeforeThePeersHaveRegistered(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	old := slices.Clone(n.peers)
+	n.restoreWholeNetwork()
+	reopened := n.reopenOnNewPeers()
+	n.restoreSupervisorFromKey()
+	n.startAlone(old, reopened, func() {})
+	n.requireAllSaved()
+	n.writeAll()
+}
+
+func TestWholeNetworkIsRestoredWithASupervisorFromItsKey(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	n.backUpNetwork(n.peers)()
+	n.restoreSupervisorFromKey()
+	n.restartPeers(n.peers)
+	n.RunFor(10 * time.Second)
+	n.requireAllSaved()
+	n.writeWhenWritable(n.parameters.Timing.Lease/2 + time.Minute)
+}
