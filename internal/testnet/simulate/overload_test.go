@@ -140,3 +140,7 @@ func TestKnownBugLoginOnASlowUplinkExceedsTheLatencyLimit(t *testing.T) {
 func TestKnownBugCongestedUplinksExceedTheLatencyLimit(t *testing.T) {
 	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms")
 }
+
+func TestKnownBugFrequentPutsOfOneNameTimeOut(t *testing.T) {
+	expectMissedLimit(t, runOverload(t, "frequent_puts", 0), "min_write_success_share")
+}
