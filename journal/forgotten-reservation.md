@@ -19,7 +19,7 @@ The supervisor then reserves that configuration like an order, which the arbiter
 **Two leaks of the countersignature**, found by reading, which the earlier fix had too or would have had:
 
 - In a range that was once reopened or restored, any peer got it by naming an old generation when it registered. It gets the group's own proof instead (`TestDismissalRevealsNoWithheldCountersignature` fails without that).
-- A colluder could present an invalid proof, and let members confirm the configuration, which hid the recovery. The supervisor now learns a valid proof from their replies. This has no test.
+- A colluder could present an invalid proof, and let members confirm the configuration, which hid the recovery. The supervisor now learns a valid proof from their replies. `TestInvalidProofHidesNoRecoveryFromARestoredSupervisor` fails without that.
 
 **A failed attempt.** While it withholds a proof, the supervisor's router needs the group's own. A search when it learned the configuration left the old route in one of two groups. It takes the proof from the announcements instead.
 
@@ -41,6 +41,6 @@ So the fork is possible if the key is also revoked before the barrier (`TestKnow
 
 | Lead | Result |
 |---|---|
-| An arbiter with up to f members of 770dcd6 and some dead ones lacks a majority for the renewal, and got no list with which to replace the dead | It gets lists now, by the same change. No test has that mixture |
+| An arbiter with up to f members of 770dcd6 and some dead ones lacks a majority for the renewal, and got no list with which to replace the dead | It gets lists now, by the same change. `TestMixedArbiterWithoutItsCountersignatureReplacesDeadMembers` fails without that, and found [another bug](repeated-reservation.md) |
 | Reserved orders are never deleted | Harmless: there is one for each first key of an arbiter. It is renewed only while the arbiter has not decided it or a later one |
 | `countSupport` ignores unregistered members | Left. Dead members do not vote. Cut-off members of 770dcd6 get former candidates, which is worse than a shrink only if those have really left |

@@ -145,14 +145,20 @@ func (g *Manager) acceptReservation(reservation *ring.Reservation) bool {
 	isSameRange := func(held *heldReservation) bool {
 		return held.Config.Prefix.NextKey() == reservation.Config.Prefix.NextKey()
 	}
-	if index := slices.IndexFunc(g.reservations, isSameRange); index >= 0 && g.reservations[index].Serial >= reservation.Serial {
+	index := slices.IndexFunc(g.reservations, isSameRange)
+	if index >= 0 && g.reservations[index].Serial >= reservation.Serial {
 		return g.reservations[index].Signature == reservation.Signature
 	}
 	if reservation.Verify(g.network) != nil {
 		return false
 	}
+	held := &heldReservation{Reservation: reservation}
+	if index >= 0 && g.reservations[index].Config.Hash() == reservation.Config.Hash() {
+		// The supervisor repeats a reservation that lacks a majority, which must not undo defersReservation.
+		held.dueSince = g.reservations[index].dueSince
+	}
 	g.removeReservations(isSameRange)
-	g.reservations = append(g.reservations, &heldReservation{Reservation: reservation})
+	g.reservations = append(g.reservations, held)
 	g.writeState(reservationStatePrefix+reservation.Config.Prefix.String(), reservation)
 	g.scheduleReviews()
 	return true
