@@ -12,10 +12,7 @@ The test of the newest version alone would starve a put beside a device that wri
 **Tests.** `TestFailedPutInheritsNoLeadFromAnUnconfirmedRecord` covers the three sources, and failed for each. `TestContinuousPutsOfAFastClockStarveNoOtherPut` fails if later versions prolong the wait. The tester's script passes.
 
 The next model tester found that the wait covered only leads of 9 s, while a clock is not limited up to 16 s if one member's is far off. It covers 22 s, and the test has that case too. A larger lead is that of a write without a ballot.
-A third one found that a put then waited behind its own peer's unused reservation on a name that was 11 to 22 s ahead. So the longer wait needs a lead of over 750 ms beyond the confirmed sequence (`TestUnusedReservationDelaysNoPutOfANameThatIsAhead`).
-A fourth showed that 25 such reservations exceed that lead. So a reservation that follows the peer's own unsent one takes the smallest step that keeps its residue (`TestManyUnusedReservationsDelayNoPutOfANameThatIsAhead`, which failed before; the script passes with 300).
-About 1,400 still do (`TestKnownBugManyUnusedReservationsDelayAPutOfANameThatIsAhead`). A put that ignored them could lose to one that is published later, and one that did not wait would inherit their lead.
-The small step has a cost: if the first number was published through another peer and failed, the second need not outrank a failed put that followed it.
+A third one found that a put then waited behind its own peer's unused reservation on a name that was 11 to 22 s ahead. Skipping that wait [lost data](lead-of-an-unused-reservation.md).
 
 **Cost.** A put within seconds of such a failed write waits for as long as that is ahead, usually under 9 s and at most 22 s, or fails unsent.
 

@@ -62,17 +62,15 @@ func (r *reservation) readBallot() {
 
 // followBallot ends r with a sequence above the latest ballot, and the next ballot. A later writer reads the ballot only
 // if it finds the key ahead, and it can miss an unconfirmed version. So if a faster clock has taken only the ballot or such a
-// version ahead, r starts again after retryDelay, until the key or the clock has followed.
+// version ahead, or a reservation has, r starts again after retryDelay, until the key or the clock has followed.
 func (r *reservation) followBallot(retryDelay time.Duration) {
 	c := r.client
 	latest := moveToEra(getVersion(r.ballot.Record).Sequence, r.seen.era)
 	known := max(r.findKnown(), latest)
-	maxWait := maxClockLead
-	if known <= r.seen.confirmedSequence+maxSequenceLead {
-		// No clock has caused that difference, but the steps of a signer without ballots.
-		maxWait = maxClockWait
-	}
-	if excess := r.measureExcess(known); excess > 0 && excess <= uint64(maxWait.Milliseconds()) && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
+	excess := r.measureExcess(known)
+	// A longer wait for another writer could block the name for good. The caller itself can use its reservation.
+	mayWait := excess <= uint64(maxClockLead.Milliseconds()) || r.isUnsentReservation(known)
+	if excess > 0 && mayWait && known > r.seen.confirmedSequence+minContendedStep-maxBallotStep {
 		r.retryAfter(retryDelay)
 		return
 	}
@@ -88,8 +86,9 @@ func (r *reservation) followBallot(retryDelay time.Duration) {
 
 func (r *reservation) retryAfter(delay time.Duration) {
 	c, schedule := r.client, r.client.env.After
-	if c.getRemainingTime(r.deadline) <= delay {
-		r.finish(Proposal{}, fmt.Errorf("%w: key %.8s: timeout in a wait for the time of an unfinished write, whose clock was faster", ErrUnavailable, r.key))
+	// A read that the deadline ends would hide the cause.
+	if c.getRemainingTime(r.deadline) <= 2*delay {
+		r.finish(Proposal{}, fmt.Errorf("%w: key %.8s: timeout in a wait for the time of an unfinished write, whose clock was faster, or for the write of a reserved sequence", ErrUnavailable, r.key))
 		return
 	}
 	if r.stop(); delay > 0 && r.scheduleRetry != nil {

@@ -262,6 +262,12 @@ func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error
 	return Proposal{Sequence: sequence}, nil
 }
 
+// isUnsentReservation reports whether this process has chosen sequence without a ballot, and has neither sent nor read a record with it.
+func (r *reservation) isUnsentReservation(sequence uint64) bool {
+	own, _ := r.client.ownSequences.Peek(r.key)
+	return own == ownSequence{sequence: sequence} && sequence > max(r.seenSequence, r.client.sent.highest[newKeyInEra(r.key, sequence)])
+}
+
 // chooseSequence adds a step to known or the clock. Its random part and residue keep two clients from choosing the same number.
 func (r *reservation) chooseSequence(known uint64, hasBallot bool) uint64 {
 	c, eraStart := r.client, max(uint64(r.seen.era), known>>record.EraShift)<<record.EraShift
@@ -278,8 +284,8 @@ func (r *reservation) chooseSequence(known uint64, hasBallot bool) uint64 {
 		step = 1
 	case hasBallot:
 		step = 1 + c.env.Random().Uint64N(maxBallotStep)
-	case isOwn && !own.hasBallot && r.measureExcess(known) > 0 && known > max(r.seenSequence, c.sent.highest[newKeyInEra(r.key, known)]):
-		// The unsent reservation has taken the large step. Further ones would add up to a lead for which a put waits.
+	case r.measureExcess(known) > 0 && r.isUnsentReservation(known):
+		// The unsent reservation has taken the large step. Further ones would add up to a lead that a put inherits.
 		step = minStep
 	default:
 		least, stepRange := uint64(minStep), (limit-base)/2

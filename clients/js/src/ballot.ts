@@ -36,7 +36,8 @@ export async function reserveWithBallot(
     } catch (error) {
       if (!(error instanceof PollenError)) throw error;
       // The record itself has not been sent, so its outcome is known.
-      if (error.code !== "superseded") throw new PollenError(error.code, `store the ballot: ${error.message}`, { cause: error });
+      const message = `the record was not sent, because the write of its ballot failed: ${error.message}`;
+      if (error.code !== "superseded") throw new PollenError(error.code, message, { cause: error });
     }
     const delayMs = (performance.now() - startMs) * (1 + Math.random() * BACKOFF_FACTOR);
     await deadline.waitFor(sleep(Math.min(delayMs, deadline.getRemainingMs() / 2)), "another device that writes the same name");
