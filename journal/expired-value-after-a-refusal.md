@@ -9,6 +9,10 @@
 
 A plain refusal by an unmeasured member would have been smaller. But in a new network all members would refuse the first put, and so make it drop the flag.
 
+**A regression.** A model tester showed on real processes that the second fix saved an expired value without any pause. A query that spanned an outage returned the time of its first votes, and that replaced the put's earlier measurement.
+The first query of a signed record had the same fault from the start, and one member of 770dcd6 then stored the record. So before each send, a write repeats a query of over 2 s unless the record outlasts that duration too.
+`TestSlowTimeQueryOfARefusedPutStoresNoExpiredValue` and `TestSignedRecordIsSentAfterASlowTimeQueryOnlyIfItIsLive` failed before, and the tester's two scripts pass.
+
 **Cost.** The first put with a lifetime after a member's start waits for one more query there, for at most 4 s. A refused put makes one query for each round, which concurrent puts share.
 
 **Open.** A member that is paused with the writer, like a peer on the same virtual machine, has the same outdated time (`TestMemberThatIsPausedWithTheWriterRefusesItsExpiredValue`). No local clock shows the pause, and a query by every member for every write

@@ -30,15 +30,17 @@ func (b *batch) reviewLifetime() (isSuspended bool) {
 		return true
 	}
 	check.isRefused = check.isRefused || b.call.GetTarget().FilterStatus(message.VotePaused) != 0
-	if check.isRefused && b.call.GetRound() > check.measuredRound {
+	isNewRound := check.isRefused && b.call.GetRound() > check.measuredRound
+	if isNewRound || b.job.mayExpireWithin(0) {
 		check.isMeasuring = true
 		check.cancelQuery = b.client.expiryTimeQueries.awaitSample(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
 			if err != nil {
 				b.fail(err)
 				return
 			}
-			b.job.timeSample, b.write.RequiresLive, check.isMeasuring = sample, false, false
-			check.measuredRound = b.call.GetRound()
+			if b.job.timeSample, check.isMeasuring = sample, false; isNewRound {
+				b.write.RequiresLive, check.measuredRound = false, b.call.GetRound()
+			}
 			b.call.Advance()
 		})
 	}

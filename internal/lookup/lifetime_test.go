@@ -102,8 +102,9 @@ func TestPutIsNotRepeatedAfterItsLifetime(t *testing.T) {
 	c.requireRecord(writer, live)
 }
 
-// The members refuse writes, as in a handoff, and the writer is paused between two of its rounds.
-func TestPutThatIsPausedAfterRefusalsStoresNoExpiredValue(t *testing.T) {
+// interruptRefusedPut starts a put whose members refuse writes, as in a handoff. After its first repeated
+// round, interrupt lets the lifetime end. The members then accept writes, and must not get the record.
+func interruptRefusedPut(t *testing.T, interrupt func(c *cluster, writer *testPeer, members []*testPeer)) {
 	c := newCluster(t)
 	members := c.addMembers(4)
 	proof := c.startGroup("*", 1, members)
@@ -127,13 +128,54 @@ func TestPutThatIsPausedAfterRefusalsStoresNoExpiredValue(t *testing.T) {
 	outcome := c.startPut(writer, c.owner, record.Record{Name: live.Name}, lifetimeOptions)
 	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return unconditionalCount > 0 }))
 	c.RunFor(20 * time.Millisecond)
-	writer.SuspendAllClocks()
-	c.RunFor(2 * valueLifetime)
+	interrupt(c, writer, members)
 	isRefusing = false
-	writer.Resume()
 	c.awaitPuts(outcome)
 	require.Zero(t, countHolders(members, outcome.attempts[0]))
 	require.ErrorIs(t, outcome.err, ErrUnavailable)
+}
+
+func TestPutThatIsPausedAfterRefusalsStoresNoExpiredValue(t *testing.T) {
+	interruptRefusedPut(t, func(c *cluster, writer *testPeer, _ []*testPeer) {
+		writer.SuspendAllClocks()
+		c.RunFor(2 * valueLifetime)
+		writer.Resume()
+	})
+}
+
+// pauseMembers stops members for 8 s. The others vote on the time at once, so the median of a query is that old.
+func (c *cluster) pauseMembers(members []*testPeer) {
+	for _, p := range members {
+		p.Pause()
+	}
+	c.RunFor(8 * time.Second)
+	for _, p := range members {
+		p.Resume()
+	}
+}
+
+func TestSlowTimeQueryOfARefusedPutStoresNoExpiredValue(t *testing.T) {
+	interruptRefusedPut(t, func(c *cluster, _ *testPeer, members []*testPeer) {
+		c.RunFor(valueLifetime - 5*time.Second)
+		c.pauseMembers(members[2:])
+	})
+}
+
+func TestSignedRecordIsSentAfterASlowTimeQueryOnlyIfItIsLive(t *testing.T) {
+	for lifetime, isLive := range map[time.Duration]bool{5 * time.Second: false, 12 * time.Second: true, time.Hour: true} {
+		c := newCluster(t)
+		members := c.addMembers(4)
+		writer := c.addReader(c.startGroup("*", 1, members))
+		signed := c.sign(record.Record{Name: "presence", Sequence: 1, ExpiresAt: uint64(c.WallTime().Add(lifetime).Unix())})
+		isSent := false
+		options := WriteOptions{RequiresLive: true, Timeout: time.Minute, OnAttempt: func(*record.Record) { isSent = true }}
+		err := await(c, func(onDone func(error)) {
+			writer.client.Write([]*record.Record{signed}, options, onDone)
+			c.pauseMembers(members[2:])
+		})
+		require.Equal(t, isLive, isSent, "lifetime %s", lifetime)
+		require.Equal(t, isLive, err == nil, "lifetime %s: %v", lifetime, err)
+	}
 }
 
 func TestMembersWithFastClocksDoNotBlockAPutWithALifetime(t *testing.T) {

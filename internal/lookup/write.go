@@ -158,6 +158,14 @@ func (j *writeJob) expiresWithin(delay time.Duration) bool {
 	return j.expiring != nil && !isLiveAt(j.expiring, j.timeSample.extrapolate(j.client.readClocks()).Add(delay))
 }
 
+// mayExpireWithin is expiresWithin, and also true if the votes of a slow time query are too old to tell.
+func (j *writeJob) mayExpireWithin(delay time.Duration) bool {
+	if duration := j.timeSample.endedAt.since(j.timeSample.startedAt); duration > maxTimeVoteAge {
+		delay += duration
+	}
+	return j.expiresWithin(delay)
+}
+
 func (j *writeJob) stop() {
 	j.cancelStep.Stop()
 	for _, b := range j.batches {
@@ -190,11 +198,11 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
 // startCommitWait delays the result until no certificate that lacks the stored records is valid.
 func (j *writeJob) startCommitWait() {
 	now := j.client.env.Now()
-	if j.err == nil && j.expiresWithin(0) {
+	if j.err == nil && j.mayExpireWithin(0) {
 		j.err = fmt.Errorf("%w: the lifetime of record %q ended before a quorum had acknowledged it", ErrUnavailable, j.expiring.Name)
 	}
 	wait, isStored := max(j.savedAt-now, 0), j.err == nil
-	if isStored && j.expiresWithin(wait) {
+	if isStored && j.mayExpireWithin(wait) {
 		j.err = fmt.Errorf("%w: a quorum has stored the write, but its lifetime ends during the commit wait of %s; give a longer lifetime, or wait only until it is stored", ErrUnavailable, wait.Round(time.Millisecond))
 	}
 	if isStored && wait > 0 && j.savedAt > j.deadline {
