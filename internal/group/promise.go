@@ -5,6 +5,8 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/wire"
 )
 
 // applyOrder handles a recovery that is ordered and not yet proven. The peer promises in each
@@ -106,13 +108,23 @@ func (m *membership) advanceRecovery() {
 	}
 	for _, successor := range m.listUnprovenRecoveries() {
 		if recoveryProof := buildRecoveryProof(successor); recoveryProof != nil && m.proof != nil && successor.proof == nil {
-			m.manager.applyDescription(&message.Description{
-				Succession: ring.Succession{Config: successor.config},
+			description := &message.Description{
+				Succession: successor.describe().Succession,
 				Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
-			})
+			}
+			if len(m.proof.Steps) > 0 && !isDecodable(description) {
+				// The recovery waits for a countersignature of this configuration.
+				continue
+			}
+			m.manager.applyDescription(description)
 			m.notify(successor.config, successor.config.AllSlots(), successor)
 		}
 	}
+}
+
+// isDecodable reports whether other peers, and this one after a restart, can decode description.
+func isDecodable(description *message.Description) bool {
+	return len(description.Proof.Steps) <= ring.MaxProofSteps && len(wire.Encode(description)) < rpc.MaxMessageSize
 }
 
 // buildRecoveryProof returns nil while a predecessor of successor lacks promises.

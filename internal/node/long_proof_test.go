@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+)
+
+// sendLongestProof gives the group of config a successor whose proof is as long as after a supervisor outage of many hours.
+func (n *testNetwork) sendLongestProof(config *ring.Config) *ring.Config {
+	former := *config
+	former.Members = toMembers(n.listSparePeers(config)[:config.Size()])
+	current := n.sendDecision(config, func(next *ring.Config) { next.Epoch += 2 * ring.MaxProofSteps })
+	n.RunFor(time.Minute)
+	proof := ring.Countersign(supervisorKey, &former)
+	extendProof := func(next *ring.Config) {
+		claim := ring.Claim{Kind: ring.ClaimPrecommit, Round: 1, Subject: next.Hash()}
+		proof = proof.Extend(ring.Step{Config: next, Certificate: buildCertificate(n.signAsMembers(proof.Config(), claim))})
+	}
+	buildNext := func() *ring.Config {
+		next := *proof.Config()
+		next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{proof.Config().Hash()}
+		return &next
+	}
+	for len(proof.Steps) < ring.MaxProofSteps-4 {
+		extendProof(buildNext())
+	}
+	skipping := ring.Claim{Kind: ring.ClaimReady, Subject: current.Hash()}
+	proof = proof.Extend(ring.Step{Config: current, Certificate: buildCertificate(n.signAsMembers(proof.Config(), skipping))})
+	extendProof(buildNext())
+	require.NoError(n.t, proof.Verify(n.parameters))
+	n.sendToRange(config.Prefix.FirstKey(), &message.Description{Succession: ring.Succession{Config: proof.Config(), Predecessors: []*ring.Config{current}}, Proof: proof})
+	return n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Ref == proof.Config().Ref })[0]
+}
+
+// The proof has room for two recoveries. The third must wait for the supervisor.
+func TestRecoveryWaitsForACountersignatureIfItsProofWouldBeTooLong(t *testing.T) {
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 30, 7, 0, disableResizes, disableRotation)
+			n.RunFor(time.Minute)
+			n.supervisorHost.Kill()
+			config := n.waitUntilHealthy(time.Second)[0]
+			spares := n.listSparePeers(config)[config.Size():]
+			config = n.sendLongestProof(config)
+			for newcomers := range slices.Chunk(spares[:9], 3) {
+				require.Equal(t, config.Ref, n.waitUntilHealthy(time.Second)[0].Ref)
+				plan := buildRecovery(config)
+				plan.Config.Members = slices.Concat(config.Members[3:], toMembers(newcomers))
+				n.sendOrder(plan)
+				n.RunFor(2 * time.Minute)
+				config = plan.Config
+			}
+			if members := n.listMembers(config); restarts {
+				crashPeers(members)
+				n.restartPeers(members)
+			}
+			n.restartSupervisor()
+			require.GreaterOrEqual(t, n.waitUntilHealthy(10 * time.Minute)[0].Generation, config.Generation)
+			n.requireAllSaved()
+		})
+	}
+}
