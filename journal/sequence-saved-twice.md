@@ -47,7 +47,8 @@ because one member's evidence reaches all.
 `TestRivalsArriveWithTheirWinners` failed before. That costs one more datagram for up to four such records.
 
 **Open.** A quorum without the evidence still acknowledges B (`TestRivalOfASavedRecordIsNotReportedAsSavedByMembersThatHaveJustCopiedIt`): members of 770dcd6, stores at the limit, and for a few sessions new members whose supplier
-was one of those or faulty, or whose datagram was lost. To close it, a takeover would have to wait for the evidence of a quorum, which members of 770dcd6 never send.
+was one of those, was faulty or had only ever held the winner, or whose datagram was lost. A model tester showed the third case on real processes: with 100 ties and a new member every 5 s, 3 to 6 winners were still reported as saved,
+against 5 to 6 before. So that fix helps only once the suppliers know of the tie. To close it, a takeover would have to wait for the evidence of a quorum, which members of 770dcd6 never send.
 
 ## No rule keeps B from replacing A
 
