@@ -67,6 +67,7 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 		g.health.lastProbe, g.health.diagnosis = nil, Diagnosis{}
 	}
 	g, displaced = s.storeProof(proof)
+	s.writeState(adoptionStatePrefix+config.Prefix.String(), &config.Ref)
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)
 	for _, old := range displaced {
 		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)

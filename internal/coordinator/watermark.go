@@ -5,7 +5,6 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/wire"
 )
 
 // A restored group takes a generation that outranks every other configuration of its range. That is right only for those
@@ -15,11 +14,11 @@ import (
 
 const (
 	watermarkStatePrefix = "supervisor/watermark/"
-	// hasWatermarksStateName is absent from the stores of release 770dcd6 and earlier.
-	hasWatermarksStateName = "supervisor/has-watermarks"
+	// adoptionStatePrefix names the configuration that this release has last put in the table. Release 770dcd6 does not update it.
+	adoptionStatePrefix = "supervisor/adoption/"
 )
 
-// restoreWatermarks runs after the table is loaded, which stands for the watermarks in the store of an earlier release.
+// restoreWatermarks runs after the table is loaded. An entry that an earlier release has saved stands for its watermark.
 func (s *Supervisor) restoreWatermarks() error {
 	s.watermarks = map[keyspace.Prefix]ring.Ref{}
 	for _, name := range s.store.StateNames(watermarkStatePrefix) {
@@ -29,11 +28,14 @@ func (s *Supervisor) restoreWatermarks() error {
 		}
 		s.watermarks[ref.Prefix] = ref
 	}
-	if s.store.State(hasWatermarksStateName) == nil {
-		for _, g := range s.groups {
+	for _, g := range s.groups {
+		var adopted ring.Ref
+		if err := s.readState(adoptionStatePrefix+g.prefix().String(), &adopted); err != nil {
+			return err
+		}
+		if adopted != g.ref {
 			s.raiseWatermark(g.ref)
 		}
-		s.writeState(hasWatermarksStateName, wire.Func(func(*wire.Codec) {}))
 	}
 	return nil
 }

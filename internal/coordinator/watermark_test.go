@@ -23,12 +23,31 @@ func (c *cluster) queryConfig(ref ring.Ref) (reply *message.PuzzleReply) {
 	return reply
 }
 
+// revertWatermarks stops the supervisor, and resets the state entries that release 770dcd6 does not write to those of snapshot.
+func (c *cluster) revertWatermarks(snapshot store.Snapshot) {
+	c.host.Kill()
+	c.disk.Crash()
+	host := c.AddHost("operator", c.makeAddress(1000))
+	earlierDisk := store.NewMemoryDisk(host)
+	earlierDisk.Restore(snapshot)
+	earlier, err := store.Open(earlierDisk)
+	require.NoError(c.t, err)
+	c.disk.SetEnv(host)
+	current, err := store.Open(c.disk)
+	require.NoError(c.t, err)
+	for _, name := range append(current.StateNames("supervisor/watermark/"), current.StateNames("supervisor/adoption/")...) {
+		current.SetState(name, earlier.State(name))
+	}
+	c.RunFor(5 * time.Second)
+}
+
 func TestWatermarksSupersedeTheParentOfASplit(t *testing.T) {
-	for _, state := range []string{"intact", "earlier release", "backup before the split"} {
+	for _, state := range []string{"intact", "earlier release", "rollback before the split", "backup before the split"} {
 		t.Run(state, func(t *testing.T) {
 			c := newCluster(t, 12, 0)
 			c.addPeers(12)
 			c.waitForRing(10*time.Second, 1, 8)
+			c.RunFor(2 * time.Second)
 			parent, snapshot := c.getFirstConfig().Ref, c.disk.Snapshot()
 			c.addPeers(12)
 			c.waitForRing(2*time.Minute, 2, 8)
@@ -39,16 +58,9 @@ func TestWatermarksSupersedeTheParentOfASplit(t *testing.T) {
 			c.RunFor(5 * time.Second)
 			half := c.getFirstConfig().Ref
 			if state == "earlier release" {
-				c.host.Kill()
-				c.disk.Crash()
-				c.disk.SetEnv(c.AddHost("operator", c.makeAddress(1000)))
-				s, err := store.Open(c.disk)
-				require.NoError(t, err)
-				for _, name := range append(s.StateNames("supervisor/watermark/"), "supervisor/has-watermarks") {
-					require.NotNil(t, s.State(name))
-					s.SetState(name, nil)
-				}
-				c.RunFor(5 * time.Second)
+				c.revertWatermarks(store.Snapshot{})
+			} else if state == "rollback before the split" {
+				c.revertWatermarks(snapshot)
 			}
 			if state != "backup before the split" {
 				snapshot = c.disk.Snapshot()
