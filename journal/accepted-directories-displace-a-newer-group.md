@@ -19,7 +19,7 @@ The members cannot tell: their directories are the same in both cases.
 | The generation is the clock at the permit, and none is given during a reopening | Members that pause after their permit would outrank a reopening in that pause |
 | A member that is refused votes on no read | It would serve old values until the newer group starts |
 | A supervisor from its keys permits nothing until the peers have had half a lease to register | Old members that reach it first would displace a group that runs |
-| In the store of an earlier release, the table stands for the watermarks | A backup of 770dcd6 would have none |
+| A table entry that an earlier release has saved stands for its watermark | A backup of 770dcd6 would have none. One mark for the whole store was built first, which a rollback kept, as the next model tester found (`TestWatermarksSupersedeTheParentOfASplit`) |
 
 **Rejected on paper.** The time of `accept-backup` as the generation misses the second form, and the first if the command runs when the machines finally boot.
 A supervisor that refuses to learn a lower era would not save the reopened members, which yield to the proof from any peer. It would also ignore the real ring for good, if its copy predates a restore that undid the reopening.
@@ -28,8 +28,12 @@ A supervisor that refuses to learn a lower era would not save the reopened membe
 `TestAcceptedCopiesDoNotDisplaceTheSuccessorsOfTheirGroup`, `TestSupervisorFromItsKeyPermitsNoGenerationBeforeThePeersHaveRegistered` and `TestPermitFromBeforeAReopeningDoesNotDisplaceIt`. `TestRestoreUndoesAReopeningThatTheSupervisorHasRelearned` guards the deliberate restore.
 The two tests of [restored arbiters](restored-arbiter.md) took generations without a supervisor. A mock gives them the permits, and their checks are unchanged.
 
-**Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway, and 5 minutes later if that has only its keys. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves one more small entry for each epoch.
+**Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway, and 5 minutes later if that has only its keys. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves two more small entries for each epoch.
 Peers that are restored beside a supervisor directory that is newer than their backup serve nothing in the ranges that have moved on, until the supervisor is restored from that backup or from its keys. Their log says so.
 
 **What remains.** A supervisor whose own directory lacks the newer group, and that has not yet seen it accept writes, permits the generation
 (`TestKnownBugSupervisorFromBeforeAReopeningLetsAcceptedDirectoriesDisplaceIt`). Every running process then has the state that it has in a deliberate restore, so no rule can tell the two apart. The supervisor of 770dcd6 permits every generation.
+
+**A later quorum can prevent a restore without a key replacement.** Restored members yield to a newer group that runs before they have their generation. If that is one half of a later split, they give up the other half too, which stays unavailable
+(`TestKnownBugLaterHalfOfASplitStrandsTheOtherHalfOfARestoredRange`). That was so before, but the wait of a supervisor from its keys widens the window from seconds to 5 minutes, as the same tester showed.
+The wait stays: without it, a supervisor that is restored by the manual loses saved writes for good, while this case departs from the manual and can be repeated from the backup. Keeping the parent's membership was not built, since the half's watermark would bar it too.

@@ -41,9 +41,30 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 				s.noteRecoveryAttempt(config, answerCount, request != nil)
 			}
 		}
+		lacksSigners := request == nil || request.Reports.Signers.Count() < min(threshold, stalled.Majority())
+		earlier, earlierThreshold, readErr := s.findOrderOfAnotherKey(config)
+		finish := func(successor ring.Ref, err error) {
+			if err != nil {
+				fail(err)
+				return
+			}
+			onDone(successor, nil)
+		}
 		switch {
+		case readErr != nil:
+			fail(readErr)
 		case threshold < stalled.MinPromises() || threshold > stalled.Quorum():
 			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
+		case lacksSigners && earlier != nil && stalled.Ref == config.Ref && answerCount >= threshold && answerCount < config.Quorum():
+			_ = s.admitRestoredSurvivors(config, threshold)
+			// Only a request lets the arbiter check a lower threshold.
+			s.sendOrder(g, config, earlier, max(threshold, earlierThreshold), func(successor ring.Ref, err error) {
+				if err == nil && threshold < earlierThreshold {
+					err = fmt.Errorf("the order for %d promises was signed again with the present key; repeat the command in %s: %w",
+						earlierThreshold, requestHeartbeats*s.network.Timing.Heartbeat, ErrNotStalled)
+				}
+				finish(successor, err)
+			})
 		case request == nil:
 			noteAttempt()
 			err := s.admitRestoredSurvivors(config, threshold)
@@ -51,7 +72,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 				err = fmt.Errorf("%w; %s", err, awaitsListAdvice)
 			}
 			fail(err)
-		case request.Reports.Signers.Count() < min(threshold, stalled.Majority()):
+		case lacksSigners:
 			signerCount := request.Reports.Signers.Count()
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
 				ErrNotStalled, signerCount, threshold, signerCount))
@@ -64,11 +85,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 				if !errors.Is(err, errSlowDisk) && !errors.Is(err, errReplaced) {
 					noteAttempt()
 				}
-				if err != nil {
-					fail(err)
-					return
-				}
-				onDone(successor, nil)
+				finish(successor, err)
 			})
 		}
 	})

@@ -85,6 +85,7 @@ func (s *Supervisor) sendOrder(g *group, stalled *ring.Config, plan *ring.Succes
 	startedAt := s.env.Now()
 	g.recoveryOrderedAt = startedAt
 	s.writeState(orderStatePrefix+successor.Prefix.String(), plan)
+	s.writeState(orderSigningStatePrefix+successor.Prefix.String(), &orderSigning{s.key.ID(), successor.Hash(), uint32(threshold)})
 	s.store.Sync(func() {
 		if delay := s.env.Now() - startedAt; delay > s.getOrderTimeout() {
 			// The probes, or the operator's knowledge of the missing members, are outdated.

@@ -194,3 +194,36 @@ func TestWholeNetworkIsRestoredWithASupervisorFromItsKey(t *testing.T) {
 	n.requireAllSaved()
 	n.writeWhenWritable(n.parameters.Timing.Lease/2 + time.Minute)
 }
+
+// The restored members yield to the later half, and so give up the other half too.
+func TestKnownBugLaterHalfOfASplitStrandsTheOtherHalfOfARestoredRange(t *testing.T) {
+	for _, isLaterHalfRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("later half running: ", isLaterHalfRunning), func(t *testing.T) {
+			n := startNetwork(t, 4, 4, 0, disableResizes)
+			restored := slices.Clone(n.peers)
+			restore := n.backUpNetwork(restored)
+			n.addPeers(4)
+			laterPeers, lowerHalf := n.peers[4:], keyspace.Prefix{Length: 1}
+			half := n.sendDecision(n.advanceHistory(laterPeers), func(next *ring.Config) { next.Prefix = lowerHalf })
+			n.RunFor(time.Minute)
+			require.NotNil(t, laterPeers[0].Groups.FindConfig(half.Ref))
+			if restore(); isLaterHalfRunning {
+				n.restartPeers(laterPeers)
+			}
+			n.RunFor(time.Minute)
+			n.restartPeers(restored)
+			n.RunFor(10 * time.Minute)
+			isUpperHalfServed := slices.ContainsFunc(restored, func(peer *testPeer) bool {
+				_, isVoting := peer.Groups.SelectMembership(lowerHalf.NextKey(), ring.Ref{})
+				return isVoting
+			})
+			if !isLaterHalfRunning {
+				require.True(t, isUpperHalfServed)
+				return
+			}
+			knownbug.ExpectFailure(t, "no restored member votes", func(t require.TestingT) {
+				require.True(t, isUpperHalfServed, "no restored member votes on the upper half")
+			})
+		})
+	}
+}
