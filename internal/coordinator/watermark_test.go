@@ -57,9 +57,10 @@ func TestWatermarksSupersedeTheParentOfASplit(t *testing.T) {
 			}
 			c.RunFor(5 * time.Second)
 			half := c.getFirstConfig().Ref
-			if state == "earlier release" {
+			switch state {
+			case "earlier release":
 				c.revertWatermarks(store.Snapshot{})
-			} else if state == "rollback before the split" {
+			case "rollback before the split":
 				c.revertWatermarks(snapshot)
 			}
 			if state != "backup before the split" {

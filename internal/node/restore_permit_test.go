@@ -204,9 +204,16 @@ func TestKnownBugLaterHalfOfASplitStrandsTheOtherHalfOfARestoredRange(t *testing
 			restore := n.backUpNetwork(restored)
 			n.addPeers(4)
 			laterPeers, lowerHalf := n.peers[4:], keyspace.Prefix{Length: 1}
-			half := n.sendDecision(n.advanceHistory(laterPeers), func(next *ring.Config) { next.Prefix = lowerHalf })
+			n.sendDecision(n.advanceHistory(laterPeers), func(next *ring.Config) {
+				next.Origin, next.Prefix, next.SplitEpochs = ring.OriginSplit, lowerHalf, []uint64{next.Epoch}
+			})
 			n.RunFor(time.Minute)
-			require.NotNil(t, laterPeers[0].Groups.FindConfig(half.Ref))
+			for half, members := range [][]*testPeer{laterPeers, restored} {
+				n.moveSlots(n.waitUntilHealthy(time.Minute)[half], members)
+				n.RunFor(10 * time.Second)
+				require.ElementsMatch(t, toMembers(members), n.waitUntilHealthy(time.Minute)[half].Members)
+			}
+			n.RunFor(time.Minute)
 			if restore(); isLaterHalfRunning {
 				n.restartPeers(laterPeers)
 			}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestOperatorRepeatsAnOrderWhoseKeyWasRevoked(t *testing.T) {
 				n.RunFor(10 * time.Second)
 				crashPeers(n.peers[survivorCount:firstThreshold])
 
-				running := append(n.peers[:survivorCount:survivorCount], n.peers[10:]...)
+				running := slices.Concat(n.peers[:survivorCount], n.peers[10:])
 				if crashPeers(running); isMoved {
 					backUpPeers(running)()
 					n.acceptBackups(running)
