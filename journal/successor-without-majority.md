@@ -20,4 +20,7 @@ accepts fewer promises, or reopens it. `TestKnownBugMajorityStaysUnavailableWith
 
 A second model developer checked this argument, and found no gap. In that test, five of the successor's seven members are missing, which is a quorum that may have saved writes.
 
+A model tester saw this state once on real processes, in a group of 4 that decided 4 s after a member and a candidate had been killed. By reading, the members counted the candidate's earlier answer.
+We did not try to require a fresher one, which would shorten that window and not close it.
+
 **Cost.** None in a full group with ordinary changes, where 43 − 4 members are a majority. Small and growing groups wait for the answers to their invitations.
