@@ -226,7 +226,7 @@ func (c *check) isUnsolicited(d *dialer, source netip.AddrPort) bool {
 
 // requestDialBacksFromNewPorts makes each observer dial back itself. In a small network, mappings to all other peers
 // may exist. Most firewalls have one for each remote port, but many NATs pass all ports of a contacted host. So a translated
-// address is tested only if the network file names it, or for a provisional claim.
+// address is tested only if the network file names it.
 func (c *check) requestDialBacksFromNewPorts() {
 	observers := c.filterByAddress(c.address)
 	c.usesNewPorts, c.dialers = true, nil
@@ -256,7 +256,7 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
-	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (c.isLocalOrBootstrap() || c.mayClaimProvisionally()) {
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (!c.isTranslated(c.address) || c.isBootstrapAddress(c.address)) {
 		c.requestDialBacksFromNewPorts()
 		return
 	}
@@ -292,16 +292,12 @@ func (c *check) evaluateDialBacks() {
 	}
 }
 
-func (c *check) isLocalOrBootstrap() bool {
-	return !c.isTranslated(c.address) || c.isBootstrapAddress(c.address)
-}
-
 // recordNewPortResult sets passesNewPorts and blocksNewPorts from the dial-backs of the check.
 func (c *check) recordNewPortResult(dialedCount int, isReachable bool) {
 	if dialedCount == 0 {
 		c.passesNewPorts = c.isProvisional && c.address == c.contact.Address
 	} else if c.usesNewPorts {
-		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable && c.isLocalOrBootstrap()
+		c.passesNewPorts, c.blocksNewPorts = isReachable, !isReachable
 	}
 }
 
@@ -312,10 +308,10 @@ func (c *check) shouldPublishUntested(isDoubtful bool) bool {
 	return c.checkInterval >= maxUntestedInterval || !isDoubtful && c.env.Random().IntN(untestedDivisor) == 0
 }
 
-// mayClaimProvisionally reports whether the peer has a provisional claim, or has lacked relays for maxRelayOutage and has no last resort.
+// mayClaimProvisionally reports whether the peer has a provisional claim, or has lacked relays for maxRelayOutage.
 func (m *Monitor) mayClaimProvisionally() bool {
 	hasContact := m.contact.IsReachable() || len(m.contact.Relays) > 0
-	return m.isProvisional || !hasContact && (m.wasDialed || m.hasMetRelay) && m.env.Now()-m.relayedAt > maxRelayOutage
+	return m.isProvisional || !hasContact && m.env.Now()-m.relayedAt > maxRelayOutage
 }
 
 // selectRelays prefers the observers that answered, which start with the current relays. A peer with a provisional

@@ -13,12 +13,6 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// runWithBothAddressKinds runs test for a peer that was relayed, with its address on an interface and behind a NAT.
-func runWithBothAddressKinds(t *testing.T, test func(*testing.T, Options)) {
-	t.Run("local", func(t *testing.T) { test(t, Options{WasRelayed: true}) })
-	t.Run("translated", func(t *testing.T) { test(t, Options{WasRelayed: true, IsLocalAddress: isNeverLocal}) })
-}
-
 func passServerHosts(packet virtual.Packet, _ bool) bool {
 	return packet.From.Addr() == virtual.MakeAddress(0).Addr() || packet.From.Addr() == virtual.MakeAddress(1).Addr()
 }
@@ -38,12 +32,10 @@ func (n *firewallNetwork) losesAddress(timeout time.Duration) bool {
 }
 
 func TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft(t *testing.T) {
-	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
-		n := startFirewallNetwork(options, passAll)
-		n.refuseRelaying()
-		require.True(t, n.becomesReachable(time.Minute))
-		require.False(t, n.losesAddress(time.Hour))
-	})
+	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n.refuseRelaying()
+	require.True(t, n.becomesReachable(time.Minute))
+	require.False(t, n.losesAddress(time.Hour))
 }
 
 // The peer sees the same as the server of the previous test.
@@ -56,18 +48,16 @@ func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testi
 }
 
 func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
-	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
-		n := startFirewallNetwork(options, passServerHosts)
-		for range 2 {
-			require.False(t, n.becomesReachable(time.Hour))
-			n.refuseRelaying()
-			require.True(t, n.becomesReachable(10*time.Minute))
-			n.RunFor(time.Hour)
-			n.setRelayReply(message.RelayReply{Accepted: true})
-			require.True(t, n.losesAddress(2*maxOfflineInterval))
-			require.Len(t, n.subject.contact.Relays, 2)
-		}
-	})
+	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	for range 2 {
+		require.False(t, n.becomesReachable(time.Hour))
+		n.refuseRelaying()
+		require.True(t, n.becomesReachable(10*time.Minute))
+		n.RunFor(time.Hour)
+		n.setRelayReply(message.RelayReply{Accepted: true})
+		require.True(t, n.losesAddress(2*maxOfflineInterval))
+		require.Len(t, n.subject.contact.Relays, 2)
+	}
 }
 
 func TestProvisionalClaimEndsWhenAFormerRelayReturnsThatIsNoSeedPeer(t *testing.T) {
@@ -103,22 +93,34 @@ func TestProvisionalClaimOutlastsObserversThatDoNotDial(t *testing.T) {
 }
 
 func TestPeerMakesNoProvisionalClaimBehindAPortFilterOrBesideFullRelays(t *testing.T) {
-	runWithBothAddressKinds(t, func(t *testing.T, options Options) {
-		n := startFirewallNetwork(options, passContacted)
-		n.refuseRelaying()
-		require.False(t, n.becomesReachable(time.Hour))
+	n := startFirewallNetwork(Options{WasRelayed: true}, passContacted)
+	n.refuseRelaying()
+	require.False(t, n.becomesReachable(time.Hour))
 
-		n = startFirewallNetwork(options, passServerHosts)
-		n.setRelayReply(message.RelayReply{IsFull: true})
-		require.False(t, n.becomesReachable(time.Hour))
-	})
+	n = startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	n.setRelayReply(message.RelayReply{IsFull: true})
+	require.False(t, n.becomesReachable(time.Hour))
 }
 
-// The peer has only met a relay, so nothing but the claim's own state keeps it from counting as untested.
-func TestTranslatedPeerThatWasNeverDialedKeepsItsClaimProvisional(t *testing.T) {
-	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passServerHosts)
-	require.False(t, n.becomesReachable(time.Minute))
+// An address-restricted NAT passes all ports of both servers, and is common among home peers.
+func TestPeerMakesNoProvisionalClaimOfATranslatedAddress(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passServerHosts)
 	n.refuseRelaying()
-	require.True(t, n.becomesReachable(10*time.Minute))
-	require.False(t, n.RunUntil(time.Hour, func() bool { return !n.subject.IsProvisional() }))
+	require.False(t, n.becomesReachable(time.Hour))
+}
+
+func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t *testing.T) {
+	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passAll)
+	n.refuseRelaying()
+	isReachable := n.becomesReachable(time.Hour)
+	require.Empty(t, n.subject.contact.Relays)
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
+}
+
+// The peer sees the same as a new public peer.
+func TestKnownBugNewPeerClaimsItsAddressBehindAFirewallThatFiltersByHost(t *testing.T) {
+	n := startFirewallNetwork(Options{}, passServerHosts)
+	n.RunFor(time.Hour)
+	require.True(t, n.subject.determined)
+	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, n.subject.contact.IsReachable(), "false claim") })
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/ring"
 )
 
 func TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer(t *testing.T) {
@@ -42,4 +44,26 @@ func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 	r.RunFor(time.Second)
 	r.restartPeer(firewalled)
 	require.False(t, r.RunUntil(2*time.Minute, func() bool { return firewalled.Status().Contact.IsReachable() }))
+}
+
+// Two new addresses would otherwise wait for the batch interval of a minute.
+func TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn(t *testing.T) {
+	r := startRecording(startNetwork(t, 12, 7, 0, disableResizes))
+	r.HasNewPorts = true
+	getConfig := func() *ring.Config { return r.supervisor.Proofs()[0].Config() }
+	hidePeers := func(peers []*testPeer, timeout time.Duration) {
+		for _, peer := range peers {
+			r.firewalled[peer.host.Address()] = true
+			r.restartPeer(peer)
+		}
+		require.True(t, r.RunUntil(timeout, func() bool {
+			reachable := listReachableMembers(r.testNetwork, getConfig())
+			return len(reachable) > 0 && !slices.ContainsFunc(reachable, func(peer *testPeer) bool { return slices.Contains(peers, peer) })
+		}))
+	}
+	for getConfig().Reachable().Count() > 2 {
+		hidePeers(listReachableMembers(r.testNetwork, getConfig())[:1], 5*time.Minute)
+	}
+	require.Greater(t, getConfig().Epoch, uint64(4))
+	hidePeers(listReachableMembers(r.testNetwork, getConfig()), 55*time.Second)
 }
