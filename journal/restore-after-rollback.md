@@ -15,6 +15,7 @@ once the result is durable. `rsync --inplace --delete` removes that file, but sk
 We held that no rule separates them, but had looked only at the store. A peer of 770dcd6 deletes each file in `sequences-*/` whose number the clock has passed. So a peer keeps one with the number 0, and records its birth time in the log
 (`internal/daemon/sentinel.go`). A restore from before the rollback has to create that file again, and another birth time marks the store as restored. A missing file proves nothing, and is created again.
 `TestBackupFromBeforeARollbackIsDetectedIfItDeletesTheLockFile` has those variants, and fails without that. The tester's script detects all its seven restores, and keeps the identity of the eighth peer.
+The next model tester killed a peer before the lazy commit of that time, so it is synced at once (`TestBirthTimeOfANewSentinelSurvivesAnEarlyCrash`, which failed before).
 
 **What remains.** A supervisor of 770dcd6 deletes and replaces no file, so for its directory the two states are equal (`TestBackupFromBeforeARollbackIsDetectedAfterAChangeOfOwner`, expected to fail).
 Counting both as a copy would make each `chown -R` a restore. Deleting the marker before a rollback closes that gap, and the changelog says so.

@@ -49,6 +49,7 @@ func (f sentinel) create(s *store.Store) {
 		// After a failure, only the evidence of the store counts until the next start.
 		if f.files.createFiles([]lookup.SentSequence{{}}) == nil {
 			f.check(s)
+			s.Sync(func() {})
 		}
 	})
 }
