@@ -11,4 +11,4 @@ The first version took the operator's new threshold, which could have lowered it
 
 **Cost.** One small entry for each range that has had an order.
 
-**Not covered**, and without a test: an order that 770dcd6 has signed, one that the supervisor's directory lacks, and one that also replaces a handoff or an earlier order.
+**Not covered:** an order that the supervisor's directory lacks (`TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange`). By reading, so are one that 770dcd6 has signed, and one that also replaces a handoff or an earlier order.

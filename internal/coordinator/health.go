@@ -51,6 +51,8 @@ type healthState struct {
 	proofRejectedAt time.Duration
 	// outageStartedAt and outageEndedAt bound the latest outage. Zero means not yet.
 	outageStartedAt, outageEndedAt time.Duration
+	// silentSince is the first of the consecutive full probes that fewer than MinPromises members answered, or zero.
+	silentSince time.Duration
 }
 
 func (h *healthState) isInOutage() bool { return h.outageStartedAt != 0 && h.outageEndedAt == 0 }
@@ -152,6 +154,11 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 	case h.isInOutage() && p.isFull() && diagnosis.isServing():
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
+	}
+	if !p.isFull() || p.answerCount >= p.config.MinPromises() {
+		h.silentSince = 0
+	} else if h.silentSince == 0 {
+		h.silentSince = now
 	}
 	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum() || isRequestDeclined
 	if p.lacksWriteQuorum() || p.hasUnknownSuccessor() {

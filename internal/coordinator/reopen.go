@@ -85,8 +85,8 @@ func (s *Supervisor) Reopen(prefix keyspace.Prefix, onDone func(ring.Ref, error)
 	}
 	s.reopenings[prefix] = true
 	r := &reopening{Supervisor: s, prefix: prefix, silentSince: s.env.Now(), onDone: onDone}
-	if g := s.groups.find(prefix); g != nil && g.health.isInOutage() {
-		r.silentSince = g.health.outageStartedAt
+	if g := s.groups.find(prefix); g != nil && g.health.silentSince != 0 {
+		r.silentSince = g.health.silentSince
 	}
 	s.env.After(0, func() {
 		var err error

@@ -23,15 +23,40 @@ func TestQuorumThatReturnsJustAfterAReopeningSavesNoWrite(t *testing.T) {
 				n.writeAll()
 				members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
 				resume := interrupt(n, members)
-				n.RunFor(time.Second)
-				isReopened := false
-				n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { isReopened = err == nil })
-				require.True(t, n.RunUntil(2*time.Minute, func() bool { return isReopened }))
-				n.supervisorHost.Kill()
-				crashPeers(slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
+				n.reopenAndStopOthers(members)
 				resume()
 				require.Error(t, n.put(buildName(0)), "the old group has saved a write")
 			})
 		}
 	}
+}
+
+// The survivors of an earlier outage have no interruption of their own, and would end the wait of the others.
+func TestSurvivorsThatReturnJustAfterAReopeningSaveNoWrite(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 16, 16, 0, disableResizes, disableRotation)
+			n.addPeers(16)
+			n.RunFor(10 * time.Minute)
+			n.writeAll()
+			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+			resumeFirstHalf := interruptions["pause"](n, members[:8])
+			n.RunFor(3 * time.Minute)
+			resumeSecondHalf := interrupt(n, members[8:])
+			n.reopenAndStopOthers(members)
+			resumeFirstHalf()
+			resumeSecondHalf()
+			require.Error(t, n.put(buildName(0)), "the old group has saved a write")
+		})
+	}
+}
+
+// reopenAndStopOthers reopens the only range a second from now, and then stops all processes except members.
+func (n *testNetwork) reopenAndStopOthers(members []*testPeer) {
+	n.RunFor(time.Second)
+	isReopened := false
+	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { isReopened = err == nil })
+	require.True(n.t, n.RunUntil(2*time.Minute, func() bool { return isReopened }))
+	n.supervisorHost.Kill()
+	crashPeers(slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
 }

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +9,8 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // One survivor stops just before the order, and returns after the revocation of its key.
@@ -18,33 +19,59 @@ func TestOperatorRepeatsAnOrderWhoseKeyWasRevoked(t *testing.T) {
 		survivorCount, firstThreshold := counts[0], counts[1]
 		for _, isMoved := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d survivors, first threshold %d, moved: %t", survivorCount, firstThreshold, isMoved), func(t *testing.T) {
-				n := startNetwork(t, 10, 10, 0, disableResizes)
-				n.RunFor(2 * time.Second)
-				crashPeers(n.peers[firstThreshold:])
-				n.addPeers(7)
-				n.RunFor(20 * time.Minute)
-				crashPeers(n.peers[:1])
-				require.NoError(t, n.recoverRange(keyspace.Prefix{}, firstThreshold))
-				n.RunFor(10 * time.Second)
-				crashPeers(n.peers[survivorCount:firstThreshold])
-
-				running := slices.Concat(n.peers[:survivorCount], n.peers[10:])
-				if crashPeers(running); isMoved {
-					backUpPeers(running)()
-					n.acceptBackups(running)
-				}
-				key := identity.NewKey(identity.Seed{7, 7})
-				n.parameters.Supervisor.ID = key.ID()
-				n.restartSupervisorWithKey(key)
-				n.restartPeers(running)
-				n.RunFor(20 * time.Minute)
-				err := n.recoverRange(keyspace.Prefix{}, survivorCount)
-				if n.RunFor(2 * time.Minute); err != nil {
-					require.NoError(t, n.recoverRange(keyspace.Prefix{}, survivorCount))
-				}
+				n := strandOrder(t, survivorCount, firstThreshold, func(n *testNetwork, running []*testPeer, _ store.Snapshot) {
+					if isMoved {
+						backUpPeers(running)()
+						n.acceptBackups(running)
+					}
+				})
+				require.NoError(t, n.recoverRangeWithRetry(survivorCount))
 				n.waitUntilHealthy(10 * time.Minute)
 				n.requireAllSaved()
 			})
 		}
 	}
+}
+
+func TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange(t *testing.T) {
+	n := strandOrder(t, 4, 4, func(n *testNetwork, _ []*testPeer, beforeOrder store.Snapshot) {
+		n.supervisorHost.Kill()
+		n.supervisorDisk.Crash()
+		n.supervisorDisk.RestoreFiles(beforeOrder)
+	})
+	err := n.recoverRangeWithRetry(4)
+	knownbug.ExpectFailure(t, "too few members of the group request a recovery", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// strandOrder orders a recovery that lacks one promise, stops the survivors and spare peers, calls whileStopped, and revokes the key.
+func strandOrder(t *testing.T, survivorCount, threshold int, whileStopped func(n *testNetwork, running []*testPeer, beforeOrder store.Snapshot)) *testNetwork {
+	n := startNetwork(t, 10, 10, 0, disableResizes)
+	n.RunFor(2 * time.Second)
+	crashPeers(n.peers[threshold:])
+	n.addPeers(7)
+	n.RunFor(20 * time.Minute)
+	beforeOrder := n.supervisorDisk.Snapshot()
+	crashPeers(n.peers[:1])
+	require.NoError(t, n.recoverRange(keyspace.Prefix{}, threshold))
+	n.RunFor(10 * time.Second)
+	crashPeers(n.peers[survivorCount:threshold])
+
+	running := append(n.peers[:survivorCount:survivorCount], n.peers[10:]...)
+	crashPeers(running)
+	whileStopped(n, running, beforeOrder)
+	key := identity.NewKey(identity.Seed{7, 7})
+	n.parameters.Supervisor.ID = key.ID()
+	n.restartSupervisorWithKey(key)
+	n.restartPeers(running)
+	n.RunFor(20 * time.Minute)
+	return n
+}
+
+// recoverRangeWithRetry repeats a refused recovery of the only range after two minutes.
+func (n *testNetwork) recoverRangeWithRetry(promiseCount int) error {
+	err := n.recoverRange(keyspace.Prefix{}, promiseCount)
+	if n.RunFor(2 * time.Minute); err != nil {
+		return n.recoverRange(keyspace.Prefix{}, promiseCount)
+	}
+	return nil
 }
