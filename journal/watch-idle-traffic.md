@@ -11,3 +11,12 @@ such a watcher of many addresses sees an update after up to 38 s, instead of 20.
 
 **Open.** Traffic still grows with the addresses. In a large ring each has its own group, and the client can notice within a minute that this group has forgotten it only by exchanging a
 message with it every minute. We chose that bound over constant traffic. `TestIdleTrafficOfWatchesDoesNotGrow` is the expected failure.
+
+**With home links.** `roster.toml` at its own 200 peers, simulated once for each build with quorum reads, costs more than the idle figures suggest. We did not trace how much of that is checks that time out.
+
+| Build | Mean upload, kB/s | p99 of updates, s | "Unavailable" events in the whole run |
+|---|--:|--:|--:|
+| 770dcd6 | 4.9 | 2.1 | 2 |
+| cc8ce10 | 10.2 | 2.9 | 780 |
+
+With 256 peers at ea47abd there were 19,000 such events, and the p99 of lookups was 2.3 s, falling to 0.5 s four minutes after the watches had started.

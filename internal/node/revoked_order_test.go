@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func strandOrder(t *testing.T, survivorCount, threshold int, whileStopped func(n
 	n.RunFor(10 * time.Second)
 	crashPeers(n.peers[survivorCount:threshold])
 
-	running := append(n.peers[:survivorCount:survivorCount], n.peers[10:]...)
+	running := slices.Concat(n.peers[:survivorCount], n.peers[10:])
 	crashPeers(running)
 	whileStopped(n, running, beforeOrder)
 	key := identity.NewKey(identity.Seed{7, 7})
