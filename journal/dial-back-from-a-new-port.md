@@ -20,7 +20,7 @@ With 12 real peers behind kernel firewalls, 4 and 8 claimed an address before, a
 **Cost.** One more round trip in such a check. A network in which every peer is behind a firewall has no relay, and its health says so; before, its peers claimed addresses that no new client could reach.
 If the outgoing ports of all observers are filtered without an error, a public peer needs `--public-address`. The emulated links of the simulator have no further ports.
 
-**Open.** A server behind a one-to-one NAT that has used a relay claims no address after all relays have left. It sees the same as a home peer behind an address-restricted NAT, so [the attempt to fix it](provisional-claims.md#a-regression) was undone.
+**Open.** A server behind a one-to-one NAT that has used a relay claims no address after all relays have left. It sees the same as a home peer behind an address-restricted NAT, so [the attempt to fix it](provisional-claims.md#two-regressions) was undone.
 
 ## Two regressions
 

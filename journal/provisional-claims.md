@@ -8,7 +8,7 @@ And if such peers were in fact reachable, lookups failed for 320 s before they c
 **Cause.** Both kinds of peer pass a new port of a contacted host, so they see the same. The claim was final, and the wait could only trade one error for the other.
 
 **Fix.** The claim is provisional. Its peer asks all seed peers and its former relays every 15 s, and withdraws it once one accepts. The reply of a relay says whether its own claim is provisional, or else
-all claimants would withdraw for each other. A wrong claim thus ends with the outage, so the wait is 30 s. An ordinary dial-back makes the claim final, and a full relay prevents it.
+all claimants would withdraw for each other. A wrong claim thus ends with the outage. An ordinary dial-back makes the claim final, and a full relay prevents it.
 
 Three gaps showed on the way:
 
@@ -16,28 +16,30 @@ Three gaps showed on the way:
 - A member with an address asked the supervisor for no seed peers, so it could not learn of a new relay.
 - A peer that had lost all relays deleted its record of them, so after a restart in the outage it made a final claim.
 
-**Tests.** `TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft` replaces an expected failure. `TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer` and `TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress`
+**Tests.** `TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer` and `TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress`
 fail without the fix, and `TestProvisionalClaimEndsWhenARelayReturns` and its neighbours cover the rule.
 
-With the tester's scripts on real processes, no claim was left 33 s after the return in any of five runs of this or an intermediate build, and every new client read and wrote. They included restarts in the outage and relays of 770dcd6.
-Reachable peers served again within 48 s of the last relay's exit, in one run.
+With the tester's scripts on real processes, no claim was left 33 s after the return in any of five runs of this or an intermediate build, and every new client read and wrote. They included restarts in the outage and relays of 770dcd6. Those builds had the shorter wait below.
 
 **Cost.** One more byte in the reply of a relay, which earlier builds skip. Up to about 40 small requests in each 15 s while a claim is provisional. Reachable claimants return to relays when a public peer joins.
 A peer that has had relays needs `--public-address` if all have left and the supervisor runs 770dcd6, even after a restart.
 
-## A regression
+## Two regressions
 
-The first version also let translated addresses be claimed, which fixed servers behind a one-to-one NAT. The next model tester stopped the public peers of a network with address-restricted NATs for about 100 s.
+The first version also cut the wait to 30 s and let translated addresses be claimed. Reachable peers then served within 48 s of the last relay's exit, also behind a one-to-one NAT. The next model tester stopped the public peers of a network with address-restricted NATs for about 100 s.
 The claims restored the quorum, and the group replaced its public members. Clients then failed for 90 and 135 s after the return, and before the fix not at all.
 
 - Such NATs are common, and the servers have `--public-address`, so that part was undone (`TestPeerMakesNoProvisionalClaimOfATranslatedAddress`). The tester's script then showed no failure after the return, in one run.
 - The withdrawals waited up to two minutes for other changes. A group that loses its last addresses decides at once: `TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn` fails without that.
-  With firewalls that filter by host, the last failure came 0 to 37 s after the return in five runs. That remains a cost of the shorter wait.
+  With firewalls that filter by host, the last failure came 0 to 37 s after the return in five runs.
+
+That tester then had the supervisor sign a list during the outage. It lacked the public peers, and the range was still down 3 minutes after their return. The old wait was no worse than that, so it is 5 minutes again.
 
 ## Open
 
-- During the outage the wrong claims remain, and begin after 30 s instead of 5 minutes. Health can be `ok` then (`TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays`). Only a host without recent contact can tell the two kinds of peer apart.
-- By reading, a candidate list that is signed in the outage can lack the public peers, and a group that has replaced them then waits for the next list. And if all reachable peers are claimants too, the wrong claims last until a dial-back refutes them.
+- A reachable peer waits those 5 minutes (`TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft`). A shorter wait would need the supervisor to renew the list of a group without reachable members, which was not built.
+- In a longer outage the wrong claims remain. Health can be `ok` then (`TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays`). Only a host without recent contact can tell the two kinds of peer apart.
+- A candidate list that is signed in such an outage can lack the public peers, and a group that has replaced them then waits for the next list. By reading, if all reachable peers are claimants too, the wrong claims last until a dial-back refutes them.
 - A new peer behind such a firewall makes a final claim if nobody can dial it, as any new public peer must (`TestKnownBugNewPeerClaimsItsAddressBehindAFirewallThatFiltersByHost`). Up to 3 of 14 did in those runs, and one did at ea47abd.
   If they become the only reachable members of a group, its outage outlasts the return of the public peers: for all of the 98 s observed, in four runs. The five runs above were without such peers.
 - A server behind a one-to-one NAT that has used a relay, and is no bootstrap peer, claims no address after all relays have left (`TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft`).

@@ -25,7 +25,8 @@ const (
 	dialBackDelay = 400 * time.Millisecond
 
 	// maxRelayOutage is the time without any relay after which a peer that passes new ports makes a provisional claim.
-	maxRelayOutage = 30 * time.Second
+	// Wrong claims let a group replace its stopped public members, so they must not follow a short outage.
+	maxRelayOutage = 5 * time.Minute
 
 	// One in untestedDivisor first checks without a dial-back publishes its address, and all do
 	// once the backoff has reached maxUntestedInterval, which takes three retries.

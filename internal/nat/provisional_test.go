@@ -31,10 +31,12 @@ func (n *firewallNetwork) losesAddress(timeout time.Duration) bool {
 	return n.RunUntil(timeout, func() bool { return !n.subject.contact.IsReachable() })
 }
 
-func TestServerClaimsItsAddressSoonAfterItsRelaysHaveLeft(t *testing.T) {
+func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
 	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
 	n.refuseRelaying()
-	require.True(t, n.becomesReachable(time.Minute))
+	isReachable := n.becomesReachable(time.Minute)
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
+	require.True(t, n.becomesReachable(2*maxRelayOutage))
 	require.False(t, n.losesAddress(time.Hour))
 }
 
@@ -86,7 +88,7 @@ func TestProvisionalRelaysEndNoProvisionalClaim(t *testing.T) {
 func TestProvisionalClaimOutlastsObserversThatDoNotDial(t *testing.T) {
 	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
 	n.refuseRelaying()
-	require.True(t, n.becomesReachable(time.Minute))
+	require.True(t, n.becomesReachable(2*maxRelayOutage))
 	n.HasNewPorts = false
 	require.False(t, n.losesAddress(time.Hour))
 	require.True(t, n.subject.IsProvisional())
