@@ -7,7 +7,7 @@
 **Fix.** A member counts a new key with the form of a ballot for nothing. It cannot check that the name exists, because that is in another range, so these keys have a rate of their own: 2,048 at once, and then one in 10 s.
 A model tester read that my first version still charged them to the rate of the other keys, which the test covers too. To go without the ballot sooner would have lost updates.
 
-**Test.** `TestFullRangeAcceptsNewBallotsAtTheKeyRate` failed before. The tester's script, which fills a range for 23 minutes, was not rerun.
+**Test.** `TestFullRangeAcceptsNewBallotsAtTheKeyRate` failed before. In a later run of the tester's script, none of 144 writes failed at 99% of the cap, and none of 72 at the cap.
 
 **Cost.** Anyone can add 8,640 expired headers a day to a range that is over half full, without work.
 

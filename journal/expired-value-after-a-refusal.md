@@ -14,6 +14,7 @@ The first query of a signed record had the same fault from the start, and one me
 `TestSlowTimeQueryOfARefusedPutStoresNoExpiredValue` and `TestSignedRecordIsSentAfterASlowTimeQueryOnlyIfItIsLive` failed before, and the tester's two scripts pass.
 
 **Cost.** The first put with a lifetime after a member's start waits for one more query there, for at most 4 s. A refused put makes one query for each round, which concurrent puts share.
+With 7 of 16 members two hours fast, a model tester measured a median of 4.2 to 6.5 s for 100 concurrent puts with a lifetime, against 1.7 to 2.4 s before (one run).
 
 **Open.** A member that is paused with the writer, like a peer on the same virtual machine, has the same outdated time (`TestMemberThatIsPausedWithTheWriterRefusesItsExpiredValue`). No local clock shows the pause, and a query by every member for every write
 would only move the gap to after that query. The same holds for a pause between the writer's repeated measurement and its send. Without that send, members with fast clocks could block every short lifetime.

@@ -9,4 +9,4 @@
 **Tests.** `TestNameThatIsAheadCanBeDeletedIfAFullRangeRefusesItsBallot` requires that nothing is sent, which failed before. The JavaScript client has the same test.
 
 **Cost.** Once a full range has used its 2,048 free ballots, it takes one in 10 s, and none while over a third of its members run 770dcd6. The other writes that need their first ballot there fail, even deletions. The same test is expected to fail for that.
-A revocation needs no ballot.
+A revocation needs no ballot. A writer with a correct clock can need one too, if [a cluster of the members' clocks](equal-clocks-at-the-limit.md) is wrong.
