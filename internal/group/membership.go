@@ -63,6 +63,7 @@ func (g *Manager) addMembership(v *view) *membership {
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
 	m.arbiter = m.newArbiter()
+	m.permit.isSuperseded = g.store.State(m.buildRefusalStateName()) != nil
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
 	return m

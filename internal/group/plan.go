@@ -47,7 +47,8 @@ func (m *membership) reviewPlan() {
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
 	m.lacksCandidates = uncapped.unfilled != 0
 	m.reviewOutage()
-	if len(m.successors) > 0 && !m.stalled {
+	// The epochs of a stale backup would pass the supervisor's watermark.
+	if len(m.successors) > 0 && !m.stalled || m.isStaleBackup() {
 		return
 	}
 	transition := m.chooseTransition()

@@ -197,8 +197,8 @@ func TestWholeNetworkIsRestoredWithASupervisorFromItsKey(t *testing.T) {
 
 // The restored members yield to the later half, and so give up the other half too.
 func TestKnownBugLaterHalfOfASplitStrandsTheOtherHalfOfARestoredRange(t *testing.T) {
-	for _, isLaterHalfRunning := range []bool{false, true} {
-		t.Run(fmt.Sprint("later half running: ", isLaterHalfRunning), func(t *testing.T) {
+	for _, laterStart := range []string{"never", "before the restored peers", "while a supervisor from its keys waits"} {
+		t.Run("later half starts "+laterStart, func(t *testing.T) {
 			n := startNetwork(t, 4, 4, 0, disableResizes)
 			restored := slices.Clone(n.peers)
 			restore := n.backUpNetwork(restored)
@@ -214,17 +214,23 @@ func TestKnownBugLaterHalfOfASplitStrandsTheOtherHalfOfARestoredRange(t *testing
 				require.ElementsMatch(t, toMembers(members), n.waitUntilHealthy(time.Minute)[half].Members)
 			}
 			n.RunFor(time.Minute)
-			if restore(); isLaterHalfRunning {
+			if restore(); laterStart == "before the restored peers" {
 				n.restartPeers(laterPeers)
 			}
 			n.RunFor(time.Minute)
 			n.restartPeers(restored)
+			if laterStart == "while a supervisor from its keys waits" {
+				n.restoreSupervisorFromKey()
+				n.RunFor(2 * time.Minute)
+				n.requireAllSaved()
+				n.restartPeers(laterPeers)
+			}
 			n.RunFor(10 * time.Minute)
 			isUpperHalfServed := slices.ContainsFunc(restored, func(peer *testPeer) bool {
 				_, isVoting := peer.Groups.SelectMembership(lowerHalf.NextKey(), ring.Ref{})
 				return isVoting
 			})
-			if !isLaterHalfRunning {
+			if laterStart == "never" {
 				require.True(t, isUpperHalfServed)
 				return
 			}
