@@ -30,13 +30,15 @@ The first version also cut the wait to 30 s and let translated addresses be clai
 The claims restored the quorum, and the group replaced its public members. Clients then failed for 90 and 135 s after the return, and before the fix not at all.
 
 - Such NATs are common, and the servers have `--public-address`, so that part was undone (`TestPeerMakesNoProvisionalClaimOfATranslatedAddress`). The tester's script then showed no failure after the return, in one run.
-- The withdrawals waited up to two minutes for other changes. A group that loses its last addresses decides at once: `TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn` fails without that.
-  With firewalls that filter by host, the last failure came 0 to 37 s after the return in five runs.
+- The withdrawals waited up to two minutes for other changes. So a group that lost its last addresses decided at once.
+  With firewalls that filter by host, the last failure came 0 to 37 s after the return in five runs. But another model tester showed that a UDP outage of 22 s at the only public member then cost 70 s more,
+  and the range for good if that member restarted without the supervisor. That was undone too, and `TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn` is an expected failure.
 
 That tester then had the supervisor sign a list during the outage. It lacked the public peers, and the range was still down 3 minutes after their return. The old wait was no worse than that, so it is 5 minutes again.
 
 ## Open
 
+- The tester also saw health stay `unavailable` for minutes while all operations succeeded, after reachable claimants had withdrawn for a public peer. That was with the shorter wait, was not rerun, and has no test.
 - A reachable peer waits those 5 minutes (`TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft`). A shorter wait would need the supervisor to renew the list of a group without reachable members, which was not built.
 - In a longer outage the wrong claims remain. Health can be `ok` then (`TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays`). Only a host without recent contact can tell the two kinds of peer apart.
 - A candidate list that is signed in such an outage can lack the public peers, and a group that has replaced them then waits for the next list. By reading, if all reachable peers are claimants too, the wrong claims last until a dial-back refutes them.

@@ -140,20 +140,9 @@ func (m *membership) isSlackLow(missing ring.Slots) bool {
 
 // hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members
 // report their own, so only the first epochs, which predate NAT detection, accept fewer than
-// colluders could report. The last addresses of a group are an exception, since no client can enter until it has others.
+// colluders could report.
 func (m *membership) hasManyMoves(proposal *message.Proposal) bool {
-	return len(proposal.Moves) > m.config.FaultLimit() || m.config.Epoch <= initialEpochCount && len(proposal.Moves) > m.config.Size()/8 || m.withdrawsAllAddresses(proposal)
-}
-
-// withdrawsAllAddresses reports whether the group has reachable members, and each of them reports that it has no address.
-func (m *membership) withdrawsAllAddresses(proposal *message.Proposal) bool {
-	remaining := m.config.Reachable()
-	for _, move := range proposal.Moves {
-		if !move.Address.IsValid() {
-			remaining = remaining.Without(int(move.Slot))
-		}
-	}
-	return m.config.Reachable() != 0 && remaining == 0
+	return len(proposal.Moves) > m.config.FaultLimit() || m.config.Epoch <= initialEpochCount && len(proposal.Moves) > m.config.Size()/8
 }
 
 func (m *membership) isProofFull() bool {
