@@ -14,6 +14,8 @@ import (
 type rollbackFixture struct {
 	t         *testing.T
 	directory string
+	// hasSentinel is false for the directory of a supervisor, which has only the evidence of the store and the lock file.
+	hasSentinel bool
 }
 
 // runShell first waits for the clock of the file system to advance.
@@ -29,7 +31,9 @@ func (f rollbackFixture) commitValue(value byte) (isRestored bool) {
 	h, directory := newHost(nil), filepath.Join(f.directory, "peer")
 	require.NoError(f.t, h.lockDirectory(directory))
 	require.NoError(f.t, h.changeStore(directory, [32]byte{1}, func(s *store.Store) {
-		newSentinel(directory, [32]byte{1}).create(s)
+		if f.hasSentinel {
+			newSentinel(directory, [32]byte{1}).create(s)
+		}
 		if isRestored = s.IsRestored(); !isRestored {
 			s.MarkOriginal()
 		}
@@ -39,8 +43,8 @@ func (f rollbackFixture) commitValue(value byte) (isRestored bool) {
 	return isRestored
 }
 
-func newRollbackFixture(t *testing.T) rollbackFixture {
-	f := rollbackFixture{t, t.TempDir()}
+func newRollbackFixture(t *testing.T, hasSentinel bool) rollbackFixture {
+	f := rollbackFixture{t, t.TempDir(), hasSentinel}
 	f.commitValue(1)
 	if f.runShell("chmod -R g+r peer"); f.commitValue(1) {
 		t.Skip("the file system records no birth time")
@@ -53,10 +57,12 @@ func newRollbackFixture(t *testing.T) rollbackFixture {
 }
 
 func TestBackupFromBeforeARollbackIsDetectedIfItOverwritesTheFiles(t *testing.T) {
-	f := newRollbackFixture(t)
-	f.runShell("cp -a backup/. peer")
-	require.True(t, f.commitValue(3))
-	require.True(t, f.commitValue(4), "the detection outlasts the lock file")
+	for _, hasSentinel := range []bool{false, true} {
+		f := newRollbackFixture(t, hasSentinel)
+		f.runShell("cp -a backup/. peer")
+		require.True(t, f.commitValue(3))
+		require.True(t, f.commitValue(4), "the detection outlasts the lock file")
+	}
 }
 
 // Each command does what rsync --inplace --delete does with the named options.
@@ -69,7 +75,7 @@ func TestBackupFromBeforeARollbackIsDetectedIfItDeletesTheLockFile(t *testing.T)
 		"-a, and a later chown": "cp -p" + copyChanged + "; chown -R $(id -u):$(id -g) peer",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newRollbackFixture(t)
+			f := newRollbackFixture(t, true)
 			f.runShell("rm peer/lock; " + command)
 			require.True(t, f.commitValue(3))
 			require.True(t, f.commitValue(4), "the detection outlasts the new birth time of the sentinel")
@@ -78,7 +84,7 @@ func TestBackupFromBeforeARollbackIsDetectedIfItDeletesTheLockFile(t *testing.T)
 }
 
 func TestDeletedSentinelKeepsTheOriginal(t *testing.T) {
-	f := newRollbackFixture(t)
+	f := newRollbackFixture(t, true)
 	require.False(t, f.commitValue(3))
 	f.runShell("rm -r peer/sequences-*; chmod -R g-r peer")
 	require.False(t, f.commitValue(4))
@@ -86,8 +92,10 @@ func TestDeletedSentinelKeepsTheOriginal(t *testing.T) {
 }
 
 func TestSecondUpgradeKeepsTheOriginalAndAllowsAChangeOfMode(t *testing.T) {
-	f := newRollbackFixture(t)
-	require.False(t, f.commitValue(3))
-	f.runShell("chmod -R g-r peer")
-	require.False(t, f.commitValue(4))
+	for _, hasSentinel := range []bool{false, true} {
+		f := newRollbackFixture(t, hasSentinel)
+		require.False(t, f.commitValue(3))
+		f.runShell("chmod -R g-r peer")
+		require.False(t, f.commitValue(4))
+	}
 }
