@@ -151,19 +151,21 @@ func TestUnusedReservationDelaysNoPutOfANameThatIsAhead(t *testing.T) {
 }
 
 func TestKnownBugUnusedReservationDelaysAPutOfANameThatIsAhead(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(21*time.Second)))
-	c.storeRecord(stored, members)
-	reserved := c.reserveSequence(writer, stored.Key())
-	outcome := c.runPut(writer, record.Record{Name: stored.Name}, WriteOptions{})
-	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
-	// An unavailable group or a stuck write would match that pattern too.
-	require.Empty(t, outcome.attempts, "the put has sent its record")
-	c.requireRecord(writer, stored)
-	c.RunFor(maxClockLead)
-	require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, reserved)
+	for _, lead := range []time.Duration{15 * time.Second, 21 * time.Second, 40 * time.Second} {
+		c := newCluster(t)
+		members := c.addMembers(4)
+		writer := c.addReader(c.startGroup("*", 1, members))
+		stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(lead)))
+		c.storeRecord(stored, members)
+		reserved := c.reserveSequence(writer, stored.Key())
+		outcome := c.runPut(writer, record.Record{Name: stored.Name}, WriteOptions{})
+		knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
+		// An unavailable group or a stuck write would match that pattern too.
+		require.Empty(t, outcome.attempts, "the put has sent its record")
+		c.requireRecord(writer, stored)
+		c.RunFor(lead - DefaultTimeout + time.Second)
+		require.Greater(t, c.put(writer, record.Record{Name: stored.Name}).Sequence, reserved)
+	}
 }
 
 func TestUseOfASequenceEndsTheRefusalOfPuts(t *testing.T) {
