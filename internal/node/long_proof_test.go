@@ -38,24 +38,34 @@ func (n *testNetwork) sendLongestProof(config *ring.Config) *ring.Config {
 	return n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Ref == proof.Config().Ref })[0]
 }
 
-// The proof has room for two recoveries. The third must wait for the supervisor.
+// orderRecoveryBeyondProofLimit orders three recoveries in a supervisor outage, and returns the last. The proof has room for two.
+func orderRecoveryBeyondProofLimit(t *testing.T) (*testNetwork, *ring.Config) {
+	n := startNetwork(t, 30, 7, 0, disableResizes, disableRotation)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	config := n.waitUntilHealthy(time.Second)[0]
+	spares := n.listSparePeers(config)[config.Size():]
+	config = n.sendLongestProof(config)
+	for newcomers := range slices.Chunk(spares[:9], 3) {
+		require.Equal(t, config.Ref, n.waitUntilHealthy(time.Second)[0].Ref)
+		plan := buildRecovery(config)
+		plan.Config.Members = slices.Concat(config.Members[3:], toMembers(newcomers))
+		n.sendOrder(plan)
+		n.RunFor(2 * time.Minute)
+		config = plan.Config
+	}
+	return n, config
+}
+
+func TestKnownBugRecoveryWithAFullProofNeedsTheSupervisor(t *testing.T) {
+	n, _ := orderRecoveryBeyondProofLimit(t)
+	n.expectUnreadable()
+}
+
 func TestRecoveryWaitsForACountersignatureIfItsProofWouldBeTooLong(t *testing.T) {
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 30, 7, 0, disableResizes, disableRotation)
-			n.RunFor(time.Minute)
-			n.supervisorHost.Kill()
-			config := n.waitUntilHealthy(time.Second)[0]
-			spares := n.listSparePeers(config)[config.Size():]
-			config = n.sendLongestProof(config)
-			for newcomers := range slices.Chunk(spares[:9], 3) {
-				require.Equal(t, config.Ref, n.waitUntilHealthy(time.Second)[0].Ref)
-				plan := buildRecovery(config)
-				plan.Config.Members = slices.Concat(config.Members[3:], toMembers(newcomers))
-				n.sendOrder(plan)
-				n.RunFor(2 * time.Minute)
-				config = plan.Config
-			}
+			n, config := orderRecoveryBeyondProofLimit(t)
 			if members := n.listMembers(config); restarts {
 				crashPeers(members)
 				n.restartPeers(members)
