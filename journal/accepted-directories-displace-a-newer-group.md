@@ -28,7 +28,7 @@ A supervisor that refuses to learn a lower era would not save the reopened membe
 
 **Tests** in `internal/node`, each seen to fail without the fix: `TestAcceptedDirectoriesDoNotDisplaceALaterReopening`, `TestMoveDoesNotReviveAGroupThatAReopeningHasReplaced`,
 `TestAcceptedCopiesDoNotDisplaceTheSuccessorsOfTheirGroup`, `TestSupervisorFromItsKeyPermitsNoGenerationBeforeThePeersHaveRegistered` and `TestPermitFromBeforeAReopeningDoesNotDisplaceIt`. `TestRestoreUndoesAReopeningThatTheSupervisorHasRelearned` guards the deliberate restore.
-The two tests of [restored arbiters](restored-arbiter.md) took generations without a supervisor. A mock gives them the permits, and their checks are unchanged.
+The two tests of [restored arbiters](restored-arbiter.md) took generations without a supervisor. They run with a mock that gives the permits, and without any permit or generation.
 
 **Cost.** A restored group takes its generation only once the supervisor runs, for which its writes waited anyway, and 5 minutes later if that has only its keys. Each of its members sends one small request for each quarter of a heartbeat until then. The supervisor saves two more small entries for each epoch.
 Peers that are restored beside a supervisor directory that is newer than their backup serve nothing in the ranges that have moved on, until the supervisor is restored from that backup or from its keys. Their log says so.

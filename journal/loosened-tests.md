@@ -76,8 +76,19 @@ A model that wrote none of those changes found these.
 
 | What was loosened | Now |
 |---|---|
-| The test of restored files dropped its two cases in which the marker matches the overwritten log | A power loss can lead there, and the restore is then missed, unlike in 770dcd6. `TestRestoreInPlaceIsDetectedAfterAPowerLossHasRevertedTheMarker` is expected to fail. It reverts the rename itself; no real power loss was tried |
+| The test of restored files dropped its two cases in which the marker matches the overwritten log | A power loss can lead there, and the restore is then missed, unlike in 770dcd6. `TestRestoreInPlaceIsDetectedAfterAPowerLoss` failed until [its fix](marker-after-a-power-loss.md). It reverts the rename itself; no real power loss was tried |
 | `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` waited 5 minutes in all cases, because a new one takes 67 s | The old cases have their minute again, and the new one the 200 s between two queries. The old quorum serves reads meanwhile. `TestKnownBugSupervisorFromItsKeyConfirmsAReplacedQuorumAfterHalfALease` shows its lost write |
 | `TestGetIsMonotonic` no longer evicted the reader's records, so the package passed with a client that keeps no unconfirmed one | It evicts them again, and fails with that client |
 | The forgotten group lost its case with a much newer list and no supervisor | `TestRestoredPeersDoNotVouchForAGroupWithAMuchNewerList`. It requires every write within a minute instead of a full group, since the restored peers have new identities |
 | Growth took over every campaign seed with the product's supervisor, certified reads and a group of over four. Growing rings get no old disk images | `TestFullSizeRingWithCertifiedReadsAndTheProductSupervisorBreaksNoInvariant` runs them without growth. The 53 such seeds up to 2,000 passed |
+
+## A review of the fixes after ea47abd
+
+A model that wrote none of those changes found these.
+
+| What was loosened | Now |
+|---|---|
+| The promise check excused every "unavailable" of a watch that ended within 20 s | It [does so only beside a slow get](promise-check-in-ci.md#watch-events-on-saturated-processors) of the same daemon. That remains weaker than the original rule, which fails by chance on saturated processors |
+| The fixture of the rollback tests got a sentinel, so they passed without the rule of the lock file | They also run without one, like a supervisor, and one fails without that rule |
+| The two tests of restored arbiters got a mock supervisor | They also run without it. The groups then take no generation, and the other checks hold |
+| `TestUnusedReservationDelaysNoPutOfANameThatIsAhead` lost its leads of 15, 21 and 40 s, and only 21 s became an expected failure | The expected failure has all three |

@@ -30,7 +30,9 @@ but one read of a watch has a fixed 10 s. We found no fault that is specific to 
 | Two | 9.1 s | None; one watch event in another run |
 | Three, beside other tests | 30 s | Dozens in each network, of gets too |
 
-**Fix.** Such an event is a violation unless its daemon delivers the state again within 30 s of the start of the failed read. The workload and its timing are unchanged.
+**Fix.** Such an event is a violation unless a get of the same daemon took over 2 s during the failed read, and the daemon delivers the state again within 30 s of that read's start. The workload and its timing are unchanged.
+A model reviewer added the first condition, because the second alone excused every brief interruption on an idle machine too. It also ran the original rule: that passed on four cores, and failed three networks on two cores, one of them only by a watch event.
+Each of those 13 events overlapped a get of at least 7.6 s.
 `TestWatchOfABusyKeyStaysAvailableWhileFaultLimitMembersAreReplaced` allows no such event on virtual time. **The check still needs about one core for each network;** with less, the product really fails lookups.
 
 ## The production check

@@ -14,6 +14,8 @@ const (
 	getTimeout = 30 * time.Second
 	// watchReadTimeout is the fixed timeout of each read of a watch.
 	watchReadTimeout = 10 * time.Second
+	// slowGetDuration is the limit of P5. A longer get on loopback shows saturated processors.
+	slowGetDuration = 2 * time.Second
 )
 
 type outcome string
@@ -165,9 +167,17 @@ func (h history) checkOutcome(o operation, report reportFunc) {
 		report("P4", "answered while less than a majority was reachable")
 	case o.IsAudit && !o.isAnswer():
 		report("P2", "the key is unreadable after the last fault")
-	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage && !h.isResumedInTime(o):
+	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage && (!h.overlapsSlowGet(o) || !h.isResumedInTime(o)):
 		report("P6", "unavailable with at most f faulty members")
 	}
+}
+
+// overlapsSlowGet reports whether o is an event whose failed read overlapped a slow get of the same daemon.
+func (h history) overlapsSlowGet(o operation) bool {
+	failedRead := interval{o.End - watchReadTimeout, o.End}
+	return o.IsEvent && slices.ContainsFunc(h.Operations, func(get operation) bool {
+		return !get.IsEvent && !get.IsWrite && get.End-get.Start > slowGetDuration && get.overlapsInterval(failedRead) && get.getPeerName() == o.getPeerName()
+	})
 }
 
 // isResumedInTime reports whether o is an event after which its daemon delivered the state again within
