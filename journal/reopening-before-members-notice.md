@@ -12,4 +12,7 @@ A lower threshold at the members would have stopped writes after each short stal
 **The first version** counted from the start of the outage. The next model tester paused half of a group, and 80 s later the rest, which returned after a reopening and saved 5 writes that were lost. An outage needs no silence, so
 the probes record since when fewer than f + 1 members answer. `TestSurvivorsThatReturnJustAfterAReopeningSaveNoWrite` failed before that with isolation.
 
+**The second version** looked at the probes only at its start. A third model tester let the group return and serve during the wait, and silenced it again for the last poll. The range was discarded, and the old group saved 5 more writes that were lost.
+A reopening whose first poll found silence fails if a later probe was answered (`TestReopeningFailsIfTheGroupHasServedDuringItsWait`, which failed without that). By reading, a return between two probes stays unnoticed.
+
 **Cost.** A reopening takes up to 65 s if f + 1 members have answered in the last minute. With a heartbeat above 35 s, that can exceed the command's default timeout; it then has no effect, and can be repeated.

@@ -53,6 +53,8 @@ type healthState struct {
 	outageStartedAt, outageEndedAt time.Duration
 	// silentSince is the first of the consecutive full probes that fewer than MinPromises members answered, or zero.
 	silentSince time.Duration
+	// answeredAt is the end of the latest probe that passed, or that MinPromises members answered.
+	answeredAt time.Duration
 }
 
 func (h *healthState) isInOutage() bool { return h.outageStartedAt != 0 && h.outageEndedAt == 0 }
@@ -154,6 +156,9 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 	case h.isInOutage() && p.isFull() && diagnosis.isServing():
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
+	}
+	if diagnosis.isServing() || p.answerCount >= p.config.MinPromises() {
+		h.answeredAt = now
 	}
 	if !p.isFull() || p.answerCount >= p.config.MinPromises() {
 		h.silentSince = 0

@@ -72,6 +72,8 @@ type reopening struct {
 	lost, draft *ring.Config
 	// silentSince is the time from which the members of lost are known to have been silent.
 	silentSince time.Duration
+	// silentPollAt is the end of the latest poll that fewer than MinPromises members answered, or zero.
+	silentPollAt time.Duration
 	// onDone is nil once the reopening has ended.
 	onDone func(ring.Ref, error)
 }
@@ -153,7 +155,10 @@ func (r *reopening) checkRangeLost(onLost func()) {
 	r.pollMembers(r.lost, func(answerCount int, request *ring.RecoveryRequest) {
 		if err := checkDuration(); err != nil {
 			finish(err)
+		} else if g := r.groups.find(r.prefix); g != nil && r.silentPollAt != 0 && g.health.answeredAt > r.silentPollAt {
+			finish(fmt.Errorf("%w: its members have answered a probe since the first poll", ErrRangeAlive))
 		} else if answerCount < r.lost.MinPromises() {
+			r.silentPollAt = r.env.Now()
 			finish(nil)
 		} else if err := r.checkRecoveryFailed(answerCount, request); err != nil {
 			finish(err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -59,4 +60,27 @@ func (n *testNetwork) reopenAndStopOthers(members []*testPeer) {
 	require.True(n.t, n.RunUntil(2*time.Minute, func() bool { return isReopened }))
 	n.supervisorHost.Kill()
 	crashPeers(slices.DeleteFunc(slices.Clone(n.peers), func(peer *testPeer) bool { return slices.Contains(members, peer) }))
+}
+
+func TestReopeningFailsIfTheGroupHasServedDuringItsWait(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n.addPeers(7)
+	n.RunFor(10 * time.Minute)
+	n.writeAll()
+	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	resume := interruptions["pause"](n, members)
+	n.RunFor(time.Second)
+	var err error
+	isDone := false
+	n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, result error) { err, isDone = result, true })
+	n.RunFor(20 * time.Second)
+	resume()
+	n.RunFor(36 * time.Second)
+	require.False(t, isDone)
+	resume = interruptions["pause"](n, members)
+	require.True(t, n.RunUntil(time.Minute, func() bool { return isDone }))
+	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
+	resume()
+	n.waitUntilHealthy(time.Minute)
+	n.requireAllSaved()
 }
