@@ -59,6 +59,18 @@ type healthState struct {
 
 func (h *healthState) isInOutage() bool { return h.outageStartedAt != 0 && h.outageEndedAt == 0 }
 
+// recordSilence updates answeredAt and silentSince for a probe that ends at now.
+func (h *healthState) recordSilence(p *healthProbe, diagnosis Diagnosis, now time.Duration) {
+	if diagnosis.isServing() || p.answerCount >= p.config.MinPromises() {
+		h.answeredAt = now
+	}
+	if !p.isFull() || p.answerCount >= p.config.MinPromises() {
+		h.silentSince = 0
+	} else if h.silentSince == 0 {
+		h.silentSince = now
+	}
+}
+
 // diagnoseGroup interprets a probe of all members. previous is the probe before it, or nil.
 func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 	config := p.config
@@ -157,14 +169,7 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
 	}
-	if diagnosis.isServing() || p.answerCount >= p.config.MinPromises() {
-		h.answeredAt = now
-	}
-	if !p.isFull() || p.answerCount >= p.config.MinPromises() {
-		h.silentSince = 0
-	} else if h.silentSince == 0 {
-		h.silentSince = now
-	}
+	h.recordSilence(p, diagnosis, now)
 	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum() || isRequestDeclined
 	if p.lacksWriteQuorum() || p.hasUnknownSuccessor() {
 		h.nextProbeAt = min(h.nextProbeAt, now+s.network.Timing.Heartbeat/2)
