@@ -28,6 +28,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 
 - [An abandoned put is signed after its caller saw it fail](abandoned-put.md)
 - [An acceptance outlived a rollback, and silenced peers at the next upgrade](acceptance-after-rollback.md)
+- [Accepted directories displaced a newer group, and its saved writes were lost](accepted-directories-displace-a-newer-group.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [Ballots made deletions fail in a nearly full range](ballots-in-a-full-range.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
@@ -43,11 +44,13 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [The default read depends on no clock (U8, U9, K7)](default-read.md)
 - [The last public peer throttled itself to 8 kB/s](departed-references.md)
 - [Nobody could test the reachability of a peer in a small network](dial-back-from-a-new-port.md)
+- [A supervisor trusts the directory from which it was moved](directory-that-the-supervisor-has-left.md)
 - [A member that is restored from a disk image votes for old versions (K2)](disk-image-restores.md)
 - [Writes while the members' clocks disagree](disputed-network-time.md)
 - [Frames embedded in a value (K9)](embedded-frames.md)
 - [Equal clocks on both sides of the 4 s limit lost their order](equal-clocks-at-the-limit.md)
 - [Former members kept a reopened range and its expired values (U46)](erasure-after-reopening.md)
+- [Honest members accepted the expired value of a paused put](expired-value-after-a-refusal.md)
 - [Wrong clocks decided expiry and erasure (K8)](expiry-majority.md)
 - [A dead range delayed reads of healthy ones (U36, witnesses)](failed-witness-group.md)
 - [A failed put replaces a later saved write (U13)](failed-write-order.md)
@@ -56,6 +59,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
 - [A restored supervisor let a recovered arbiter order a rival](forgotten-reservation.md)
 - [Colluders that had left a group could certify beside its recovery](former-members-certify.md)
+- [Frequent puts of one name time out](frequent-puts-of-one-name.md)
 - [A group without reachable members was lost for good](group-without-reachable-members.md)
 - [Health said `ok` while no client could reach a group](health-without-client-entry.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
@@ -68,31 +72,40 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [One malformed address failed a whole JavaScript batch](javascript-malformed-address.md)
 - [A JavaScript revocation overtakes earlier puts](javascript-revocation-order.md)
 - [A JavaScript call overruns its timeout while it reads the data directory](javascript-timeout-files.md)
+- [A JavaScript watch stays unavailable after a lost version](javascript-watch-after-a-lost-version.md)
 - [`replace-key` destroyed the key of another network](keys-of-another-network.md)
 - [A truncated large value looks complete over HTTP/1.0 (U24)](large-value-over-http-1-0.md)
 - [A client's large values make its small puts time out (U47)](large-values-starve-puts.md)
 - [Health was late after a restart, and wrong after a recovery (K36)](late-and-wrong-health.md)
 - [A certified read fell back after the promised 2 s (K32)](late-fallback.md)
 - [A peer from after the backup stopped a restored network](later-peer-after-restore.md)
+- [A failed put inherited the lead of unused reservations](lead-of-an-unused-reservation.md)
 - [A put was reported as saved after it had expired in its commit wait](lifetime-in-commit-wait.md)
 - [A put with a lifetime is saved already expired (U14)](lifetime-saved-expired.md)
 - [A list from another side of a partition shrank a group](list-from-another-side.md)
 - [Tests that were loosened after a failure (K40)](loosened-tests.md)
 - [A client with a lossy link could not read from a bare quorum](lossy-link-and-bare-quorum.md)
+- [A power loss hid a restore in place](marker-after-a-power-loss.md)
 - [A client's minimum version blocked a key (U30)](minimum-version-without-record.md)
 - [A partition let the arbiter and the supervisor each recover one side (U1)](minority-recovery.md)
 - [Groups with members of 770dcd6 were not recovered](mixed-version-recovery.md)
 - [Public members throttled each other to 8 kB/s in a recovery](mutual-throttling.md)
+- [Members without evidence ended the wait of a replaced quorum](newcomers-of-a-replaced-quorum.md)
 - [Old members served beside a reopened range (U17)](old-members-after-reopening.md)
 - [Colluders can use an old origin, and a group can ignore its order (K31)](old-origins-and-ignored-orders.md)
 - [The unreachable minority got the range in a one-way partition (U3)](one-way-partition.md)
 - [`ring recover` counted the promises of the wrong configuration](operator-threshold-of-another-size.md)
+- [A key revocation stranded a recovery order that lacked promises](order-of-a-revoked-key.md)
 - [Overload and the 2 s promise: what stays open (K14, K15, K16, K33)](overload-limits.md)
 - [A stall of 4 s made a client pause for 20 s more](pause-after-a-stall.md)
 - [Without bootstrap peers, a peer that had missed a key replacement stayed cut off](peer-misses-key-replacement.md)
+- [A peer that had missed a new key and a new bootstrap list stayed cut off](peer-that-missed-a-key-and-its-bootstrap-list.md)
 - [A planned key replacement failed lookups for 5 minutes (U25)](planned-key-replacement.md)
 - [A probe kept the timeout of one peak of the load](probe-timeout-at-a-load-peak.md)
 - [CI checked the promises only with quorum reads and without partitions (K39)](promise-check-in-ci.md)
+- [A recovery could make a proof that nobody can decode](proof-too-long-after-recoveries.md)
+- [A claim after an outage of all relays came too late, or lasted for good](provisional-claims.md)
+- [A put went without its ballot if that range was full](put-without-its-ballot.md)
 - [A read that spans a recovery waits until its timeout](read-across-a-recovery.md)
 - [A retry never fetched the newer version (K12)](read-never-fetches-newer-version.md)
 - [`/health/ready` succeeded before the peer voted](ready-before-catch-up.md)
@@ -106,7 +119,9 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A relative `cache_dir` starts at the working directory](relative-cache-directory.md)
 - [A relay reveals the address of a linked peer (K28)](relay-reveals-addresses.md)
 - [`ring reopen` discarded a recoverable range, or took effect late (U16)](reopen-discarded-recoverable-range.md)
+- [A reopening took effect before the members had noticed their silence](reopening-before-members-notice.md)
 - [After a key revocation, a reopening discarded a recoverable range](reopening-before-the-first-list.md)
+- [A repeated reservation made a mixed arbiter exhaust its list](repeated-reservation.md)
 - [Replayed nonces made certified reads fall back](replayed-nonces.md)
 - [The next sequence went back after a restart](reservation-after-restart.md)
 - [Restarted survivors of a recovery waited for the newcomers' copies](restart-during-recovery-copies.md)
@@ -156,6 +171,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [One departure stopped the copies of a minority recovery](survivor-leaves-during-copies.md)
 - [A test lost its supervisor's port (K41)](test-port-race.md)
 - [Tests that failed on other seeds (K41)](tests-that-failed-by-chance.md)
+- [Writes with a lifetime never finished on a slow uplink](time-queries-on-a-slow-uplink.md)
 - [A burst of writes with an expiry crashes the client](time-query-burst.md)
 - [Tombstones filled a range (U41)](tombstone-backlog.md)
 - [A tunnelled datagram exceeded the minimum MTU of IPv6 (K37)](tunnel-mtu.md)
@@ -168,6 +184,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A new key did not spread while the only group was lost](update-without-running-members.md)
 - [The upgrade discarded the identities of repaired stores (U12)](upgrade-of-repaired-stores.md)
 - [Puts that waited behind abandoned ballots blocked other names](wait-holds-write-window.md)
+- [A restored supervisor ended its wait before the peers could reach it](wait-of-a-restored-supervisor.md)
 - [The idle traffic of a watch grows (U49)](watch-idle-traffic.md)
 - [A watch vouched for an old state for minutes (U18)](watch-keeps-old-state.md)
 - [Ended watches counted against the quota (U44)](watch-quota.md)

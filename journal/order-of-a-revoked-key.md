@@ -11,4 +11,5 @@ The first version took the operator's new threshold, which could have lowered it
 
 **Cost.** One small entry for each range that has had an order.
 
-**Not covered:** an order that the supervisor's directory lacks (`TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange`). By reading, so are one that 770dcd6 has signed, and one that also replaces a handoff or an earlier order.
+**Not covered:** an order that the supervisor's directory lacks (`TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange`). By reading, so is one that also replaces a handoff or an earlier order.
+The next model tester showed two more on real processes, for which we had no time: 770dcd6 has signed the order, or the member that had missed it restarts during the first `ring recover`. The order is signed again only once, and its promisers keep the revoked signature.

@@ -14,4 +14,6 @@ Unaffected clients kept their limits with both kinds of read. They did with buil
 | `growth` | 16 to 160 to 40 peers, groups of 16, seed 1, quorum reads | 14,445 |
 | `supervisor_outage_8h` | 128 peers, seed 1, quorum reads, stopped after 7 hours | 44,607 |
 
+**One stuck client.** A model reviewer ran two networks of the promise check on two cores. With certified reads and at most f faults, one daemon failed 40 gets in 48 s, and the others none. Nobody traced it.
+
 **K23 and K34** were not run. A supervisor with a million peers exceeds what a test in CI can have, and the 1,000 machines for 50,000 peers were not available.
