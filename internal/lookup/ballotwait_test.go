@@ -246,3 +246,18 @@ func TestFailedPutInheritsNoLeadFromReservationsBeforeARestart(t *testing.T) {
 		require.False(t, isMisordered, "the failed put outranks the later one")
 	})
 }
+
+func TestPutWaitsBehindAnUnusedReservationAfterManyOtherNames(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	c.reserveSequence(writer, stored.Key())
+	for index := range maxOwnSequences {
+		c.reserveSequence(writer, record.DeriveKey(c.owner.ID(), fmt.Sprint("other", index)))
+	}
+	outcome := c.runPut(writer, record.Record{Name: stored.Name}, WriteOptions{})
+	require.Empty(t, outcome.attempts, "the put has inherited the lead of the reservation")
+	require.ErrorContains(t, outcome.err, "reserved sequence")
+}

@@ -68,7 +68,7 @@ type Client struct {
 	// puts holds the unfinished Put operations of each key, oldest first.
 	puts map[keyspace.Key][]*put
 	// reservations holds the highest sequence of each key that was reserved or passed to Write, until it is stored.
-	reservations *lru.Cache[keyInEra, uint64]
+	reservations *lru.Cache[keyInEra, reservedSequence]
 	sent         sentSequences
 	ownSequences *lru.Cache[keyspace.Key, ownSequence]
 	// residueSalt is zero until deriveResidue draws it.
@@ -85,7 +85,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
-		reservations: lru.New[keyInEra, uint64](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}, attempted: map[keyInEra]record.Version{}},
+		reservations: lru.New[keyInEra, reservedSequence](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}, attempted: map[keyInEra]record.Version{}},
 		ownSequences: lru.New[keyspace.Key, ownSequence](maxOwnSequences), puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
 	}
 	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}

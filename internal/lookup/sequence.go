@@ -198,7 +198,7 @@ func (r *reservation) finishQuery(err error) {
 func (r *reservation) findKnown() uint64 {
 	c, slot := r.client, keyInEra{r.key, r.seen.era}
 	reserved, _ := c.reservations.Get(slot)
-	return max(r.seenSequence, reserved, c.sent.highest[slot])
+	return max(r.seenSequence, reserved.sequence, c.sent.highest[slot])
 }
 
 // measureExcess returns how many milliseconds known is beyond the reach of the random steps, or zero
@@ -247,6 +247,13 @@ type ownSequence struct {
 	hasBallot bool
 }
 
+// reservedSequence is an entry of Client.reservations.
+type reservedSequence struct {
+	sequence uint64
+	// isChosenWithoutBallot is false for a sequence from a caller's record or from the log.
+	isChosenWithoutBallot bool
+}
+
 // reserveNext returns a sequence above known, if its era has one. It follows the clock, so that it
 // also outranks the failed writes of other clients, which the quorum may not know.
 func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error) {
@@ -257,15 +264,16 @@ func (r *reservation) reserveNext(known uint64, hasBallot bool) (Proposal, error
 	if sequence == known {
 		return Proposal{}, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, known)
 	}
-	r.client.markReserved(r.key, sequence)
+	r.client.addReservation(r.key, reservedSequence{sequence, !hasBallot})
 	r.client.ownSequences.Add(r.key, ownSequence{sequence, hasBallot})
 	return Proposal{Sequence: sequence}, nil
 }
 
 // isUnsentReservation reports whether this process has chosen sequence without a ballot, and has neither sent nor read a record with it.
 func (r *reservation) isUnsentReservation(sequence uint64) bool {
-	own, _ := r.client.ownSequences.Peek(r.key)
-	return own == ownSequence{sequence: sequence} && sequence > max(r.seenSequence, r.client.sent.highest[newKeyInEra(r.key, sequence)])
+	slot := newKeyInEra(r.key, sequence)
+	reserved, _ := r.client.reservations.Peek(slot)
+	return reserved.isChosenWithoutBallot && reserved.sequence == sequence && sequence > max(r.seenSequence, r.client.sent.highest[slot])
 }
 
 // chooseSequence adds a step to known or the clock. Its random part and residue keep two clients from choosing the same number.
@@ -319,15 +327,20 @@ func convertToSequence(wallTime time.Time) uint64 {
 
 // markReserved makes later reservations of key outrank sequence, unless it is that of a revocation.
 func (c *Client) markReserved(key keyspace.Key, sequence uint64) {
-	if reserved, _ := c.reservations.Get(newKeyInEra(key, sequence)); sequence > reserved && sequence != record.RevocationSequence {
-		c.reservations.Add(newKeyInEra(key, sequence), sequence)
+	c.addReservation(key, reservedSequence{sequence: sequence})
+}
+
+func (c *Client) addReservation(key keyspace.Key, next reservedSequence) {
+	slot := newKeyInEra(key, next.sequence)
+	if reserved, _ := c.reservations.Get(slot); next.sequence > reserved.sequence && next.sequence != record.RevocationSequence {
+		c.reservations.Add(slot, next)
 	}
 }
 
 // markCovered records that a quorum holds e or a newer version, which every later read finds.
 func (c *Client) markCovered(e entry) {
 	slot := newKeyInEra(e.key, e.record.Sequence)
-	if reserved, _ := c.reservations.Peek(slot); reserved <= e.record.Sequence {
+	if reserved, _ := c.reservations.Peek(slot); reserved.sequence <= e.record.Sequence {
 		c.reservations.Remove(slot)
 	}
 	c.sent.removeUpTo(SentSequence{e.key, e.record.Sequence})
