@@ -261,3 +261,45 @@ func TestPutWaitsBehindAnUnusedReservationAfterManyOtherNames(t *testing.T) {
 	require.Empty(t, outcome.attempts, "the put has inherited the lead of the reservation")
 	require.ErrorContains(t, outcome.err, "reserved sequence")
 }
+
+func TestKnownBugUsedReservationsStarveAPutOfANameThatIsAhead(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	setLoopbackDelay(append(members, writer)...)
+	sequence := c.reserveSequence(writer, stored.Key())
+	outcome := c.startPut(writer, c.owner, record.Record{Name: stored.Name}, WriteOptions{})
+	c.RunFor(clockWaitMargin / 10)
+	for !outcome.isDone {
+		// Each publication falls between two reads of the put.
+		c.RunFor(2*clockWaitMargin + clockWaitMargin/10)
+		require.NoError(t, c.write(writer, c.signValue(stored.Name, sequence)))
+		sequence = c.reserveSequence(writer, stored.Key())
+	}
+	require.NoError(t, c.write(writer, c.signValue(stored.Name, sequence)))
+	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, outcome.err) })
+	require.Empty(t, outcome.attempts)
+}
+
+func TestKnownBugUnsentWriteOfAReservationDelaysAPutOfANameThatIsAhead(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members))
+	stored := c.signValue("pointer", convertToSequence(c.WallTime().Add(time.Hour)))
+	c.storeRecord(stored, members)
+	sequence := c.reserveSequence(writer, stored.Key())
+	signed := c.sign(record.Record{Name: stored.Name, Sequence: sequence, ExpiresAt: uint64(c.WallTime().Add(time.Minute).Unix())})
+	require.ErrorIs(t, await(c, func(onDone func(error)) {
+		writer.client.Write([]*record.Record{signed}, WriteOptions{RequiresLive: true, Timeout: time.Second}, onDone)
+		for _, p := range members {
+			p.Pause()
+			c.After(3*time.Second, p.Resume)
+		}
+	}), ErrUnavailable)
+	c.RunFor(3 * time.Second)
+	outcome := c.runPut(writer, record.Record{Name: stored.Name}, WriteOptions{})
+	knownbug.ExpectFailure(t, "unavailable: key .*reserved sequence", func(t require.TestingT) { require.NoError(t, outcome.err) })
+	require.Empty(t, outcome.attempts)
+}

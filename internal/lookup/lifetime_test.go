@@ -249,3 +249,21 @@ func TestFaultyMemberSpreadsNoExpiredValueOfAPausedPut(t *testing.T) {
 		require.Zero(t, countHolders(members, outcome.attempts[0]), "repair will spread the expired value")
 	})
 }
+
+// The time query takes 8 s, and 10 s of the lifetime remain for a commit wait of 4 s.
+func TestKnownBugLiveRecordFailsInItsCommitWaitAfterASlowTimeQuery(t *testing.T) {
+	c := newCluster(t)
+	members := c.addMembers(4)
+	writer := c.addReader(c.startGroup("*", 1, members, setCommitWait))
+	signed := c.sign(record.Record{Name: "presence", Sequence: 1, ExpiresAt: uint64(c.WallTime().Add(18 * time.Second).Unix())})
+	err := await(c, func(onDone func(error)) {
+		writer.client.Write([]*record.Record{signed}, WriteOptions{RequiresLive: true, Timeout: time.Minute}, onDone)
+		for _, p := range members {
+			p.Pause()
+			c.After(8*time.Second, p.Resume)
+		}
+	})
+	c.requireRecord(writer, signed)
+	require.True(t, isLiveAt(signed, c.WallTime().Add(time.Second)))
+	knownbug.ExpectFailure(t, "lifetime ends during the commit wait", func(t require.TestingT) { require.NoError(t, err) })
+}
