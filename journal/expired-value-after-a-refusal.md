@@ -13,6 +13,10 @@ A plain refusal by an unmeasured member would have been smaller. But in a new ne
 The first query of a signed record had the same fault from the start, and one member of 770dcd6 then stored the record. So before each send, a write repeats a query of over 2 s unless the record outlasts that duration too.
 `TestSlowTimeQueryOfARefusedPutStoresNoExpiredValue` and `TestSignedRecordIsSentAfterASlowTimeQueryOnlyIfItIsLive` failed before, and the tester's two scripts pass.
 
+**An open regression of that repair,** found by another model tester on real processes. With certified reads, a write with a lifetime of 20 s whose time query took 8 to 10 s failed with an unknown outcome, although it was stored and live.
+`startCommitWait` adds the query's duration to the commit wait and fails, but `reviewLifetime` measures again only if the duration alone exceeds the remaining lifetime. No fix was built, for lack of time
+(`TestKnownBugLiveRecordFailsInItsCommitWaitAfterASlowTimeQuery`).
+
 **Cost.** The first put with a lifetime after a member's start waits for one more query there, for at most 4 s. A refused put makes one query for each round, which concurrent puts share.
 With 7 of 16 members two hours fast, a model tester measured a median of 4.2 to 6.5 s for 100 concurrent puts with a lifetime, against 1.7 to 2.4 s before (one run).
 

@@ -7,12 +7,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
@@ -72,4 +74,24 @@ func TestConditionalWriteOfASignedRecordBelowItsBaseFails(t *testing.T) {
 	target := "/v1/records/" + key.Owner().String() + "/list?if_newer=succeed"
 	etag := a.expect(t, 200, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: 3}), nil}).header.Get("ETag")
 	a.expect(t, 409, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: 2}), []string{"If-Match", etag}})
+}
+
+func TestKnownBugFailedPreconditionDelaysAPutOfANameThatIsAhead(t *testing.T) {
+	a, key := newAPITest(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
+	device, err := peer.Start(a.network.Network, peer.Options{DataDirectory: t.TempDir(), APIAddress: httpapi.DefaultAddress, APIKey: key, ClientOnly: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, device.Close()) })
+	a.URL, a.Token = device.API()
+	address := key.Owner().String() + "/list"
+	publish := func(sequence uint64, header ...string) call {
+		return call{"putSignedRecord", "/v1/records/" + address, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: sequence}), header}
+	}
+	// A sequence counts 256 for each Unix millisecond.
+	a.expect(t, 200, publish(uint64(time.Now().Add(time.Hour).UnixMilli())*256))
+	next := decodeJSON[struct {
+		Sequence uint64 `json:"sequence,string"`
+	}](t, a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address}).body)
+	a.expect(t, 412, publish(next.Sequence, "If-None-Match", "*"))
+	status, _, body := callDevice(t, device, http.MethodPut, "value", http.Header{})
+	knownbug.ExpectFailure(t, "unavailable: .*timeout", func(t require.TestingT) { require.Equal(t, http.StatusOK, status, body) })
 }
