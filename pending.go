@@ -13,12 +13,11 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// PendingWrite is a write in progress. It is first stored: a quorum has it on disk. After the commit
-// wait of its group, which lasts a few seconds at most, it is saved: every read finds it.
+// PendingWrite is a write in progress. It is saved once a quorum has it on disk: every read then finds it.
 // The methods are safe for concurrent use, and return when the context of the write ends.
 type PendingWrite struct {
-	stored, finished chan struct{}
-	// savedAt is set before stored is closed, and err before finished is closed.
+	finished chan struct{}
+	// savedAt and err are set before finished is closed.
 	savedAt time.Time
 	err     error
 
@@ -26,20 +25,10 @@ type PendingWrite struct {
 	sent  []*record.Record
 }
 
-// Stored waits until a quorum has the write on disk, and returns its record, or the first one sent.
-// The write then becomes saved even if the process exits, and a write that depends on it may start.
-func (w *PendingWrite) Stored() (*Record, error) {
-	select {
-	case <-w.stored:
-	case <-w.finished:
-	}
-	if !w.isStored() {
-		return nil, w.err
-	}
-	return w.getRecord(), nil
-}
+// Stored is the same as [PendingWrite.Saved].
+func (w *PendingWrite) Stored() (*Record, error) { return w.Saved() }
 
-// Saved waits until every read finds the write or a newer version, and returns the record of Stored.
+// Saved waits until every read finds the write or a newer version, and returns its record, or the first one sent.
 func (w *PendingWrite) Saved() (*Record, error) {
 	if <-w.finished; w.err != nil {
 		return nil, w.err
@@ -47,17 +36,8 @@ func (w *PendingWrite) Saved() (*Record, error) {
 	return w.getRecord(), nil
 }
 
-// SavedAt returns when the write is saved. Call it only after Stored has succeeded.
+// SavedAt returns when the write was saved. Call it only after Saved or Stored has succeeded.
 func (w *PendingWrite) SavedAt() time.Time { return w.savedAt }
-
-func (w *PendingWrite) isStored() bool {
-	select {
-	case <-w.stored:
-		return true
-	default:
-		return false
-	}
-}
 
 func (w *PendingWrite) listSent() []*record.Record {
 	w.mutex.Lock()
@@ -78,11 +58,6 @@ func (w *PendingWrite) addSent(r *record.Record) {
 	w.sent = append(w.sent, r)
 }
 
-func (w *PendingWrite) markStored(commitWait time.Duration) {
-	w.savedAt = time.Now().Add(commitWait)
-	close(w.stored)
-}
-
 func newFailedWrite(err error) *PendingWrite {
 	w := &PendingWrite{finished: make(chan struct{}), err: err}
 	close(w.finished)
@@ -94,10 +69,10 @@ type writeStarter func(client *lookup.Client, options lookup.WriteOptions, onDon
 
 // startWrite runs start after that of every earlier call. operation and subject describe an error.
 func (c *Client) startWrite(ctx context.Context, operation string, subject any, start writeStarter) *PendingWrite {
-	w := &PendingWrite{stored: make(chan struct{}), finished: make(chan struct{})}
+	w := &PendingWrite{finished: make(chan struct{})}
 	ctx, timeout, cancel := limitContext(ctx)
 	running := daemon.Begin(ctx, c.getDaemon(), func(n *node.Node, finish func(hasFinished bool, err error)) env.Cancel {
-		options := lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, OnStored: w.markStored, CheckCancelled: func() error { return daemon.CheckCancelled(ctx) }}
+		options := lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, CheckCancelled: func() error { return daemon.CheckCancelled(ctx) }}
 		return start(n.Client, options, func(err error) { finish(true, err) })
 	})
 	go func() {
@@ -107,11 +82,7 @@ func (c *Client) startWrite(ctx context.Context, operation string, subject any, 
 		if !hasFinished && (len(w.listSent()) > 0 || running.MayBeRunning) {
 			err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 		}
-		if err == nil {
-			// The commit wait counts from the start of the event loop's turn, and savedAt from a later moment in it.
-			time.Sleep(time.Until(w.savedAt))
-		}
-		w.err = wrapError(operation, subject, err)
+		w.savedAt, w.err = time.Now(), wrapError(operation, subject, err)
 	}()
 	return w
 }

@@ -60,13 +60,8 @@ func (r Result) MarshalJSON() ([]byte, error) {
 	return json.Marshal(fields)
 }
 
-type quorumContextKey struct{}
-
-// WithQuorum returns a context whose reads ask a quorum of members. They cost more, but rely on no
-// clock, and also find writes that are stored and not yet saved. A read and a later put are not atomic.
-func WithQuorum(ctx context.Context) context.Context {
-	return context.WithValue(ctx, quorumContextKey{}, true)
-}
+// WithQuorum returns ctx, because every read asks a quorum of members.
+func WithQuorum(ctx context.Context) context.Context { return ctx }
 
 // Get returns the latest saved version at address, or a newer one whose write is in progress.
 // ErrNotFound is as reliable as a value: a quorum has confirmed it. With ErrDeleted and
@@ -111,7 +106,7 @@ func (c *Client) GetBlobAt(ctx context.Context, address BlobAddress) (*Record, e
 func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
 	ctx, timeout, cancel := limitContext(ctx)
 	defer cancel()
-	options := lookup.GetOptions{Timeout: timeout, Quorum: ctx.Value(quorumContextKey{}) != nil}
+	options := lookup.GetOptions{Timeout: timeout}
 	if trace := findTracer(ctx); trace != nil {
 		var disable func()
 		options.Trace, disable = makeRevocable(trace)

@@ -39,7 +39,7 @@ func applyOptions(options []PutOption) (chosen expiry, err error) {
 // WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
 // It needs no correct local clock. The minimum is one second, and zero means never. The lifetime counts
 // from a moment during the call, and the write fails with ErrUnavailable if it ends before the value is
-// saved. A lifetime that is shorter than the commit wait therefore allows only [PendingWrite.Stored] to succeed.
+// saved.
 func WithLifetime(lifetime time.Duration) PutOption {
 	return func(e *expiry) { *e = expiry{lifetime: lifetime} }
 }

@@ -40,8 +40,6 @@ type Options struct {
 	// PeerCount is 1 to 64 and defaults to 4. All peers form one group, which needs more than
 	// two thirds of them.
 	PeerCount int
-	// CommitWait is the time from stored to saved: zero, or 1 to 6 seconds as with certified reads.
-	CommitWait time.Duration
 	// Logger receives the diagnostics of all processes. The default discards them.
 	Logger *slog.Logger
 }
@@ -88,14 +86,14 @@ func Start(ctx context.Context, options Options) (*Network, error) {
 		return nil, fmt.Errorf("start test network: %w", err)
 	}
 	n := &Network{File: filepath.Join(directory, "network.toml"), directory: directory, logger: options.Logger}
-	if err := n.start(ctx, peerCount, options.CommitWait); err != nil {
+	if err := n.start(ctx, peerCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("start test network: %w", err), n.Close())
 	}
 	return n, nil
 }
 
-func (n *Network) start(ctx context.Context, peerCount int, commitWait time.Duration) error {
-	if err := n.startSupervisor(peerCount, commitWait); err != nil {
+func (n *Network) start(ctx context.Context, peerCount int) error {
+	if err := n.startSupervisor(peerCount); err != nil {
 		return err
 	}
 	for index := range peerCount {
@@ -118,7 +116,7 @@ func (n *Network) start(ctx context.Context, peerCount int, commitWait time.Dura
 	return nil
 }
 
-func (n *Network) startSupervisor(peerCount int, commitWait time.Duration) error {
+func (n *Network) startSupervisor(peerCount int) error {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return err
@@ -128,7 +126,6 @@ func (n *Network) startSupervisor(peerCount int, commitWait time.Duration) error
 		Supervisor: ring.Contact{ID: key.ID(), Address: socket.LocalAddr().(*net.UDPAddr).AddrPort()},
 		GroupSize:  ring.MaxGroupSize, GenesisPeers: peerCount, Timing: netfile.LocalTiming(),
 	}
-	network.Timing.CertificateLifetime = commitWait
 	_, _ = rand.Read(network.ID[:]) // It never returns an error.
 	if err := errors.Join(netfile.Save(n.File, network), daemon.InitNetwork(directory, network.ID, key)); err != nil {
 		return errors.Join(err, socket.Close())

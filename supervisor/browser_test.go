@@ -20,8 +20,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen"
-	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/supervisor"
 )
 
@@ -84,13 +82,6 @@ func (b *browser) saveScreenshot(name string) {
 
 func TestOutageAndRecoveryInBrowser(t *testing.T) {
 	d := startDeployment(t, supervisor.Genesis{GroupSize: 4, GenesisPeers: 8, GenesisDepth: 2})
-	// The peers advertise certification only if their network file has a lifetime.
-	file, err := netfile.Read(d.networkFile)
-	require.NoError(t, err)
-	file.Timing.CertificateLifetime = "3.5s"
-	require.NoError(t, file.Write(d.networkFile))
-	d.network, err = pollen.LoadNetwork(d.networkFile)
-	require.NoError(t, err)
 	b := startBrowser(d)
 	b.openPage("wrong")
 	b.waitForText("body:has(#content[hidden]):has(#network:empty) #error", "The token is missing or wrong")
@@ -103,7 +94,7 @@ func TestOutageAndRecoveryInBrowser(t *testing.T) {
 	b.waitForText(`circle[transform="rotate(180)"]`, "11*: ok")
 	b.waitForText("#ranges", "10*\tok\t4 of 4")
 	b.waitForText("#counters", "Registered peers\n8")
-	b.waitForText("#builds", " +certify +shrink\n8")
+	b.waitForText("#builds", " +shrink\n8")
 
 	d.stopPeers()
 	b.waitForText("#summary.unavailable", "Ranges: 4 unavailable.")

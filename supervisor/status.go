@@ -46,7 +46,7 @@ type Group struct {
 
 	// Era is zero until the range is reopened, and increases with each reopening.
 	Era uint16 `json:"era"`
-	// Features are the optional features that the group has turned on, such as "certify".
+	// Features are the optional features that the group has turned on.
 	Features []string `json:"features"`
 	// Health is "ok", "degraded", "unknown", "read_only" or "unavailable", from probes of the members.
 	Health string `json:"health"`

@@ -44,22 +44,22 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 // That wait causes the retry delay and part of the load signal. The load signal alone prevents a collapse.
 func TestMutationThatIgnoresTheWaitForTheProcessorCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, "3.5s", buildMutant(t, "internal/overload/meter.go", "min(delay, 3*average+4*usualDelay)", "0"))
+	checkOverload(t, buildMutant(t, "internal/overload/meter.go", "min(delay, 3*average+4*usualDelay)", "0"))
 }
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, "0", buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))
+	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))
 }
 
-// checkOverload expects the product to pass an overload with certificateLifetime, and mutant to collapse. The speed of the
+// checkOverload expects the product to pass an overload, and mutant to collapse. The speed of the
 // core follows the product's cost, so that the scenario stays an overload as the product gets cheaper.
-func checkOverload(t *testing.T, certificateLifetime, mutant string) {
+func checkOverload(t *testing.T, mutant string) {
 	t.Helper()
 	const demandPercent, seedCount = 100, 3
 	simulateOverload := func(expectedCode int, program string, seed int, slowdown float64) report.Report {
 		return simulateAndExpect(t, expectedCode, program, "testdata/overload.toml",
-			"--certificate-lifetime", certificateLifetime, "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
+			"--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
 	}
 	slowdown := demandPercent / float64(simulateOverload(0, testnetPath, 1, 1).Machines.CPUPercent.P50)
 	for seed := range seedCount {

@@ -17,13 +17,9 @@ import (
 
 // readKindFlag lets one scenario file cover both kinds of read.
 type readKindFlag struct {
-	CertificateLifetime *time.Duration `placeholder:"T" help:"Certificate lifetime, instead of the scenario's: 3.5s for certified reads, or 0 for quorum reads."`
 }
 
 func (f readKindFlag) applyReadKind(s *scenario.Scenario) error {
-	if f.CertificateLifetime != nil {
-		s.Pollen.CertificateLifetime = *f.CertificateLifetime
-	}
 	return s.Override(0, nil)
 }
 

@@ -39,12 +39,10 @@ func listFileNames(t *testing.T, directory string) (names []string) {
 
 func TestRunToleratesColluders(t *testing.T) {
 	t.Parallel()
-	for _, certificateLifetime := range []string{"0", "3.5s"} {
-		directory := t.TempDir()
-		runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--certificate-lifetime", certificateLifetime, "--dir", directory)
-		assert.Equal(t, []string{"history.jsonl", "processes.log", "report.json"}, listFileNames(t, directory))
-		runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
-	}
+	directory := t.TempDir()
+	runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--dir", directory)
+	assert.Equal(t, []string{"history.jsonl", "processes.log", "report.json"}, listFileNames(t, directory))
+	runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
 }
 
 // buildMutant returns a pollen-testnet with one replacement in the file at path, below the module root.

@@ -54,20 +54,12 @@ func (f writeFlags) saveRecord(ctx context.Context, start writeStarter) error {
 		return err
 	}
 	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		pending := start(ctx, client, key)
-		written, err := pending.Stored()
+		written, err := start(ctx, client, key).Saved()
 		if err != nil {
 			return err
 		}
-		remaining := max(time.Until(pending.SavedAt())+time.Millisecond-1, 0).Milliseconds()
-		if remaining > 0 {
-			printProgress("stored; every read finds it in %d ms", remaining)
-		}
 		if f.Wait == "stored" {
-			return f.printReceipt(written, savedInField{&remaining})
-		}
-		if _, err := pending.Saved(); err != nil {
-			return err
+			return f.printReceipt(written, savedInField{new(int64)})
 		}
 		return f.printReceipt(written, savedInField{})
 	})

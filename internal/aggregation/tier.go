@@ -115,18 +115,6 @@ func (c *Client) suggestAggregators(key keyspace.Key, tier message.Tier, count i
 	return &message.KeyHot{Tier: tier, Aggregators: c.findTierRoutes(key, tier).suggestMembers(count)}
 }
 
-// SuggestCaches names up to count peers that can cache the certified replies of key. The caches of
-// message.TierRoot are the monitors of one group: each fetches every certificate, so more would save
-// nothing until those are full.
-func (c *Client) SuggestCaches(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
-	t := c.findTierRoutes(key, tier)
-	if tier == message.TierRoot {
-		c.router.NoteHotKey()
-		t = c.findFirstRoutes(key, tier, 1)
-	}
-	return &message.KeyHot{Tier: tier, Aggregators: t.suggestMembers(count)}
-}
-
 // suggestMembers returns up to count random aggregators, and searches for an outdated route of t.
 func (t tierRoutes) suggestMembers(count int) []ring.Member {
 	if c := t.client; len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {

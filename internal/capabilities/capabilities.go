@@ -11,12 +11,10 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// Set has one bit for each optional feature. A bit is never reused.
+// Set has one bit for each optional feature. A bit is never reused, and bit 0 is retired.
 type Set uint64
 
 const (
-	// Certify is the ability to sign and serve state certificates.
-	Certify Set = 1 << 0
 	// Shrink is the ability to pass any number of departed candidates before a group shrinks.
 	Shrink Set = 1 << 1
 )
@@ -30,7 +28,7 @@ var (
 	// version is set by the linker.
 	version string
 
-	names          = map[Set]string{Certify: "certify", Shrink: "shrink"}
+	names          = map[Set]string{Shrink: "shrink"}
 	versionPattern = regexp.MustCompile(`^[\w.+()/-]+$`)
 )
 

@@ -31,10 +31,10 @@ func TestRegistrationOfOlderAndNewerBuildsDecodes(t *testing.T) {
 		return decoded.(*message.Registration).Build
 	}
 	puzzle := admission.Puzzle{Work: admission.MinWork}
-	newer := capabilities.Build{Version: "v9.0.0-rc.1+build", Capabilities: capabilities.Certify | 1<<40}
+	newer := capabilities.Build{Version: "v9.0.0-rc.1+build", Capabilities: capabilities.Shrink | 1<<40}
 	encoded := message.Encode(&message.Registration{Puzzle: puzzle, Build: newer})
 	require.Equal(t, newer, decodeBuild(append(encoded, "appended field"...)))
-	require.Equal(t, []string{"certify", "bit40"}, newer.Capabilities.ListNames())
+	require.Equal(t, []string{"shrink", "bit40"}, newer.Capabilities.ListNames())
 	require.Zero(t, decodeBuild(encoded[:len(encoded)-len(wire.Encode(&newer))]))
 	for _, version := range []string{"", "a\n", "\x1b[2J", "\xff"} {
 		require.Equal(t, "unknown", decodeBuild(message.Encode(&message.Registration{Puzzle: puzzle, Build: capabilities.Build{Version: version}})).Version)

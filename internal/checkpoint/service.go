@@ -19,7 +19,6 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/store"
 )
 
 // maxEarlySignatures limits the signatures that wait for the local peer to learn of their handoff.
@@ -40,7 +39,6 @@ type Service struct {
 	options         Options
 	handoffs        map[message.Scope]*handoff
 	earlySignatures *lru.Cache[earlySignatureKey, *message.CheckpointSignature]
-	observer        func(*ring.Config, store.Index)
 }
 
 type earlySignatureKey struct {
@@ -50,7 +48,7 @@ type earlySignatureKey struct {
 
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
-	s := &Service{options, map[message.Scope]*handoff{}, lru.New[earlySignatureKey, *message.CheckpointSignature](maxEarlySignatures), nil}
+	s := &Service{options, map[message.Scope]*handoff{}, lru.New[earlySignatureKey, *message.CheckpointSignature](maxEarlySignatures)}
 	rpc.Handle(options.Sync.Mux, s.handleProposal)
 	rpc.Handle(options.Sync.Mux, s.handleSignature)
 	rpc.Handle(options.Sync.Mux, s.handleRequest)

@@ -51,19 +51,11 @@ func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) e
 		}
 	})
 	subscriber = func() {
-		if s.observer != nil {
-			s.observer(successor, h.stored.index)
-		}
 		unsubscribe()
 		onDone()
 	}
 	t.subscribers = append(t.subscribers, &subscriber)
 	return unsubscribe
-}
-
-// SetObserver makes each TakeOver pass the index of its checkpoint to observer, before its onDone.
-func (s *Service) SetObserver(observer func(successor *ring.Config, index store.Index)) {
-	s.observer = observer
 }
 
 // schedulePoll asks random members for a checkpoint, in case the collector does not send one.

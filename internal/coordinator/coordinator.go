@@ -162,7 +162,6 @@ func New(options Options) (*Supervisor, error) {
 		return nil, err
 	}
 	nat.ServeDialBacks(e, s.Transport, mux)
-	s.serveCertifiedReads(mux)
 	if options.OnNetworkUpdate != nil {
 		s.spreadNetworkUpdates(mux, options.OnNetworkUpdate)
 	}

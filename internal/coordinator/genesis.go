@@ -20,8 +20,6 @@ type genesis struct {
 	isAllowed, isDrawing bool
 	// dueAt is zero until enough peers are registered.
 	dueAt time.Duration
-	// createOrigin gives the first groups a time origin for their certificates.
-	createOrigin func()
 }
 
 // ConfirmGenesis lets a copy of the store of a new network create the ring. It fails for any other store.
@@ -84,7 +82,6 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 	s.store.MarkOriginal()
 	s.store.Sync(func() {
 		s.registryCounts = s.registry.CountEntries(s.env.Now())
-		s.genesis.createOrigin()
 		s.env.Logger().Info("ring created", "group_count", len(configs), "peer_count", s.registryCounts.PeerCount)
 		for _, config := range configs {
 			s.publishConfig(config)
@@ -98,7 +95,6 @@ func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.En
 	for _, entry := range entries {
 		config.Members = append(config.Members, entry.Contact.ToMember())
 	}
-	config.SetCertificateLifetime(s.chooseCertificateLifetime(config))
 	return config
 }
 

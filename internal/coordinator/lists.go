@@ -96,7 +96,7 @@ func (s *Supervisor) isListDue(g *group) bool {
 	case g.list == nil:
 		// After the revocation of a key, the group has no list for its recovery.
 		return config.ReplacementCount >= earlyRenewalCount || g.health.diagnosis.Health == HealthUnavailable
-	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number, s.hasLostFeature(g):
+	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
 		return true
 	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
 		return true
@@ -176,7 +176,7 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 			s.setHistoryStart(number)
 		}
 	}
-	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order, CertificateLifetime: s.chooseCertificateLifetime(g.config())}
+	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
 	g.candidates = admission.ArrangeCandidates(entries, size)
 	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {

@@ -281,7 +281,6 @@ func (r *reopening) draftReopening(drawn sample) error {
 	r.draft.Origin, r.draft.Era = ring.OriginReopening, era
 	r.draft.Generation, r.draft.Epoch = generation, lost.Epoch+1
 	r.draft.SplitEpochs, r.draft.Order = lost.SplitEpochs, lost.Order
-	r.draft.InheritCommitWait(lost)
 	return nil
 }
 

@@ -112,9 +112,6 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 		Diagnosis: s.adviseOnStalledHandoff(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
 		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && g.announcedAt == 0,
 	}
-	if config.CertificateLifetime() != 0 {
-		status.Features |= capabilities.Certify
-	}
 	if health := &g.health; health.isInOutage() {
 		status.OutageDuration = new(now - health.outageStartedAt)
 	} else if env.IsRecent(health.outageEndedAt, now, recoveryNoticeDuration) {

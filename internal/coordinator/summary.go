@@ -17,7 +17,6 @@ type summary struct {
 	registeredCount int
 	usage           usage
 	hasUsage        bool
-	canCertify      bool
 }
 
 // refreshSummaries recomputes the summaries of the next few groups.
@@ -32,7 +31,7 @@ func (s *Supervisor) refreshSummaries() {
 }
 
 func (s *Supervisor) refreshSummary(g *group) {
-	g.summary = summary{true, s.countRegistered(g.config()), g.estimateUsage(), len(g.usages) > 0, s.chooseCertificateLifetime(g.config()) != 0}
+	g.summary = summary{true, s.countRegistered(g.config()), g.estimateUsage(), len(g.usages) > 0}
 }
 
 func (s *Supervisor) getSummary(g *group) summary {

@@ -19,7 +19,7 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 	if m.dropped || m.proof == nil || len(m.successors) > 0 {
 		return
 	}
-	input.Statements, input.Values, input.MayVote, input.IsDue = &m.pool, m, m.isOpen() && m.haveOldCertificatesExpired(), m.dueSince != 0
+	input.Statements, input.Values, input.MayVote, input.IsDue = &m.pool, m, m.isOpen(), m.dueSince != 0
 	effects := m.agreement.Step(input)
 	if effects.Decision != nil {
 		m.applyDecision(*effects.Decision)

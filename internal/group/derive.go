@@ -77,7 +77,6 @@ func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *mes
 	// The list of a predecessor ends no term: both halves of a split would take the same candidates.
 	if list.Number > current.ListNumber && list.Prefix == current.Prefix {
 		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
-		a.next.SetCertificateLifetime(list.CertificateLifetime)
 	}
 	a.replaceVacant(proposal.Vacant, replacementLimit)
 	return a

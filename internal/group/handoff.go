@@ -31,8 +31,6 @@ type handoff struct {
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool
-	// openedAt is set by haveOldCertificatesExpired.
-	openedAt time.Duration
 
 	repairer statesync.Repairer
 	// joint is set if the member was open at its freeze, in this process.

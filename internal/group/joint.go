@@ -12,10 +12,10 @@ import (
 // find it, and the successor hands it on like its own writes. spec/joint.pml checks that.
 
 // listJointSlots returns the members of config that may give joint acknowledgements in the handoff to
-// successor. The writer knows only config, so its quorum and commit wait must suffice for both.
+// successor. The writer knows only config, so its quorum must suffice for both.
 func listJointSlots(config, successor *ring.Config) ring.Slots {
 	isOrdinary := successor.Origin == ring.OriginChange || successor.Origin == ring.OriginSplit
-	if !isOrdinary || successor.Size() > config.Size() || successor.CommitWait() > config.CommitWait() || config.IsListExhausted() || successor.IsListExhausted() {
+	if !isOrdinary || successor.Size() > config.Size() || config.IsListExhausted() || successor.IsListExhausted() {
 		return 0
 	}
 	// With hardly any spare members most writes would fail, and only take upload from the repair.

@@ -3,16 +3,12 @@ package group
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
 )
 
 func TestJointSlotsAreAQuorumOfBothConfigurations(t *testing.T) {
@@ -31,12 +27,11 @@ func TestJointSlotsAreAQuorumOfBothConfigurations(t *testing.T) {
 		change   func(*ring.Config)
 		expected ring.Slots
 	}{
-		"8 replacements":     {replaceMembers(8), config.AllSlots() &^ 0xff},
-		"20 replacements":    {replaceMembers(20), 0},
-		"split":              {func(c *ring.Config) { c.Origin = ring.OriginSplit }, config.AllSlots()},
-		"merge":              {func(c *ring.Config) { c.Origin = ring.OriginMerge }, 0},
-		"larger successor":   {func(c *ring.Config) { c.Members = append(c.Members, ring.Member{ID: identity.ID{255}}) }, 0},
-		"longer commit wait": {func(c *ring.Config) { c.SetCertificateLifetime(time.Second) }, 0},
+		"8 replacements":   {replaceMembers(8), config.AllSlots() &^ 0xff},
+		"20 replacements":  {replaceMembers(20), 0},
+		"split":            {func(c *ring.Config) { c.Origin = ring.OriginSplit }, config.AllSlots()},
+		"merge":            {func(c *ring.Config) { c.Origin = ring.OriginMerge }, 0},
+		"larger successor": {func(c *ring.Config) { c.Members = append(c.Members, ring.Member{ID: identity.ID{255}}) }, 0},
 	} {
 		successor := &ring.Config{Origin: ring.OriginChange, Members: slices.Clone(config.Members)}
 		test.change(successor)
@@ -59,21 +54,4 @@ func TestJointAcknowledgementsEndWhenEitherMembershipMovesOn(t *testing.T) {
 		m.joint, m.successors = &replica.Joint{Continuing: 1}, []*view{{member: &membership{state: test.successorState}}}
 		require.Equal(t, test.isJoint, m.findJoint() != nil, name)
 	}
-}
-
-func TestFrozenMemberOmitsOnlyWhatItHasFetched(t *testing.T) {
-	buildIndex := func(sequences ...uint64) (index store.Index) {
-		for position, sequence := range sequences {
-			index = index.With(store.Entry{Key: keyspace.Key{byte(position)}, Version: record.Version{Sequence: sequence}})
-		}
-		return index
-	}
-	m := &membership{view: &view{config: new(ring.Config)}, state: stateFrozen}
-	m.joint, m.frozenIndex = &replica.Joint{Keys: map[keyspace.Key]bool{{3}: true}}, buildIndex(1, 1, 1, 1, 0)
-	// The keys are unchanged, discarded, fetched, jointly acknowledged, and fetched for the first time.
-	manager, stored := &Manager{memberships: []*membership{m}}, buildIndex(1, 0, 2, 2, 1)
-	require.Equal(t, buildIndex(1, 0, 1, 2, 0).Digest(m.config.Prefix), manager.OmitUnacknowledged(m.config, stored).Digest(m.config.Prefix))
-	require.Equal(t, stored.Digest(m.config.Prefix), manager.OmitUnacknowledged(new(ring.Config), stored).Digest(m.config.Prefix), "in the successor")
-	m.joint = nil
-	require.Equal(t, stored.Digest(m.config.Prefix), manager.OmitUnacknowledged(m.config, stored).Digest(m.config.Prefix), "after a restart")
 }

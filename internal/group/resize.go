@@ -188,7 +188,6 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		next.Generation, next.Epoch = max(next.Generation, upper.Generation), max(next.Epoch, upper.Epoch+1)
 		next.Predecessors = append(next.Predecessors, upper.Predecessors[0])
 		next.ListNumber = max(next.ListNumber, upper.ListNumber)
-		next.InheritCommitWait(upper)
 		next.SetReservedGeneration(0)
 	}
 	return next

@@ -15,8 +15,6 @@ type stallDetection struct {
 	isolatedAt, quorumLostAt time.Duration
 	// partitionedAt is the latest time at which the member had been isolated for a heartbeat.
 	partitionedAt time.Duration
-
-	readProbedAt, readAnsweredAt time.Duration
 }
 
 // trackCondition keeps in *since the time at which a condition began to hold, or zero.
@@ -42,8 +40,7 @@ func (m *membership) getReportThreshold() int {
 func (m *membership) detectStall() bool {
 	now, vacantCount := m.env.Now(), m.listVacantSlots().Count()
 	// With half of the slack gone, colluders may be part of every quorum, and reads may be failing.
-	// If they are not, an early recovery would only stop them.
-	isDepleted := 2*vacantCount > m.config.FaultLimit() && m.isBusy() && (vacantCount > m.config.FaultLimit() || !m.checkCertifiedReads())
+	isDepleted := 2*vacantCount > m.config.FaultLimit() && m.isBusy()
 	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
 	m.trackCondition(&m.isolatedAt, m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit())
 	if m.isolatedAt != 0 && now-m.isolatedAt > m.timing.heartbeat {

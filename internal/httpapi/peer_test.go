@@ -298,14 +298,9 @@ func (a *apiTest) testOutage(t *testing.T) {
 }
 
 func TestWriteWaitsUntilSavedOrStored(t *testing.T) {
-	a := newAPITest(t, pollentest.Options{CommitWait: time.Second})
-	startedAt := time.Now()
-	savedIn := time.Duration(decodeJSON[int](t, a.expect(t, 200, newPut("a?wait=stored", "x")).header.Get("Pollen-Saved-In-Ms"))) * time.Millisecond
-	require.Positive(t, savedIn)
-	require.Greater(t, time.Since(startedAt)+savedIn, time.Second)
-	startedAt = time.Now()
-	a.expect(t, 200, newPut("a", "y"))
-	require.Greater(t, time.Since(startedAt), time.Second)
+	a := newAPITest(t, pollentest.Options{})
+	require.Equal(t, "0", a.expect(t, 200, newPut("a?wait=stored", "x")).header.Get("Pollen-Saved-In-Ms"))
+	require.Empty(t, a.expect(t, 200, newPut("a?wait=saved", "y")).header.Get("Pollen-Saved-In-Ms"))
 }
 
 func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -22,22 +21,17 @@ func newWriteRoute(method, path string, handler Handler, parameters ...string) R
 	return Route{Method: method, Path: path, Handler: handler, Parameters: parameters, DefaultTimeout: defaultTimeout}
 }
 
-// runWrite starts the write of r, and waits until it is saved or, with wait=stored, stored.
+// runWrite starts the write of r, and waits until it is saved. A stored write is saved.
 func runWrite(w http.ResponseWriter, r *http.Request, start func() *pollen.PendingWrite) (*pollen.Record, error) {
 	stage, err := parseChoice(r, "wait", "saved", "stored")
 	if err != nil {
 		return nil, err
 	}
-	pending := start()
-	if stage == "saved" {
-		return pending.Saved()
+	written, err := start().Saved()
+	if err == nil && stage == "stored" {
+		w.Header().Set("Pollen-Saved-In-Ms", "0")
 	}
-	stored, err := pending.Stored()
-	if err == nil {
-		remaining := max(time.Until(pending.SavedAt())+time.Millisecond-1, 0)
-		w.Header().Set("Pollen-Saved-In-Ms", fmt.Sprint(remaining.Milliseconds()))
-	}
-	return stored, err
+	return written, err
 }
 
 // writeRecord answers a request in which start writes to address.
@@ -50,12 +44,8 @@ func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, address po
 	if err := a.checkPrecondition(r.Context(), address, check); err != nil {
 		return err
 	}
-	written, err := runWrite(w, r, func() *pollen.PendingWrite {
-		pending := start()
-		_, _ = pending.Stored() // runWrite gets the same result. The commit waits may overlap.
-		releaseLock()
-		return pending
-	})
+	written, err := runWrite(w, r, start)
+	releaseLock()
 	if err != nil {
 		return err
 	}

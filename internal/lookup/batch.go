@@ -247,7 +247,6 @@ func (b *batch) handleQuorum(t *collection.Tally, outcome quorum.WriteOutcome) {
 		b.client.markCovered(e)
 	}
 	b.client.writeLatency = writequeue.UpdateDuration(b.client.writeLatency, b.expectedLatency, b.call.GetDuration())
-	b.job.savedAt = max(b.job.savedAt, b.client.env.Now()+t.Config().CommitWait())
 	// The watchers of a bulk write make a quorum read instead.
 	if first := b.entries[0].record; outcome == quorum.WriteSaved && len(b.entries) == 1 && first.Kind != record.KindBlob {
 		watch.AnnounceStored(b.client.transport, t.Route, first)
@@ -279,8 +278,13 @@ func (b *batch) handleQuorum(t *collection.Tally, outcome quorum.WriteOutcome) {
 // which every read finds already, to a quorum.
 func (b *batch) storeNewerVersion(newer *record.Record) {
 	err := newSupersededError(b.entries[0].record, newer)
-	job := &writeJob{client: b.client, deadline: b.job.deadline, onDone: func(error) { b.fail(err) }}
-	job.options.OnStored = func(time.Duration) { b.failWithoutEffect(err) }
+	job := &writeJob{client: b.client, deadline: b.job.deadline, onDone: func(writeErr error) {
+		if writeErr == nil {
+			b.failWithoutEffect(err)
+		} else {
+			b.fail(err)
+		}
+	}}
 	b.cancelRead = job.stop
 	job.startBatch([]entry{{record: newer, key: b.call.Key}})
 }

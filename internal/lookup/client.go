@@ -56,7 +56,6 @@ type Client struct {
 	aggregation *aggregation.Client
 
 	cache     *versionCache
-	certified certifiedState
 	windows   *readwindow.Set
 	collector *collection.Collector
 	writes    *writequeue.Queue

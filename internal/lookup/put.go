@@ -170,21 +170,17 @@ func (p *put) signAndWrite() {
 		p.finish(nil, err)
 		return
 	}
-	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, timeSample: p.timeSample, onDone: func(err error) { p.finish(signed, err) }}
-	job.options.IsReserved, job.options.OnStored = true, p.handleStored
+	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, timeSample: p.timeSample, onDone: func(err error) {
+		p.leaveQueues(err == nil)
+		p.finish(signed, err)
+	}}
+	job.options.IsReserved = true
 	if p.options.Condition != nil && !signed.IsFinal() {
 		job.confirm = p.confirmBallot
 	}
 	p.cancels = append(p.cancels, job.stop)
 	// A lifetime has changed the key of a blob.
 	job.startBatch([]entry{{record: signed, key: signed.Key()}})
-}
-
-func (p *put) handleStored(commitWait time.Duration) {
-	p.leaveQueues(true)
-	if p.options.OnStored != nil {
-		p.options.OnStored(commitWait)
-	}
 }
 
 // leaveQueues frees the window, and starts the next Put of the key. It is idempotent.

@@ -18,16 +18,15 @@ import (
 
 // putOutcome collects the callbacks of one Put. Its times are relative to the start.
 type putOutcome struct {
-	attempts         []*record.Record
-	storedAt, doneAt time.Duration
-	isDone           bool
-	err              error
+	attempts []*record.Record
+	doneAt   time.Duration
+	isDone   bool
+	err      error
 }
 
 func (c *cluster) startPut(p *testPeer, owner *identity.Key, draft record.Record, options WriteOptions) *putOutcome {
 	outcome, startedAt := new(putOutcome), c.Now()
 	options.OnAttempt = func(r *record.Record) { outcome.attempts = append(outcome.attempts, r) }
-	options.OnStored = func(time.Duration) { outcome.storedAt = c.Now() - startedAt }
 	p.client.Put(owner, draft, options, func(_ *record.Record, err error) {
 		require.False(c.t, outcome.isDone, "second callback")
 		outcome.doneAt, outcome.isDone, outcome.err = c.Now()-startedAt, true, err
@@ -170,35 +169,6 @@ func TestExpiryFollowsTheClocksOfMostMembers(t *testing.T) {
 	})
 }
 
-const testCommitWait = 4 * time.Second
-
-func setCommitWait(config *ring.Config) { config.SetCertificateLifetime(testCommitWait) }
-
-func TestCommitWaitsOverlapAndFollowTheAcknowledgingConfiguration(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.certify("*", 1, members))
-	commitWait := c.startGroup("*", 2, members, setCommitWait).Config().CommitWait()
-	for range 2 {
-		startedAt := c.Now()
-		require.NoError(t, c.write(writer, c.signValue("repeated", 1)))
-		require.Greater(t, c.Now()-startedAt, commitWait)
-	}
-	var outcomes []*putOutcome
-	for _, draft := range []record.Record{{Kind: record.KindBlob}, {Name: "outbox"}, {Name: "outbox"}, {Name: "outbox"}} {
-		outcomes = append(outcomes, c.startPut(writer, c.owner, draft, WriteOptions{Timeout: 2 * testCommitWait}))
-	}
-	c.awaitPuts(outcomes...)
-	for _, outcome := range outcomes {
-		require.NoError(t, outcome.err)
-		require.Equal(t, commitWait, outcome.doneAt-outcome.storedAt)
-	}
-	late := c.runPut(writer, record.Record{Name: "outbox"}, WriteOptions{Timeout: testCommitWait})
-	require.ErrorIs(t, late.err, ErrOutcomeUnknown)
-	require.Positive(t, late.storedAt)
-	require.Equal(t, testCommitWait, late.doneAt)
-}
-
 func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
 	c := newCluster(t)
 	peers := c.addMembers(77)
@@ -221,7 +191,7 @@ func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
 	var delays []time.Duration
 	for index, outcome := range outcomes {
 		require.NoError(t, outcome.err)
-		delays = append(delays, outcome.storedAt-time.Duration(writerCount-index)*spacing)
+		delays = append(delays, outcome.doneAt-time.Duration(writerCount-index)*spacing)
 	}
 	slices.Sort(delays)
 	require.Less(t, delays[writerCount*9/10-1], 1300*time.Millisecond)

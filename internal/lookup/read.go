@@ -26,8 +26,6 @@ type GetOptions struct {
 	Timeout time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(tracing.Event)
-	// Quorum asks the members themselves, so the read also finds writes that are stored but not yet saved.
-	Quorum bool
 
 	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
 	ignored record.Version
@@ -92,11 +90,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	if cached := c.cache.getRecord(key); (quorum.Candidate{Record: cached}).IsBlob() {
 		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
-	read := c.readQuorum
-	if c.certified.reader != nil && !options.Quorum {
-		read = c.readCertified
-	}
-	return read(key, options, func(seen observation) {
+	return c.readQuorum(key, options, func(seen observation) {
 		c.cache.remember(seen)
 		onDone(seen.GetResult)
 	})

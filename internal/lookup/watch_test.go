@@ -221,16 +221,6 @@ func TestRosterReportsDisconnectionAndCatchesUp(t *testing.T) {
 	require.Equal(t, append(make([]GetResult, rosterSize-1), GetResult{Record: saved}), latest)
 }
 
-func TestWatchDoesNotWaitForTheCommitWait(t *testing.T) {
-	c := newCluster(t)
-	proof := c.startGroup("*", 1, c.addMembers(7), setCommitWait)
-	results := c.startWatch(c.addReader(proof))
-	outcome := c.startPut(c.addReader(proof), c.owner, record.Record{Name: "presence", Value: []byte("online")}, WriteOptions{})
-	c.RunFor(time.Second)
-	require.False(t, outcome.isDone)
-	require.Equal(t, []GetResult{{}, {Record: outcome.attempts[0]}}, *results)
-}
-
 func TestRosterDoesNotTimeOutInItsOwnQueue(t *testing.T) {
 	const admissionInterval = 400 * time.Millisecond
 	c := newCluster(t)

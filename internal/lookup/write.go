@@ -14,7 +14,7 @@ import (
 
 // WriteOptions control one Write or Put.
 type WriteOptions struct {
-	// Timeout limits the whole write, with its commit wait. Zero selects DefaultTimeout.
+	// Timeout limits the whole write. Zero selects DefaultTimeout.
 	Timeout time.Duration
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration
@@ -22,7 +22,7 @@ type WriteOptions struct {
 	// concurrent write, which replaces this one without an error unless it is a revocation.
 	IsReserved bool
 	// RequiresLive says that the expiry stands for a lifetime. The only record of the write then fails
-	// instead of being sent, or reported as stored or saved, after its expiry. Lifetime implies it.
+	// instead of being sent, or reported as saved, after its expiry. Lifetime implies it.
 	RequiresLive bool
 	// RequiresNewest makes a Write fail unsent if the client has read or sent a newer version. A failed write
 	// with one could replace it later.
@@ -35,9 +35,6 @@ type WriteOptions struct {
 	Condition func(current GetResult) error
 	// OnAttempt, if set, runs before each signed record is first sent.
 	OnAttempt func(*record.Record)
-	// OnStored, if set, runs when a quorum has all records on disk. They are saved commitWait later,
-	// even if the write is cancelled or times out meanwhile.
-	OnStored func(commitWait time.Duration)
 }
 
 // entry is a record to write.
@@ -66,13 +63,11 @@ type writeJob struct {
 	expiring *record.Record
 
 	batches []*batch
-	// cancelStep cancels the query for the network time, confirm, or the commit wait.
+	// cancelStep cancels the query for the network time, confirm, or the result.
 	cancelStep env.Cancel
 	// effectCount is the number of sent records that may be or become the latest version.
 	effectCount int
-	// savedAt is the end of the latest commit wait.
-	savedAt time.Duration
-	err     error
+	err         error
 }
 
 // Write saves records, which are signed, and passes the first failure or nil to onDone. A failure
@@ -188,31 +183,20 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]entry) {
 	case j.err == nil && j.confirm != nil:
 		j.cancelStep = j.confirm(func(err error) {
 			j.err = err
-			j.startCommitWait()
+			j.finish()
 		})
 	default:
-		j.startCommitWait()
+		j.finish()
 	}
 }
 
-// startCommitWait delays the result until no certificate that lacks the stored records is valid.
-func (j *writeJob) startCommitWait() {
-	now := j.client.env.Now()
+// finish reports the result once no batch remains.
+func (j *writeJob) finish() {
 	if j.err == nil && j.mayExpireWithin(0) {
 		j.err = fmt.Errorf("%w: the lifetime of record %q ended before a quorum had acknowledged it", ErrUnavailable, j.expiring.Name)
-	}
-	wait, isStored := max(j.savedAt-now, 0), j.err == nil
-	if isStored && j.mayExpireWithin(wait) {
-		j.err = fmt.Errorf("%w: a quorum has stored the write, but its lifetime ends during the commit wait of %s; give a longer lifetime, or wait only until it is stored", ErrUnavailable, wait.Round(time.Millisecond))
-	}
-	if isStored && wait > 0 && j.savedAt > j.deadline {
-		j.err = fmt.Errorf("%w: a quorum has stored the write, but its commit wait of %s exceeds the timeout", ErrUnavailable, wait.Round(time.Millisecond))
 	}
 	if j.err != nil && j.effectCount > 0 && !j.isBallot {
 		j.err = fmt.Errorf("%w; %w", j.err, ErrOutcomeUnknown)
 	}
-	j.cancelStep = j.client.env.After(min(wait, max(j.deadline-now, 0)), func() { j.onDone(j.err) })
-	if isStored && j.options.OnStored != nil {
-		j.options.OnStored(wait)
-	}
+	j.cancelStep = j.client.env.After(0, func() { j.onDone(j.err) })
 }

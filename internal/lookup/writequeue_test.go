@@ -20,7 +20,7 @@ func buildLargeDraft(index int) record.Record {
 func TestWriteGoodputSurvivesOverload(t *testing.T) {
 	countSavedWrites := func(writesPerSecond int) (savedCount int) {
 		c := newCluster(t)
-		writer := c.addReader(c.startGroup("*", 1, c.addMembers(10), setCommitWait))
+		writer := c.addReader(c.startGroup("*", 1, c.addMembers(10)))
 		var outcomes []*putOutcome
 		for index := range 25 * writesPerSecond {
 			outcomes = append(outcomes, c.startPut(writer, c.owner, buildLargeDraft(index), WriteOptions{}))
@@ -40,7 +40,7 @@ func TestWriteGoodputSurvivesOverload(t *testing.T) {
 
 func TestBulkWritesDelayNeitherOtherOwnersNorLaterWrites(t *testing.T) {
 	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4), setCommitWait))
+	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
 	var bulk []*putOutcome
 	for index := range 900 {
 		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4096d", index)}
@@ -51,7 +51,7 @@ func TestBulkWritesDelayNeitherOtherOwnersNorLaterWrites(t *testing.T) {
 	c.awaitPuts(bulk...)
 	for _, outcome := range []*putOutcome{during, c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{})} {
 		require.NoError(t, outcome.err)
-		require.Less(t, outcome.storedAt, 2*time.Second)
+		require.Less(t, outcome.doneAt, 2*time.Second)
 	}
 }
 

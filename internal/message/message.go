@@ -32,8 +32,6 @@ const (
 	PriorityReconcile
 	// PriorityBulk is for state transfer. It has a reserved share and yields otherwise.
 	PriorityBulk
-	// PriorityCertification is for the rounds in which a group signs its state.
-	PriorityCertification
 )
 
 // Type describes a registered message type.

@@ -1,7 +1,6 @@
 package netfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,21 +18,15 @@ type Timing struct {
 	Probation    string `toml:"probation"`
 	ResizeDelay  string `toml:"resize_delay"`
 	Heartbeat    string `toml:"heartbeat"`
-	// The intervals of certified reads are absent if they are zero.
+	// These keys are decoded only for the error that rejects them.
 	CertificateLifetime string `toml:"certificate_lifetime,omitempty"`
 	CertificatePeriod   string `toml:"certificate_period,omitempty"`
 }
 
 func describeTiming(t ring.Timing) Timing {
-	formatOptional := func(duration time.Duration) string {
-		if duration == 0 {
-			return ""
-		}
-		return duration.String()
-	}
 	return Timing{
-		t.ListInterval.String(), t.Lease.String(), t.Probation.String(), t.ResizeDelay.String(), t.Heartbeat.String(),
-		formatOptional(t.CertificateLifetime), formatOptional(t.CertificatePeriod),
+		ListInterval: t.ListInterval.String(), Lease: t.Lease.String(), Probation: t.Probation.String(),
+		ResizeDelay: t.ResizeDelay.String(), Heartbeat: t.Heartbeat.String(),
 	}
 }
 
@@ -47,18 +40,22 @@ func (t Timing) convert(v *validator) ring.Timing {
 			return duration, nil
 		})
 	}
-	timing := ring.Timing{
+	rejectRemovedKey(v, "certificate_lifetime", t.CertificateLifetime)
+	rejectRemovedKey(v, "certificate_period", t.CertificatePeriod)
+	return ring.Timing{
 		ListInterval: parse("list_interval", t.ListInterval, minHeartbeat),
 		Lease:        parse("lease", t.Lease, minHeartbeat),
 		Probation:    parse("probation", t.Probation, 0),
 		ResizeDelay:  parse("resize_delay", t.ResizeDelay, 0),
 		Heartbeat:    parse("heartbeat", t.Heartbeat, minHeartbeat),
-
-		CertificateLifetime: parse("certificate_lifetime", cmp.Or(t.CertificateLifetime, "0"), 0),
-		CertificatePeriod:   parse("certificate_period", cmp.Or(t.CertificatePeriod, "0"), 0),
 	}
-	v.err = errors.Join(v.err, timing.ValidateCertification())
-	return timing
+}
+
+func rejectRemovedKey(v *validator, key, text string) {
+	if text != "" {
+		err := fmt.Errorf("certified reads no longer exist: remove the line %s = %.80q from [timing]", key, text)
+		v.err = errors.Join(v.err, err)
+	}
 }
 
 // LocalTiming returns intervals for a network on one machine, which forms and heals in seconds.

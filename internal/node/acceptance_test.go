@@ -152,7 +152,8 @@ func TestBackupOfAMinorityIsRefused(t *testing.T) {
 			previous := toMembers(restored)
 			for _, peer := range restored {
 				require.True(t, isBackupRefused(peer))
-				require.Empty(t, peer.Groups.ListReadableConfigs())
+				_, canRead := peer.Groups.SelectMembership(deriveKey(buildName(0)), ring.Ref{})
+				require.False(t, canRead)
 			}
 			n.isWithheld = nil
 			n.restartRefusedPeers()

@@ -93,13 +93,3 @@ func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
 	n.RunFor(5 * time.Minute)
 	require.NoError(t, n.put(buildName(0)))
 }
-
-func TestWarmClientFallsBackInTimeFromSilentServers(t *testing.T) {
-	n := startCertifiedNetwork(t)
-	client, servers := n.startClientOfOverloadedServers()
-	n.measureRead(client, lookup.DefaultTimeout)
-	require.Equal(t, lookup.CertifiedCounts{Answered: 1}, client.Client.GetCertifiedCounts())
-	n.RunFor(time.Second)
-	servers.delay = time.Hour
-	require.LessOrEqual(t, n.measureRead(client, lookup.DefaultTimeout), promisedLatency)
-}

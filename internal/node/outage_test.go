@@ -110,21 +110,6 @@ func TestMemberThatLacksManyRecordsRepairsQuickly(t *testing.T) {
 	require.True(t, n.RunUntil(25*time.Second, func() bool { return n.peers[0].Status().RecordCount == recordCount+600 }))
 }
 
-func TestDepletedGroupThatAnswersReadsIsNotRecoveredEarly(t *testing.T) {
-	n := startNetwork(t, 32, 16, 0, disableResizes, func(timing *ring.Timing) { timing.CertificateLifetime = certificateLifetime })
-	n.RunFor(time.Minute)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
-		return carriesCheckpointVote(m) && n.findMaxGeneration() == 0
-	}
-	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool { return n.isWithheld(nil, m) }
-	crashPeers(members[:4])
-	require.True(t, n.RunUntil(time.Minute, func() bool { return members[4].Groups.Statuses()[0].Frozen }))
-	n.RunFor(30 * time.Second)
-	require.Zero(t, n.findMaxGeneration())
-	require.EqualValues(t, 1, n.waitUntilHealthy(30 * time.Second)[0].Generation)
-}
-
 func TestCopiesThatProtectABareQuorumComeFirst(t *testing.T) {
 	n := startNetwork(t, 32, 16, 0, disableResizes)
 	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])

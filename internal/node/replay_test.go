@@ -227,24 +227,6 @@ func (r *recorder) exerciseMembership() {
 	r.serveFor(time.Second)
 }
 
-// exerciseCertification has each member hold a record that the others lack, and then replaces
-// members while no supervisor endorses their keys.
-func (r *recorder) exerciseCertification() {
-	for _, member := range r.listMembers(r.waitUntilHealthy(time.Minute)[0]) {
-		unsaved, err := record.Sign(record.Record{Name: fmt.Sprint("unsaved/", member.index), Sequence: 1}, r.parameters.ID, ownerKey)
-		require.NoError(r.t, err)
-		_, err = r.stores[member].Put(unsaved)
-		require.NoError(r.t, err)
-	}
-	r.serveFor(3 * certificateLifetime)
-	r.isSupervisorCutOff = true
-	crashPeers(r.listMembers(r.waitUntilHealthy(time.Minute)[0])[1:3])
-	r.waitUntilHealthy(5 * time.Minute)
-	r.serveFor(time.Minute)
-	r.isSupervisorCutOff = false
-	r.RunFor(2 * r.parameters.Timing.Lease)
-}
-
 // describeState returns what no replay may change.
 func (r *recorder) describeState() (lines []string) {
 	for _, config := range r.waitUntilHealthy(time.Minute) {
@@ -267,17 +249,6 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()
 	r.replayRequests(listRequestTypes(t, "../*/*.go"))
-}
-
-func TestDelayedDuplicatesOfCertifiedRequestsChangeNothing(t *testing.T) {
-	r := startRecording(startNetwork(t, 14, 7, 0, disableRotation, func(timing *ring.Timing) {
-		timing.CertificateLifetime, timing.Lease = certificateLifetime, time.Minute
-	}))
-	r.exerciseLookups()
-	r.exerciseBurst()
-	r.exerciseCertification()
-	r.replayRequests(listRequestTypes(t, "../certified/*/*.go"))
-	r.requireReadPath(lookup.CertifiedCounts{Answered: 1}, lookup.GetOptions{})
 }
 
 // replayRequests delivers every recorded datagram again. They must include a request of each of expectedTypes.

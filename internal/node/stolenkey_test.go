@@ -98,21 +98,6 @@ func TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue(t *testing.T) {
 	require.ErrorIs(t, latest.Err, lookup.ErrUnavailable)
 }
 
-// Witnesses are all that keeps a reader with false time bounds from accepting an old certificate.
-func TestStolenKeyImpersonatesNoWitnessToItsPeer(t *testing.T) {
-	n := startCertifiedNetwork(t)
-	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
-	require.NoError(t, n.getThroughPeer(victim, buildName(0)).Err)
-	require.EqualValues(t, 1, victim.Client.GetCertifiedCounts().Answered)
-
-	decrypted := n.impersonateAllPeers(victim)
-	clockRequestName := message.GetType(&message.ClockRequest{}).Name
-	sentBefore := victim.Transport.Stats().Sent[clockRequestName].Messages
-	require.ErrorIs(t, n.getThroughPeer(victim, buildName(1)).Err, lookup.ErrUnavailable)
-	require.Greater(t, victim.Transport.Stats().Sent[clockRequestName].Messages, sentBefore)
-	require.NotContains(t, decrypted, clockRequestName)
-}
-
 // A member is its own voter, forwarder and notifier, under its other key.
 func TestEveryMemberReadsAndWatchesItsOwnRange(t *testing.T) {
 	n := startNetwork(t, 20, 16, 0, disableRotation)

@@ -24,8 +24,6 @@ const (
 	ClassHandoff
 	// ClassBulk is the copy of a range.
 	ClassBulk
-	// ClassCertification is the signing of states, whose lapse multiplies the cost of every read.
-	ClassCertification
 	// ClassDirectWrite replaces ClassWrite for the copies of a write in a group with a reachable quorum.
 	ClassDirectWrite
 	// ClassCount is the number of classes.

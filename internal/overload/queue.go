@@ -3,26 +3,16 @@ package overload
 // classWeights divide the upload between the busy classes. Lookups can be repeated, but a group that
 // cannot replace its members loses its records.
 var classWeights = [ClassCount]int{
-	ClassCertification: 16,
-	ClassMembership:    4,
-	ClassHandoff:       4,
-	ClassOwn:           3,
-	ClassRead:          3,
-	ClassWrite:         3,
-	ClassDirectWrite:   1,
-	ClassBulk:          4,
+	ClassMembership:  4,
+	ClassHandoff:     4,
+	ClassOwn:         3,
+	ClassRead:        3,
+	ClassWrite:       3,
+	ClassDirectWrite: 1,
+	ClassBulk:        4,
 }
 
-// proposalWeight is that of the local peer's own certification traffic, which no other peer can claim. A
-// collector sends each change to every member, and must keep up with the changes during a handoff.
-const proposalWeight = 64
-
-func getWeight(classIndex int) int {
-	if Class(classIndex) == ClassCount+ClassCertification {
-		return proposalWeight
-	}
-	return classWeights[Class(classIndex)%ClassCount]
-}
+func getWeight(classIndex int) int { return classWeights[Class(classIndex)%ClassCount] }
 
 // quantum is the number of bytes that a flow sends in its turn.
 const quantum = 1280

@@ -3,7 +3,6 @@ package ring
 import (
 	"crypto/sha256"
 	"fmt"
-	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -44,8 +43,8 @@ type CandidateList struct {
 	Size uint8
 	// Resize applies only to the group whose prefix equals Prefix.
 	Resize Resize
-	// CertificateLifetime is the Config.CertificateLifetime that the group should have, in whole milliseconds.
-	CertificateLifetime time.Duration
+	// unusedOrders are the bits above Resize. Stored lists may have some, and their signatures cover them.
+	unusedOrders uint32
 	// Candidates holds CandidatesPerSlot entries for each of the Size slots, then the reserve.
 	Candidates []Contact
 	Signature  identity.Signature
@@ -75,7 +74,11 @@ func (l *CandidateList) codeContent(c *wire.Codec) {
 	l.Prefix.Code(c)
 	wire.Uint(c, &l.Number)
 	wire.Uint(c, &l.Size)
-	l.codeOrders(c)
+	orders := l.unusedOrders<<8 | uint32(l.Resize)
+	wire.Uint(c, &orders)
+	if c.IsDecoding() {
+		l.unusedOrders, l.Resize = orders>>8, Resize(orders)
+	}
 	wire.Slice(c, &l.Candidates, MaxCandidates)
 	c.Require(l.Size > 0 && l.Size <= MaxGroupSize && len(l.Candidates) >= l.ReserveStart(), "invalid list size")
 }

@@ -60,14 +60,6 @@ type Timing struct {
 	// Heartbeat is the longest silence of a member towards a monitor. It is below the shortest
 	// common NAT timeout, and failure detection and stall timeouts are multiples of it.
 	Heartbeat time.Duration
-	// CertificateLifetime is the Config.CertificateLifetime that the supervisor gives to all groups.
-	// Above zero, one peer answers a lookup instead of a quorum, which lowers the median latency by about
-	// a third and holds on congested uplinks, and each write takes that much longer to be saved. It is zero
-	// in new networks, because freshness then depends on clock rates and on the supervisor's time. Set it to
-	// DefaultCertificateLifetime if lookup cost matters more than that; see journal/default-read.md.
-	CertificateLifetime time.Duration
-	// CertificatePeriod separates two state certificates of a group. Zero selects 40% of the lifetime.
-	CertificatePeriod time.Duration
 }
 
 // DefaultTiming returns the production intervals of a network file that sets none.

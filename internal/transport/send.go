@@ -18,12 +18,11 @@ type label struct {
 
 // priorityClasses holds the class of a message that the local peer sends for itself.
 var priorityClasses = [...]overload.Class{
-	message.PriorityCertification: overload.ClassCertification,
-	message.PriorityMembership:    overload.ClassMembership,
-	message.PriorityControl:       overload.ClassOwn,
-	message.PriorityNormal:        overload.ClassOwn,
-	message.PriorityReconcile:     overload.ClassHandoff,
-	message.PriorityBulk:          overload.ClassBulk,
+	message.PriorityMembership: overload.ClassMembership,
+	message.PriorityControl:    overload.ClassOwn,
+	message.PriorityNormal:     overload.ClassOwn,
+	message.PriorityReconcile:  overload.ClassHandoff,
+	message.PriorityBulk:       overload.ClassBulk,
 }
 
 // getLocalLabel gives each message type its own flow, so that a burst of one delays no other.

@@ -207,7 +207,7 @@ func TestFullUplinkRefusesWorkWithoutASize(t *testing.T) {
 }
 
 func TestOnlyStateTransfersWaitInALongQueue(t *testing.T) {
-	for class, expected := range map[overload.Class]bool{overload.ClassHandoff: true, overload.ClassBulk: true, overload.ClassCertification: false} {
+	for class, expected := range map[overload.Class]bool{overload.ClassHandoff: true, overload.ClassBulk: true, overload.ClassMembership: false} {
 		x := &transfer{label: label{flow: overload.Flow{Class: class}}, payload: make([]byte, 2*DefaultUploadLimit), deadline: noDeadline}
 		n := newTestNetwork(t, 1)
 		p := n.addPeer(0)

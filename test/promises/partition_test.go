@@ -25,9 +25,9 @@ type relayedRun struct {
 }
 
 // startRelayedRun starts a network that uses the programs and the owner key of shared.
-func startRelayedRun(t *testing.T, shared *network, certificateLifetime time.Duration) *relayedRun {
+func startRelayedRun(t *testing.T, shared *network) *relayedRun {
 	n := *shared
-	n.t, n.directory, n.certificateLifetime = t, filepath.Join(shared.directory, filepath.Base(t.Name())), certificateLifetime
+	n.t, n.directory = t, filepath.Join(shared.directory, filepath.Base(t.Name()))
 	n.filePath = filepath.Join(n.directory, "network.toml")
 	require.NoError(t, os.Mkdir(n.directory, 0o700))
 	r := &relayedRun{productionRun: productionRun{run: newRun(&n), host: chooseHost()}}
@@ -42,7 +42,6 @@ func startRelayedRun(t *testing.T, shared *network, certificateLifetime time.Dur
 	runProgram(t, r.pollenPath, "network", "init", "--network", r.filePath, "--data-dir", r.supervisor.DataDirectory,
 		"--address", r.relay.mapAddress(r.supervisor), "--bootstrap", strings.Join(addresses, ","), "--timing", "local",
 		"--group-size", strconv.Itoa(groupSize), "--genesis-peers", strconv.Itoa(peerCount), "--genesis-depth", "1")
-	r.editNetworkFile(`\[timing\]\n`, fmt.Sprintf("[timing]\ncertificate_lifetime = '%s'\n", certificateLifetime))
 	r.loadSigner()
 	r.startProcesses()
 	return r
@@ -79,7 +78,7 @@ func (r *relayedRun) cutOffProcesses(dropped direction, inside, outside []*proce
 func (r *relayedRun) isolateProcesses(dropped direction, inside []*process, whileCutOff func()) {
 	recorded := isolation{interval: interval{Start: r.getTime()}}
 	r.cutOffProcesses(dropped, inside, r.listProcessesExcept(inside...))
-	noQuorumStart := r.getTime() + r.certificateLifetime
+	noQuorumStart := r.getTime()
 	for _, p := range inside {
 		p.isCutOff, recorded.Peers = true, append(recorded.Peers, filepath.Base(p.DataDirectory))
 	}
@@ -159,26 +158,7 @@ func (r *relayedRun) listPartitionFaults() []fault {
 	}
 }
 
-func TestPromisesHoldInPartitionsAndWithCertifiedReads(t *testing.T) {
-	const certificateLifetime = 2 * time.Second
-	shared := prepareNetwork(t, groupSize)
-	for _, test := range []struct {
-		name       string
-		lifetime   time.Duration
-		listFaults func(*relayedRun) []fault
-	}{
-		{"quorum_partitions", 0, (*relayedRun).listPartitionFaults},
-		{"certified_partitions", certificateLifetime, (*relayedRun).listPartitionFaults},
-		// TestPromisesHoldUnderFaults has these faults with quorum reads.
-		{"certified_crashes", certificateLifetime, (*relayedRun).listLocalFaults},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			r := startRelayedRun(t, shared, test.lifetime)
-			if test.lifetime > 0 {
-				r.waitForCertifiedRead(r.pollenPath)
-			}
-			r.injectFaults(test.listFaults(r), getRoundCount(t))
-		})
-	}
+func TestPromisesHoldInPartitions(t *testing.T) {
+	r := startRelayedRun(t, prepareNetwork(t, groupSize))
+	r.injectFaults(r.listPartitionFaults(), getRoundCount(t))
 }

@@ -147,10 +147,10 @@ func (r *run) restoreWholeNetwork() {
 func (r *run) restartAllProcesses(changeDisks func()) {
 	outage := interval{Start: r.getTime()}
 	r.killProcesses(append([]*process{r.supervisor}, r.peers...)...)
-	noQuorum := interval{Start: r.getTime() + r.certificateLifetime}
+	noQuorum := interval{Start: r.getTime()}
 	changeDisks()
 	r.restartProcesses(r.peers[:r.groupSize/2]...)
-	time.Sleep(2*shortFault + r.certificateLifetime)
+	time.Sleep(2 * shortFault)
 	noQuorum.End = r.getTime()
 	r.restartProcesses(r.peers[r.groupSize/2:]...)
 	r.history.NoQuorum = append(r.history.NoQuorum, noQuorum)

@@ -3,19 +3,15 @@
 package promises
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +25,6 @@ lease = '6s'
 probation = '0s'
 resize_delay = '1h'
 heartbeat = '2s'
-certificate_lifetime = '2s'
 
 `
 
@@ -38,7 +33,7 @@ type upgradeRun struct{ productionRun }
 
 func prepareUpgradeRun(t *testing.T) *upgradeRun {
 	r := &upgradeRun{productionRun{run: newRun(prepareNetwork(t, groupSize)), host: chooseHost()}}
-	r.certificateLifetime, r.supervisor = 2*time.Second, r.buildProcess("supervisor", "supervisor")
+	r.supervisor = r.buildProcess("supervisor", "supervisor")
 	for index := range groupSize {
 		r.peers = append(r.peers, r.buildProcess("peer", fmt.Sprint("peer-", index)))
 	}
@@ -91,52 +86,16 @@ func (r *upgradeRun) rollPeers(peers []*process, path string) {
 	}
 }
 
-func (r *upgradeRun) waitForFeatures(expected ...string) {
-	r.t.Helper()
-	r.waitUntil(func() error {
-		var status struct{ Groups []struct{ Features []string } }
-		received, err := r.supervisor.sendRequest(r.t.Context(), http.MethodGet, "/v1/status", nil)
-		if err == nil {
-			err = json.Unmarshal(received.body, &status)
-		}
-		for _, group := range status.Groups {
-			if !slices.Equal(group.Features, expected) {
-				return fmt.Errorf("a group has the features %v, expected %v", group.Features, expected)
-			}
-		}
-		return err
-	})
-	r.waitUntilHealed()
-}
-
-// buildWithoutCertification returns a program that can neither sign, serve nor read certificates.
-func buildWithoutCertification(t *testing.T) string {
-	changes := overlay.Write(t, "../../internal/node/certified.go", "return capabilities.Certify", "return 0")
+// buildWithoutCapabilities returns a program that advertises no capability.
+func buildWithoutCapabilities(t *testing.T) string {
+	changes := overlay.Write(t, "../../internal/node/node.go", "Capabilities: capabilities.Shrink", "Capabilities: 0")
 	path := filepath.Join(t.TempDir(), "pollen")
 	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=old", "-o", path, "../../cmd/pollen")
 	return path
 }
 
-// requireCommitWait checks the writes of both builds until the last peer and a command, which have the old one, have saved some.
-func (r *upgradeRun) requireCommitWait() {
-	start := r.getTime()
-	var writes []operation
-	r.waitUntil(func() error {
-		writes = slices.DeleteFunc(r.listOperations(), func(o operation) bool { return o.Start < start || !o.isSaved() })
-		for _, client := range []string{"peer-0#", fmt.Sprintf("peer-%d#", groupSize-1), "single-"} {
-			if !slices.ContainsFunc(writes, func(o operation) bool { return strings.HasPrefix(o.Client, client) }) {
-				return fmt.Errorf("client %s has saved no write since %s", client, start)
-			}
-		}
-		return nil
-	})
-	for _, o := range writes {
-		require.GreaterOrEqual(r.t, o.End-o.Start, r.certificateLifetime, "commit wait of %s", o.Client)
-	}
-}
-
 func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
-	oldPath := buildWithoutCertification(t)
+	oldPath := buildWithoutCapabilities(t)
 	r := prepareUpgradeRun(t)
 	newPath := r.pollenPath
 	// Commands keep the old build throughout.
@@ -148,30 +107,15 @@ func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
 	r.injectFaults([]fault{
 		{"half upgraded", func() {
 			r.rollPeers(r.peers[:groupSize/2], newPath)
-			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="certify,shrink",.*\} 5\n.*_version\{capabilities="shrink",version="old"\} 5\n`)
-			r.waitForFeatures()
+			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version="old"\} 5\n.*_version\{capabilities="shrink",.*\} 5\n`)
 		}},
 		{"all but one upgraded", func() {
 			r.rollPeers(r.peers[groupSize/2:groupSize-1], newPath)
-			r.waitForFeatures("certify")
-			r.waitForCertifiedRead(newPath)
-			r.requireCommitWait()
 		}},
 		{"all upgraded", func() { r.rollPeers(r.peers[groupSize-1:], newPath) }},
 		{"three rolled back", func() {
 			r.rollPeers(r.peers[:faultLimit], oldPath)
-			r.waitForFeatures()
 		}},
 		{"all rolled back", func() { r.rollPeers(r.peers[faultLimit:], oldPath) }},
 	}, 1)
-}
-
-func (r *run) waitForCertifiedRead(pollenPath string) {
-	r.waitUntil(func() error {
-		trace, _ := exec.Command(pollenPath, "get", "--network", r.filePath, "--trace", r.formatOwner()+"/absent").CombinedOutput() // The key is not found.
-		if !strings.Contains(string(trace), "has certified") {
-			return fmt.Errorf("no certificate answered the lookup: %s", trace)
-		}
-		return nil
-	})
 }

@@ -76,14 +76,10 @@ func await[R any](ctx context.Context, loop *eventloop.Loop, start func(timeout 
 }
 
 // Put ignores the version, because Client.Put chooses the sequence number.
-func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte, onStored func()) error {
+func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte, _ func()) error {
 	owner := identity.NewKey(workload.DeriveOwnerSeed(keyIndex))
 	putErr, err := await(ctx, n.loop, func(timeout time.Duration, onDone func(error)) {
-		options := lookup.WriteOptions{Timeout: timeout, OnStored: func(commitWait time.Duration) {
-			if commitWait > 0 {
-				onStored()
-			}
-		}}
+		options := lookup.WriteOptions{Timeout: timeout}
 		n.node.Client.Put(owner, record.Record{Name: recordName, Value: value}, options, func(_ *record.Record, err error) { onDone(err) })
 	})
 	return cmp.Or(err, putErr)

@@ -20,12 +20,9 @@ const (
 	ringPollInterval = 500 * time.Millisecond
 )
 
-// pollenTuning selects the read path. A certificateLifetime of zero selects quorum reads.
-type pollenTuning struct{ certificateLifetime time.Duration }
-
-// start starts a ring with the production timing and about one slot for each node. The
+// startPollen starts a ring with the production timing and about one slot for each node. The
 // supervisor is an additional host, and it runs until ctx ends.
-func (p pollenTuning) start(ctx context.Context, cluster workload.Cluster) (nodes []workload.Node, err error) {
+func startPollen(ctx context.Context, cluster workload.Cluster) (nodes []workload.Node, err error) {
 	supervisorKey := identity.NewKey(identity.Seed{1})
 	groupSize := min(ring.MaxGroupSize, cluster.NodeCount)
 	network := &ring.Network{
@@ -33,7 +30,6 @@ func (p pollenTuning) start(ctx context.Context, cluster workload.Cluster) (node
 		GroupSize: groupSize, GenesisPeers: cluster.NodeCount, Timing: ring.DefaultTiming(),
 		GenesisDepth: uint8(math.Round(math.Log2(float64(cluster.NodeCount) / float64(groupSize)))),
 	}
-	network.Timing.CertificateLifetime = p.certificateLifetime
 	for index := range bootstrapCount {
 		network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: memnet.GetAddress(index)})
 	}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen.example/pollen/bench/internal/workload"
-	"pollen.example/pollen/internal/ring"
 )
 
 const (
@@ -32,8 +31,7 @@ type System struct {
 
 // All lists the systems in the order of the report.
 var All = []System{
-	{"pollen-certified", pollenTuning{certificateLifetime: ring.DefaultCertificateLifetime}.start},
-	{"pollen-quorum", pollenTuning{}.start},
+	{"pollen-quorum", startPollen},
 	{"bep44-tuned", startBEP44},
 	{"libp2p-quorum16", libp2pTuning{quorum: 16, requestTimeout: time.Second, dialTimeout: 1500 * time.Millisecond}.start},
 	{"libp2p-default", libp2pTuning{}.start},

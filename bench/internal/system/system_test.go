@@ -15,7 +15,6 @@ import (
 	"pollen.example/pollen/bench/internal/report"
 	"pollen.example/pollen/bench/internal/system"
 	"pollen.example/pollen/bench/internal/workload"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 )
 
@@ -46,10 +45,7 @@ func forEachSystem(t *testing.T, test func(*testing.T, system.System)) {
 
 func TestWorkloadProducesAReport(t *testing.T) {
 	forEachSystem(t, func(t *testing.T, s system.System) {
-		options, hasCommitWait := testOptions, s.Name == "pollen-certified"
-		if hasCommitWait {
-			options.Timeout += ring.MaxCertificateLifetime
-		}
+		options := testOptions
 		result, err := workload.Run(t.Context(), s.Start, newNetwork(), options, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		require.Len(t, result.Conditions, len(workload.Conditions))
@@ -57,8 +53,6 @@ func TestWorkloadProducesAReport(t *testing.T) {
 		require.Equal(t, testOptions.KeyCount, healthy.Writes.CorrectCount)
 		require.Equal(t, testOptions.LookupCount, healthy.Lookups.CorrectCount)
 		require.Greater(t, healthy.Writes.Bytes, uint64(testOptions.KeyCount*workload.ValueSize))
-		require.Equal(t, hasCommitWait, healthy.Writes.StoredP50Milliseconds > 0)
-		require.Less(t, healthy.Writes.StoredP50Milliseconds, healthy.Writes.P50Milliseconds)
 
 		comparison := report.New("test", options, 1)
 		comparison.Systems = []report.System{{Name: s.Name, Result: result}}

@@ -43,9 +43,8 @@ type queuedWrite struct {
 	size int
 	// virtualEnd is the position in the fair order.
 	virtualEnd int64
-	// prefix and commitWait are those of the route of key, and zero while that is unknown.
-	prefix     keyspace.Prefix
-	commitWait time.Duration
+	// prefix is that of the route of key, and zero while that is unknown.
+	prefix keyspace.Prefix
 
 	queuedAt, startedAt, deadline time.Duration
 	// expectedDuration is Queue.duration at startedAt.
@@ -184,10 +183,6 @@ func (q *Queue) startWrites() {
 // isTooLate reports whether w would probably miss its deadline. A write that has hardly waited runs anyway.
 func (q *Queue) isTooLate(w *queuedWrite) bool {
 	timeout, needed := w.deadline-w.queuedAt, q.duration*3/2
-	// With a shorter timeout, the caller waits only until the write is stored.
-	if timeout > w.commitWait {
-		needed += w.commitWait
-	}
 	return w.deadline-q.env.Now() < min(needed, timeout-timeout/8)
 }
 
@@ -219,7 +214,7 @@ func (q *Queue) takeNext() *queuedWrite {
 			continue
 		}
 		if route := q.findRoute(w.key); route != nil {
-			w.prefix, w.commitWait = route.Config().Prefix, route.Config().CommitWait()
+			w.prefix = route.Config().Prefix
 		}
 		if rangeBytes[w.prefix]+w.size <= writeWindow {
 			return w

@@ -28,8 +28,6 @@ type memory struct {
 	colludes *lru.Cache[identity.ID, bool]
 	// oldRecords holds the oldest version seen of each key.
 	oldRecords *lru.Cache[keyspace.Key, *record.Record]
-	// oldAnswers holds the last certified answer for each key before its version changed.
-	oldAnswers *lru.Cache[keyspace.Key, *message.CertifiedReply]
 	// lastRecord is the record seen last.
 	lastRecord *record.Record
 	// memberships holds the current and former memberships, oldest first.
@@ -47,7 +45,6 @@ func newMemory() memory {
 	m := memory{oldReplies: map[message.Kind][]message.Message{}}
 	m.colludes = lru.New[identity.ID, bool](maxKnownPeers)
 	m.oldRecords = lru.New[keyspace.Key, *record.Record](maxOldRecords)
-	m.oldAnswers = lru.New[keyspace.Key, *message.CertifiedReply](maxOldRecords)
 	return m
 }
 
@@ -72,10 +69,6 @@ func (c *Colluder) remember(m message.Message) {
 		for _, r := range m.Records {
 			c.rememberRecord(c.loadOwnRecord(r.Key()))
 			c.rememberRecord(r)
-			// The last answer before a write is the newest that could roll it back.
-			if answer, isCertified := c.askOwnNode(&message.CertifiedRead{Key: r.Key()}).(*message.CertifiedReply); isCertified {
-				c.oldAnswers.Add(r.Key(), answer)
-			}
 		}
 	case *message.RecordVoteReply:
 		c.rememberRecord(m.Record)

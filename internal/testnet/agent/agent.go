@@ -4,7 +4,6 @@ package agent
 
 import (
 	"crypto/sha256"
-	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
@@ -107,7 +106,6 @@ func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
 	options := lookup.WriteOptions{Timeout: request.Timeout, OnAttempt: func(r *record.Record) {
 		reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(r)})
 	}}
-	options.OnStored = func(time.Duration) { reply(driver.Reply{Outcome: driver.OutcomeStored}) }
 	a.node.Client.Put(owner, draft, options, func(saved *record.Record, err error) { reply(describeResult(err, saved)) })
 }
 
@@ -124,15 +122,13 @@ func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply))
 		records = append(records, signed)
 	}
 	reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(records...)})
-	options := lookup.WriteOptions{Timeout: request.Timeout, OnStored: func(time.Duration) { reply(driver.Reply{Outcome: driver.OutcomeStored}) }}
+	options := lookup.WriteOptions{Timeout: request.Timeout}
 	a.node.Client.Write(records, options, func(err error) { reply(describeResult(err, records...)) })
 }
 
 func (a *Agent) getStatus() *driver.Status {
 	nodeStatus := a.node.Status()
 	status := &driver.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]driver.Traffic{}}
-	certified := a.node.Client.GetCertifiedCounts()
-	status.Certified.Answered, status.Certified.FellBack = certified.Answered, certified.FellBack
 	status.Freezes = a.freezes.takeFreezes()
 	for _, m := range nodeStatus.Memberships {
 		status.Memberships = append(status.Memberships, driver.Membership{

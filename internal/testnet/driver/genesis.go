@@ -75,7 +75,6 @@ func (d *driver) buildNetwork() *ring.Network {
 		Timing: ring.Timing{
 			ListInterval: options.ListInterval, Lease: options.Lease, Probation: options.Probation,
 			ResizeDelay: options.ResizeDelay, Heartbeat: options.Heartbeat,
-			CertificateLifetime: options.CertificateLifetime, CertificatePeriod: options.CertificatePeriod,
 		},
 	}
 	for index := range d.countBootstrapPeers() {

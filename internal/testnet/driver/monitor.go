@@ -136,8 +136,6 @@ func (d *driver) recordStatus(p *process, status *Status) {
 		total.Datagrams += traffic.Datagrams - previous.Messages[name].Datagrams
 		d.measured.Messages[name] = total
 	}
-	d.measured.Certified.Answered += status.Certified.Answered - previous.Certified.Answered
-	d.measured.Certified.FellBack += status.Certified.FellBack - previous.Certified.FellBack
 	d.measured.PeakStoredBytes = max(d.measured.PeakStoredBytes, status.StoredBytes)
 	d.measured.PeakNATMappings = max(d.measured.PeakNATMappings, status.Link.PeakMappings)
 }

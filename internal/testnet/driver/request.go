@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/testnet/report"
 )
 
 // Action selects what a Request does.
@@ -113,8 +112,7 @@ type Status struct {
 	// StoredBytes is the size of the stored records.
 	StoredBytes uint64
 	// Messages counts what the process sent, by message type.
-	Messages  map[string]Traffic
-	Certified report.CertifiedReads
+	Messages map[string]Traffic
 	// Freezes holds those that have ended since the previous status.
 	Freezes []Freeze
 

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Every seed with the product's supervisor and certified reads starts a group of over minGroupSize
+// Every tenth seed has the product's supervisor, and starts a group of over minGroupSize
 // members as a growing one, which gets no old disk images, and no clock steps beside expiring values.
-func TestFullSizeRingWithCertifiedReadsAndTheProductSupervisorBreaksNoInvariant(t *testing.T) {
+func TestFullSizeRingWithTheProductSupervisorBreaksNoInvariant(t *testing.T) {
 	const seedStep, maxSeed = 20, 200
 	runCount := 0
 	for seed := uint64(seedStep); seed <= maxSeed; seed += seedStep {
@@ -17,7 +17,6 @@ func TestFullSizeRingWithCertifiedReadsAndTheProductSupervisorBreaksNoInvariant(
 		if !r.isGrowing {
 			continue
 		}
-		require.NotZero(t, r.certificateLifetime)
 		r.isGrowing = false
 		runCount++
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -65,7 +65,6 @@ func (r *run) startNetwork() {
 	}
 	r.ring.Timing.Heartbeat, r.ring.Timing.ListInterval = heartbeat, r.listInterval
 	r.ring.Timing.Lease, r.ring.Timing.Probation, r.ring.Timing.ResizeDelay = faultDuration, heartbeat, 5*heartbeat
-	r.applyCertification(&r.ring.Timing)
 	for index := range bootstrapCount {
 		r.ring.Bootstrap = append(r.ring.Bootstrap, ring.Contact{Address: virtual.MakeAddress(index)})
 	}

@@ -37,8 +37,6 @@ type parameters struct {
 	hasProductSupervisor, hasExpiry bool
 	// isGrowing creates the ring from minGroupSize peers, and starts the others during the faults.
 	isGrowing bool
-	// certificateLifetime is zero without certified reads.
-	certificateLifetime time.Duration
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -72,7 +70,7 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, growing %t, expiry %t, certificate lifetime %s, faults %v, tactics %v",
+		"product supervisor %t, growing %t, expiry %t, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, p.certificateLifetime, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, listFaultNames(p.faults), p.tactics)
 }

@@ -87,14 +87,9 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		erasedIDs: map[identity.ID]bool{},
 	}
 	r.healedAt = map[*partition]time.Duration{}
-	r.certificateLifetime, r.archivedReplies = chooseCertificateLifetime(seed), replyArchive{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
 	r.isGrowing = r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0
-	if r.hasExpiry && r.certificateLifetime != 0 && !slices.Contains(r.tactics, "pruned_answer") {
-		// Its occasion is too rare for a random subset of the tactics.
-		r.tactics = append(r.tactics, "pruned_answer")
-	}
 	return r
 }
 

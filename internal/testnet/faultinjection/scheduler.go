@@ -34,8 +34,7 @@ type scheduler struct {
 	healedAt map[*partition]time.Duration
 	filters  []*filter
 	// triggers wait for a protocol step, to inject a fault at that moment.
-	triggers        []trigger
-	archivedReplies replyArchive
+	triggers []trigger
 }
 
 // partition drops the datagrams from senders to receivers.
@@ -145,7 +144,6 @@ func (t *scheduledTransport) Call(to ring.Contact, m message.Message, options rp
 		}
 	}
 	cancel := t.Transport.Call(to, m, options, func(reply message.Message, err error) {
-		reply = t.run.replayCertifiedReply(m, reply)
 		if t.schedule(reply, func() { finish(reply, err) }) {
 			t.host.After(options.Timeout, func() { finish(nil, rpc.ErrTimeout) })
 		}

@@ -51,7 +51,6 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.Registration) {
 		request.Reply(&message.RegistrationReply{Accepted: true, Source: request.Address})
 	})
-	s.serveCertifiedReads(mux)
 	for index := range uint64(1) << r.genesisDepth {
 		s.createGroup(keyspace.Prefix{}.Extend(index, r.genesisDepth))
 	}
@@ -62,7 +61,6 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 
 func (s *supervisor) createGroup(prefix keyspace.Prefix) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 1}, NetworkID: s.run.ring.ID}
-	config.SetCertificateLifetime(s.run.certificateLifetime)
 	colluders, honest := s.shuffleRunning(config)
 	for _, contact := range slices.Concat(colluders[:s.run.colluderSlots], honest)[:s.run.groupSize] {
 		config.Members = append(config.Members, contact.ToMember())
@@ -110,7 +108,6 @@ func (s *supervisor) signList(config *ring.Config) *ring.CandidateList {
 		list.Candidates = append(list.Candidates, candidate)
 	}
 	list.Candidates = append(list.Candidates, honest...)
-	list.CertificateLifetime = s.chooseListLifetime()
 	list.Sign(s.run.ring.ID, s.key)
 	s.lists[config.Prefix] = list
 	return list

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/certified/certificate"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -25,16 +24,14 @@ type group struct {
 	shard   *shard
 	proof   *ring.Proof
 	members []*peer
-	header  headerState
 	// listedAt is when the list with listNumber arrived.
 	listNumber uint64
 	listedAt   time.Time
 }
 
 func (s *shard) addGroup(prefix keyspace.Prefix, supervisorKey *identity.Key) {
-	g := &group{shard: s, members: make([]*peer, ring.MaxGroupSize), header: newHeaderState(new(certificate.KeyTable))}
+	g := &group{shard: s, members: make([]*peer, ring.MaxGroupSize)}
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 2}, NetworkID: s.network.ID, Origin: ring.OriginChange, Predecessors: []ring.Hash{{}}}
-	config.SetCertificateLifetime(s.network.Timing.CertificateLifetime)
 	for slot := range g.members {
 		config.Members = append(config.Members, g.fillSlot(slot))
 	}
@@ -87,7 +84,6 @@ func (g *group) changeEpoch() {
 		if p.hasCrashed || hasNewList && g.shard.host.Random().IntN(ring.ListsPerTerm) == 0 {
 			p.groups = slices.DeleteFunc(p.groups, func(other *group) bool { return other == g })
 			config.Members[slot] = g.fillSlot(slot)
-			g.header.addMember(g.members[slot].key)
 		}
 		if p.hasCrashed {
 			config.ReplacementCount++
@@ -99,7 +95,6 @@ func (g *group) changeEpoch() {
 		decision.Signatures = append(decision.Signatures, ring.SignStatement(p.key, previousHash, slot, decision.Claim).Signature)
 	}
 	g.proof = g.proof.Extend(ring.Step{Config: &config, Certificate: decision})
-	g.requestHeader(&config, 0)
 }
 
 func (s *shard) acceptAssignment(assignment *message.Assignment) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/certified/timesync"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
@@ -96,8 +95,6 @@ func (p *peer) startRegistration() {
 	registration.New(p, lazyTransport{peer: p}, &p.mux, p.shard.network, registration.Options{
 		Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
 	})
-	// Only a survey needs a router, and nothing starts one.
-	timesync.New(p, lazyTransport{peer: p}, p.shard.network, nil).ServePeers(lazyTransport{peer: p}, &p.mux)
 }
 
 // replacePeer crashes a random peer, and starts a new one.

@@ -96,7 +96,6 @@ func Run(ctx context.Context, options Options) (Report, error) {
 func buildNetwork(options Options) *ring.Network {
 	network := &ring.Network{ID: [32]byte{1}, GroupSize: ring.MaxGroupSize, GenesisPeers: ring.MaxGroupSize, Timing: ring.DefaultTiming()}
 	timing := &network.Timing
-	timing.CertificateLifetime = ring.DefaultCertificateLifetime
 	for _, interval := range []*time.Duration{&timing.ListInterval, &timing.Lease, &timing.Probation, &timing.ResizeDelay, &timing.Heartbeat} {
 		*interval /= time.Duration(options.Speedup)
 	}

@@ -109,8 +109,6 @@ func (c *Counters) merge(other *Counters) {
 	}
 	c.PeakNATMappings = max(c.PeakNATMappings, other.PeakNATMappings)
 	c.PeakStoredBytes = max(c.PeakStoredBytes, other.PeakStoredBytes)
-	c.Certified.Answered += other.Certified.Answered
-	c.Certified.FellBack += other.Certified.FellBack
 	c.AuditedKeys += other.AuditedKeys
 	c.Supervisor = append(c.Supervisor, other.Supervisor...)
 	c.ProcessFailures = append(c.ProcessFailures, other.ProcessFailures...)

@@ -41,7 +41,6 @@ type Counters struct {
 	Messages        map[string]Traffic
 	AttackActions   map[string]uint64
 	Errors          map[string]int
-	Certified       CertifiedReads
 	PeakNATMappings int
 	// PeakStoredBytes is the largest size of the records of one honest peer.
 	PeakStoredBytes uint64
@@ -54,12 +53,6 @@ type Counters struct {
 	// PausedSeconds is the time for which each paused machine did not run.
 	PausedSeconds     map[int]int
 	RestartedMachines []int
-}
-
-// CertifiedReads counts the lookups that a certificate answered, and those that went on to a quorum read.
-type CertifiedReads struct {
-	Answered uint64 `json:"answered"`
-	FellBack uint64 `json:"fell_back"`
 }
 
 // CountError counts the cause of a failed operation.

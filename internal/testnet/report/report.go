@@ -55,7 +55,6 @@ type Report struct {
 	// WriteFreezes has one sample for each handoff and honest member that kept its slot.
 	WriteFreezes Latency        `json:"write_freezes"`
 	Errors       map[string]int `json:"errors,omitempty"`
-	Certified    CertifiedReads `json:"certified_reads,omitzero"`
 	AuditedKeys  int            `json:"audited_keys"`
 
 	Upload          UploadRates        `json:"upload"`
@@ -131,8 +130,8 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
 		StoredWrites: NewLatency(run.StoredWrites), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
-		AuditedKeys: d.AuditedKeys, Certified: d.Certified,
-		Upload: run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
+		AuditedKeys: d.AuditedKeys,
+		Upload:      run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
 		Groups: summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
 		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],

@@ -34,9 +34,6 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if freezes := r.WriteFreezes; freezes.Count > 0 {
 		printLine("Write freezes", "p50 %.0f ms, p99 %.0f ms", freezes.Milliseconds.P50, freezes.Milliseconds.P99)
 	}
-	if r.Certified != (CertifiedReads{}) {
-		printLine("Certified reads", "%d answered, %d fell back to a quorum", r.Certified.Answered, r.Certified.FellBack)
-	}
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		printLine("Errors", "%d x %s", r.Errors[cause], cause)
 	}

@@ -53,8 +53,6 @@ func MeasureGroup(ctx context.Context, loaded *scenario.Scenario, options Option
 		return nil, err
 	}
 	s := newStudy(ctx, loaded, options)
-	// The stub of the supervisor serves no origins.
-	s.network.Timing.CertificateLifetime = 0
 	g := s.startLiveGroup()
 	s.clock.RunFor(options.Warmup)
 	result, firstEpoch := &GroupResult{Options: options, Upload: map[string]report.Number{}}, g.getProof(0).Config().Epoch

@@ -95,10 +95,7 @@ func (s *study) startClient(isPeer bool, routes []*ring.Proof) *peer {
 	p := s.addHomePeer()
 	own := []keyspace.Prefix{keyspace.Key(p.ID).Prefix(s.network.GenesisDepth)}
 	s.charge(&s.fingerTraffic, func() {
-		messenger, _ := p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
-		if s.network.Timing.CertificateLifetime > 0 {
-			p.startCertifiedReads(messenger, isPeer)
-		}
+		p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
 	})
 	return p
 }

@@ -142,7 +142,6 @@ func (p *peer) ensureRunning() {
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
 	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
-	p.serveCertifiedReads(messenger, mux)
 	p.stopWhenIdle()
 }
 

@@ -32,7 +32,7 @@ type returnStudy struct{ *study }
 func newReturnStudy(t *testing.T) returnStudy {
 	loaded, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	loaded.Attack.Share, loaded.Pollen.CertificateLifetime = 0, ring.DefaultCertificateLifetime
+	loaded.Attack.Share = 0
 	s := returnStudy{newStudy(t.Context(), loaded, Options{Groups: 64})}
 	s.network.Bootstrap = s.network.Bootstrap[:3]
 	nat.ServeDialBacks(s.supervisor.env, s.supervisor, &s.supervisor.mux)

@@ -79,7 +79,6 @@ func (g *history) advance() {
 func (g *history) addEpoch(at time.Duration) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: g.prefix, Epoch: uint64(len(g.epochs))}, NetworkID: g.study.network.ID}
 	config.ListNumber = uint64(g.study.clock.WallTime().Add(at - g.study.clock.Now()).UnixMilli())
-	config.SetCertificateLifetime(g.study.network.Timing.CertificateLifetime)
 	if len(g.epochs) > 0 {
 		config.Origin, config.Predecessors = ring.OriginChange, []ring.Hash{g.getProof(0).Config().Hash()}
 	}

@@ -10,7 +10,6 @@
 //   - Only the observed clients' lookups use the uplinks. Heartbeats are lossless and not counted.
 //   - A peer whose UDP is blocked is behind a symmetric NAT instead.
 //   - Colluders use the scenario's tactics on reads and routes, except forged routes, and do not rejoin.
-//   - Members run no certification: each answers a certified read with a new certificate.
 //
 // The bytes of a lookup are those of every datagram that it causes anywhere, at the IP layer.
 package scale
@@ -136,7 +135,6 @@ type study struct {
 	network                 *ring.Network
 	supervisorKey, ownerKey *identity.Key
 	supervisor              *supervisorStub
-	signers                 *signerModel
 	attackPlan              adversary.Plan
 	topology                *link.Topology
 	clock                   *virtual.Network
@@ -184,9 +182,7 @@ func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *
 		GroupSize: loaded.Pollen.GroupSize, GenesisDepth: uint8(bits.Len(uint(options.Groups)) - 1), Timing: ring.DefaultTiming(),
 		Supervisor: ring.Contact{ID: s.supervisorKey.ID(), Address: link.Site{}.Address(0)},
 	}
-	s.network.Timing.CertificateLifetime, s.network.Timing.CertificatePeriod = loaded.Pollen.CertificateLifetime, loaded.Pollen.CertificatePeriod
 	s.startSupervisor()
-	s.signers, s.err = newSignerModel(s.ownerKey, s.network.GroupSize)
 	for range bootstrapCount {
 		profile := driver.DrawHomeProfile(&loaded.Network, s.random)
 		profile.NAT = link.NAT{}

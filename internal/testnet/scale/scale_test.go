@@ -14,7 +14,7 @@ import (
 func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	s.Pollen.GroupSize, s.Pollen.CertificateLifetime, s.Attack.Share = 16, 0, 0.02
+	s.Pollen.GroupSize, s.Attack.Share = 16, 0.02
 	options := Options{Groups: 256, ZipfExponent: 0.9, Clients: 2, Warmup: time.Minute, Duration: 3 * time.Minute, Logins: 1, ColdClients: 10}
 	result, err := Run(t.Context(), s, options)
 	require.NoError(t, err)
@@ -31,30 +31,17 @@ func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 	assert.ErrorContains(t, err, "power of two")
 }
 
-func TestCertifiedReadsNeedFewerDatagramsThanAQuorum(t *testing.T) {
+func TestKnownBugLookupNeedsMoreDatagramsThanAGroupHasMembers(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	countDatagrams := func(certificateLifetime time.Duration) float64 {
-		s.Pollen.CertificateLifetime = certificateLifetime
-		result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
-		require.NoError(t, err)
-		assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
-		t.Logf("lifetime %s: %.0f datagrams for each lookup", certificateLifetime, result.Steady.Datagrams)
-		return float64(result.Steady.Datagrams)
-	}
-	certifiedCount := countDatagrams(4 * time.Second)
-	assert.Less(t, certifiedCount, countDatagrams(0)*4/5)
-	knownbug.ExpectFailure(t, `is not less than "64"`, func(t require.TestingT) { require.Less(t, certifiedCount, float64(s.Pollen.GroupSize)) })
-}
-
-func TestPeerWithATokenSendsNoPadding(t *testing.T) {
-	s, err := scenario.Load("../../../scenarios/reference.toml")
+	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
 	require.NoError(t, err)
-	s.Pollen.CertificateLifetime, s.Pollen.GroupSize, s.Attack.Share = 4*time.Second, 16, 0
-	result, err := Run(t.Context(), s, Options{Groups: 64, Clients: 1, Warmup: 3 * time.Minute, Duration: 3 * time.Minute})
-	require.NoError(t, err)
-	request := result.Messages["certified_read"]
-	assert.Less(t, float64(request.Bytes/request.Datagrams), 400.0, "bytes of one request")
+	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
+	datagramCount := float64(result.Steady.Datagrams)
+	t.Logf("%.0f datagrams for each lookup", datagramCount)
+	knownbug.ExpectFailure(t, `is not less than "64"`, func(t require.TestingT) {
+		require.Less(t, datagramCount, float64(s.Pollen.GroupSize))
+	})
 }
 
 func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {

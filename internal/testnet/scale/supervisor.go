@@ -1,14 +1,12 @@
 package scale
 
 import (
-	"pollen.example/pollen/internal/certified/addresstoken"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/transport"
 )
 
-// supervisorStub is the endpoint at the supervisor's address. It has no registry, and gives every peer an address token.
+// supervisorStub is the endpoint at the supervisor's address. It has no registry.
 type supervisorStub struct {
 	*transport.Endpoint
 	env chargingEnv
@@ -23,6 +21,5 @@ func (s *study) startSupervisor() {
 	stub.Endpoint = transport.New(stub.env, s.supervisorKey, s.network.ID, transport.Options{UploadLimit: unlimitedUpload})
 	p.host.SetReceiver(stub.Receive)
 	stub.SetHandler(stub.mux.Dispatch)
-	addresstoken.ServeTokens(&stub.mux, s.network, s.supervisorKey, func(identity.ID) bool { return true })
 	s.supervisor = stub
 }

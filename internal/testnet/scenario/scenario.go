@@ -72,9 +72,6 @@ type Pollen struct {
 	Probation    time.Duration `key:"probation_s"`
 	ResizeDelay  time.Duration `key:"resize_delay_s"`
 	Heartbeat    time.Duration `key:"heartbeat_s"`
-	// CertificateLifetime turns certified reads on.
-	CertificateLifetime time.Duration `key:"certificate_lifetime_s"`
-	CertificatePeriod   time.Duration `key:"certificate_period_s"`
 }
 
 // Records describes the preloaded records.

@@ -46,8 +46,6 @@ func (s *Scenario) validate() error {
 	v.require(s.Pollen.GroupSize <= ring.MaxGroupSize,
 		"pollen.group_size: value is %d, limit is %d", s.Pollen.GroupSize, ring.MaxGroupSize)
 	v.require(s.Pollen.GenesisDepth == nil || *s.Pollen.GenesisDepth <= ring.MaxDepth, "pollen.genesis_depth: limit is %d", ring.MaxDepth)
-	err := ring.Timing{CertificateLifetime: s.Pollen.CertificateLifetime, CertificatePeriod: s.Pollen.CertificatePeriod}.ValidateCertification()
-	v.require(err == nil, "pollen: %v", err)
 	v.require(s.Churn.SessionShape >= minSessionShape && s.Churn.SessionShape <= maxSessionShape,
 		"churn.session_shape: value is %v, expected %v to %v", s.Churn.SessionShape, minSessionShape, maxSessionShape)
 	v.validateDeparture("churn", s.Churn.Departure)

@@ -26,8 +26,8 @@ func shrinkScenario(t *testing.T, s *scenario.Scenario) {
 	require.NoError(t, s.Override(2*groupSize, nil))
 }
 
-// Most files select no kind of read, so a plain run of them has quorum reads. Their limits on speed need their full size.
-func TestScenariosGiveNoWrongAnswerWithCertifiedReads(t *testing.T) {
+// The limits on speed of the scenarios need their full size.
+func TestScenariosGiveNoWrongAnswer(t *testing.T) {
 	const maxDuration = 30 * time.Minute
 	t.Parallel()
 	paths, err := filepath.Glob("../../../scenarios/*.toml")
@@ -42,12 +42,11 @@ func TestScenariosGiveNoWrongAnswerWithCertifiedReads(t *testing.T) {
 		}
 		t.Run(loaded.Name, func(t *testing.T) {
 			t.Parallel()
-			loaded.Pollen.CertificateLifetime = ring.DefaultCertificateLifetime
 			shrinkScenario(t, loaded)
 			backend := simulate.New(simulate.Options{})
 			report, err := driver.Run(t.Context(), loaded, backend, driver.Options{Directory: t.TempDir()})
 			require.NoError(t, err)
-			require.Positive(t, report.Certified.Answered)
+			require.Positive(t, report.Lookups.SuccessShare)
 			require.Empty(t, backend.Findings().Violation)
 			require.Zero(t, report.Check.Forged)
 			// A small group has too many colluders far more often than a full one.

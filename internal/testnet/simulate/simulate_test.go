@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,19 +15,19 @@ import (
 	"pollen.example/pollen/internal/testnet/simulate"
 )
 
-func useQuorumReads(s *scenario.Scenario) { s.Pollen.CertificateLifetime = 0 }
+func keepScenario(*scenario.Scenario) {}
 
-// useCertifiedReads makes most readers new clients. Others learn to avoid the colluders, whose lies then never act.
-func useCertifiedReads(s *scenario.Scenario) { s.Load.ColdClientShare = 0.6 }
+// useColdClients makes most readers new clients. Others learn to avoid the colluders, whose lies then never act.
+func useColdClients(s *scenario.Scenario) { s.Load.ColdClientShare = 0.6 }
 
 // runSmallScenario requires that the scenario passes with seed, and returns its history. The
 // report fails if a strategy never acted.
-func runSmallScenario(t *testing.T, seed uint64, configureReads func(*scenario.Scenario), options simulate.Options) string {
+func runSmallScenario(t *testing.T, seed uint64, configure func(*scenario.Scenario), options simulate.Options) string {
 	t.Helper()
 	loaded, err := scenario.Load("testdata/small.toml")
 	require.NoError(t, err)
 	require.NoError(t, loaded.Override(0, &seed))
-	configureReads(loaded)
+	configure(loaded)
 	backend, directory := simulate.New(options), t.TempDir()
 	report, err := driver.Run(t.Context(), loaded, backend, driver.Options{Directory: directory})
 	require.NoError(t, err)
@@ -53,15 +52,15 @@ func runSmallScenario(t *testing.T, seed uint64, configureReads func(*scenario.S
 
 func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
 	t.Parallel()
-	history := runSmallScenario(t, 1, useQuorumReads, simulate.Options{})
-	require.Equal(t, history, runSmallScenario(t, 1, useQuorumReads, simulate.Options{}))
-	require.NotEqual(t, history, runSmallScenario(t, 2, useQuorumReads, simulate.Options{}))
+	history := runSmallScenario(t, 1, keepScenario, simulate.Options{})
+	require.Equal(t, history, runSmallScenario(t, 1, keepScenario, simulate.Options{}))
+	require.NotEqual(t, history, runSmallScenario(t, 2, keepScenario, simulate.Options{}))
 }
 
-func TestSeedReproducesCertifiedReadsWithAllStrategies(t *testing.T) {
+func TestSeedReproducesColdClientsWithAllStrategies(t *testing.T) {
 	t.Parallel()
-	history := runSmallScenario(t, 1, useCertifiedReads, simulate.Options{})
-	require.Equal(t, history, runSmallScenario(t, 1, useCertifiedReads, simulate.Options{}))
+	history := runSmallScenario(t, 1, useColdClients, simulate.Options{})
+	require.Equal(t, history, runSmallScenario(t, 1, useColdClients, simulate.Options{}))
 }
 
 // A run has too few agreements to give each of several tactics the first rank. A tactic that is named must act.
@@ -71,7 +70,6 @@ func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
 		t.Run(tactic, func(t *testing.T) {
 			t.Parallel()
 			runSmallScenario(t, 1, func(s *scenario.Scenario) {
-				useQuorumReads(s)
 				s.Attack.Strategies = []string{tactic}
 			}, simulate.Options{})
 		})
@@ -81,21 +79,15 @@ func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
 func TestSeedReproducesAParallelRun(t *testing.T) {
 	t.Parallel()
 	options := simulate.Options{IsParallel: true, SeedFingers: true}
-	history := runSmallScenario(t, 1, useQuorumReads, options)
-	require.Equal(t, history, runSmallScenario(t, 1, useQuorumReads, options))
+	history := runSmallScenario(t, 1, keepScenario, options)
+	require.Equal(t, history, runSmallScenario(t, 1, keepScenario, options))
 }
 
 func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
 	t.Parallel()
-	t.Run("quorum", func(t *testing.T) { checkRecordKinds(t, 0) })
-	t.Run("certified", func(t *testing.T) { checkRecordKinds(t, ring.DefaultCertificateLifetime) })
-}
-
-func checkRecordKinds(t *testing.T, certificateLifetime time.Duration) {
-	t.Parallel()
 	loaded, err := scenario.Load("../../../scenarios/record_kinds.toml")
 	require.NoError(t, err)
-	loaded.Pollen.GroupSize, loaded.Pollen.CertificateLifetime, loaded.Attack.Share = 16, certificateLifetime, 0.125
+	loaded.Pollen.GroupSize, loaded.Attack.Share = 16, 0.125
 	require.NoError(t, loaded.Override(16, nil))
 	directory := t.TempDir()
 	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: directory})
