@@ -38,6 +38,7 @@ type Batch struct {
 	// HasRecurringSigners caches the precomputation for each signer, which saves a third of later batches.
 	HasRecurringSigners bool
 	pending             []signedMessage
+	hasInvalidPoint     bool
 }
 
 type signedMessage struct {
@@ -58,7 +59,7 @@ func (b *Batch) Add(signer ID, message []byte, signature Signature) {
 
 // Verify reports whether all signatures are valid.
 func (b *Batch) Verify() bool {
-	if !b.verifyPending() {
+	if b.hasInvalidPoint || !b.verifyPending() {
 		return false
 	}
 	for _, s := range b.pending {

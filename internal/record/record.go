@@ -57,9 +57,10 @@ const (
 	KindRevocation
 )
 
-// Record is one signed version of a key. It is immutable once signed or decoded.
+// Record is one signed version of a key, or the promise of one. It is immutable once signed or decoded.
 type Record struct {
 	Kind     Kind
+	Role     Role
 	Owner    identity.ID
 	Name     string
 	Sequence uint64
@@ -71,6 +72,8 @@ type Record struct {
 	Pruned    bool
 	Value     []byte
 	Signature identity.Signature
+	// SignaturePoint is set in a promise. With Signature, it is an identity.Proof of the owner's signature.
+	SignaturePoint [32]byte
 }
 
 // Version orders the records of one key. The zero Version stands for an absent key.
@@ -144,8 +147,11 @@ func Sign(draft Record, networkID [32]byte, key *identity.Key) (*Record, error) 
 	return &draft, nil
 }
 
-// Verify checks the fields and the owner's signature.
+// Verify checks the fields and the owner's signature. It refuses a promise.
 func (r *Record) Verify(networkID [32]byte) error {
+	if r.Role != RoleRecord {
+		return fmt.Errorf("%w: it is a promise with role %d", ErrInvalid, r.Role)
+	}
 	if err := r.validateFields(); err != nil {
 		return err
 	}
@@ -160,14 +166,14 @@ func (r *Record) VerifySignature(networkID [32]byte) error {
 	return nil
 }
 
-// VerifyAll is like Verify for each of records, but faster.
+// VerifyAll is like Verify for each of records, but faster. It also accepts valid promises.
 func VerifyAll(records []*Record, networkID [32]byte) error {
 	var batch identity.Batch
 	for _, r := range records {
 		if err := r.validateFields(); err != nil {
 			return err
 		}
-		batch.Add(r.Owner, r.buildSignedMessage(networkID), r.Signature)
+		r.addSignature(&batch, networkID)
 	}
 	if !batch.Verify() {
 		return fmt.Errorf("%w: the signature of one of %d records does not match its owner in this network", ErrInvalid, len(records))
@@ -189,7 +195,10 @@ func (r *Record) validateFields() error {
 		return fmt.Errorf("%w: expiry is %d, limit is %d", ErrInvalid, r.ExpiresAt, uint64(MaxExpiresAt))
 	case r.Pruned && (r.ExpiresAt == 0 || len(r.Value) > 0):
 		return fmt.Errorf("%w: a pruned record needs an expiry and no value", ErrInvalid)
-	case !r.Pruned && r.ValueHash != sha256.Sum256(r.Value):
+	case r.Role != RoleRecord && (r.Role > RoleFence || r.IsFinal() || r.Pruned || len(r.Value) > 0):
+		return fmt.Errorf("%w: a promise needs role 1 or 2, a kind that is not final, and no value", ErrInvalid)
+	// The hash in the promise of a tombstone is that of the empty value.
+	case !r.Pruned && (r.Role == RoleRecord || r.IsDeletion()) && r.ValueHash != sha256.Sum256(r.Value):
 		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
 	case r.IsDeletion() && (len(r.Value) > 0 || r.ExpiresAt != 0):
 		return fmt.Errorf("%w: a revocation or a tombstone has no value and no expiry", ErrInvalid)
@@ -213,7 +222,10 @@ func (r *Record) buildSignedMessage(networkID [32]byte) []byte {
 }
 
 // Key returns the position of r on the ring.
-func (r *Record) Key() keyspace.Key {
+func (r *Record) Key() keyspace.Key { return r.Role.DeriveKey(r.NameKey()) }
+
+// NameKey returns the key of r, or of the record that it promises.
+func (r *Record) NameKey() keyspace.Key {
 	if r.Kind == KindBlob {
 		return DeriveBlobKey(r.Owner, r.ValueHash, r.ExpiresAt)
 	}
@@ -263,8 +275,18 @@ func (r *Record) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Sequence)
 	wire.Uint(c, &r.ExpiresAt)
 	r.Signature.Code(c)
-	c.Flags(&r.Pruned)
-	if r.Pruned {
+	isPromise, isFence := r.Role == RolePromise, r.Role == RoleFence
+	c.Flags(&r.Pruned, &isPromise, &isFence)
+	c.Require(!isPromise || !isFence, "record is both a promise and a fence")
+	if c.IsDecoding() && isPromise {
+		r.Role = RolePromise
+	} else if c.IsDecoding() && isFence {
+		r.Role = RoleFence
+	}
+	if r.Role != RoleRecord {
+		c.Fixed(r.SignaturePoint[:])
+	}
+	if r.Pruned || r.Role != RoleRecord {
 		c.Fixed(r.ValueHash[:])
 		return
 	}
