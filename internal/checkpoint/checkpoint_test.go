@@ -191,7 +191,6 @@ func TestSigningRules(t *testing.T) {
 		"proposer in its turn":     {held, 5, statesync.SourceRunning, computeStartDelay(5), true},
 		"restarted member":         {held, 0, statesync.SourceRestarted, 0, false},
 		"restarted member, later":  {held, 0, statesync.SourceRestarted, restartDelay, true},
-		"restored member":          {held, 0, statesync.SourceRestored, time.Minute, false},
 		"member that has promised": {held, 0, statesync.SourceRefused, time.Minute, false},
 	} {
 		f := newFixture(t, 1, 10)
@@ -207,7 +206,7 @@ func TestSigningRules(t *testing.T) {
 func TestMemberThatCatchesUpWhileFrozenVouchesForItsNewState(t *testing.T) {
 	f, saved := newFixture(t, 1, 10), syncgroup.SignRecords(t, 1, 1, 0)
 	member := f.members[8:9]
-	member[0].SourceState = statesync.SourceRestored
+	member[0].SourceState = statesync.SourceRestarted
 	f.freezeMembers(member)
 	f.RunFor(time.Second)
 	syncgroup.PutRecords(member, saved...)

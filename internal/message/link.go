@@ -120,14 +120,8 @@ type RelayReply struct {
 
 // Code implements wire.Value.
 func (m *RelayReply) Code(c *wire.Codec) {
-	c.Flags(&m.Accepted)
+	c.Flags(&m.Accepted, &m.IsFull, &m.IsProvisional)
 	c.Address(&m.Observed)
-	if c.HasMore() {
-		c.Flags(&m.IsFull)
-	}
-	if c.HasMore() {
-		c.Flags(&m.IsProvisional)
-	}
 }
 
 // IntroductionRequest is a one-way message that asks a relay to send an Introduction to both the

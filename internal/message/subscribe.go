@@ -67,11 +67,8 @@ type SubscribeReply struct {
 
 // Code implements wire.Value.
 func (m *SubscribeReply) Code(c *wire.Codec) {
-	c.Flags(&m.IsMember, &m.IsAccepted)
+	c.Flags(&m.IsMember, &m.IsAccepted, &m.IsExpired)
 	wire.Optional(c, &m.Record)
-	if c.HasMore() {
-		c.Flags(&m.IsExpired)
-	}
 }
 
 // WatchCheck asks a member whether the sender has missed a notification, or will miss the next one.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Version changes only if older peers cannot skip what a newer one adds.
-	Version = 4
+	Version = 5
 	// MaxSize is the largest UDP payload. It fits the smallest MTU of IPv6.
 	MaxSize = 1232
 )

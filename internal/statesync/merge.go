@@ -92,7 +92,7 @@ type merge struct {
 	startedAt, thresholdAt time.Duration
 	sources                []mergeSource
 	// The sources in compared have listed their difference; those in partial only a part of it.
-	compared, partial, running, restored, fetching ring.Slots
+	compared, partial, running, fetching ring.Slots
 	// With RefutesKeys, refuters holds the sources that have ever listed their whole difference while running,
 	// and holders those that have ever listed each key.
 	refuters ring.Slots
@@ -139,9 +139,6 @@ func (j *merge) compareSource(slot int) {
 		}
 		if j.compared = j.compared.With(slot); difference.SourceState >= SourceRunning {
 			j.running = j.running.With(slot)
-		}
-		if j.restored = j.restored.Without(slot); difference.SourceState == SourceRestored {
-			j.restored = j.restored.With(slot)
 		}
 		if j.RefutesKeys {
 			j.addHolder(slot)
@@ -190,7 +187,7 @@ func (j *merge) listMergedSources() (merged ring.Slots) {
 		source.dropEntries(j.isNeeded)
 		switch {
 		case len(source.missing) > 0:
-		case !(j.partial | j.restored).Has(slot):
+		case !j.partial.Has(slot):
 			merged = merged.With(slot)
 		case !j.fetching.Has(slot):
 			j.retrySource(slot, nil)
@@ -208,7 +205,7 @@ func (j *merge) advance() {
 	if merged.Count() >= j.Threshold && j.cancelGraceTimer == nil {
 		j.cancelGraceTimer = overload.StartTimer(j.service.Env, j.service.Transport, j.Grace, overload.Reply, j.finish)
 	}
-	if j.IsUnlimited || j.compared != 0 && (j.compared|j.restored).Count() >= j.Threshold {
+	if j.IsUnlimited || j.compared != 0 && j.compared.Count() >= j.Threshold {
 		j.startFetches(j.compared &^ merged &^ j.fetching)
 	}
 }

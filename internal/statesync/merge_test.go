@@ -79,18 +79,6 @@ func TestRestartedSourcesCountOnlyAfterTheGrace(t *testing.T) {
 	member.RequireHolds(saved...)
 }
 
-func TestRestoredSourceSuppliesRecordsButCountsOnlyAfterItsCatchUp(t *testing.T) {
-	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3, 1, 10)
-	sources, member, isDone := append(g.AddPeers(3), g.AddPeer(records...)), g.AddPeer(), false
-	sources[0].IsSilent, sources[3].SourceState = true, statesync.SourceRestored
-	member.Merge(describeMerge(sources), func() { isDone = true })
-	g.RunFor(time.Minute)
-	require.False(t, isDone)
-	member.RequireHolds(records...)
-	sources[3].SourceState = statesync.SourceRunning
-	g.WaitUntil(func() bool { return isDone })
-}
-
 func TestMergeIgnoresTheRecordsOfColluders(t *testing.T) {
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 300, 1, 10)
 	sources, member := g.AddPeers(groupSize, records[0]), g.AddPeer()

@@ -43,9 +43,6 @@ var (
 // States of a source.
 const (
 	SourceRefused = iota
-	// SourceRestored is a member of release 770dcd6 with a restored store that has not caught up. Its records
-	// are merged, but it does not count towards a threshold.
-	SourceRestored
 	// SourceRestarted is a member that has not caught up since it started.
 	SourceRestarted
 	SourceRunning

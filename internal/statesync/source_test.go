@@ -12,7 +12,7 @@ import (
 
 // Each reply covers a part of the range, so a source vouches only for the least that any reply claims.
 func TestComparisonReportsTheLowestStateOfItsSource(t *testing.T) {
-	for _, states := range [][2]uint8{{statesync.SourceRestored, statesync.SourceRunning}, {statesync.SourceRunning, statesync.SourceRestored}} {
+	for _, states := range [][2]uint8{{statesync.SourceRestarted, statesync.SourceRunning}, {statesync.SourceRunning, statesync.SourceRestarted}} {
 		g, replyCount := syncgroup.New(t, 1), 0
 		source := g.AddPeer(syncgroup.SignRecords(t, 500, 1, 0)...)
 		source.EditReply = func(_, reply message.Message) message.Message {
@@ -23,6 +23,6 @@ func TestComparisonReportsTheLowestStateOfItsSource(t *testing.T) {
 		difference, err := runComparison(g, g.AddPeer(), source, statesync.Comparison{})
 		require.NoError(t, err)
 		require.Greater(t, replyCount, 1)
-		require.EqualValues(t, statesync.SourceRestored, difference.SourceState)
+		require.EqualValues(t, statesync.SourceRestarted, difference.SourceState)
 	}
 }

@@ -15,10 +15,10 @@ import (
 )
 
 func TestPeerOfAnotherVersionIsReportedWithBothVersions(t *testing.T) {
-	for _, version := range []byte{3, 5} {
+	for _, version := range []byte{4, 6} {
 		n := newTestNetwork(t, 1)
 		client, other := n.addPeer(0), n.addPeer(0)
-		// Like version 3, the peer drops everything but a discovery request.
+		// Like version 4, the peer drops everything but a discovery request.
 		other.host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 			if datagram[0] == 0x34 && len(datagram) == 41 {
 				other.host.Send(from, append([]byte{version<<4 | 5}, datagram[1:]...))
@@ -27,7 +27,7 @@ func TestPeerOfAnotherVersionIsReportedWithBothVersions(t *testing.T) {
 		require.NoError(t, client.GetVersionError())
 		n.runCall(client, other.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second})
 		n.RunFor(testRTT)
-		assert.ErrorContains(t, client.GetVersionError(), fmt.Sprintf("uses protocol version %d and this program uses version 4", version))
+		assert.ErrorContains(t, client.GetVersionError(), fmt.Sprintf("uses protocol version %d and this program uses version 5", version))
 		n.RunFor(2 * versionInterval)
 		assert.NoError(t, client.GetVersionError())
 	}
