@@ -159,7 +159,6 @@ func (d *Daemon) openResources(options Options) (*identity.Key, error) {
 	if err := d.openStore(options.DataDirectory, d.network.ID, d.loop.Post); err != nil {
 		return nil, err
 	}
-	newSentinel(options.DataDirectory, d.network.ID).create(d.store)
 	return node.LoadKey(d.store, d.loop.Random()), nil
 }
 

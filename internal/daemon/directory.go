@@ -17,11 +17,9 @@ import (
 // The entries of a data directory.
 const (
 	// LockFileName is locked while a daemon runs.
-	LockFileName = "daemon.lock"
-	// earlierLockFileName is created by release 770dcd6, whose runs leave no trace in the store's directory.
-	earlierLockFileName = "lock"
-	storeDirectoryName  = "store"
-	portFileName        = "udp-port"
+	LockFileName       = "daemon.lock"
+	storeDirectoryName = "store"
+	portFileName       = "udp-port"
 
 	networkStateName = "daemon/network/v1"
 )
@@ -57,9 +55,6 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 	}
 	h.disk = disk
 	h.addRelease(disk.Close)
-	earlierLockPath := filepath.Join(directory, earlierLockFileName)
-	_, err = os.Lstat(earlierLockPath)
-	disk.MayHaveOutdatedMarker = err == nil
 	if h.store, err = store.Open(disk); err != nil {
 		return fmt.Errorf("open store in %s: %w; if no newer release has written it, check the disk or remove %s/ to start without it", directory, err, storeDirectoryName)
 	}
@@ -74,11 +69,6 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 		h.store.SetState(networkStateName, networkID[:])
 	case !bytes.Equal(saved, networkID[:]):
 		return fmt.Errorf("data directory %s belongs to network %x, not %x: use another directory", directory, saved, networkID)
-	}
-	newSentinel(directory, networkID).check(h.store)
-	if disk.MayHaveOutdatedMarker {
-		// The log holds a detected restore by then. A file that remains only repeats the stricter check.
-		h.store.Sync(func() { _ = os.Remove(earlierLockPath) })
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/keyspace"
@@ -49,6 +48,8 @@ func openReleasedStore(t *testing.T, network *virtual.Network, fixture, name str
 	opened, err := store.Open(disk)
 	require.NoError(t, err)
 	require.False(t, opened.IsNew() || opened.IsDamaged(), name)
+	// A checkout is a copy. Package store tests that a migration recognizes the original.
+	opened.MarkOriginal()
 	return host, opened
 }
 
@@ -64,6 +65,10 @@ func TestFormat1NetworkServesItsRecords(t *testing.T) {
 
 func TestFormat2NetworkServesItsRecords(t *testing.T) {
 	testReleasedNetwork(t, "../../testdata/disk-format-2", 5)
+}
+
+func TestFormat2NetworkWithMarkersServesItsRecords(t *testing.T) {
+	testReleasedNetwork(t, "../../testdata/disk-format-2-marker", 5)
 }
 
 // testReleasedNetwork expects storedCount records at each peer: five of the owner, and any readiness probe.
@@ -88,7 +93,6 @@ func testReleasedNetwork(t *testing.T, fixture string, storedCount uint64) {
 	for index, contact := range parameters.Bootstrap {
 		host, peerStore := openReleasedStore(t, network, fixture, fmt.Sprint("peer-", index), contact.Address)
 		require.Len(t, peerStore.StateNames("group/list/"), 1)
-		require.NoError(t, group.AcceptBackup(peerStore))
 		peer, err = node.New(node.Options{
 			Env: host, Network: parameters, Key: node.LoadKey(peerStore, host.Random()), Store: peerStore, PublicAddress: contact.Address,
 		})

@@ -26,6 +26,9 @@
 // file. A marker beyond the end of the log reveals files that were overwritten with older contents. Renaming a
 // directory, or changing owners and modes, keeps it the original. A restored disk image cannot be detected.
 //
+// A store of format 1 or 2 opens as it is. Its first commit records whether it is a copy, and then sets the version in
+// the header, which makes older programs refuse it.
+//
 // # Digests
 //
 // The index is a copy-on-write binary trie. The SHA-256 digest of a prefix is zero if it has no

@@ -51,8 +51,6 @@ type FileDisk struct {
 	cancel   context.CancelFunc
 	// isTailRemoved is set once the files end where the first commit starts.
 	isTailRemoved bool
-	// MayHaveOutdatedMarker, if set before Load, says that a release without markers may have opened the files last.
-	MayHaveOutdatedMarker bool
 }
 
 // OpenFileDisk creates directory if necessary and locks it. post must queue its argument for

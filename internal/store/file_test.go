@@ -13,7 +13,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 )
 
-const goldenDirectory = "testdata/v2"
+const goldenDirectory = "testdata/v3"
 
 var updateGolden = flag.Bool("update", false, "rewrite the files in "+goldenDirectory)
 
@@ -80,18 +80,19 @@ func TestGoldenFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "%s changed: that needs a new format version", name)
 	}
-	for _, source := range []string{"testdata/v1", goldenDirectory} {
+	for _, source := range []string{"testdata/v1", "testdata/v2", goldenDirectory} {
 		directory = t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
 		golden := openFileFixture(t, directory)
 		require.False(t, golden.IsDamaged())
+		golden.writeFingerprints(Fingerprints{})
 		require.Equal(t, hashContents(t, written.Store), hashContents(t, golden.Store))
 	}
 }
 
 func TestUnknownVersionIsNotOverwritten(t *testing.T) {
 	directory := t.TempDir()
-	path, future := filepath.Join(directory, headerFileName), []byte(headerMagic+"\x03 another layout")
+	path, future := filepath.Join(directory, headerFileName), []byte(headerMagic+"\x04 another layout")
 	require.NoError(t, os.WriteFile(path, future, fileio.PrivateMode))
 	disk, err := OpenFileDisk(directory, nil)
 	require.NoError(t, err)

@@ -13,8 +13,8 @@ import (
 
 const (
 	headerMagic = "pollen store\n"
-	// formatVersion 2 has the layout of version 1, with frames that a version 1 reader would discard as damage.
-	formatVersion       = 2
+	// All versions have one layout. Each adds frames or state that a reader of the previous one would misread.
+	formatVersion       = 3
 	oldestFormatVersion = 1
 	// A header is the magic, the version byte, two offsets and a checksum.
 	headerSize   = len(headerMagic) + 1 + 8 + 8 + checksumSize

@@ -32,12 +32,6 @@ func readPathMetadata(path string) (fileMetadata, error) {
 	return readMetadata(file)
 }
 
-// ReadBirthTime returns the time at which path was created, which no copy preserves. It is zero if the file system records none.
-func ReadBirthTime(path string) (time.Time, error) {
-	metadata, err := readPathMetadata(path)
-	return metadata.createdAt, err
-}
-
 // readEvidence pairs inode numbers, which are reused, with a time. The birth times of the marker and the header survive
 // a change of owner or mode. The change time of the lock file, which the store never writes, exists on every file system.
 func (d *FileDisk) readEvidence() (Evidence, error) {
@@ -50,14 +44,8 @@ func (d *FileDisk) readEvidence() (Evidence, error) {
 		IsBackdated:   header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
 		IsWrittenOnce: header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
 	}
-	// A recursive change of owner or mode changes the marker too. A tool that overwrites only changed files skips it.
-	evidence.MayHaveOutdatedMarker = d.MayHaveOutdatedMarker || evidence.IsBackdated && header.changedAt.Sub(marker.changedAt) > maxTimestampSkew
 	if !marker.createdAt.IsZero() {
 		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d %d", marker.inode, marker.createdAt.UnixNano(), header.createdAt.UnixNano())
-	}
-	if lock.changedAt.After(marker.changedAt) && header.modifiedAt.Sub(lock.changedAt) > maxTimestampSkew {
-		// The files were restored for a rollback, and a release without markers has run on them since.
-		evidence.MarkerOffset = 0
 	}
 	return evidence, errors.Join(lockErr, markerErr, headerErr)
 }

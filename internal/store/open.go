@@ -20,18 +20,18 @@ const (
 	blockSize = 4 << 10
 )
 
-// Open replays the log on disk. It writes nothing. It fails for a disk that cannot be loaded and for
-// data of a newer release; for corrupt, unreadable or missing data, see IsDamaged.
+// Open replays the log on disk. It writes nothing itself: the first commit migrates an older format. It fails for a
+// disk that cannot be loaded and for data of a newer release; for corrupt, unreadable or missing data, see IsDamaged.
 func Open(disk Disk) (*Store, error) {
 	s := &Store{disk: disk, suspectOffsets: map[int64]bool{}, stateTable: stateTable{map[string]location{}, map[string][]byte{}}}
 	contents, err := disk.Load()
 	if err == nil {
+		s.fingerprints = contents.Fingerprints
 		err = s.load(contents)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s.fingerprints = contents.Fingerprints
 	s.markContestedEntries()
 	return s, nil
 }
@@ -84,8 +84,21 @@ func (s *Store) load(contents Contents) error {
 		// The next commit can remove the evidence.
 		s.MarkRestored()
 	}
+	if !isHeaderLost && version < formatVersion {
+		s.migrate()
+	}
 	s.scheduleErasure(startupErasureDelay)
 	return nil
+}
+
+// migrate schedules the commit that gives the header formatVersion. That commit overwrites the times from which
+// detectRestore has judged a store without a marker, so it also holds the result. A crash before it changes nothing.
+func (s *Store) migrate() {
+	if s.isRestored {
+		s.MarkRestored()
+	} else {
+		s.writeFingerprints(s.fingerprints)
+	}
 }
 
 // resetStates discards the logged state blobs, and acknowledges the gaps between the frames that have checksum.

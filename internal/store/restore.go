@@ -2,7 +2,6 @@ package store
 
 const (
 	// markerStateName and fingerprintStateName hold the Fingerprints of the disk on which the log is the original.
-	// Release 770dcd6 reads and writes the second too.
 	markerStateName      = "store/marker"
 	fingerprintStateName = "store/fingerprint"
 	// restoredFingerprint matches no disk.
@@ -22,8 +21,6 @@ type Evidence struct {
 	Fingerprints Fingerprints
 	// MarkerOffset is a log offset that was synced on this disk, even if its contents were overwritten since.
 	MarkerOffset int64
-	// MayHaveOutdatedMarker reports that commits may have left the marker as it was, so that it can match a backup.
-	MayHaveOutdatedMarker bool
 	// IsBackdated reports that another program may have overwritten the header since the last commit.
 	IsBackdated bool
 	// IsWrittenOnce reports that the header file has not been written since its creation.
@@ -37,8 +34,7 @@ func (s *Store) IsRestored() bool { return s.isRestored }
 // MarkOriginal ends IsRestored, and lets Open detect later copies.
 func (s *Store) MarkOriginal() {
 	if s.isRestored || s.fingerprints != (Fingerprints{string(s.State(markerStateName)), string(s.State(fingerprintStateName))}) {
-		s.SetState(markerStateName, []byte(s.fingerprints.Marker))
-		s.SetState(fingerprintStateName, []byte(s.fingerprints.Files))
+		s.writeFingerprints(s.fingerprints)
 	}
 	s.isRestored = false
 }
@@ -46,19 +42,24 @@ func (s *Store) MarkOriginal() {
 // MarkRestored makes IsRestored true until MarkOriginal, also after a restart.
 func (s *Store) MarkRestored() {
 	s.isRestored = true
-	s.SetState(markerStateName, nil)
-	s.SetState(fingerprintStateName, []byte(restoredFingerprint))
+	s.writeFingerprints(Fingerprints{Files: restoredFingerprint})
 }
 
-// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A crash can leave
-// the marker one commit behind. One that is further behind proves nothing, because a release without markers may have run last.
+func (s *Store) writeFingerprints(fingerprints Fingerprints) {
+	s.SetState(markerStateName, []byte(fingerprints.Marker))
+	s.SetState(fingerprintStateName, []byte(fingerprints.Files))
+}
+
+// detectRestore reports whether evidence contradicts the log, whose header ends at syncedOffset. A crash can
+// leave the marker one commit behind. One that is further behind, or new beside a store of format 1 or 2, proves
+// nothing. A store of format 1 has no fingerprints either.
 func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
 	marker, files := s.State(markerStateName), s.State(fingerprintStateName)
 	isMarkerCurrent := evidence.MarkerOffset == syncedOffset || s.lastCommit == [2]int64{evidence.MarkerOffset, syncedOffset}
 	switch {
 	case evidence.MarkerOffset > syncedOffset, string(files) == restoredFingerprint:
 		return true
-	case isMarkerCurrent && !evidence.MayHaveOutdatedMarker && marker != nil && evidence.Fingerprints.Marker != "":
+	case isMarkerCurrent && marker != nil && evidence.Fingerprints.Marker != "":
 		return string(marker) != evidence.Fingerprints.Marker
 	case files != nil:
 		return evidence.IsBackdated || string(files) != evidence.Fingerprints.Files

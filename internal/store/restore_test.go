@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // waitForNextTimestamp returns once the clock of the file system has advanced.
@@ -141,44 +141,6 @@ func TestChangesOfMetadataKeepTheOriginal(t *testing.T) {
 	}
 }
 
-// writeWithoutMarker leaves in directory/store what a release without markers wrote, and a copy in directory/backup.
-func writeWithoutMarker(t *testing.T, directory string, hasFingerprint bool) *fileFixture {
-	f := openFileFixture(t, filepath.Join(directory, "store"))
-	contents, err := f.files.Load()
-	require.NoError(t, err)
-	if f.SetState("key", []byte{1}); hasFingerprint {
-		f.SetState(fingerprintStateName, []byte(contents.Fingerprints.Files))
-	}
-	time.Sleep(2 * maxCopyDuration)
-	f.waitUntilIdle()
-	require.NoError(t, f.files.Close())
-	runShell(t, directory, "rm store/*.marker; cp -a store backup")
-	return f
-}
-
-func TestBackupFromBeforeTheUpgradeIsDetected(t *testing.T) {
-	for release, hasFingerprint := range map[string]bool{"d1df40b": false, "770dcd6": true} {
-		for name, command := range restoreCommands {
-			t.Run(release+"/"+name, func(t *testing.T) {
-				t.Parallel()
-				directory := t.TempDir()
-				f := writeWithoutMarker(t, directory, hasFingerprint).reopen(t)
-				if f.fingerprints.Marker == "" {
-					t.Skip("the file system records no birth time")
-				}
-				require.False(t, f.IsRestored(), "the upgraded directory is the original")
-				f.MarkOriginal()
-				f.waitUntilIdle()
-				require.NoError(t, f.files.Close())
-				// A backup is older than this when it is restored.
-				time.Sleep(maxTimestampSkew + maxCopyDuration)
-				runShell(t, directory, command)
-				require.True(t, f.reopen(t).IsRestored())
-			})
-		}
-	}
-}
-
 func TestBackupUnpackedOverALongerLogOpensWhole(t *testing.T) {
 	for version := byte(oldestFormatVersion); version <= formatVersion; version++ {
 		directory := t.TempDir()
@@ -208,29 +170,6 @@ func TestReusedInodeNumberOfTheMarkerHidesNoRestore(t *testing.T) {
 	require.Equal(t, f.fingerprints.Marker != "", f.detectRestore(evidence, f.pendingOffset))
 }
 
-func TestOriginalHasTheFingerprintOfThePreviousRelease(t *testing.T) {
-	f := writeOriginal(t, t.TempDir()).reopen(t)
-	header, err := readMetadata(f.files.header.File)
-	require.NoError(t, err)
-	lock, err := readPathMetadata(f.files.lock.Path())
-	require.NoError(t, err)
-	require.Equal(t, fmt.Sprint(header.inode, lock.changedAt.UnixNano()), string(f.State("store/fingerprint")))
-}
-
-func TestMarkerThatARollbackHasLeftIsIgnored(t *testing.T) {
-	directory := t.TempDir()
-	f := writeWithoutMarker(t, directory, false).reopen(t)
-	f.MarkOriginal()
-	putRecords(t, f.Store, 10, 1, 1000)
-	f.waitUntilIdle()
-	require.NoError(t, f.files.Close())
-	runShell(t, directory, restoreCommands["unpacked over the files"])
-	// The earlier release commits, and leaves the marker as it is.
-	time.Sleep(maxTimestampSkew + maxCopyDuration)
-	runShell(t, directory, "cat backup/store.header >store/store.header")
-	require.False(t, f.reopen(t).IsRestored())
-}
-
 func TestChangeOfOwnerAfterAKillBeforeTheRenameKeepsTheOriginal(t *testing.T) {
 	directory := t.TempDir()
 	f := writeOriginal(t, directory).reopen(t)
@@ -243,4 +182,17 @@ func TestChangeOfOwnerAfterAKillBeforeTheRenameKeepsTheOriginal(t *testing.T) {
 	require.NoError(t, f.files.marker.setOffset(previousEnd))
 	runShell(t, directory, "chown -R $(id -u):$(id -g) store")
 	require.False(t, f.reopen(t).IsRestored())
+}
+
+func TestKnownBugChangeOfOwnerCountsAsACopyWithoutBirthTimes(t *testing.T) {
+	directory := t.TempDir()
+	f := writeOriginal(t, directory)
+	runShell(t, directory, "chown -R $(id -u):$(id -g) store")
+	f = f.reopen(t)
+	evidence, err := f.files.readEvidence()
+	require.NoError(t, err)
+	evidence.Fingerprints.Marker = ""
+	knownbug.ExpectFailure(t, "the original counts as a copy", func(t require.TestingT) {
+		require.False(t, f.detectRestore(evidence, f.pendingOffset), "the original counts as a copy")
+	})
 }

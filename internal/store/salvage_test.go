@@ -104,7 +104,7 @@ func TestDamageThatFormat1HasAcknowledgedKeepsTheStates(t *testing.T) {
 	for range 2 {
 		f.restart()
 		require.False(t, f.IsDamaged())
-		require.Equal(t, []string{"new key"}, f.StateNames(""))
+		require.Equal(t, []string{"new key", fingerprintStateName}, f.StateNames(""))
 		require.EqualValues(t, 2, f.index.recordCount)
 		f.waitForSync()
 	}
