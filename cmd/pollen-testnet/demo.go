@@ -16,16 +16,12 @@ import (
 var demoScenario []byte
 
 type demoCommand struct {
-	readKindFlag
 	Directory string `name:"dir" placeholder:"D" help:"Keep history.jsonl and report.json in this directory."`
 }
 
 func (c *demoCommand) Run(ctx context.Context) (err error) {
 	demo, err := scenario.Parse(demoScenario)
 	if err != nil {
-		return err
-	}
-	if err := c.applyReadKind(demo); err != nil {
 		return err
 	}
 	directory := c.Directory

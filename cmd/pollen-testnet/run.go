@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,17 +14,8 @@ import (
 	"pollen.example/pollen/internal/testnet/shard"
 )
 
-// readKindFlag lets one scenario file cover both kinds of read.
-type readKindFlag struct {
-}
-
-func (f readKindFlag) applyReadKind(s *scenario.Scenario) error {
-	return s.Override(0, nil)
-}
-
 // scenarioArguments are common to run and simulate.
 type scenarioArguments struct {
-	readKindFlag
 	Scenario  string     `arg:"" help:"Scenario file."`
 	Peers     int        `placeholder:"N" help:"Number of peers, instead of the scenario's."`
 	Seed      *uint64    `placeholder:"S" help:"Random seed, instead of the scenario's."`
@@ -38,7 +28,7 @@ func (a *scenarioArguments) loadScenario() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loaded, cmp.Or(loaded.Override(a.Peers, a.Seed), a.applyReadKind(loaded))
+	return loaded, loaded.Override(a.Peers, a.Seed)
 }
 
 // maxStartDelay rejects a start time in the wrong zone or unit.

@@ -59,7 +59,7 @@ func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
 	historyPath := filepath.Join(directory, "history.jsonl")
 	mutant := buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1")
 	// The mutation does not reach the threshold of certificates.
-	runAndExpect(t, exitFailure, mutant, "run", colluderScenario, "--certificate-lifetime", "0", "--dir", directory)
+	runAndExpect(t, exitFailure, mutant, "run", colluderScenario, "--dir", directory)
 	runAndExpect(t, exitFailure, testnetPath, "check", historyPath)
 	result, err := check.File(historyPath)
 	require.NoError(t, err)

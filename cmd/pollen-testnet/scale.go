@@ -9,7 +9,6 @@ import (
 )
 
 type scaleCommand struct {
-	readKindFlag
 	Scenario    string        `arg:"" help:"Scenario file with the links, records, load, churn and attack."`
 	Groups      int           `default:"4096" help:"Number of groups, a power of two."`
 	Peers       int           `placeholder:"N" help:"Number of peers, which gives that of the records. The default is one for each slot."`
@@ -24,7 +23,7 @@ type scaleCommand struct {
 }
 
 func (c *scaleCommand) Run(ctx context.Context) error {
-	loaded, err := (&scenarioArguments{readKindFlag: c.readKindFlag, Scenario: c.Scenario, Seed: c.Seed}).loadScenario()
+	loaded, err := (&scenarioArguments{Scenario: c.Scenario, Seed: c.Seed}).loadScenario()
 	if err != nil {
 		return err
 	}

@@ -59,10 +59,9 @@ type operation struct {
 	IsPresigned, HasNoEffect bool
 	// IsEvent marks an event of a watch. Client then names the stream, and Start is its request.
 	IsEvent bool
-	// IsQuorumRead marks a get with ?quorum=true, and IsStaged a write with ?wait=stored. Such a write
-	// ends when it is saved, CommitWait after its response.
+	// IsQuorumRead marks a get with ?quorum=true, and IsStaged a write with ?wait=stored. Neither
+	// parameter may change the result.
 	IsQuorumRead, IsStaged bool
-	CommitWait             time.Duration
 	Start, End             time.Duration
 	Outcome                outcome
 	Detail                 string
@@ -104,7 +103,7 @@ func (o operation) overlapsInterval(i interval) bool { return i.Start <= o.End &
 type isolation struct {
 	interval
 	Peers []string
-	// NoQuorum is the part of it in which no datagram reaches them, and their certificates have expired.
+	// NoQuorum is the part of it in which no datagram reaches them.
 	NoQuorum interval
 }
 
@@ -137,7 +136,6 @@ func checkHistory(h history) (violations []violation) {
 		h.checkAuthenticity(o, operationsByName[o.Name], report)
 		h.checkExpiry(o, operationsByName[o.Name], report)
 		checkOrder(o, operationsByName[o.Name], report)
-		checkStoredOrder(o, operationsByName[o.Name], report)
 		checkRevocation(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
 		checkWriteEffect(o, operationsByName[o.Name], report)
@@ -271,19 +269,6 @@ func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
 			continue
 		}
 		return
-	}
-}
-
-// checkStoredOrder checks that a quorum read or a write, which began during the commit wait of a
-// stored write, is not below it. checkOrder covers those that began later.
-func checkStoredOrder(o operation, sameKey []operation, report reportFunc) {
-	if !o.isSaved() && (!o.isAnswer() || !o.IsQuorumRead) {
-		return
-	}
-	if index := slices.IndexFunc(sameKey, func(write operation) bool {
-		return write.isSaved() && write.End-write.CommitWait < o.Start && o.Start <= write.End && o.Version.compare(write.Version) < 0
-	}); index >= 0 {
-		report("stored", "older than the stored write %+v", sameKey[index])
 	}
 }
 

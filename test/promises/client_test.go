@@ -128,10 +128,6 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 	default:
 		o.Outcome = outcomeOK
 		readRecordResponse(o, received)
-		if o.IsStaged {
-			milliseconds, _ := strconv.Atoi(received.header.Get("Pollen-Saved-In-Ms")) // It is absent without a commit wait.
-			o.CommitWait = time.Duration(milliseconds) * time.Millisecond
-		}
 	}
 }
 

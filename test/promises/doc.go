@@ -5,7 +5,7 @@
 // POLLEN_PROMISE_ROUNDS sets the number of passes over the faults, 1 by default. POLLEN_PROMISE_DIR
 // names a directory that keeps the history and the logs of the run.
 //
-// POLLEN_PROMISE_PRODUCTION, set to quorum or certified, enables a longer test with that kind of reads. It
+// POLLEN_PROMISE_PRODUCTION, set to any value, enables a longer test. It
 // has groups of 64, the timing of production and losses beyond f, and also drives the Go and JavaScript
 // clients, through the programs in testdata. It needs Linux and Node.js.
 package promises

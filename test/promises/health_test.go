@@ -13,7 +13,7 @@ import (
 const maxDetectionDelay = time.Minute
 
 func TestUnavailableRangeShowsInProduction(t *testing.T) {
-	r := prepareProductionRun(t, getProductionLifetime(t))
+	r := prepareProductionRun(t)
 	r.startDaemons()
 	r.waitUntilHealed()
 	r.waitForResponse(r.supervisor, "/metrics", `pollen_ranges\{health="ok"\} 2\n`)

@@ -59,10 +59,8 @@ type network struct {
 	groupSize           int
 	// maxVacancyCount failed members may wait for a batch of replacements. It is zero in small groups.
 	maxVacancyCount int
-	// certificateLifetime is zero without certified reads.
-	certificateLifetime time.Duration
-	supervisor          *process
-	peers               []*process
+	supervisor      *process
+	peers           []*process
 }
 
 func runProgram(t *testing.T, path string, arguments ...string) string {

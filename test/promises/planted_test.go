@@ -102,13 +102,6 @@ func (h *history) revokeKey() {
 	h.copyRecord(auditGet, savedDelete)
 }
 
-// missStoredWrite makes getOfSecond return the first version during the commit wait of secondPut.
-func (h *history) missStoredWrite() {
-	h.Operations[secondPut].CommitWait = 15 * time.Second
-	h.Operations[secondPut].End += 15 * time.Second
-	h.copyRecord(getOfSecond, firstPut)
-}
-
 func (h *history) getIntervals(index int) []interval {
 	return []interval{{h.Operations[index].Start, h.Operations[index].End}}
 }
@@ -162,9 +155,8 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	assert.Empty(t, checkHistory(h), "a watch of a saturated daemon may take as long as a get")
 
 	h = buildValidHistory()
-	h.missStoredWrite()
 	h.revokeKey()
-	assert.Empty(t, checkHistory(h), "a default get may miss a write that is only stored, and a key may be revoked")
+	assert.Empty(t, checkHistory(h), "a key may be revoked")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -251,10 +243,6 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"write", "failed put outranks a later deletion", func(h *history) {
 			h.setSequence(unknownPut, 5)
 			h.copyRecord(getOfUnknown, unknownPut)
-		}},
-		{"stored", "quorum read misses a stored write", func(h *history) {
-			h.missStoredWrite()
-			h.Operations[getOfSecond].IsQuorumRead = true
 		}},
 		{"revocation", "refused without a revocation", func(h *history) { h.Operations[forgedPut].Outcome = outcomeRevoked }},
 		{"P1", "saved after a revocation", func(h *history) {

@@ -27,8 +27,6 @@ const (
 	waveCount, waveSize = 3, 18
 	// maxOutageDuration is the time within which docs/membership.md promises to heal a range with a majority.
 	maxOutageDuration = time.Minute
-	// defaultCertificateLifetime is the one that docs/operations.md gives for certified reads.
-	defaultCertificateLifetime = 3500 * time.Millisecond
 	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
 	firstPort = 21000
 )
@@ -67,12 +65,6 @@ func (r *productionRun) startDaemons() {
 	runProgram(r.t, r.pollenPath, "network", "init", "--network", r.filePath, "--data-dir", r.supervisor.DataDirectory,
 		"--address", *r.supervisor.getListenAddress(), "--bootstrap", strings.Join(addresses[:bootstrapCount], ","), "--timing", "production",
 		"--group-size", strconv.Itoa(productionGroupSize), "--genesis-peers", strconv.Itoa(productionPeerCount), "--genesis-depth", "1")
-	content, err := os.ReadFile(r.filePath)
-	require.NoError(r.t, err)
-	require.NotContains(r.t, string(content), "certificate_lifetime")
-	require.Contains(r.t, string(content), "[timing]\n")
-	content = []byte(strings.Replace(string(content), "[timing]\n", fmt.Sprintf("[timing]\ncertificate_lifetime = '%s'\n", r.certificateLifetime), 1))
-	require.NoError(r.t, os.WriteFile(r.filePath, content, 0o600))
 	r.loadSigner()
 	processes := append([]*process{r.supervisor}, r.peers...)
 	r.t.Cleanup(func() { r.killProcesses(slices.DeleteFunc(processes, func(p *process) bool { return p.isDown })...) })
@@ -194,20 +186,13 @@ func (r *productionRun) listFaults() []fault {
 	}
 }
 
-// getProductionLifetime returns the certificate lifetime that the environment selects, or skips the test.
-func getProductionLifetime(t *testing.T) time.Duration {
-	mode := os.Getenv("POLLEN_PROMISE_PRODUCTION")
-	if mode == "" {
-		t.Skip("set POLLEN_PROMISE_PRODUCTION to quorum or certified")
+// prepareProductionRun skips the test unless the environment enables it.
+func prepareProductionRun(t *testing.T) *productionRun {
+	if os.Getenv("POLLEN_PROMISE_PRODUCTION") == "" {
+		t.Skip("set POLLEN_PROMISE_PRODUCTION=1")
 	}
-	lifetime, isKnown := map[string]time.Duration{"quorum": 0, "certified": defaultCertificateLifetime}[mode]
-	require.True(t, isKnown, "POLLEN_PROMISE_PRODUCTION is %q, expected quorum or certified", mode)
-	return lifetime
-}
-
-func prepareProductionRun(t *testing.T, lifetime time.Duration) *productionRun {
 	n := prepareNetwork(t, productionGroupSize)
-	n.certificateLifetime, n.maxVacancyCount = lifetime, 3
+	n.maxVacancyCount = 3
 	return &productionRun{run: newRun(n), host: chooseHost()}
 }
 
@@ -215,9 +200,8 @@ func prepareProductionRun(t *testing.T, lifetime time.Duration) *productionRun {
 func chooseHost() string { return fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)) }
 
 func TestPromisesHoldInProduction(t *testing.T) {
-	lifetime := getProductionLifetime(t)
+	r := prepareProductionRun(t)
 	goClientPath, packagePath := buildLibraries(t)
-	r := prepareProductionRun(t, lifetime)
 	r.startDaemons()
 	r.waitUntilHealed()
 	r.startLibraries(goClientPath, packagePath)

@@ -61,7 +61,7 @@ func (w *workload) recordOperation(o operation, call func(*operation)) time.Dura
 
 // appendOperation records o, whose response has just arrived, and returns its end.
 func (w *workload) appendOperation(o operation) time.Duration {
-	o.End = w.getTime() + o.CommitWait
+	o.End = w.getTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.operations = append(w.operations, o)
@@ -94,13 +94,8 @@ func (w *workload) chooseOperation(random *rand.Rand) (operation, time.Duration)
 	return o, w.chooseWriteTimeout(random)
 }
 
-// chooseWriteTimeout adds the commit wait to the longest of writeTimeouts. The others can end during that wait.
 func (w *workload) chooseWriteTimeout(random *rand.Rand) time.Duration {
-	timeout := writeTimeouts[random.IntN(len(writeTimeouts))]
-	if timeout == slices.Max(writeTimeouts) {
-		timeout += w.certificateLifetime
-	}
-	return timeout
+	return writeTimeouts[random.IntN(len(writeTimeouts))]
 }
 
 // chooseRequest returns a random request to a random daemon, which may be down or paused.
@@ -180,18 +175,17 @@ func (w *workload) chooseExpiringBlobRequest(random *rand.Rand) func() {
 	return func() { w.recordOperation(o, func(o *operation) { w.callAPI(peer, o, timeout) }) }
 }
 
-// chooseStagedWrite returns a put that another daemon reads from a quorum as soon as it is stored,
-// and in the default way as soon as it is saved.
+// chooseStagedWrite returns a put that another daemon reads as soon as it is stored, with and
+// without ?quorum=true.
 func (w *workload) chooseStagedWrite(random *rand.Rand) func() {
 	write := operation{Name: fmt.Sprint("staged-", random.IntN(stagedKeyCount)), IsWrite: true, IsStaged: true, Value: fmt.Sprintf("%x", random.Uint64())}
 	writer, reader := w.peers[random.IntN(len(w.peers))], w.peers[random.IntN(len(w.peers))]
 	callReader := func(o *operation) { w.callAPI(reader, o, getTimeout) }
 	return func() {
-		savedAt := w.recordOperation(write, func(o *operation) { w.callAPI(writer, o, slices.Max(writeTimeouts)) })
+		w.recordOperation(write, func(o *operation) { w.callAPI(writer, o, slices.Max(writeTimeouts)) })
 		var quorumRead sync.WaitGroup
 		defer quorumRead.Wait()
 		quorumRead.Go(func() { w.recordOperation(operation{Name: write.Name, IsQuorumRead: true}, callReader) })
-		time.Sleep(savedAt - w.getTime())
 		w.recordOperation(operation{Name: write.Name}, callReader)
 	}
 }

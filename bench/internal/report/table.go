@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,16 +11,15 @@ import (
 func (r *Report) FormatTables() string {
 	var text strings.Builder
 	text.WriteString("| Condition | System | Lookup p50 / p99, ms | Correct lookups | Stale / missing / wrong " +
-		"| Write stored p50 / p99, ms | Write saved p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup | Late datagrams |\n" +
-		"|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n")
+		"| Write saved p50 / p99, ms | Saved writes | kB per lookup | CPU ms per lookup | Late datagrams |\n" +
+		"|---|---|--:|--:|--:|--:|--:|--:|--:|--:|\n")
 	for index, condition := range workload.Conditions {
 		for _, system := range r.Systems {
 			lookups, writes := system.Conditions[index].Lookups, system.Conditions[index].Writes
 			count := float64(lookups.OperationCount())
-			fmt.Fprintf(&text, "| %s | %s | %s | %s | %d / %d / %d | %s | %s | %s | %.1f | %.1f | %.1f%% |\n",
+			fmt.Fprintf(&text, "| %s | %s | %s | %s | %d / %d / %d | %s | %s | %.1f | %.1f | %.1f%% |\n",
 				condition.Name, system.Name, r.formatLatencies(lookups.P50Milliseconds, lookups.P99Milliseconds), formatCorrectShare(lookups),
 				lookups.StaleCount, lookups.MissingCount, lookups.WrongCount,
-				r.formatLatencies(cmp.Or(writes.StoredP50Milliseconds, writes.P50Milliseconds), cmp.Or(writes.StoredP99Milliseconds, writes.P99Milliseconds)),
 				r.formatLatencies(writes.P50Milliseconds, writes.P99Milliseconds), formatCorrectShare(writes),
 				float64(lookups.Bytes)/1000/count, lookups.CPUSeconds*1000/count,
 				100*float64(lookups.LateDatagrams+writes.LateDatagrams)/float64(lookups.Datagrams+writes.Datagrams))

@@ -87,7 +87,7 @@ func (n *bep44Node) filterQuery(query *krpc.Msg, _ net.Addr) (propagate bool) {
 	return !n.hasFault(workload.FaultDrop)
 }
 
-func (n *bep44Node) Put(ctx context.Context, keyIndex, version int, value []byte, _ func()) error {
+func (n *bep44Node) Put(ctx context.Context, keyIndex, version int, value []byte) error {
 	owner := deriveOwnerID(keyIndex)
 	put := bep44.Put{V: string(value), K: &owner, Salt: []byte(recordName), Seq: int64(version)}
 	put.Sign(deriveOwnerKey(keyIndex))

@@ -91,7 +91,7 @@ func (n *libp2pNode) filterRequest(_ context.Context, stream network.Stream, _ *
 	}
 }
 
-func (n *libp2pNode) Put(ctx context.Context, keyIndex, version int, value []byte, _ func()) error {
+func (n *libp2pNode) Put(ctx context.Context, keyIndex, version int, value []byte) error {
 	// PutValue returns nil even if ctx ended before any peer had stored the record.
 	return cmp.Or(n.dht.PutValue(ctx, buildLibp2pKey(keyIndex), signLibp2pRecord(keyIndex, version, value)), ctx.Err())
 }

@@ -76,7 +76,7 @@ func await[R any](ctx context.Context, loop *eventloop.Loop, start func(timeout 
 }
 
 // Put ignores the version, because Client.Put chooses the sequence number.
-func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte, _ func()) error {
+func (n *pollenNode) Put(ctx context.Context, keyIndex, _ int, value []byte) error {
 	owner := identity.NewKey(workload.DeriveOwnerSeed(keyIndex))
 	putErr, err := await(ctx, n.loop, func(timeout time.Duration, onDone func(error)) {
 		options := lookup.WriteOptions{Timeout: timeout}

@@ -80,8 +80,8 @@ func TestFaultsTakeEffect(t *testing.T) {
 			defer node.Close()
 		}
 		require.NoError(t, err)
-		require.NoError(t, nodes[0].Put(ctx, 0, 1, []byte("old"), func() {}))
-		require.NoError(t, nodes[0].Put(ctx, 0, 2, []byte("new"), func() {}))
+		require.NoError(t, nodes[0].Put(ctx, 0, 1, []byte("old")))
+		require.NoError(t, nodes[0].Put(ctx, 0, 2, []byte("new")))
 		_, err = getWithTimeout(ctx, nodes[1], absentKeyIndex)
 		require.ErrorIs(t, err, workload.ErrNotFound)
 

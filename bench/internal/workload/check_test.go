@@ -34,7 +34,7 @@ func TestCheckAnswer(t *testing.T) {
 
 func TestIncorrectAnswerHasTheLatencyOfTheTimeout(t *testing.T) {
 	phase := summarizeSamples([]sample{
-		{outcomeStale, time.Millisecond, 0}, {outcomeCorrect, 20 * time.Millisecond, 0}, {outcomeCorrect, 10 * time.Millisecond, 0},
+		{outcomeStale, time.Millisecond}, {outcomeCorrect, 20 * time.Millisecond}, {outcomeCorrect, 10 * time.Millisecond},
 	}, time.Second, Usage{})
 	require.Equal(t, []float64{20, 1000}, []float64{phase.P50Milliseconds, phase.P99Milliseconds})
 	require.Equal(t, []int{2, 1}, []int{phase.CorrectCount, phase.StaleCount})

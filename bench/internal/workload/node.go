@@ -17,8 +17,8 @@ var ErrNotFound = errors.New("record not found")
 // Node is one peer of the DHT under test. Its methods are safe for concurrent use.
 type Node interface {
 	// Put signs value with the key of DeriveOwnerSeed(keyIndex) and stores it. version increases
-	// with each Put of a key. A DHT whose writes are durable before Put returns calls onStored then.
-	Put(ctx context.Context, keyIndex, version int, value []byte, onStored func()) error
+	// with each Put of a key.
+	Put(ctx context.Context, keyIndex, version int, value []byte) error
 	// Get returns the newest value of a key, after it has verified the owner's signature.
 	Get(ctx context.Context, keyIndex int) ([]byte, error)
 	// SetFault replaces the behaviour of the node. fault is never FaultDead.

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -45,17 +44,14 @@ type Phase struct {
 	WrongCount      int     `json:"wrong"`
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
-	// The stored latencies end when a write is durable. They are zero unless the DHT reports that separately.
-	StoredP50Milliseconds float64 `json:"stored_p50_ms,omitempty"`
-	StoredP99Milliseconds float64 `json:"stored_p99_ms,omitempty"`
 	Usage
 	// Latencies is sorted. An operation without a correct result has the latency of the timeout.
 	Latencies []time.Duration `json:"-"`
 }
 
 type sample struct {
-	outcome                outcome
-	latency, storedLatency time.Duration
+	outcome outcome
+	latency time.Duration
 }
 
 func summarizeSamples(samples []sample, timeout time.Duration, usage Usage) Phase {
@@ -64,18 +60,12 @@ func summarizeSamples(samples []sample, timeout time.Duration, usage Usage) Phas
 		outcomeCorrect: &phase.CorrectCount, outcomeFailed: &phase.FailedCount, outcomeStale: &phase.StaleCount,
 		outcomeMissing: &phase.MissingCount, outcomeWrong: &phase.WrongCount,
 	}
-	var storedLatencies []time.Duration
 	for _, s := range samples {
 		*counts[s.outcome]++
 		if s.outcome != outcomeCorrect {
 			s.latency = timeout
 		}
 		phase.Latencies = append(phase.Latencies, min(s.latency, timeout))
-		storedLatencies = append(storedLatencies, min(cmp.Or(s.storedLatency, s.latency), timeout))
-	}
-	if !slices.Equal(storedLatencies, phase.Latencies) {
-		slices.Sort(storedLatencies)
-		phase.StoredP50Milliseconds, phase.StoredP99Milliseconds = computeQuantile(storedLatencies, 0.50), computeQuantile(storedLatencies, 0.99)
 	}
 	slices.Sort(phase.Latencies)
 	phase.P50Milliseconds, phase.P99Milliseconds = computeQuantile(phase.Latencies, 0.50), computeQuantile(phase.Latencies, 0.99)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pollen.example/pollen/bench/internal/memnet"
@@ -116,8 +115,8 @@ func (r *runner) killNodes(firstIndex int) {
 	}
 }
 
-// operation is a lookup or a write. onStored is that of Node.Put.
-type operation func(ctx context.Context, onStored func()) outcome
+// operation is a lookup or a write.
+type operation func(ctx context.Context) outcome
 
 // planWrites returns one update of each key, from a random client.
 func (r *runner) planWrites() (operations []operation) {
@@ -126,8 +125,8 @@ func (r *runner) planWrites() (operations []operation) {
 		state.attemptedVersion++
 		state.writerIndex = r.random.IntN(r.countClients())
 		value := buildValue(keyIndex, state.attemptedVersion)
-		operations = append(operations, func(ctx context.Context, onStored func()) outcome {
-			if err := r.nodes[state.writerIndex].Put(ctx, keyIndex, state.attemptedVersion, value, onStored); err != nil {
+		operations = append(operations, func(ctx context.Context) outcome {
+			if err := r.nodes[state.writerIndex].Put(ctx, keyIndex, state.attemptedVersion, value); err != nil {
 				return outcomeFailed
 			}
 			state.savedVersion = state.attemptedVersion
@@ -143,7 +142,7 @@ func (r *runner) planLookups() (operations []operation) {
 		keyIndex := r.random.IntN(r.KeyCount)
 		state := r.keys[keyIndex]
 		reader := r.nodes[(state.writerIndex+1+r.random.IntN(r.countClients()-1))%r.countClients()]
-		operations = append(operations, func(ctx context.Context, _ func()) outcome {
+		operations = append(operations, func(ctx context.Context) outcome {
 			value, err := reader.Get(ctx, keyIndex)
 			return checkAnswer(keyIndex, state, value, err)
 		})
@@ -164,9 +163,8 @@ func (r *runner) measurePhase(ctx context.Context, operations []operation) (Phas
 			running.Go(func() {
 				operationCtx, cancel := context.WithDeadline(ctx, scheduledAt.Add(r.Timeout))
 				defer cancel()
-				var storedLatency atomic.Int64
-				result := run(operationCtx, func() { storedLatency.Store(int64(time.Since(scheduledAt))) })
-				samples[index] = sample{result, time.Since(scheduledAt), time.Duration(storedLatency.Load())}
+				result := run(operationCtx)
+				samples[index] = sample{result, time.Since(scheduledAt)}
 			})
 		}
 		running.Wait()

@@ -29,9 +29,9 @@ type operation struct {
 	// isScored includes the operation in the expectation windows, with tags.
 	isScored bool
 	tags     report.Tag
-	// onAttempt and onStored are optional. onDone gets nil if the client was stopped or did not reply.
-	onAttempt, onStored func()
-	onDone              func(*Reply)
+	// onAttempt is optional. onDone gets nil if the client was stopped or did not reply.
+	onAttempt func()
+	onDone    func(*Reply)
 	// onDelivery is set for a watch, and gets all of its replies.
 	onDelivery func(*Reply)
 
@@ -42,7 +42,6 @@ type operation struct {
 	phase            string
 	attempts         [][]Version
 	isClosed, isLate bool
-	storedLatency    time.Duration
 	cancelTimer      env.Cancel
 }
 
@@ -83,11 +82,6 @@ func (d *driver) OnReply(_ ProcessID, reply Reply) {
 	case o == nil:
 	case o.onDelivery != nil:
 		o.onDelivery(&reply)
-	case reply.Outcome == OutcomeStored:
-		o.storedLatency = d.backend.Now() - o.start
-		if o.onStored != nil && !o.isClosed {
-			o.onStored()
-		}
 	case reply.Outcome != OutcomeAttempt:
 		delete(d.operations, o.id)
 		if o.isClosed {
@@ -184,7 +178,7 @@ func (d *driver) isSuccess(o *operation, reply *Reply) bool {
 
 func (d *driver) scoreOperation(o *operation, reply *Reply) {
 	sample := report.Operation{Start: o.start - d.origin, Latency: d.backend.Now() - o.start, IsWrite: o.isWrite, Tags: o.tags}
-	sample.Succeeded, sample.StoredLatency = d.isSuccess(o, reply), o.storedLatency
+	sample.Succeeded = d.isSuccess(o, reply)
 	d.measured.Operations = append(d.measured.Operations, sample)
 	if !sample.Succeeded {
 		d.measured.CountError(o.isWrite, reply.describeFailure())

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/testnet/link"
@@ -109,43 +108,37 @@ func (d *driver) countLoaders() int {
 	return max(groupCount, min(maxLoadersPerGroup*groupCount, saturatingLoaderCount))
 }
 
-// runLoader saves each version of all keys before the next version. The commit waits of its batches overlap.
+// runLoader saves each version of all keys before the next version.
 func (d *driver) runLoader(keys []*key, firstVersion int, onDone func()) {
 	loader := d.addProcess(ProcessSpec{Kind: KindClient, UploadLimit: unlimitedUpload, HasCPUPriority: true, Profile: link.Profile{Site: d.allocateSite("")}})
 	d.startProcess(loader)
 	batches := slices.Collect(slices.Chunk(keys, preloadBatchSize))
 	runWorkers(d.scenario.Records.InitialVersions-firstVersion+1, 1, func(offset int, nextVersion func()) {
-		unsavedCount := len(batches)
 		runWorkers(len(batches), batchesPerLoader, func(index int, nextBatch func()) {
-			d.saveBatch(loader, batches[index], uint64(firstVersion+offset), maxPreloadAttempts, sync.OnceFunc(nextBatch), func() {
-				if unsavedCount--; unsavedCount == 0 {
-					nextVersion()
-				}
-			})
-		}, func() {})
+			d.saveBatch(loader, batches[index], uint64(firstVersion+offset), maxPreloadAttempts, nextBatch)
+		}, nextVersion)
 	}, func() {
 		d.stopProcess(loader, true)
 		onDone()
 	})
 }
 
-func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onStored, onSaved func()) {
+func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onSaved func()) {
 	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout}
 	for _, k := range keys {
 		draft := d.buildInitialDraft(k)
 		draft.Sequence = sequence
 		request.Drafts = append(request.Drafts, draft)
 	}
-	d.sendRequest(&operation{client: loader, keys: keys, start: d.backend.Now(), onStored: onStored, onDone: func(reply *Reply) {
+	d.sendRequest(&operation{client: loader, keys: keys, start: d.backend.Now(), onDone: func(reply *Reply) {
 		switch {
 		case reply.isOK():
 			d.measured.Setup.PreloadedVersions += len(keys)
 			d.logPeriodically("preloaded %d versions", d.measured.Setup.PreloadedVersions)
-			onStored()
 			onSaved()
 		case attemptsLeft > 1 && !d.isFinished:
 			d.logProgress("retrying a preload batch: %s", reply.describeFailure())
-			d.saveBatch(loader, keys, sequence, attemptsLeft-1, onStored, onSaved)
+			d.saveBatch(loader, keys, sequence, attemptsLeft-1, onSaved)
 		default:
 			d.finish(fmt.Errorf("preload: a batch failed %d times: %s", maxPreloadAttempts, reply.describeFailure()))
 		}

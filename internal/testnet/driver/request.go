@@ -73,7 +73,7 @@ func (d Draft) BuildRecord(salt uint64) record.Record {
 // Outcome is the result of a Request.
 type Outcome uint8
 
-// The outcomes. Every outcome except OutcomeAttempt and OutcomeStored ends its request, unless that is a watch.
+// The outcomes. Every outcome except OutcomeAttempt ends its request, unless that is a watch.
 const (
 	OutcomeOK Outcome = iota
 	// OutcomeAttempt announces the Versions that a write is about to send.
@@ -84,8 +84,6 @@ const (
 	// OutcomeDeleted and OutcomeExpired come with the version of their record.
 	OutcomeDeleted
 	OutcomeExpired
-	// OutcomeStored reports that a quorum holds a write, whose commit wait follows.
-	OutcomeStored
 )
 
 // Reply answers the Request with the same ID.

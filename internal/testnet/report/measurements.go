@@ -100,9 +100,7 @@ func (t Tag) Has(other Tag) bool { return t&other == other }
 
 // Operation is one lookup, write or join.
 type Operation struct {
-	Start, Latency time.Duration
-	// StoredLatency is positive for a write that a quorum has stored.
-	StoredLatency                 time.Duration
+	Start, Latency                time.Duration
 	Tags                          Tag
 	IsWrite, Succeeded, IsAborted bool
 }

@@ -129,7 +129,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
-		StoredWrites: NewLatency(run.StoredWrites), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
+		StoredWrites: NewLatency(run.Writes), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
 		AuditedKeys: d.AuditedKeys,
 		Upload:      run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
 		Groups: summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,

@@ -162,9 +162,8 @@ func TestGoodputMustHoldUnderOverload(t *testing.T) {
 	}
 }
 
-func TestStoredAndSavedWritesHaveSeparateLimits(t *testing.T) {
-	m := &Measurements{Operations: []Operation{{IsWrite: true, Succeeded: true, StoredLatency: time.Second, Latency: 4 * time.Second}}}
+func TestLimitOnStoredWritesAppliesToSavedOnes(t *testing.T) {
+	m := &Measurements{Operations: []Operation{{IsWrite: true, Succeeded: true, Latency: time.Second}}}
 	assert.True(t, buildReport(t, window+"basis = 'brief'\nmax_write_stored_p99_ms = 1000", m, check.Result{}).Passed)
 	assert.False(t, buildReport(t, window+"basis = 'brief'\nmax_write_stored_p99_ms = 999", m, check.Result{}).Passed)
-	assert.False(t, buildReport(t, window+"basis = 'brief'\nmax_write_p99_ms = 1000", m, check.Result{}).Passed)
 }

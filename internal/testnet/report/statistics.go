@@ -144,7 +144,7 @@ func (s selection) split(step time.Duration) (parts []selection) {
 // Interval holds the samples of one selection.
 type Interval struct {
 	// The latencies are in milliseconds.
-	Lookups, Writes, StoredWrites, Joins, Freezes Histogram
+	Lookups, Writes, Joins, Freezes Histogram
 	// Sent and PeerSeconds are sums over the honest peers.
 	Sent        Traffic
 	PeerSeconds float64
@@ -155,7 +155,6 @@ type Interval struct {
 func (i *Interval) merge(other Interval) {
 	AddCounts(i.Lookups, other.Lookups)
 	AddCounts(i.Writes, other.Writes)
-	AddCounts(i.StoredWrites, other.StoredWrites)
 	AddCounts(i.Joins, other.Joins)
 	AddCounts(i.UploadRates, other.UploadRates)
 	AddCounts(i.Utilizations, other.Utilizations)
@@ -167,7 +166,7 @@ func (i *Interval) merge(other Interval) {
 
 func (m *Measurements) measureInterval(s selection) Interval {
 	interval := Interval{
-		Lookups: Histogram{}, Writes: Histogram{}, StoredWrites: Histogram{}, Joins: Histogram{}, Freezes: Histogram{},
+		Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, Freezes: Histogram{},
 		UploadRates: Histogram{}, Utilizations: Histogram{}, AddedDelays: Histogram{},
 	}
 	keyFilter := keyFilters[s.Keys]
@@ -176,10 +175,6 @@ func (m *Measurements) measureInterval(s selection) Interval {
 		case !s.acceptClient(o.Start, o.Tags) || !keyFilter.accept(o.Tags):
 		case o.IsWrite:
 			o.addTo(interval.Writes)
-			if o.StoredLatency > 0 {
-				o.Latency, o.Succeeded = o.StoredLatency, true
-			}
-			o.addTo(interval.StoredWrites)
 		default:
 			o.addTo(interval.Lookups)
 		}

@@ -29,7 +29,6 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printLatency("Cold lookups", r.ColdLookups)
 	printLatency("Watch updates", r.WatchUpdates)
 	printLatency("Writes", r.Writes)
-	printLatency("Writes, stored", r.StoredWrites)
 	printLatency("Joins", r.Joins)
 	if freezes := r.WriteFreezes; freezes.Count > 0 {
 		printLine("Write freezes", "p50 %.0f ms, p99 %.0f ms", freezes.Milliseconds.P50, freezes.Milliseconds.P99)

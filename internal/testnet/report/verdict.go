@@ -164,7 +164,7 @@ func judgeInterval(d *Digest, window *scenario.Window, selected selection, peakG
 	v.add("min_lookup_success_share", name, window.MinLookupSuccessShare, lookups.SuccessShare)
 	v.add("max_lookup_success_share", name, window.MaxLookupSuccessShare, lookups.SuccessShare)
 	v.add("max_write_p99_ms", name, window.MaxWriteP99Milliseconds, writes.Milliseconds.P99)
-	v.add("max_write_stored_p99_ms", name, window.MaxStoredP99Milliseconds, interval.StoredWrites.Quantiles().P99)
+	v.add("max_write_stored_p99_ms", name, window.MaxStoredP99Milliseconds, interval.Writes.Quantiles().P99)
 	v.add("min_write_success_share", name, window.MinWriteSuccessShare, writes.SuccessShare)
 	v.add("max_join_p99_s", name, window.MaxJoinP99Seconds, joins.Milliseconds.P99/1000)
 	v.add("max_upload_mean_bytes_s", name, window.MaxUploadMean, uploads.MeanBytes)
