@@ -3,7 +3,7 @@
 ## Problem
 
 A quorum read costs over 100 datagrams and waits for the slowest of 43 home uplinks. Tuning cannot change either.
-[Certified reads](../docs/lookups.md#certified-reads) let one peer answer, and make writers wait instead.
+Certified reads let one peer answer, and make writers wait instead.
 
 Figures are simulated unless they say otherwise, on `peak_and_storm` with 20 records per peer. Small rings have warm links and routes, so they
 understate the cost of first contacts. Simulated time includes no signature work.
@@ -130,7 +130,7 @@ On `peak_and_storm` they lowered the median from 250 to 180 ms, but the storm's 
 74 to 78% of their lookups succeeded against 85 to 90%.
 
 After the lapse fixes above and [the work on the reader](congested-uplinks.md#the-reader-multiplied-the-load), they won
-[the same runs](../reports/certified-reads.md), with a steady write p99 of 4.6 to 4.7 s. So new networks have L = 3.5 s. The storm's p99 and a cold client's are ties.
+[the same runs](certified-against-quorum.md), with a steady write p99 of 4.6 to 4.7 s. So new networks have L = 3.5 s. The storm's p99 and a cold client's are ties.
 Networks on one machine keep L = 0.
 
 The aggregators stay. A group stops certifying after 75 minutes without the supervisor, and its quorum reads serve only about 100 a second of one key.

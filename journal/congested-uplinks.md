@@ -3,7 +3,7 @@
 ## Problem
 
 `congested_uplinks.toml` adds 650 ms to 30% of the uplinks and leaves them 7% of their rate. It
-failed on 500 and 2,000 real processes (reported in bc0a614); [the report](../reports/certified-reads.md#congested_uplinks) has the current state. We traced each slow operation with a temporary build.
+failed on 500 and 2,000 real processes (reported in bc0a614); [the report](certified-against-quorum.md#congested_uplinks) has the current state. We traced each slow operation with a temporary build.
 
 | Symptom | What the traces show |
 |---|---|

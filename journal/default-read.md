@@ -5,9 +5,9 @@ got stale values from them in two ways without any colluder: [after growth and a
 Both are fixed. But a certificate proves a state only until a time, so its freshness always assumes something about clocks. A quorum read assumes only that quorums intersect.
 
 **Decision.** `network init` and `CreateNetwork` write no `certificate_lifetime`. Existing networks keep their file, and
-[can turn certified reads off](../docs/operations.md#turn-certified-reads-on-or-off).
+can turn certified reads off.
 
-**Cost**, from [twelve real runs](../reports/certified-reads.md) at 5d4676c, with 500 processes and three seeds. They were not repeated for this change.
+**Cost**, from [twelve real runs](certified-against-quorum.md) at 5d4676c, with 500 processes and three seeds. They were not repeated for this change.
 
 | | Quorum reads | Certified reads |
 |---|--:|--:|

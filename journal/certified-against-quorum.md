@@ -44,3 +44,23 @@ Certified reads meet every window with seeds 1 and 2, and miss two with seed 3. 
 | Datagrams per peer and second | 47 / 49 / 47 | 28 / 29 / 29 |
 | Mean upload, bytes/s | 14,713 / 14,515 / 14,493 | 12,495 / 12,727 / 12,712 |
 | Busiest machine, CPU % | 66 / 70 / 59 | 41 / 62 / 63 |
+
+## Certified reads, real processes
+
+At 41e9fb1, with 2,000 peers on virtual machines with 8 cores each, and one more for the supervisor. `--certificate-lifetime 3.5s` selects these reads.
+
+| Scenario | Cores | Lookups answered, % | Lookup p99, ms | Writes saved, % | Verdict |
+|---|--:|--:|--:|--:|---|
+| `congested_uplinks` | 64 | 99.6 | 6,130 | 95.1 | Holds in every window. [Two earlier builds](congested-uplinks.md) missed on 48 cores |
+| `peak_and_storm` | 48 | 100 | 894 | 99.98 | Holds. Missed: 6 targets |
+
+## Certified reads, simulated
+
+`pollen-testnet simulate --certificate-lifetime 3.5s --peers N`, mostly with far fewer peers than the scenario names.
+
+| Scenario | Commit | Peers | Lookups answered, % | Lookup p99, ms | Writes saved, % | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| `full_restart` | 71c562c | 256 | 98.7 |  | 97.4 | Holds |
+| `group_majority_loss` | 71c562c | 256 | 89.7 |  | 91.1 | **Fails**: `max_lookup_p99_ms` 2,730 against 2,000; 1,290 since 1bf3a44 |
+| `home_faults` | 71c562c | 256 | 100 | 272 | 100 | Holds |
+| `partition_30_70_one_way` | 71c562c | 256 | 87.9 |  | 85.3 | Holds |
