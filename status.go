@@ -43,7 +43,9 @@ type Status struct {
 // Slot is a peer's membership in one configuration of a group.
 type Slot struct {
 	// Prefix is the range of the group, such as "01*".
-	Prefix     string `json:"prefix"`
+	Prefix string `json:"prefix"`
+	// Reset is the number of the latest reset in the history of the group, or 0.
+	Reset      uint32 `json:"reset"`
 	Generation uint32 `json:"generation"`
 	Epoch      uint64 `json:"epoch"`
 	// State is "catching_up", "ready", "active", "frozen", "retired" or "promised".
@@ -114,7 +116,8 @@ func describeNode(n *node.Node) Status {
 	}
 	for _, m := range local.Memberships {
 		status.Slots = append(status.Slots, Slot{
-			Prefix: m.Config.Prefix.String(), Generation: m.Config.Generation, Epoch: m.Config.Epoch,
+			Prefix: m.Config.Prefix.String(), Reset: m.Config.ResetNumber(),
+			Generation: uint32(m.Config.Generation), Epoch: m.Config.Epoch,
 			State: m.State, Size: m.Config.Size(), SuspectCount: m.Suspects.Count(), Stalled: m.Stalled,
 		})
 	}

@@ -116,13 +116,15 @@ func (s *Supervisor) Close() (err error) {
 type Configuration struct {
 	// Prefix is the range, such as "01*", or "*" for the whole ring.
 	Prefix string `json:"prefix"`
+	// Reset is the number of the latest reset in the history of the group, or 0.
+	Reset uint32 `json:"reset"`
 	// Generation increases with each recovery, and Epoch with each reconfiguration.
 	Generation uint32 `json:"generation"`
 	Epoch      uint64 `json:"epoch"`
 }
 
 func describeRef(ref ring.Ref) Configuration {
-	return Configuration{ref.Prefix.String(), ref.Generation, ref.Epoch}
+	return Configuration{ref.Prefix.String(), ref.ResetNumber(), uint32(ref.Generation), ref.Epoch}
 }
 
 // RecoverRange orders the recovery that a majority of the stalled group at prefix requests, and

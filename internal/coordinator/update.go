@@ -9,7 +9,9 @@ import (
 // spreadNetworkUpdates offers the supervisor's network file to random members and the bootstrap peers, because no peer can
 // reach a supervisor with a new key or address. It also learns the updates that a restored file lacks.
 func (s *Supervisor) spreadNetworkUpdates(mux *rpc.Mux, onUpdate func()) {
-	updates := netupdate.New(s.env, s.Transport, mux, s.network, netupdate.Options{SampleContacts: s.router.SampleContacts, OnUpdate: onUpdate})
+	updates := netupdate.New(s.env, s.Transport, mux, s.network, netupdate.Options{
+		SampleContacts: s.router.SampleContacts, Store: s.store, OnUpdate: onUpdate,
+	})
 	offer := func() {
 		updates.CheckRandomPeers()
 		// All known members may be gone.

@@ -79,7 +79,7 @@ func TestClientWithASavedUpdateFallsBackToTheShippedHosts(t *testing.T) {
 		Revision: 1, RootKey: rootKey.ID(), SupervisorKey: network.Supervisor.ID, SupervisorAddress: goneAddress.String(), Bootstrap: []string{goneAddress.String()},
 	}
 	update.Sign(network.ID, rootKey)
-	require.NoError(t, newUpdateFile(directory, network, slog.Default()).save(update))
+	require.NoError(t, newUpdateFile(directory, network, slog.Default()).save(&ring.Network{Update: update}))
 
 	client, err := Start(Options{Network: network, DataDirectory: directory, ClientOnly: true})
 	require.NoError(t, err)

@@ -15,11 +15,11 @@ import (
 
 const updateFileVersion = 1
 
-// updateFile keeps the newest network update beside the route cache. The network file itself may be
+// updateFile keeps the newest network update and list of resets beside the route cache. The network file itself may be
 // read-only, or embedded in a program.
 type updateFile struct {
-	// path is empty without a data directory.
-	path string
+	// The paths are empty without a data directory.
+	path, resetsPath string
 	// original is the network before any update.
 	original ring.Network
 	logger   *slog.Logger
@@ -30,6 +30,7 @@ func newUpdateFile(directory string, original *ring.Network, logger *slog.Logger
 	f := &updateFile{original: *original, logger: logger, changed: newSignal()}
 	if directory != "" {
 		f.path = filepath.Join(directory, fmt.Sprintf("network-update-%x", original.ID[:8]))
+		f.resetsPath = filepath.Join(directory, fmt.Sprintf("network-resets-%x", original.ID[:8]))
 	}
 	return f
 }
@@ -39,44 +40,62 @@ func ReadSavedRevision(directory string, original *ring.Network) uint64 {
 	return newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load().Revision
 }
 
-func wrapUpdate(update *ring.NetworkUpdate) wire.Func {
+func addUpdateVersion(value wire.Value) wire.Func {
 	return func(c *wire.Codec) {
 		c.Version(updateFileVersion, "unsupported network update version")
-		update.Code(c)
+		value.Code(c)
 	}
 }
 
-// load returns a copy of the original network, with the saved update if that is newer and valid.
+// load returns a copy of the original network, with the saved update and resets if those are newer and valid.
 func (f *updateFile) load() *ring.Network {
-	network, update := f.original, new(ring.NetworkUpdate)
-	data, err := fileio.Read(f.path)
-	if err == nil {
-		err = wire.Decode(data, wrapUpdate(update))
-	}
-	if err == nil {
+	network, update, resets := f.original, new(ring.NetworkUpdate), new(ring.ResetList)
+	if f.read(f.path, update) {
 		network.ApplyUpdate(update)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		f.logger.Warn("saved network update ignored", "path", f.path, "error", err)
+	}
+	if f.read(f.resetsPath, resets) {
+		if _, err := network.ApplyResets(resets); err != nil {
+			f.logger.Warn("saved resets ignored", "path", f.resetsPath, "error", err)
+		}
 	}
 	return &network
 }
 
-// save writes update, unless another client of the same directory has saved one that is as new.
-func (f *updateFile) save(update *ring.NetworkUpdate) error {
-	if f.path == "" || update == nil || update.Revision <= f.load().Revision {
-		return nil
+// read reports whether it has decoded the file at path into value.
+func (f *updateFile) read(path string, value wire.Value) bool {
+	data, err := fileio.Read(path)
+	if err == nil {
+		err = wire.Decode(data, addUpdateVersion(value))
 	}
-	return fileio.Replace(f.path, wire.Encode(wrapUpdate(update)), fileio.PrivateMode)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn("saved network update ignored", "path", path, "error", err)
+	}
+	return err == nil
 }
 
-// maintain saves the update of network, which belongs to the event loop of h, until h stops.
+// save writes the update and the resets of network, unless another client of the same directory has saved ones that are as new.
+func (f *updateFile) save(network *ring.Network) (err error) {
+	if f.path == "" {
+		return nil
+	}
+	saved := f.load()
+	if network.Update != nil && network.Update.Revision > saved.Revision {
+		err = fileio.Replace(f.path, wire.Encode(addUpdateVersion(network.Update)), fileio.PrivateMode)
+	}
+	if !saved.Resets.Includes(network.Resets) {
+		err = errors.Join(err, fileio.Replace(f.resetsPath, wire.Encode(addUpdateVersion(network.Resets)), fileio.PrivateMode))
+	}
+	return err
+}
+
+// maintain saves the changes of network, which belongs to the event loop of h, until h stops.
 func (f *updateFile) maintain(h *host, network *ring.Network) {
 	h.runInBackground(func(ctx context.Context) {
 		for isRunning := true; isRunning; {
 			isRunning = f.changed.wait(ctx, maxSaveDelay)
-			var update *ring.NetworkUpdate
-			_ = h.loop.Do(func() { update = network.Update })
-			if err := f.save(update); err != nil {
+			var snapshot ring.Network
+			_ = h.loop.Do(func() { snapshot = *network })
+			if err := f.save(&snapshot); err != nil {
 				f.logger.Warn("network update not saved", "path", f.path, "error", err)
 			}
 		}

@@ -30,6 +30,7 @@ type File struct {
 	Supervisor   Supervisor `toml:"supervisor"`
 	Timing       Timing     `toml:"timing"`
 	Root         *Root      `toml:"root,omitempty" comment:"Signs bootstrap and [supervisor]. After you edit those, run \"pollen network update\"."`
+	Resets       *Resets    `toml:"resets,omitempty" comment:"Signed by \"pollen ring reset\". Never edit or remove this table."`
 }
 
 // Supervisor is the [supervisor] table.
@@ -142,6 +143,7 @@ func (f *File) convert() (*ring.Network, Endpoints, error) {
 	network.Supervisor.ID = parseField(&v, "supervisor.key", f.Supervisor.Key, identity.ParseID)
 	endpoints := parseEndpoints(&v, f.Supervisor.Address, f.Bootstrap)
 	f.convertRoot(&v, network)
+	f.convertResets(&v, network)
 	return network, endpoints, v.err
 }
 

@@ -7,6 +7,9 @@
 // No lookup waits for that, so one that began before a revocation arrived may use a revoked route.
 //
 // A client passes no update on. It is in no backup, so its update may name a key that a restored network lacks.
+//
+// The list of resets travels in the same messages, also from clients. A process with a store keeps it there, so that
+// whatever it does because of a reset is durable no earlier than the list.
 package netupdate
 
 import (
@@ -20,6 +23,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -44,7 +48,9 @@ type Options struct {
 	SampleContacts func(count int) []ring.Contact
 	// HasClientRole, if set, reports whether the peer does not register, and so never calls SearchForSupervisor.
 	HasClientRole func() bool
-	// OnUpdate runs after an update has changed the network.
+	// Store, if set, receives each new list of resets; see LoadResets.
+	Store *store.Store
+	// OnUpdate runs after an update or a list of resets has changed the network.
 	OnUpdate func()
 }
 
@@ -60,18 +66,20 @@ type Service struct {
 	checkedPeers []identity.ID
 	// checkedAt is when that check began, or zero.
 	checkedAt time.Duration
-	// hasRejectedSignature is set by any thread that has verified a signature since then.
-	hasRejectedSignature atomic.Bool
+	// mayBeOutdated is set by any thread that has met an unknown signature or reset since then.
+	mayBeOutdated atomic.Bool
 	// bootstrapCursor selects the bootstrap peer to ask at nextBootstrapCheckAt.
 	bootstrapCursor      int
 	nextBootstrapCheckAt time.Duration
+	// conflict is the latest list of resets that conflicts with that of the network, or nil.
+	conflict *ring.ResetList
 }
 
 // New registers a Service in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Service {
 	s := &Service{Transport: t, env: e, network: network, options: options}
 	s.bootstrapCursor = int(t.Self()[0])
-	network.OnInvalidSignature = func() { s.hasRejectedSignature.Store(true) }
+	network.OnOutdated = func() { s.mayBeOutdated.Store(true) }
 	rpc.Handle(mux, s.handleRevision)
 	return s
 }
@@ -79,12 +87,12 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 // Call implements rpc.Transport.
 func (s *Service) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
 	interval := s.network.Timing.Lease / 2
-	if s.hasRejectedSignature.Load() {
+	if s.mayBeOutdated.Load() {
 		interval = min(interval, minCheckInterval)
 	}
 	if now := s.env.Now(); !env.IsRecent(s.checkedAt, now, interval) {
 		s.checkedPeers, s.checkedAt = nil, max(now, 1)
-		s.hasRejectedSignature.Store(false)
+		s.mayBeOutdated.Store(false)
 		if s.isClient() || s.options.HasClientRole != nil && s.options.HasClientRole() {
 			s.checkBootstrapPeer()
 		}
@@ -177,42 +185,55 @@ func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
 }
 
 func (s *Service) sendRevision(peer ring.Contact, onFailure func()) {
-	request := &message.NetworkRevision{Revision: s.network.Revision}
+	request := s.describeRevision()
 	rpc.Call(s.Transport, peer, request, rpc.CallOptions{Timeout: callTimeout, ReplySize: updateSize}, func(reply *message.NetworkRevision, err error) {
 		if err != nil {
 			onFailure()
 			return
 		}
-		if offer := s.buildMessage(reply.Revision); offer.Update != nil {
+		if offer := s.buildMessage(reply); offer.Update != nil || offer.Resets != nil {
 			s.Transport.Call(peer, offer, rpc.CallOptions{Timeout: callTimeout}, func(message.Message, error) {})
 		}
-		s.acceptUpdate(reply.Update)
+		s.accept(reply)
 	})
 }
 
 func (s *Service) handleRevision(request *rpc.Request, m *message.NetworkRevision) {
-	reply := s.buildMessage(m.Revision)
+	reply := s.buildMessage(m)
 	if request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(wire.Encode(reply))}) {
 		request.Reply(reply)
-		s.acceptUpdate(m.Update)
+		s.accept(m)
 	}
 }
 
-// buildMessage returns the message for a process that has remoteRevision.
-func (s *Service) buildMessage(remoteRevision uint64) *message.NetworkRevision {
-	m := &message.NetworkRevision{Revision: s.network.Revision}
-	if m.Revision > remoteRevision && !s.isClient() {
+func (s *Service) describeRevision() *message.NetworkRevision {
+	return &message.NetworkRevision{Revision: s.network.Revision, LastReset: s.network.Resets.GetLastNumber()}
+}
+
+// buildMessage returns the message for the process that has sent remote.
+func (s *Service) buildMessage(remote *message.NetworkRevision) *message.NetworkRevision {
+	m := s.describeRevision()
+	if m.Revision > remote.Revision && !s.isClient() {
 		m.Update = s.network.Update
+	}
+	if m.LastReset > remote.LastReset {
+		m.Resets = s.network.Resets
 	}
 	return m
 }
 
-func (s *Service) acceptUpdate(update *ring.NetworkUpdate) {
-	if !s.network.ApplyUpdate(update) {
-		return
+// accept applies the update and the resets in m, if they are new and valid.
+func (s *Service) accept(m *message.NetworkRevision) {
+	// The update comes first, because it may bring the root key.
+	isUpdated := s.network.ApplyUpdate(m.Update)
+	if isUpdated {
+		s.env.Logger().Info("network update received", "revision", m.Update.Revision,
+			"supervisor_key", m.Update.SupervisorKey, "supervisor_address", m.Update.SupervisorAddress)
 	}
-	s.env.Logger().Info("network update received", "revision", update.Revision, "supervisor_key", update.SupervisorKey, "supervisor_address", update.SupervisorAddress)
-	// The sample comes first, because OnUpdate may drop the routes from which it is drawn.
-	s.compareWithSample(pushFanout)
-	s.options.OnUpdate()
+	hasNewResets := s.applyResets(m.Resets)
+	if isUpdated || hasNewResets {
+		// The sample comes first, because OnUpdate may drop the routes from which it is drawn.
+		s.compareWithSample(pushFanout)
+		s.options.OnUpdate()
+	}
 }

@@ -13,7 +13,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 	if options.OnNetworkUpdate == nil {
 		return messenger
 	}
-	updateOptions := netupdate.Options{OnUpdate: func() {
+	updateOptions := netupdate.Options{Store: options.Store, OnUpdate: func() {
 		n.Router.DropRevokedRoutes()
 		if n.Groups != nil {
 			n.Groups.DropRevokedLists()

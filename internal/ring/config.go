@@ -33,7 +33,7 @@ func (h *Hash) Code(c *wire.Codec) { c.Fixed(h[:]) }
 // (Generation, Epoch).
 type Ref struct {
 	Prefix keyspace.Prefix
-	// Generation increases with each recovery.
+	// Generation increases with each recovery. Its upper half is the ResetNumber.
 	Generation uint32
 	// Epoch increases with each configuration.
 	Epoch uint64
@@ -49,7 +49,12 @@ func (r Ref) Supersedes(other Ref) bool {
 	return r.Prefix.Overlaps(other.Prefix) && r.Compare(other) > 0
 }
 
-func (r Ref) String() string { return fmt.Sprintf("%s/%d.%d", r.Prefix, r.Generation, r.Epoch) }
+func (r Ref) String() string {
+	if r.ResetNumber() > 0 {
+		return fmt.Sprintf("%s/%d.%d.%d", r.Prefix, r.ResetNumber(), uint32(r.Generation), r.Epoch)
+	}
+	return fmt.Sprintf("%s/%d.%d", r.Prefix, r.Generation, r.Epoch)
+}
 
 // Code implements wire.Value.
 func (r *Ref) Code(c *wire.Codec) {
@@ -115,7 +120,7 @@ type Config struct {
 	Ref
 	NetworkID [32]byte
 	Origin    Origin
-	// Era is the number of reopenings of this range; see record.EraShift.
+	// Era increases with each reset that discards the records of this range; see record.EraShift.
 	Era uint16
 	// Predecessors are the hashes of the configurations whose state this one takes over.
 	Predecessors []Hash

@@ -3,6 +3,7 @@
 package ring
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,8 +37,11 @@ type Network struct {
 	Revision uint64
 	// Update is the signed form of Revision. It is nil if the network file has no valid signature.
 	Update *NetworkUpdate
-	// OnInvalidSignature, if set, runs on the verifying thread when no accepted supervisor key has made a signature.
-	OnInvalidSignature func()
+	// Resets decides which configurations are valid. It only grows.
+	Resets *ResetList
+	// OnOutdated, if set, runs on the verifying thread when a signature or a reset number is unknown, which
+	// a newer Update or ResetList may explain.
+	OnOutdated func()
 	// GroupSize is the number of slots in a full group, at most MaxGroupSize.
 	GroupSize int
 	// GenesisPeers is the number of registered peers at which the supervisor creates the ring.
@@ -82,10 +86,25 @@ func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.
 func (n *Network) VerifySupervisorSignature(message []byte, signature identity.Signature) bool {
 	isSigner := func(key identity.ID) bool { return key.Verify(message, signature) }
 	isValid := isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
-	if !isValid && n.OnInvalidSignature != nil {
-		n.OnInvalidSignature()
+	if !isValid {
+		n.reportOutdated()
 	}
 	return isValid
+}
+
+func (n *Network) reportOutdated() {
+	if n.OnOutdated != nil {
+		n.OnOutdated()
+	}
+}
+
+// CheckValidity is ResetList.Check, which also prompts the search for a reset that n lacks.
+func (n *Network) CheckValidity(ref Ref) error {
+	err := n.Resets.Check(ref)
+	if errors.Is(err, ErrUnknownReset) {
+		n.reportOutdated()
+	}
+	return err
 }
 
 func signHash(key *identity.Key, domain string, hash Hash) identity.Signature {

@@ -75,7 +75,7 @@ func (o *OrderProof) Verify(network *Network, successor *Config) error {
 	if arbiter.Order == nil || arbiter.Order.SuccessorHash != successor.Hash() || !arbiter.Prefix.Contains(successor.Prefix.NextKey()) {
 		return fmt.Errorf("%w: %s did not order %s", ErrUnproven, arbiter.Ref, successor.Ref)
 	}
-	if err := o.Arbiter.Verify(network); err != nil {
+	if err := o.Arbiter.VerifySignatures(network); err != nil {
 		return err
 	}
 	return o.Ready.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())

@@ -72,8 +72,16 @@ func (p *Proof) Extend(step Step) *Proof {
 	return &Proof{p.Base, p.Signature, append(slices.Clip(p.Steps), step)}
 }
 
-// Verify checks the whole proof against the supervisor keys of network.
+// Verify checks the signatures of p, and that the resets of network let its configuration serve.
 func (p *Proof) Verify(network *Network) error {
+	if err := network.CheckValidity(p.Config().Ref); err != nil {
+		return err
+	}
+	return p.VerifySignatures(network)
+}
+
+// VerifySignatures checks that the configuration of p was decided, even if a reset has replaced it since.
+func (p *Proof) VerifySignatures(network *Network) error {
 	if p.Base.NetworkID != network.ID || !network.verifySupervisor(countersignDomain, p.Base.Hash(), p.Signature) {
 		return fmt.Errorf("%w: %s is not countersigned in this network", ErrUnproven, p.Base.Ref)
 	}
