@@ -73,7 +73,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	path, err := followLinks(path)
 	if err == nil {
-		err = writeFile(path, mode, data, (*os.File).Sync, os.Rename)
+		err = writeFile(path, mode, writeBytes(data), (*os.File).Sync, os.Rename)
 	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -91,11 +91,21 @@ func ReplaceCache(path string, data []byte) error {
 
 // ReplaceUnsynced replaces a private file without waiting for the disk, so a power loss soon after may damage it.
 func ReplaceUnsynced(path string, data []byte) error {
-	return writeFile(path, PrivateMode, data, func(*os.File) error { return nil }, os.Rename)
+	return writeFile(path, PrivateMode, writeBytes(data), func(*os.File) error { return nil }, os.Rename)
+}
+
+func writeBytes(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
 }
 
 // writeFile fills a temporary file, and has move give it the name path.
-func writeFile(path string, mode os.FileMode, data []byte, sync func(*os.File) error, move func(source, target string) error) error {
+func writeFile(
+	path string, mode os.FileMode, write func(io.Writer) error,
+	sync func(*os.File) error, move func(source, target string) error,
+) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
@@ -104,7 +114,8 @@ func writeFile(path string, mode os.FileMode, data []byte, sync func(*os.File) e
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), writeAndClose(file, data, sync)); err == nil {
+	err = errors.Join(file.Chmod(mode), write(file), sync(file), file.Close())
+	if err == nil {
 		err = move(file.Name(), path)
 	}
 	if err != nil {
@@ -116,6 +127,11 @@ func writeFile(path string, mode os.FileMode, data []byte, sync func(*os.File) e
 // Create atomically and durably writes a new file, creating its directory if necessary. If path exists, the
 // error matches fs.ErrExist and the file is unchanged.
 func Create(path string, data []byte, mode os.FileMode) error {
+	return CreateStreamed(path, mode, writeBytes(data))
+}
+
+// CreateStreamed is Create with the content that write produces. If write fails, no file remains.
+func CreateStreamed(path string, mode os.FileMode, write func(io.Writer) error) error {
 	path, err := prepareTarget(path)
 	if err != nil {
 		return err
@@ -123,7 +139,7 @@ func Create(path string, data []byte, mode os.FileMode) error {
 	if err := checkAbsent(path); err != nil {
 		return err
 	}
-	if err := writeFile(path, mode, data, (*os.File).Sync, moveIfAbsent); err != nil {
+	if err := writeFile(path, mode, write, (*os.File).Sync, moveIfAbsent); err != nil {
 		return err
 	}
 	_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -163,11 +179,6 @@ func prepareTarget(path string) (string, error) {
 		return "", err
 	}
 	return target, os.MkdirAll(filepath.Dir(target), DirectoryMode)
-}
-
-func writeAndClose(file *os.File, data []byte, sync func(*os.File) error) error {
-	_, err := file.Write(data)
-	return errors.Join(err, sync(file), file.Close())
 }
 
 // SyncDirectory makes the creation and removal of files durable. Windows has no such call.
