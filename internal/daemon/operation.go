@@ -120,3 +120,6 @@ func (o *Operation[T]) Wait(ctx context.Context) (result T, err error) {
 	}
 	return result, explainTimeout(o.node, ctx.Err())
 }
+
+// GetEnv returns the environment of the event loop, for a state machine that an operation starts.
+func (d *Daemon) GetEnv() env.Env { return d.loop }

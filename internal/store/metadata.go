@@ -60,7 +60,11 @@ type trackedFile struct {
 
 // openTrackedFile opens the file at path, and creates it if necessary.
 func openTrackedFile(path string) (*trackedFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileio.PrivateMode)
+	return openTrackedFileWithFlags(path, os.O_RDWR|os.O_CREATE)
+}
+
+func openTrackedFileWithFlags(path string, flags int) (*trackedFile, error) {
+	file, err := os.OpenFile(path, flags, fileio.PrivateMode)
 	if err != nil {
 		return nil, err
 	}
