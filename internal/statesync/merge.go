@@ -59,6 +59,8 @@ type Merge struct {
 	IsApproximate bool
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
+	// OnMerged, if set, receives after each step the sources whose records are all stored.
+	OnMerged func(merged ring.Slots)
 }
 
 // mergeSource is what a merge knows about one member.
@@ -198,6 +200,9 @@ func (j *merge) listMergedSources() (merged ring.Slots) {
 
 func (j *merge) advance() {
 	merged := j.listMergedSources()
+	if j.OnMerged != nil {
+		j.OnMerged(merged)
+	}
 	if (merged & j.running).Count() >= j.countRequiredSources() {
 		j.finish()
 		return

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/term"
+)
+
+const progressLineInterval = 250 * time.Millisecond
+
+// progressLine shows a text and the elapsed time in the last line of standard error, if that is a terminal.
+type progressLine struct {
+	text    atomic.Value
+	stopped chan struct{}
+	drawing sync.WaitGroup
+}
+
+func startProgressLine(text string) *progressLine {
+	p := &progressLine{stopped: make(chan struct{})}
+	p.setText(text)
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		p.drawing.Go(p.drawUntilStopped)
+	}
+	return p
+}
+
+func (p *progressLine) setText(text string) { p.text.Store(text) }
+
+func (p *progressLine) drawUntilStopped() {
+	for startedAt, width := time.Now(), 0; ; {
+		select {
+		case <-p.stopped:
+			fmt.Fprintf(os.Stderr, "%*s\r", width, "")
+			return
+		case <-time.After(progressLineInterval):
+			line := fmt.Sprintf("%s (%s)", p.text.Load(), time.Since(startedAt).Round(time.Second))
+			width = max(width, len(line))
+			fmt.Fprintf(os.Stderr, "%-*s\r", width, line)
+		}
+	}
+}
+
+// stop clears the line.
+func (p *progressLine) stop() {
+	close(p.stopped)
+	p.drawing.Wait()
+}

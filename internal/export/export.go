@@ -1,0 +1,116 @@
+// Package export reads every store entry of some ranges, from a running network or from stopped data directories.
+//
+// It needs no protocol of its own, and no permission: it copies and merges through package statesync, like a member
+// that catches up. A merge of a quorum is a quorum read of each key, so it has every write that was saved before it.
+// The ranges are read at different times, so an export is no snapshot.
+package export
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/archive"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/pruning"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
+)
+
+const (
+	// WorkerCount is the number of ranges that are in memory at a time.
+	WorkerCount = 8
+	// routeRefreshInterval separates the searches for a successor of a group that is being read.
+	routeRefreshInterval = 2 * time.Second
+)
+
+// Output receives one range, whose records are in key order. archive.Writer.AddRange is one.
+type Output func(exported archive.Range, records []*record.Record) error
+
+// Client reads ranges through a node. All methods run on the thread of its env.Env.
+type Client struct {
+	env     env.Env
+	network *ring.Network
+	node    *node.Node
+	// pruner decides whether a member may supply a record without its value.
+	pruner *pruning.Pruner
+}
+
+// NewClient returns a Client for n, which runs on e and in network.
+func NewClient(e env.Env, network *ring.Network, n *node.Node) *Client {
+	_, emptyStore := openMemoryStore(e)
+	return &Client{env: e, network: network, node: n, pruner: pruning.New(pruning.Options{
+		Env: e, Store: emptyStore, Interval: network.Timing.ListInterval,
+		ListPrefixes: func() []keyspace.Prefix { return nil }, GetNetworkTime: n.Client.GetNetworkTime,
+	})}
+}
+
+// Export passes disjoint ranges that cover prefixes to output, also those that no quorum has supplied. Unless it is
+// cancelled, onDone runs once, with the first error of output.
+func (c *Client) Export(prefixes []keyspace.Prefix, output Output, onDone func(error)) (cancel env.Cancel) {
+	visit := func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
+		finish := func(remainder []keyspace.Prefix, err error) {
+			if err != nil {
+				cancel()
+				onDone(err)
+				return
+			}
+			onVisited(remainder)
+		}
+		if route == nil {
+			return c.env.After(0, func() { finish(nil, output(archive.Range{Prefix: prefix}, nil)) })
+		}
+		return c.exportRange(prefix, route.Config(), output, finish)
+	}
+	cancel = c.Walk(keyspace.Union(prefixes), WorkerCount, visit, func() { onDone(nil) })
+	return cancel
+}
+
+// exportRange reads prefix from config or its successors. After a split it passes the halves to onDone instead.
+func (c *Client) exportRange(
+	prefix keyspace.Prefix, config *ring.Config, output Output, onDone func([]keyspace.Prefix, error),
+) env.Cancel {
+	collection := c.NewCollection(prefix)
+	var cancelRead, cancelRefresh, cancelSearch env.Cancel
+	stop := func() {
+		cancelRead()
+		cancelRefresh()
+		cancelSearch.Stop()
+		collection.Close()
+	}
+	cancelRefresh = env.Repeat(c.env, routeRefreshInterval, func() {
+		if cancelSearch != nil {
+			return
+		}
+		cancelSearch = c.node.Router.Resolve(prefix.FirstKey(), true, func(route *ring.Proof, err error) {
+			cancelSearch = nil
+			switch {
+			case err != nil:
+			case route.Config().Prefix.Covers(prefix):
+				config = route.Config()
+			default:
+				stop()
+				onDone([]keyspace.Prefix{prefix.Extend(0, 1), prefix.Extend(1, 1)}, nil)
+			}
+		})
+	})
+	cancelRead = collection.Read(func() Source { return buildServingSource(config) }, func(merged ring.Slots) {
+		exported := archive.Range{Prefix: prefix}
+		exported.SetGroup(collection.source.Config, merged.Count())
+		records, err := collection.ListRecords()
+		stop()
+		if err == nil {
+			err = output(exported, records)
+		}
+		onDone(nil, err)
+	})
+	return stop
+}
+
+// buildServingSource asks for the members of config that are ready, and have neither retired nor promised.
+func buildServingSource(config *ring.Config) Source {
+	tag := message.NewTag(config.Hash())
+	return Source{Config: config, Slots: config.AllSlots(), Scope: statesync.Scope{Source: tag, Successor: tag}}
+}

@@ -1,0 +1,119 @@
+package export
+
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// stallTimeout is the time without a new record or a further merged member that ends a stage.
+	stallTimeout = 20 * time.Second
+	// spareTimeout is the time that the members beyond a quorum get.
+	spareTimeout       = time.Second
+	stageCheckInterval = 500 * time.Millisecond
+	// minCopySourceCount is the least number of members for a copy, in which one lists what another supplies.
+	minCopySourceCount = 4
+	// maxQuotaMultiple is the size of a Collection as a multiple of the quota of a range. Updates may fill that twice.
+	maxQuotaMultiple = 4
+)
+
+// stage is a part of a Read. One that stalls gives way to the next.
+type stage uint8
+
+const (
+	// stageCopy downloads about one copy, so that each member has little to add.
+	stageCopy stage = iota
+	// stageMergeQuorum merges the members that add least, so that invented records cost little.
+	stageMergeQuorum
+	// stageMergeAll takes everything from a group that has no quorum.
+	stageMergeAll
+)
+
+// read is the state of Collection.Read.
+type read struct {
+	*Collection
+
+	getSource func() Source
+	onDone    func(merged ring.Slots)
+	stage     stage
+	// merged is the largest set of members of the source that a stage has merged.
+	merged ring.Slots
+	// digest is that of the records at the latest check, and progressAt the time of the latest progress.
+	digest                   store.Digest
+	progressAt               time.Duration
+	cancelStage, cancelCheck env.Cancel
+}
+
+// Read merges the records of as many members as answer, until it has a quorum or stalls. It follows changes of the
+// source. Unless it is cancelled, onDone receives the members of the last source of which it holds every record.
+func (c *Collection) Read(getSource func() Source, onDone func(merged ring.Slots)) env.Cancel {
+	r := &read{Collection: c, getSource: getSource, onDone: onDone}
+	c.source, r.cancelCheck = getSource(), env.Repeat(c.client.env, stageCheckInterval, r.checkStage)
+	if c.source.Slots.Count() < minCopySourceCount {
+		r.startStage(stageMergeQuorum)
+	} else {
+		r.startStage(stageCopy)
+	}
+	return r.stop
+}
+
+func (r *read) startStage(next stage) {
+	r.cancelStage.Stop()
+	config, slots := r.source.Config, r.source.Slots
+	if next == stageMergeQuorum && slots.Count() < config.Quorum() {
+		next = stageMergeAll
+	}
+	r.stage, r.progressAt = next, r.client.env.Now()
+	if next == stageCopy {
+		buildSource := func() (*ring.Config, statesync.Scope) { return r.source.Config, r.source.Scope }
+		r.cancelStage = r.sync.Copy(r.prefix, buildSource, func() { r.startStage(stageMergeQuorum) })
+		return
+	}
+	threshold := min(slots.Count(), config.Quorum())
+	r.cancelStage = r.sync.Merge(statesync.Merge{
+		Sources: config, Excluded: config.AllSlots() &^ slots, Prefix: r.prefix,
+		BuildScope: func() statesync.Scope { return r.source.Scope },
+		Threshold:  threshold, SpareCount: slots.Count() - threshold, Grace: spareTimeout,
+		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged,
+	}, r.finish)
+}
+
+func (r *read) recordMerged(merged ring.Slots) {
+	if merged.Count() > r.merged.Count() {
+		r.merged, r.progressAt = merged, r.client.env.Now()
+	}
+}
+
+func (r *read) checkStage() {
+	now, digest, source := r.client.env.Now(), r.sync.Store.Digest(r.prefix), r.getSource()
+	if digest != r.digest {
+		r.digest, r.progressAt = digest, now
+	}
+	switch {
+	case source.Config.Ref != r.source.Config.Ref:
+		r.source, r.merged = source, 0
+		if r.stage != stageCopy {
+			r.startStage(stageMergeQuorum)
+		}
+	case now-r.progressAt < overload.ExtendTimeout(r.client.node.Transport, stallTimeout, overload.Fallback):
+	case r.stage == stageMergeAll:
+		r.finish()
+	default:
+		r.startStage(r.stage + 1)
+	}
+}
+
+func (r *read) finish() {
+	r.stop()
+	r.onDone(r.merged)
+}
+
+func (r *read) stop() {
+	r.cancelStage.Stop()
+	r.cancelCheck()
+}

@@ -1,0 +1,80 @@
+package export
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/ring"
+)
+
+// searchAttemptCount is the number of searches after which a prefix counts as having no route.
+const searchAttemptCount = 2
+
+// Visitor processes prefix, which lies within the range of route. route is nil if none was found. It calls onDone once,
+// and never from inside the call, with the parts of prefix that must be visited again.
+type Visitor func(prefix keyspace.Prefix, route *ring.Proof, onDone func(remainder []keyspace.Prefix)) env.Cancel
+
+// walk is the state of Client.Walk.
+type walk struct {
+	client  *Client
+	visit   Visitor
+	onDone  func()
+	pending []keyspace.Prefix
+	// workers holds the search or the visit of each worker, or nil for an idle one.
+	workers []env.Cancel
+}
+
+// Walk cuts prefixes at the borders of the current ranges, and visits up to workerCount parts at a time.
+// The prefixes are disjoint, and there is at least one.
+func (c *Client) Walk(prefixes []keyspace.Prefix, workerCount int, visit Visitor, onDone func()) env.Cancel {
+	w := &walk{client: c, visit: visit, onDone: onDone, pending: slices.Clone(prefixes)}
+	w.workers = make([]env.Cancel, workerCount)
+	w.startWorkers()
+	return func() {
+		for _, cancel := range w.workers {
+			cancel.Stop()
+		}
+		w.pending, w.onDone = nil, func() {}
+	}
+}
+
+func (w *walk) startWorkers() {
+	for worker := range w.workers {
+		if w.workers[worker] == nil && len(w.pending) > 0 {
+			prefix := w.pending[0]
+			w.pending = w.pending[1:]
+			w.searchRoute(worker, prefix, searchAttemptCount)
+		}
+	}
+	if !slices.ContainsFunc(w.workers, func(cancel env.Cancel) bool { return cancel != nil }) {
+		w.onDone()
+	}
+}
+
+func (w *walk) searchRoute(worker int, prefix keyspace.Prefix, attemptCount int) {
+	w.workers[worker] = w.client.node.Router.Resolve(prefix.FirstKey(), true, func(route *ring.Proof, err error) {
+		if err != nil && attemptCount > 1 {
+			w.searchRoute(worker, prefix, attemptCount-1)
+			return
+		}
+		// A search may have found a neighbour in place of the route.
+		parts := keyspace.Partition(prefix, w.client.listRoutePrefixes())
+		if route != nil {
+			parts = keyspace.Partition(prefix, []keyspace.Prefix{route.Config().Prefix})
+		}
+		w.pending = append(w.pending, parts[1:]...)
+		w.workers[worker] = w.visit(parts[0], route, func(remainder []keyspace.Prefix) {
+			w.workers[worker], w.pending = nil, append(w.pending, remainder...)
+			w.startWorkers()
+		})
+		w.startWorkers()
+	})
+}
+
+func (c *Client) listRoutePrefixes() (prefixes []keyspace.Prefix) {
+	for _, route := range c.node.Router.Routes() {
+		prefixes = append(prefixes, route.Config().Prefix)
+	}
+	return prefixes
+}
