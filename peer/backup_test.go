@@ -15,7 +15,7 @@ import (
 	"pollen.example/pollen/supervisor"
 )
 
-func TestRestoredNetworkServesOnlyAfterAcceptBackup(t *testing.T) {
+func TestCopiedDirectoryTakesANewIdentityAndKeepsItsRecords(t *testing.T) {
 	supervisorDirectory, original, backup := t.TempDir(), t.TempDir(), t.TempDir()
 	network, err := supervisor.CreateNetwork(supervisorDirectory, filepath.Join(t.TempDir(), "network.toml"),
 		supervisor.Genesis{Address: freeport.FindAddress(t), GenesisPeers: 1, LocalTiming: true})
@@ -30,21 +30,20 @@ func TestRestoredNetworkServesOnlyAfterAcceptBackup(t *testing.T) {
 	key := pollen.GenerateKey()
 	_, err = p.Put(ctx, key, "profile", []byte("saved"))
 	require.NoError(t, err)
-	require.ErrorIs(t, peer.AcceptBackup(network, original), peer.ErrLocked)
+	before, err := p.Status()
+	require.NoError(t, err)
 	require.NoError(t, p.Close())
-	require.ErrorContains(t, peer.AcceptBackup(network, backup), "not a data directory")
 	require.NoError(t, os.CopyFS(backup, os.DirFS(original)))
 
-	readBackup := func(ctx context.Context) error {
-		p, err := peer.Start(network, peer.Options{DataDirectory: backup})
-		require.NoError(t, err)
-		defer p.Close()
-		_, err = p.Get(ctx, pollen.Address{Owner: key.Owner(), Name: "profile"})
-		return err
-	}
+	p, err = peer.Start(network, peer.Options{DataDirectory: backup})
+	require.NoError(t, err)
+	defer p.Close()
+	after, err := p.Status()
+	require.NoError(t, err)
+	require.NotEqual(t, before.ID, after.ID)
+	require.Equal(t, before.Storage.RecordCount, after.Storage.RecordCount)
 	shortContext, cancelShort := context.WithTimeout(ctx, 3*time.Second)
 	defer cancelShort()
-	require.ErrorIs(t, readBackup(shortContext), pollen.ErrUnavailable)
-	require.NoError(t, peer.AcceptBackup(network, backup))
-	require.NoError(t, readBackup(ctx))
+	_, err = p.Get(shortContext, pollen.Address{Owner: key.Owner(), Name: "profile"})
+	require.ErrorIs(t, err, pollen.ErrUnavailable)
 }

@@ -82,17 +82,6 @@ func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
 	return p, nil
 }
 
-// AcceptBackup is for restoring a whole network: call it for the data directory of each stopped peer. Without
-// it, a peer whose directory was copied or restored takes a new identity. With it, the peer resumes its old one
-// once a majority of its group confirms the same. If they refuse, it stops with an error, and takes a new
-// identity at its next start. Writes that were saved after the backup are lost.
-func AcceptBackup(network *pollen.Network, dataDirectory string) error {
-	if err := daemon.AcceptBackup(dataDirectory, (*netfile.Resolved)(network).Network().ID); err != nil {
-		return fmt.Errorf("accept backup: %w", err)
-	}
-	return nil
-}
-
 func (p *Peer) startAPI(options Options) (err error) {
 	key := options.APIKey
 	if key == nil {

@@ -92,15 +92,6 @@ func CreateNetwork(dataDirectory, networkFile string, genesis Genesis) (*pollen.
 	return (*pollen.Network)(resolved), nil
 }
 
-// ConfirmNewNetwork lets a copy of the directory that CreateNetwork wrote create the ring. Call it while the supervisor is
-// stopped, and only if the network has never had a ring: a second one would displace the first, and its records.
-func ConfirmNewNetwork(network *pollen.Network, dataDirectory string) error {
-	if err := daemon.ConfirmGenesis(dataDirectory, (*netfile.Resolved)(network).Network().ID); err != nil {
-		return fmt.Errorf("confirm new network: %w", err)
-	}
-	return nil
-}
-
 func signFirstRevision(file *netfile.File, rootKeyFile string) (*netfile.Resolved, error) {
 	rootKey, err := keyfile.LoadOrCreate(rootKeyFile)
 	if err != nil {

@@ -97,16 +97,16 @@ type Build struct {
 // Status returns a snapshot. Its only error is pollen.ErrClosed.
 func (s *Supervisor) Status() (status Status, err error) {
 	err = pollen.ErrClosed
-	needsConfirmation := false
+	isGenesisBlocked := false
 	s.daemon.Do(func(state *coordinator.Supervisor) {
-		status, needsConfirmation, err = describeStatus(state.Status()), state.NeedsGenesisConfirmation(), nil
+		status, isGenesisBlocked, err = describeStatus(state.Status()), state.IsGenesisBlocked(), nil
 		if storeErr := s.daemon.StoreError(); storeErr != nil {
 			status.StorageError = storeErr.Error()
 		}
 	})
 	status.NetworkID = s.network.ID()
-	if addSummary(&status); needsConfirmation {
-		status.Summary = daemon.GenesisConfirmationAdvice
+	if addSummary(&status); isGenesisBlocked {
+		status.Summary = daemon.BlockedGenesisAdvice
 	}
 	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)
 	return status, err

@@ -42,8 +42,7 @@ var (
 // Options configure a Supervisor. Only DataDirectory is required.
 type Options struct {
 	// DataDirectory is the directory that CreateNetwork wrote, a backup of it, or a directory
-	// with only its supervisor.key. A copy from before the ring existed creates one only
-	// after ConfirmNewNetwork.
+	// with only its supervisor.key. A copy from before the ring existed creates none.
 	DataDirectory string
 	// ListenAddress is the local UDP address. The default is the port in the network file.
 	ListenAddress string

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
@@ -19,8 +18,8 @@ type networkCommand struct {
 	Update       networkUpdateCommand `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
 	AddRootKey   addRootKeyCommand    `cmd:"" help:"Give a root key to a network that was created without one."`
 	ReplaceKey   replaceKeyCommand    `cmd:"" help:"Replace the supervisor's key in three steps."`
-	ConfirmNew   confirmNewCommand    `cmd:"" help:"Let a stopped supervisor's copied directory create the ring. Run it only if the network has never had one."`
-	AcceptBackup acceptBackupCommand  `cmd:"" help:"Let a stopped peer's restored directory keep its identity. Run it for all peers, to restore a whole network. Later writes are lost."`
+	ConfirmNew   confirmNewCommand    `cmd:"" hidden:""`
+	AcceptBackup acceptBackupCommand  `cmd:"" hidden:""`
 }
 
 type networkInitCommand struct {
@@ -70,33 +69,18 @@ Next, start the supervisor and at least %d peers:
 		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), rootKeyFile, c.GenesisPeers, directory))
 }
 
-type confirmNewCommand struct {
-	directoryFlags
+// confirmNewCommand and acceptBackupCommand only name their replacements.
+type (
+	confirmNewCommand   struct{ directoryFlags }
+	acceptBackupCommand struct{ directoryFlags }
+)
+
+func (*confirmNewCommand) Run() error {
+	return newUsageError(errors.New("confirm-new was removed: start the supervisor and the peers, and run " +
+		`"pollen ring reset '*' --members-gone --discard-records"`))
 }
 
-func (c *confirmNewCommand) Run() error {
-	network, directory, err := c.locate(supervisorRole)
-	if err == nil {
-		err = supervisor.ConfirmNewNetwork(network, directory)
-	}
-	if err == nil {
-		_, err = fmt.Printf("Confirmed %s. Start the supervisor, which creates the ring.\n", directory)
-	}
-	return err
-}
-
-type acceptBackupCommand struct {
-	directoryFlags
-}
-
-func (c *acceptBackupCommand) Run() error {
-	network, directory, err := c.locate(peerRole)
-	if err == nil {
-		err = peer.AcceptBackup(network, directory)
-	}
-	if err == nil {
-		_, err = fmt.Printf("Accepted %s. If the network has run since the backup, replace the supervisor's key as docs/operations.md describes. Then start the peer. A copy resumes its identity once a majority of its group has been restored, accepted and started.\n"+
-			"A directory that is no copy stays unchanged, and does not count towards that majority.\n", directory)
-	}
-	return err
+func (*acceptBackupCommand) Run() error {
+	return newUsageError(errors.New(`accept-backup was removed: run "pollen export" on the restored directories, ` +
+		`and then "pollen ring reset" with that archive`))
 }

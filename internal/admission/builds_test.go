@@ -14,7 +14,7 @@ import (
 )
 
 func TestInventedVersionsShareOneRow(t *testing.T) {
-	registry, common := admission.NewRegistry(ring.DefaultTiming()), capabilities.Build{Version: "v1", Capabilities: capabilities.Shrink}
+	registry, common := admission.NewRegistry(ring.DefaultTiming()), capabilities.Build{Version: "v1", Capabilities: 1 << 2}
 	for index := range 200 {
 		entry, err := registry.Register(ring.Contact{ID: identity.ID{byte(index)}}, netip.MustParseAddrPort("127.0.0.1:1"), 1)
 		require.NoError(t, err)

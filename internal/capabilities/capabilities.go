@@ -11,13 +11,11 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// Set has one bit for each optional feature. A bit is never reused, and bit 0 is retired.
+// Set has one bit for each optional feature. A bit is never reused, and bits 0 and 1 are retired.
 type Set uint64
 
-const (
-	// Shrink is the ability to pass any number of departed candidates before a group shrinks.
-	Shrink Set = 1 << 1
-)
+// Supported holds the optional features of this build. Each has an entry in names.
+const Supported Set = 0
 
 const (
 	maxVersionLength = 64
@@ -28,7 +26,7 @@ var (
 	// version is set by the linker.
 	version string
 
-	names          = map[Set]string{Shrink: "shrink"}
+	names          = map[Set]string{}
 	versionPattern = regexp.MustCompile(`^[\w.+()/-]+$`)
 )
 

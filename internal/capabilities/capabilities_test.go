@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/wire"
 )
 
 func TestActivationHasHysteresis(t *testing.T) {
@@ -24,18 +23,17 @@ func TestActivationHasHysteresis(t *testing.T) {
 	}
 }
 
-func TestRegistrationOfOlderAndNewerBuildsDecodes(t *testing.T) {
+func TestRegistrationOfANewerBuildDecodes(t *testing.T) {
 	decodeBuild := func(data []byte) capabilities.Build {
 		decoded, err := message.Decode(data)
 		require.NoError(t, err)
 		return decoded.(*message.Registration).Build
 	}
 	puzzle := admission.Puzzle{Work: admission.MinWork}
-	newer := capabilities.Build{Version: "v9.0.0-rc.1+build", Capabilities: capabilities.Shrink | 1<<40}
+	newer := capabilities.Build{Version: "v9.0.0-rc.1+build", Capabilities: 1<<2 | 1<<40}
 	encoded := message.Encode(&message.Registration{Puzzle: puzzle, Build: newer})
 	require.Equal(t, newer, decodeBuild(append(encoded, "appended field"...)))
-	require.Equal(t, []string{"shrink", "bit40"}, newer.Capabilities.ListNames())
-	require.Zero(t, decodeBuild(encoded[:len(encoded)-len(wire.Encode(&newer))]))
+	require.Equal(t, []string{"bit2", "bit40"}, newer.Capabilities.ListNames())
 	for _, version := range []string{"", "a\n", "\x1b[2J", "\xff"} {
 		require.Equal(t, "unknown", decodeBuild(message.Encode(&message.Registration{Puzzle: puzzle, Build: capabilities.Build{Version: version}})).Version)
 	}

@@ -66,7 +66,7 @@ type Options struct {
 	UploadLimit int
 	// OnNetworkUpdate runs after a signed update has changed Network. Without it, Network is fixed.
 	OnNetworkUpdate func()
-	// Offload verifies proofs and BLS keys. The default is env.RunInline.
+	// Offload verifies proofs. The default is env.RunInline.
 	Offload env.Offload
 	// OpenProbeSocket, if set, lets the health show firewalls that keep new clients out.
 	OpenProbeSocket OpenProbeSocket
@@ -96,8 +96,6 @@ type Supervisor struct {
 	groups table
 	// anchors have distinct prefixes.
 	anchors []*ring.Config
-	// watermarks is indexed by the prefix of each value.
-	watermarks map[keyspace.Prefix]ring.Ref
 	// reservedOrders is indexed by the first key of the arbiter.
 	reservedOrders map[keyspace.Key]*reservedOrder
 	// reopenings holds the ranges for which Reopen runs.
@@ -156,9 +154,6 @@ func New(options Options) (*Supervisor, error) {
 	s.Transport.SetHandler(mux.Dispatch)
 	s.router = routing.New(e, s.Transport, mux, network, routing.Options{MaxRoutes: maxRoutes, OnLearn: s.learn})
 	if err := s.restore(); err != nil {
-		return nil, err
-	}
-	if err := s.restoreWatermarks(); err != nil {
 		return nil, err
 	}
 	nat.ServeDialBacks(e, s.Transport, mux)

@@ -72,7 +72,7 @@ func (s *Supervisor) findReplacement(ref ring.Ref) *group {
 	// Any group of the range ends the membership, so the first few suffice for a forged wide prefix.
 	overlapping, _ := s.groups.findOverlapping(ref.Prefix)
 	for _, g := range overlapping[:min(len(overlapping), ring.MaxPredecessors)] {
-		if g.ref.Generation > ref.Generation && (g.config().Era > 0 || g.config().RestoreGeneration() > ref.Generation) {
+		if g.ref.Generation > ref.Generation && g.config().Era > 0 {
 			return g
 		}
 	}

@@ -28,7 +28,7 @@ func buildForgottenOrderStateName(arbiter keyspace.Prefix) string {
 // A shortened proof has no step for that recovery.
 func (s *Supervisor) hasUnsignedRecovery(proof *ring.Proof) bool {
 	config := proof.Config()
-	return config.IsRecoveredSince(proof.Base.Generation) && config.Prefix.Length > 0 && s.isLearnable(config) && !s.knowsReservedOrder(config.Prefix)
+	return proof.Base.Generation < config.Generation && config.Prefix.Length > 0 && s.isLearnable(config) && !s.knowsReservedOrder(config.Prefix)
 }
 
 func (s *Supervisor) markForgottenOrder(arbiter keyspace.Prefix) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/admission"
-	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -69,11 +68,10 @@ func (s *Supervisor) fetchFormerCandidates(g *group, onDone func()) {
 	})
 }
 
-// extendReserve appends the former candidates that the list of g lacks, if that list lets g shrink. Members of
-// release 770dcd6 would give a vacant slot to one departed peer after another, so a group that needs their votes gets none.
+// extendReserve appends the former candidates that the list of g lacks, if that list lets g shrink.
 func (s *Supervisor) extendReserve(g *group) {
 	g.sizeAtExtension = 0
-	if int(g.list.Size) >= g.config().Size() || s.countSupport(g.config(), capabilities.Shrink).IncapableCount > g.config().FaultLimit() {
+	if int(g.list.Size) >= g.config().Size() {
 		return
 	}
 	g.sizeAtExtension = g.config().Size()

@@ -1,13 +1,11 @@
 package coordinator
 
 import (
-	"errors"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
 )
 
 // genesisDelay is the wait after enough peers have registered. It lets peers that start together
@@ -22,24 +20,15 @@ type genesis struct {
 	dueAt time.Duration
 }
 
-// ConfirmGenesis lets a copy of the store of a new network create the ring. It fails for any other store.
-func ConfirmGenesis(s *store.Store) error {
-	if s.State(genesisStateName) == nil {
-		return errors.New("the network has had a ring, or the directory lacks the store that \"pollen network init\" wrote")
-	}
-	s.MarkOriginal()
-	return nil
-}
-
-// NeedsGenesisConfirmation reports whether the store is a copy from before genesis. The original may have created a
+// IsGenesisBlocked reports whether the store is a copy from before genesis. The original may have created a
 // ring whose peers are all off, and which a second ring would displace.
-func (s *Supervisor) NeedsGenesisConfirmation() bool {
+func (s *Supervisor) IsGenesisBlocked() bool {
 	return s.genesis.isAllowed && s.store.IsRestored()
 }
 
 func (s *Supervisor) reviewGenesis() {
 	now := s.env.Now()
-	if !s.genesis.isAllowed || s.NeedsGenesisConfirmation() || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
+	if !s.genesis.isAllowed || s.IsGenesisBlocked() || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
 		return
 	}
 	if s.genesis.dueAt == 0 {
@@ -101,7 +90,6 @@ func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.En
 // publishConfig countersigns a durable configuration from draftConfig and tells its members.
 func (s *Supervisor) publishConfig(config *ring.Config) {
 	if s.groups.isNew(config.Ref) {
-		s.raiseWatermark(config.Ref)
 		g, _ := s.adopt(config)
 		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
 		g.health.isConfirmed = true

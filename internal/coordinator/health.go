@@ -105,7 +105,7 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 
 // suggestRepair follows the table in docs/operations.md.
 func suggestRepair(p *healthProbe) string {
-	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, stop all peers, replace the directories of the other members by copies too, and run for each: pollen network accept-backup. " +
+	const restart = "Restart the missing peers, and check the supervisor's connectivity. If their directories were copied or restored, run pollen export on them, and then pollen ring reset --archive. " +
 		"No recovery is automatic from fewer than %d members. If the missing disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():
@@ -133,7 +133,6 @@ func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
 
 // recordHealth ends the probe p of g.
 func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis) {
-	s.recordWriters(p)
 	h, now := &g.health, s.env.Now()
 	if h.isProbing = false; p.config != g.config() && diagnosis.Health != HealthOK {
 		// Members that have just been replaced no longer vote.

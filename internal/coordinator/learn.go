@@ -67,7 +67,6 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 		g.health.lastProbe, g.health.diagnosis = nil, Diagnosis{}
 	}
 	g, displaced = s.storeProof(proof)
-	s.writeState(adoptionStatePrefix+config.Prefix.String(), &config.Ref)
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)
 	for _, old := range displaced {
 		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
@@ -164,7 +163,7 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 		return
 	}
 	g := overlapping[index]
-	assignment := &message.Assignment{Proof: s.getSendableProof(g, g.proof), LastListNumber: max(s.lastListNumber, uint64(max(0, s.env.WallTime().UnixMilli())))}
+	assignment := &message.Assignment{Proof: s.getSendableProof(g, g.proof)}
 	if slot := g.config().FindSlot(request.From); slot >= 0 {
 		if g.config().Ref == announced.Ref {
 			g.announcedAt = s.env.Now()

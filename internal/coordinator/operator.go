@@ -56,7 +56,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		case threshold < stalled.MinPromises() || threshold > stalled.Quorum():
 			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
 		case lacksSigners && earlier != nil && stalled.Ref == config.Ref && answerCount >= threshold && answerCount < config.Quorum():
-			_ = s.admitRestoredSurvivors(config, threshold)
+			_ = ErrNotStalled
 			// Only a request lets the arbiter check a lower threshold.
 			s.sendOrder(g, config, earlier, max(threshold, earlierThreshold), func(successor ring.Ref, err error) {
 				if err == nil && threshold < earlierThreshold {
@@ -67,7 +67,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			})
 		case request == nil:
 			noteAttempt()
-			err := s.admitRestoredSurvivors(config, threshold)
+			err := ErrNotStalled
 			if g.list == nil {
 				err = fmt.Errorf("%w; %s", err, awaitsListAdvice)
 			}
@@ -98,16 +98,6 @@ func getStalledConfig(current *ring.Config, request *ring.RecoveryRequest) *ring
 		return current
 	}
 	return request.Stalled.Config()
-}
-
-// admitRestoredSurvivors lets threshold members of config that were restored from backups request a recovery, although
-// they are no majority. It returns the error of the operator's present attempt.
-func (s *Supervisor) admitRestoredSurvivors(config *ring.Config, threshold int) error {
-	if threshold >= config.Majority() {
-		return ErrNotStalled
-	}
-	s.callAllMembers(config, &message.RecoveryStatusRequest{Prefix: config.Prefix, PromiseCount: uint8(threshold)}, func([]message.Message) {})
-	return fmt.Errorf("%w; if the survivors were restored from backups, repeat the command in %s", ErrNotStalled, requestHeartbeats*s.network.Timing.Heartbeat)
 }
 
 // pollMembers passes to onDone the number of members of config that answer, and their best valid

@@ -5,7 +5,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/wire"
@@ -95,26 +94,8 @@ func (s *Supervisor) renewReservations() {
 		if order == nil || g.pendingReservation != nil || !env.TryStartInterval(s.env, &g.reservationRenewedAt, s.network.Timing.Heartbeat/4) {
 			continue
 		}
-		config := g.config()
-		s.reserveOrder(&order.request, order.isStrict, func(err error) {
-			if err != nil {
-				s.excuseEarlierRelease(g, config, order)
-			}
-		})
+		s.reserveOrder(&order.request, order.isStrict, func(error) {})
 	}
-}
-
-// excuseEarlierRelease stops withholding the proof of g if too many members of config ignore reservations.
-func (s *Supervisor) excuseEarlierRelease(g *group, config *ring.Config, order *reservedOrder) {
-	isEarlier := func(reply message.Message) bool {
-		probeReply, isProbeReply := reply.(*message.VoteProbeReply)
-		return isProbeReply && probeReply.IsFromEarlierRelease
-	}
-	s.filterMembers(config, &message.VoteProbe{Ref: config.Ref}, isEarlier, func(earlier ring.Slots) {
-		if earlier.Count() > config.FaultLimit() && s.findLostOrder(g) == order {
-			s.recordReservation(g, &reservedOrder{order.request, order.isStrict, config.Generation})
-		}
-	})
 }
 
 // recordReservation saves order, which arbiter has reserved, and sends what findLostOrder has withheld.

@@ -22,15 +22,16 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if index := slices.IndexFunc(puzzleRequest.Known, s.groups.isNew); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
-	reply.MayBeReplaced, reply.UnixMilliseconds = s.mayBeReplaced(puzzleRequest.Known), uint64(max(0, s.env.WallTime().UnixMilli()))
-	reply.IsSuperseded, reply.MayBeSuperseded = slices.ContainsFunc(puzzleRequest.Known, s.isBelowWatermark), slices.ContainsFunc(puzzleRequest.Known, s.mayBeSuperseded)
+	reply.MayBeReplaced = s.mayBeReplaced(puzzleRequest.Known)
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
 }
 
 // mayBeReplaced reports whether the members of a configuration in known must not resume their writes.
 func (s *Supervisor) mayBeReplaced(known []ring.Ref) bool {
-	return slices.ContainsFunc(known, func(ref ring.Ref) bool { return s.mayHaveUnknownReplacement(ref) || s.findReplacement(ref) != nil })
+	return slices.ContainsFunc(known, func(ref ring.Ref) bool {
+		return s.relearning != nil || s.genesis.isAllowed || s.findReplacement(ref) != nil
+	})
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

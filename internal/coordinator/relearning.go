@@ -5,15 +5,10 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/ring"
 )
-
-// maxFreshGenerationAge is how long before the start of a restored supervisor a group may have been restored with it.
-const maxFreshGenerationAge = time.Minute
 
 // relearning is the state of a supervisor that lacks part of its history, until every peer has named its configurations.
 type relearning struct {
-	startedAt time.Duration
 	// reachedAt is zero until a group has reached the supervisor since its start or its latest pause.
 	reachedAt time.Duration
 	pauses    env.PauseDetector
@@ -35,6 +30,7 @@ func (s *Supervisor) reviewRelearning() {
 		r.reachedAt = now
 	case r.reachedAt != 0 && now-r.reachedAt >= s.network.Timing.Lease/2:
 		s.relearning, s.ringLearnedAt = nil, now
+		s.store.SetState(relearningStateName, nil)
 		s.store.MarkOriginal()
 	}
 }
@@ -48,14 +44,4 @@ func (s *Supervisor) hasRegisteredMembers(g *group) bool {
 		}
 	}
 	return registeredCount > config.FaultLimit()
-}
-
-// mayHaveUnknownReplacement reports whether a restored supervisor must wait until every peer has named its configurations.
-// For a generation that is as new as its own start, it waits only for the announcements of the other restored groups.
-func (s *Supervisor) mayHaveUnknownReplacement(ref ring.Ref) bool {
-	if s.relearning == nil {
-		return s.genesis.isAllowed
-	}
-	elapsed := s.env.Now() - s.relearning.startedAt
-	return elapsed < s.network.Timing.Heartbeat || ref.Generation < ring.ChooseClockGeneration(0, s.env.WallTime().Add(-elapsed-maxFreshGenerationAge))
 }

@@ -296,12 +296,6 @@ func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
 	if g := r.groups.find(r.prefix); g == nil || !g.health.isConfirmed {
 		// A forgotten reopening may have followed a restore.
 		era = max(era, clockEra+restoredEraSpread+1)
-	} else if r.lost.RestoreGeneration() > 0 {
-		era = max(era, clockEra)
-	}
-	if restoreGeneration := r.lost.RestoreGeneration(); restoreGeneration > 0 {
-		// An undone reopening may have followed the clock in the same week, but had another RestoreGeneration or none.
-		era += 1 + uint16(restoreGeneration%restoredEraSpread)
 	}
 	return ring.ChooseClockGeneration(generation, r.env.WallTime()), era + 1
 }

@@ -11,6 +11,7 @@ import (
 // Names of the state entries in the store. The registry and the lists are not stored.
 const (
 	genesisStateName         = "supervisor/allow-genesis"
+	relearningStateName      = "supervisor/relearning"
 	listNumberStateName      = "supervisor/list-number"
 	groupStatePrefix         = "supervisor/group/"
 	orderStatePrefix         = "supervisor/order/"
@@ -20,6 +21,9 @@ const (
 
 	stateFormatVersion = 1
 )
+
+// obsoleteStatePrefixes name the entries of disk format 2 that nothing reads.
+var obsoleteStatePrefixes = []string{"supervisor/watermark/", "supervisor/adoption/"}
 
 // maxWaitingReplies limits the replies that wait for the state of one group, which lasts as long as the disk fails.
 const maxWaitingReplies = 4
@@ -82,12 +86,15 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 		s.env.After(learningTime, s.store.MarkOriginal)
 	} else {
 		s.setHistoryStart(pendingHistoryStart)
-		s.relearning = &relearning{startedAt: s.env.Now()}
+		s.relearning = new(relearning)
+		// A restart repeats the wait, even after the first list.
+		s.store.SetState(relearningStateName, []byte{stateFormatVersion})
 	}
 	s.ringLearnedAt = s.env.Now() + learningTime
 }
 
 func (s *Supervisor) restore() error {
+	s.store.DeleteStates(obsoleteStatePrefixes...)
 	if err := s.restoreReservedOrders(); err != nil {
 		return err
 	}
@@ -104,9 +111,9 @@ func (s *Supervisor) restore() error {
 	}
 	s.startRefill("restart")
 	// A restored supervisor that stopped before its first list has learned only part of the ring.
-	s.startLearning(len(names) > 0 && !s.store.IsRestored() && s.getHistoryStart() != pendingHistoryStart)
+	wasRelearning := s.store.State(relearningStateName) != nil
+	s.startLearning(len(names) > 0 && !s.store.IsRestored() && !wasRelearning && s.getHistoryStart() != pendingHistoryStart)
 	if s.relearning != nil {
-		// A restart repeats the wait, even after the first list.
 		s.store.MarkRestored()
 	}
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/store"
 )
 
@@ -89,34 +88,4 @@ func (h *host) changeStore(directory string, networkID [32]byte, change func(*st
 		(<-completions)()
 	}
 	return h.store.Err()
-}
-
-// changeStoppedStore locks an existing data directory, and durably applies change to its store.
-func changeStoppedStore(directory string, networkID [32]byte, change func(*store.Store) error) (err error) {
-	if directory, err = fileio.ResolvePath(directory); err != nil {
-		return err
-	}
-	if _, err := os.Stat(filepath.Join(directory, storeDirectoryName)); err != nil {
-		return fmt.Errorf("%s is not a data directory: %w", directory, err)
-	}
-	h := newHost(nil)
-	defer func() { err = errors.Join(err, h.Close()) }()
-	if err := h.lockDirectory(directory); err != nil {
-		return err
-	}
-	var changeErr error
-	err = h.changeStore(directory, networkID, func(s *store.Store) { changeErr = change(s) })
-	return errors.Join(err, changeErr)
-}
-
-// AcceptBackup applies group.AcceptBackup to the data directory of a stopped peer.
-func AcceptBackup(directory string, networkID [32]byte) (err error) {
-	if directory, err = fileio.ResolvePath(directory); err != nil {
-		return err
-	}
-	// A supervisor must notice its restore, since it has forgotten the recoveries that it has ordered.
-	if _, err := os.Stat(filepath.Join(directory, SupervisorKeyFileName)); err == nil {
-		return fmt.Errorf("%s holds %s: accept only the backups of peers, and start the supervisor as it is", directory, SupervisorKeyFileName)
-	}
-	return changeStoppedStore(directory, networkID, group.AcceptBackup)
 }

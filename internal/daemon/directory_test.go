@@ -32,9 +32,3 @@ func TestDamagedDirectoryOpensOnlyInItsOwnNetwork(t *testing.T) {
 	require.True(t, isStored)
 	require.NoError(t, h.Close())
 }
-
-func TestBackupOfASupervisorIsNotAccepted(t *testing.T) {
-	directory, networkID := t.TempDir(), [32]byte{1}
-	require.NoError(t, InitNetwork(directory, networkID, keyfile.Generate()))
-	require.ErrorContains(t, AcceptBackup(directory, networkID), "only the backups of peers")
-}

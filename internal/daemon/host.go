@@ -14,7 +14,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/eventloop"
-	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/store"
 )
 
@@ -50,18 +49,14 @@ func newHost(logger *slog.Logger) *host {
 
 func (h *host) addRelease(release func() error) { h.releases = append(h.releases, release) }
 
-// run starts the event loop. A corrupt store and a refused backup stop it, because only a restart changes the identity.
+// run starts the event loop. A corrupt store stops it, because only a restart changes the identity.
 func (h *host) run(receive func(from netip.AddrPort, datagram []byte)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var runErr, storeErr error
 	if h.store != nil {
-		wasRestored := h.store.IsRestored()
 		env.Repeat(h.loop, storeCheckInterval, func() {
 			if err := cmp.Or(h.disk.Verify(), h.store.Err()); errors.Is(err, store.ErrCorrupt) {
 				storeErr = fmt.Errorf("%w; restart to discard the damaged data", err)
-				cancel()
-			} else if h.store.IsRestored() && !wasRestored {
-				storeErr = fmt.Errorf("%w; restart to join as a new peer", group.ErrBackupRefused)
 				cancel()
 			}
 		})

@@ -19,9 +19,9 @@ import (
 // SupervisorKeyFileName is the key file in the data directory of a supervisor.
 const SupervisorKeyFileName = "supervisor.key"
 
-// GenesisConfirmationAdvice explains coordinator.Supervisor.NeedsGenesisConfirmation to the operator.
-const GenesisConfirmationAdvice = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
-	"If the network has never had a ring, stop the supervisor and run: pollen network confirm-new"
+// BlockedGenesisAdvice explains coordinator.Supervisor.IsGenesisBlocked to the operator.
+const BlockedGenesisAdvice = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
+	"If the network has never had a ring, run: pollen ring reset '*' --members-gone --discard-records"
 
 // verifierThreadCount leaves two of four cores to the event loop and its socket.
 const verifierThreadCount = 2
@@ -67,11 +67,6 @@ func InitNetwork(directory string, networkID [32]byte, key *identity.Key) (err e
 	return h.changeStore(directory, networkID, coordinator.AllowGenesis)
 }
 
-// ConfirmGenesis applies coordinator.ConfirmGenesis to the data directory of a stopped supervisor.
-func ConfirmGenesis(directory string, networkID [32]byte) error {
-	return changeStoppedStore(directory, networkID, coordinator.ConfirmGenesis)
-}
-
 // StartSupervisor starts a supervisor.
 func StartSupervisor(options SupervisorOptions) (*Supervisor, error) {
 	s := &Supervisor{host: newHost(options.Logger)}
@@ -114,8 +109,8 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	if err != nil {
 		return err
 	}
-	if s.state.NeedsGenesisConfirmation() {
-		s.logger.Warn(GenesisConfirmationAdvice)
+	if s.state.IsGenesisBlocked() {
+		s.logger.Warn(BlockedGenesisAdvice)
 	}
 	s.run(s.state.Receive)
 	updates.maintain(s.host, network)

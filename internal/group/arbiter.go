@@ -38,7 +38,7 @@ func (m *membership) allowsOrder(isStrict bool) bool {
 	if reservation := m.findBindingReservation(); reservation != nil {
 		return isStrict == reservation.Strict
 	}
-	if m.config.IsRecoveredSince(m.proof.Base.Generation) {
+	if m.proof.Base.Generation < m.config.Generation {
 		// A recovery may have lost a reservation. The supervisor renews that before it countersigns (spec/recovered_arbiter.pml).
 		return false
 	}

@@ -137,9 +137,7 @@ func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 		a.next.Members = append(a.next.Members, member)
 	}
 	minSize := max(int(a.list.Size), current.Size()-replacementLimit)
-	// A short list has its sample once in the reserve, and former candidates only if a quorum can use them. Without
-	// those, the group needs members of release 770dcd6, which do not count the peers.
-	if hasFormerCandidates := len(a.list.Candidates) > a.list.ReserveStart()+int(a.list.Size); hasFormerCandidates && a.unfilled != 0 {
+	if a.unfilled != 0 {
 		minSize = max(minSize, a.countKnownPeers())
 	}
 	a.removeUnfilled(minSize)

@@ -74,14 +74,12 @@ func TestGroupShrinksOnlyToTheSizeInItsList(t *testing.T) {
 }
 
 // The list samples members 0 to 5, of which the last has crashed since. Member 6 runs.
-func TestOnlyAListWithFormerCandidatesKeepsASlotForAnOmittedMember(t *testing.T) {
+func TestShortListKeepsASlotForAnOmittedMember(t *testing.T) {
 	config, list := buildGroup(7), buildList(10, 6, 6)
 	for index := range list.Candidates {
 		list.Candidates[index].ID = config.Members[index%6].ID
 	}
 	proposal := &message.Proposal{Vacant: 1 << 5}
-	require.Equal(t, 6, DeriveMembers(config, list, proposal).Size(), "the size that release 770dcd6 derives")
-	list.Candidates = append(list.Candidates, config.Contact(6))
 	require.Equal(t, 7, DeriveMembers(config, list, proposal).Size())
 }
 

@@ -26,7 +26,7 @@
 // so that the stores stay equal while a whole group restarts.
 //
 // A peer with a copied store takes a new identity, because catching up would restore neither the acknowledgements
-// of writes in progress nor its signatures. Only [AcceptBackup] on a majority of a group brings the old ones back.
+// of writes in progress nor its signatures.
 //
 // # Merges
 //

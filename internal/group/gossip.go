@@ -11,7 +11,7 @@ import (
 // publish signs claim and pushes it, after everything that the member has stored is durable.
 // It does nothing if this process has already published the claim.
 func (m *membership) publish(claim ring.Claim) {
-	if last := m.published[claim.Kind]; last != nil && *last == claim || m.isAwaitingConfirmation() {
+	if last := m.published[claim.Kind]; last != nil && *last == claim {
 		return
 	}
 	m.published[claim.Kind] = &claim

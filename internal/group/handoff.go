@@ -93,7 +93,7 @@ func (m *membership) startServing() {
 
 // updateCheckpointOffer takes part in the checkpoint from the durable freeze until the successor is active.
 func (m *membership) updateCheckpointOffer() {
-	if m.dropped || m.promised != nil || m.replacedAt != 0 || m.isAwaitingConfirmation() {
+	if m.dropped || m.promised != nil || m.replacedAt != 0 {
 		m.cancelOffer.Stop()
 		m.repairer.Stop()
 		return

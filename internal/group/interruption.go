@@ -140,12 +140,8 @@ func (m *membership) queryMembers(config *ring.Config, isConfirmation func(*mess
 func (g *Manager) querySupervisor(known []ring.Ref, onReply func(*message.PuzzleReply)) {
 	options := rpc.CallOptions{Timeout: callTimeout}
 	rpc.Call(g.transport, g.network.Supervisor, &message.PuzzleRequest{Known: known}, options, func(reply *message.PuzzleReply, err error) {
-		if err != nil {
-			return
+		if err == nil {
+			onReply(reply)
 		}
-		if reply.UnixMilliseconds != 0 {
-			g.acceptance.supervisorClockStart = time.UnixMilli(int64(reply.UnixMilliseconds)).Add(-g.env.Now())
-		}
-		onReply(reply)
 	})
 }

@@ -28,7 +28,7 @@ func listJointSlots(config, successor *ring.Config) ring.Slots {
 // findJoint returns nil unless the member may give joint acknowledgements now. It must neither have
 // promised in a successor nor be frozen there, or else the next takeover could miss the write.
 func (m *membership) findJoint() *replica.Joint {
-	if m.state != stateFrozen || m.joint == nil || !m.joint.Continuing.Has(m.slot) || m.pausedAt != 0 || m.isInterrupted() || m.isRolledBack() {
+	if m.state != stateFrozen || m.joint == nil || !m.joint.Continuing.Has(m.slot) || m.pausedAt != 0 || m.isInterrupted() {
 		return nil
 	}
 	if slices.ContainsFunc(m.successors, func(v *view) bool { return v.member == nil || v.member.state >= stateFrozen }) {

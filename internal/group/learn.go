@@ -27,11 +27,9 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
 		return
 	}
-	g.screenConfig(config, func() {
-		if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
-			g.completeView(v)
-		}
-	})
+	if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
+		g.completeView(v)
+	}
 }
 
 // learnCurrentConfig asks other groups for the configuration that holds the first key of prefix.
@@ -152,7 +150,7 @@ func (g *Manager) join(v *view) *membership {
 	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isDropped(v.config.Ref) {
 		return v.member
 	}
-	if v.proof != nil && g.FindConfig(v.config.Ref) != nil || g.mayHaveForgotten(v) {
+	if v.proof != nil && g.FindConfig(v.config.Ref) != nil {
 		return nil
 	}
 	// A configuration that a known one has replaced is joined only to be a source for it.
@@ -161,7 +159,6 @@ func (g *Manager) join(v *view) *membership {
 			return nil
 		}
 	}
-	g.deleteUndoneEra(v.config)
 	m := g.addMembership(v)
 	m.isFirstProcess = g.precedesConfig(v)
 	m.inheritInterruption()
@@ -202,12 +199,10 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {
 				return
 			}
-			g.screenConfig(description.Config, func() {
-				if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
-					g.ignoredTags.Add(tag, g.env.Now())
-					g.countEarlyInvitations(v)
-				}
-			})
+			if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
+				g.ignoredTags.Add(tag, g.env.Now())
+				g.countEarlyInvitations(v)
+			}
 		})
 	})
 }
@@ -273,7 +268,7 @@ func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
 
 func (g *Manager) handleDescription(request *rpc.Request, description *message.Description) {
 	if g.verifyDescription(description) == nil {
-		g.screenConfig(description.Config, func() { g.applyDescription(description) })
+		g.applyDescription(description)
 		request.Reply(&message.Ack{})
 	}
 }

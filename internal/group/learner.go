@@ -103,9 +103,6 @@ func (g *Manager) findLearner(v *view) *learner {
 	for _, l := range g.learners {
 		if l.source.config.Prefix == v.config.Prefix {
 			if v.config.Supersedes(l.source.config.Ref) {
-				if v.config.Era < l.source.config.Era {
-					g.deleteUndoneEra(v.config)
-				}
 				l.source, l.inviters, l.copyRequesters, l.writers = v, 0, 0, 0
 			}
 			return l
@@ -138,7 +135,7 @@ func (l *learner) followInviters() {
 // renew extends the learner's lifetime, and starts the copy if it has not started.
 func (l *learner) renew() {
 	l.renewedAt, l.isInvited = l.env.Now(), true
-	if l.cancelCopy != nil || !l.manager.deleteUndoneEra(l.source.config) {
+	if l.cancelCopy != nil {
 		return
 	}
 	l.log("learner started")

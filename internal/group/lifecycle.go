@@ -77,7 +77,7 @@ func (m *membership) retireIfReplaced() {
 
 // answersReads reports whether the member may vote on reads.
 func (m *membership) answersReads() bool {
-	return m.caughtUp && m.state <= stateFrozen && !m.isStaleBackup()
+	return m.caughtUp && m.state <= stateFrozen
 }
 
 // isOpen reports whether the member may acknowledge writes and vote on a successor.

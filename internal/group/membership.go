@@ -26,7 +26,6 @@ type membership struct {
 	lingering
 	resumption
 	continuity
-	permit restorePermit
 	planning
 	recoveryState
 	arbitration
@@ -63,7 +62,6 @@ func (g *Manager) addMembership(v *view) *membership {
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
 	m.arbiter = m.newArbiter()
-	m.permit.isSuperseded = g.store.State(m.buildRefusalStateName()) != nil
 	g.memberships = append(g.memberships, m)
 	m.scheduleTick(fastTick)
 	return m
@@ -101,9 +99,6 @@ func (m *membership) listRelatedViews() []*view {
 
 // advance takes the steps that a new statement or certificate can enable.
 func (m *membership) advance() {
-	if m.isAwaitingConfirmation() {
-		return
-	}
 	m.advanceHandoff()
 	m.advanceRecovery()
 	m.advanceAgreement(agreement.Input{})
@@ -147,11 +142,6 @@ func (m *membership) tick() {
 func (m *membership) runPeriodicChecks() {
 	m.detector.SendHeartbeats(m.config)
 	m.reviewRelays()
-	m.renewRestorePermit()
-	if m.isAwaitingConfirmation() {
-		m.findMovedMembers()
-		return
-	}
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()

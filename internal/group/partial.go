@@ -24,7 +24,7 @@ func (v *view) allowsPartialVotes() bool {
 
 // acceptsWrites reports whether a member that votes may give ordinary acknowledgements.
 func (m *membership) acceptsWrites() bool {
-	return (m.isOpen() || m.state < stateActive && m.allowsPartialVotes()) && m.pausedAt == 0 && !m.isInterrupted() && !m.config.IsListExhausted() && !m.isRolledBack()
+	return (m.isOpen() || m.state < stateActive && m.allowsPartialVotes()) && m.pausedAt == 0 && !m.isInterrupted() && !m.config.IsListExhausted()
 }
 
 // precedesConfig reports whether this process, which now joins v, started before v could save a write.

@@ -47,8 +47,7 @@ func (m *membership) reviewPlan() {
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
 	m.lacksCandidates = uncapped.unfilled != 0
 	m.reviewOutage()
-	// The epochs of a stale backup would pass the supervisor's watermark.
-	if len(m.successors) > 0 && !m.stalled || m.isStaleBackup() {
+	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
 	transition := m.chooseTransition()
@@ -165,9 +164,7 @@ func (m *membership) buildMemberProposal() *message.Proposal {
 
 // BuildProposal returns what the member proposes when no value is locked.
 func (m *membership) BuildProposal() *message.Proposal {
-	if transition := m.chooseTransition(); transition == message.TransitionRestore {
-		return &message.Proposal{Transition: transition, ListNumber: uint64(m.chooseRestoreGeneration())}
-	} else if transition != message.TransitionMembers {
+	if transition := m.chooseTransition(); transition != message.TransitionMembers {
 		return &message.Proposal{Transition: transition}
 	}
 	proposal := m.buildMemberProposal()
@@ -188,10 +185,6 @@ func (m *membership) hasKeptMembers() bool {
 // chooseTransition returns the transition that precedes member changes, if there is one.
 func (m *membership) chooseTransition() message.Transition {
 	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge}
-	// Members of release 770dcd6 vote for no restore generation, which must not stop other changes.
-	if m.agreement.GetState().Round <= maxResizeRound {
-		transitions = append(transitions, message.TransitionRestore)
-	}
 	// A resize fails its round while many members lack the order or the sibling's records.
 	// Replacements do not wait for them.
 	maxVacantCount := m.config.Size() / 8
@@ -219,9 +212,6 @@ func (m *membership) allowsTransition(transition message.Transition) bool {
 	if isOrder(transition) {
 		return m.allowsOrder(transition == message.TransitionStrictOrder)
 	}
-	if transition == message.TransitionRestore {
-		return m.needsRestoreGeneration()
-	}
 	return m.allowsResize(transition)
 }
 
@@ -238,8 +228,6 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 		return DeriveMembers(m.config, list, proposal)
 	case message.TransitionOrder, message.TransitionStrictOrder:
 		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
-	case message.TransitionRestore:
-		return m.deriveRestore(proposal.ListNumber)
 	default:
 		return m.deriveResize(proposal.Transition)
 	}
@@ -248,9 +236,6 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 // IsJustified reports whether the signed reports, the list and the other local evidence
 // support every part of proposal.
 func (m *membership) IsJustified(proposal *message.Proposal) bool {
-	if proposal.Transition == message.TransitionRestore {
-		return m.isRestoreJustified(proposal.ListNumber)
-	}
 	if proposal.Transition != message.TransitionMembers {
 		return m.allowsTransition(proposal.Transition)
 	}

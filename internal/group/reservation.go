@@ -130,7 +130,7 @@ func (m *membership) shareReservation() {
 func (g *Manager) handleReservationRequest(request *rpc.Request, reservationRequest *message.ReservationRequest) {
 	reservation, addressed := reservationRequest.Reservation, g.findMembership(reservationRequest.Tag)
 	prefix := reservation.Config.Prefix
-	if addressed == nil || !addressed.isArbiterOf(prefix) || addressed.isAwaitingConfirmation() || !g.acceptReservation(reservation) {
+	if addressed == nil || !addressed.isArbiterOf(prefix) || !g.acceptReservation(reservation) {
 		request.Reply(&message.ReservationReply{})
 		return
 	}

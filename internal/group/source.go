@@ -28,7 +28,7 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 		g.requestDescription(successor, buildSenderContact(request))
 	}
 	m := g.findMembership(source)
-	if m == nil || !m.config.Prefix.Covers(prefix) || m.isAwaitingConfirmation() {
+	if m == nil || !m.config.Prefix.Covers(prefix) {
 		return statesync.SourceRefused
 	}
 	// A member that catches up is ready, so it needs only the acknowledgements of a quorum.

@@ -94,14 +94,12 @@ const (
 	TransitionMerge
 	TransitionOrder
 	TransitionStrictOrder
-	// TransitionRestore reserves or takes the generation of a group that was restored from backups.
-	TransitionRestore
 )
 
 // Proposal holds the inputs from which every member derives the same next configuration.
 type Proposal struct {
 	Transition Transition
-	// ListNumber names the candidate list. In a TransitionRestore it is the generation.
+	// ListNumber names the candidate list.
 	ListNumber uint64
 	// Vacant are the slots whose members a majority suspects.
 	Vacant ring.Slots
@@ -241,12 +239,7 @@ type Invitation struct {
 // Code implements wire.Value.
 func (m *Invitation) Code(c *wire.Codec) {
 	m.Tag.Code(c)
-	if c.HasMore() {
-		c.Flags(&m.DefersCopy)
-	}
-	if c.HasMore() {
-		c.Flags(&m.IsInterrupted)
-	}
+	c.Flags(&m.DefersCopy, &m.IsInterrupted)
 }
 
 // LearnerStatus answers Invitation. A learner also sends it one-way when its copy completes.

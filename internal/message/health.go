@@ -36,18 +36,11 @@ type VoteProbeReply struct {
 	IsResigning bool
 	// IsContinuous reports that it is a member of Ref, which no successor has replaced, and has no interruption to wait for.
 	IsContinuous bool
-	// IsFromEarlierRelease stands for a reply that lacks the previous three fields.
-	IsFromEarlierRelease bool
 }
 
 // Code implements wire.Value.
 func (m *VoteProbeReply) Code(c *wire.Codec) {
-	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled)
+	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning, &m.IsContinuous)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
-	if !m.IsFromEarlierRelease && c.HasMore() {
-		c.Flags(&m.VotesPartially, &m.IsResigning, &m.IsContinuous)
-	} else {
-		m.IsFromEarlierRelease = true
-	}
 }

@@ -79,18 +79,10 @@ type ReservationReply struct {
 func (m *ReservationReply) Code(c *wire.Codec) { c.Flags(&m.IsReserved, &m.HasRival) }
 
 // RecoveryStatusRequest asks a member, for the operator, whether its group is stalled.
-type RecoveryStatusRequest struct {
-	Prefix keyspace.Prefix
-	// PromiseCount, unless it is zero, says that the operator has given up all but that many members.
-	PromiseCount uint8
-}
+type RecoveryStatusRequest struct{ Prefix keyspace.Prefix }
 
 // Code implements wire.Value.
-func (m *RecoveryStatusRequest) Code(c *wire.Codec) {
-	if m.Prefix.Code(c); c.HasMore() {
-		wire.Uint(c, &m.PromiseCount)
-	}
-}
+func (m *RecoveryStatusRequest) Code(c *wire.Codec) { m.Prefix.Code(c) }
 
 // RecoveryStatus answers RecoveryStatusRequest. Request is nil unless enough members have signed one plan.
 type RecoveryStatus struct {
@@ -128,7 +120,7 @@ func (m *HealthRequest) Code(c *wire.Codec) { m.Tag.Code(c) }
 // HealthReply answers HealthRequest.
 type HealthReply struct {
 	IsServing bool
-	// CannotPromise says that the member's disk has failed or was restored, so it signs no promise in Tag.
+	// CannotPromise says that the member's disk has failed, so it signs no promise in Tag.
 	CannotPromise bool
 }
 

@@ -55,13 +55,10 @@ type Assignment struct {
 	Proof *ring.Proof
 	// List may be nil.
 	List *ring.CandidateList
-	// LastListNumber, in a reply, is at least the number of every list issued so far. Only peers of release 770dcd6 read it.
-	LastListNumber uint64
 }
 
 // Code implements wire.Value.
 func (m *Assignment) Code(c *wire.Codec) {
-	wire.Uint(c, &m.LastListNumber)
 	wire.Ref(c, &m.Proof)
 	wire.Optional(c, &m.List)
 }
@@ -89,12 +86,6 @@ type PuzzleReply struct {
 	Missing *ring.Ref
 	// MayBeReplaced reports that a reopening or a restore has ended an entry of Known, or that the supervisor cannot tell yet.
 	MayBeReplaced bool
-	// IsSuperseded reports that the supervisor has reopened a newer configuration than an entry of Known, or has seen one accept writes.
-	IsSuperseded bool
-	// MayBeSuperseded reports that the supervisor cannot tell that yet, as during a reopening.
-	MayBeSuperseded bool
-	// UnixMilliseconds is the supervisor's clock. Release 770dcd6 sends neither it nor the flags.
-	UnixMilliseconds uint64
 }
 
 // Code implements wire.Value.
@@ -102,10 +93,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
-	if c.HasMore() {
-		c.Flags(&m.MayBeReplaced, &m.IsSuperseded, &m.MayBeSuperseded)
-		wire.Uint(c, &m.UnixMilliseconds)
-	}
+	c.Flags(&m.MayBeReplaced)
 }
 
 // Registration starts or renews the sender's lease. The reply is a RegistrationReply.
@@ -125,9 +113,7 @@ func (m *Registration) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
 	wire.Uint(c, &m.Nonce)
 	wire.Optional(c, &m.Proof)
-	if c.HasMore() {
-		m.Build.Code(c)
-	}
+	m.Build.Code(c)
 }
 
 // RegistrationReply answers Registration.

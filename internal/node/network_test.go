@@ -64,8 +64,6 @@ type testPeer struct {
 	key   *identity.Key
 	host  *virtual.Host
 	disk  *store.MemoryDisk
-	// isEarlierRelease makes the peer behave like build 770dcd6, as far as withholder.SetHandler emulates that.
-	isEarlierRelease bool
 	// isLocalAddress, if set, makes the peer detect its reachability.
 	isLocalAddress func(netip.Addr) bool
 }

@@ -171,7 +171,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
 		IsProvisional: n.isProvisional,
-		Build:         capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Shrink},
+		Build:         capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:      options.PublicAddress,

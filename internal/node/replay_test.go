@@ -206,8 +206,6 @@ func (r *recorder) exerciseMembership() {
 		r.RunFor(250 * time.Millisecond)
 	}
 	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
-	// Only a peer with an accepted backup sends this.
-	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RestoreRequest{Token: 1})
 	// Only a group with few reachable members sends this.
 	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
 	// Only a member that has seen two records with one sequence sends this.

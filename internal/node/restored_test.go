@@ -47,10 +47,43 @@ func (n *testNetwork) silenceSources(silent []*testPeer) {
 	}
 }
 
-// runWithAndWithoutAcceptance runs test with a restore of some members, and with the operator's command after it.
-func runWithAndWithoutAcceptance(t *testing.T, test func(t *testing.T, afterRestore func(*testNetwork, []*testPeer))) {
-	t.Run("restored", func(t *testing.T) { test(t, func(*testNetwork, []*testPeer) {}) })
-	t.Run("restored and accepted", func(t *testing.T) { test(t, (*testNetwork).acceptBackups) })
+// isSignerOf reports whether update has a statement of p. A distributor also forwards those of other members.
+func (p *testPeer) isSignerOf(update *message.Update) bool {
+	return slices.ContainsFunc(update.Statements, func(statement *ring.Statement) bool {
+		return slices.ContainsFunc(p.Groups.Statuses(), func(status group.Status) bool {
+			return message.NewTag(status.Config.Hash()) == update.Tag && status.Slot == int(statement.Slot)
+		})
+	})
+}
+
+// startOverlappingGroups returns a network whose lower group is peers 0 to 3, and whose upper group is upperIndexes.
+func startOverlappingGroups(t *testing.T, upperIndexes ...int) (*testNetwork, []*ring.Config) {
+	n := startNetwork(t, 8, 4, 1, disableResizes)
+	n.RunFor(time.Minute)
+	configs := n.waitUntilHealthy(time.Second)
+	for half, indexes := range [][]int{{0, 1, 2, 3}, upperIndexes} {
+		n.sendDecision(configs[half], func(next *ring.Config) {
+			next.Members = nil
+			for _, index := range indexes {
+				next.Members = append(next.Members, toMembers(n.peers)[index])
+			}
+		})
+	}
+	n.RunFor(time.Minute)
+	return n, n.waitUntilHealthy(time.Second)
+}
+
+// moveSlots lets the group of current decide a successor whose first slots belong to peers.
+func (n *testNetwork) moveSlots(current *ring.Config, peers []*testPeer) *ring.Config {
+	return n.sendDecision(current, func(next *ring.Config) { next.Members = slices.Concat(toMembers(peers), current.Members[len(peers):]) })
+}
+
+// writeWhenWritable waits until the range saves a write, and then writes all records.
+func (n *testNetwork) writeWhenWritable(timeout time.Duration) {
+	for deadline := n.Now() + timeout; n.put(buildName(0)) != nil; n.RunFor(time.Second) {
+		require.Less(n.t, n.Now(), deadline, "the range saves no write")
+	}
+	n.writeAll()
 }
 
 func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
@@ -84,111 +117,101 @@ func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
 
 // This is campaign seed 2299: a member acknowledges a write, is restored, and could catch up before any other holds the write.
 func TestWriteSurvivesTheRestoreOfAMemberThatHasAcknowledgedIt(t *testing.T) {
-	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := startNetwork(t, 7, 7, 0)
-		n.supervisorHost.Kill()
-		restored, colluders, honest := n.peers[:1], n.peers[1:3], n.peers[3:5]
-		restoreFiles, images := backUpPeers(restored), []store.Snapshot{colluders[0].disk.Snapshot(), colluders[1].disk.Snapshot()}
-		name, value, receivers := buildName(0), strings.Repeat("v", 900), restored
-		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-			if len(packet.Payload) < len(value) || slices.ContainsFunc(receivers, func(peer *testPeer) bool { return peer.host.Address() == packet.To }) {
-				n.Deliver(virtual.DefaultDelay, packet)
-			}
-		})
-		isSaved := false
-		n.client.Client.Put(ownerKey, record.Record{Name: name, Value: []byte(value)}, lookup.WriteOptions{Timeout: 2 * time.Minute},
-			func(_ *record.Record, err error) { isSaved = err == nil })
-		require.True(t, n.RunUntil(30*time.Second, func() bool {
-			entry, _ := restored[0].Groups.Store().Lookup(deriveKey(name))
-			return int(entry.Size) > len(value)
-		}))
-		n.RunFor(time.Second)
-
-		receivers = nil
-		crashPeers(restored)
-		restoreFiles()
-		afterRestore(n, restored)
-		n.restartPeers(restored)
-		n.RunFor(2 * time.Second)
-		receivers = slices.Concat(colluders, honest)
-		require.True(t, n.RunUntil(time.Minute, func() bool { return isSaved }))
-
-		// The colluders hide the write, while its honest holders are off.
-		crashPeers(receivers)
-		for index, peer := range colluders {
-			peer.disk.Restore(images[index])
+	n := startNetwork(t, 7, 7, 0)
+	n.supervisorHost.Kill()
+	restored, colluders, honest := n.peers[:1], n.peers[1:3], n.peers[3:5]
+	restoreFiles, images := backUpPeers(restored), []store.Snapshot{colluders[0].disk.Snapshot(), colluders[1].disk.Snapshot()}
+	name, value, receivers := buildName(0), strings.Repeat("v", 900), restored
+	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		if len(packet.Payload) < len(value) || slices.ContainsFunc(receivers, func(peer *testPeer) bool { return peer.host.Address() == packet.To }) {
+			n.Deliver(virtual.DefaultDelay, packet)
 		}
-		n.restartPeers(colluders)
-		n.RunFor(10 * time.Second)
-		require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
-
-		receivers, n.saved[name] = n.peers, value
-		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) { n.Deliver(virtual.DefaultDelay, packet) })
-		n.restartPeers(honest)
-		n.RunFor(30 * time.Second)
-		n.requireAllSaved()
 	})
+	isSaved := false
+	n.client.Client.Put(ownerKey, record.Record{Name: name, Value: []byte(value)}, lookup.WriteOptions{Timeout: 2 * time.Minute},
+		func(_ *record.Record, err error) { isSaved = err == nil })
+	require.True(t, n.RunUntil(30*time.Second, func() bool {
+		entry, _ := restored[0].Groups.Store().Lookup(deriveKey(name))
+		return int(entry.Size) > len(value)
+	}))
+	n.RunFor(time.Second)
+
+	receivers = nil
+	crashPeers(restored)
+	restoreFiles()
+	n.restartPeers(restored)
+	n.RunFor(2 * time.Second)
+	receivers = slices.Concat(colluders, honest)
+	require.True(t, n.RunUntil(time.Minute, func() bool { return isSaved }))
+
+	// The colluders hide the write, while its honest holders are off.
+	crashPeers(receivers)
+	for index, peer := range colluders {
+		peer.disk.Restore(images[index])
+	}
+	n.restartPeers(colluders)
+	n.RunFor(10 * time.Second)
+	require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
+
+	receivers, n.saved[name] = n.peers, value
+	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) { n.Deliver(virtual.DefaultDelay, packet) })
+	n.restartPeers(honest)
+	n.RunFor(30 * time.Second)
+	n.requireAllSaved()
 }
 
 // A colluder shows the ready statements of a successor to one member, and keeps its retirement.
 func TestRestoredMemberDoesNotVoteAfterItsRetirement(t *testing.T) {
-	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := startNetwork(t, 5, 4, 0, disableResizes)
-		n.RunFor(time.Minute)
-		old := n.waitUntilHealthy(time.Second)[0]
-		n.supervisorHost.Kill()
-		members := n.listMembers(old)
-		restored, colluder := members[:1], members[1]
-		restoreFiles, hasRetired := backUpPeers(restored), false
-		n.withholdReady(func(*testPeer) bool { return true })
-		n.isWithheld = func(peer *testPeer, m message.Message) bool {
-			isRetirement := peer == restored[0] && findStatement(m, ring.ClaimRetire) != nil
-			hasRetired = hasRetired || isRetirement
-			return isRetirement || carriesReady(m)
-		}
-		successors := toMembers(slices.Concat(members[:3], n.listSparePeers(old)))
-		next := n.sendDecision(old, func(next *ring.Config) { next.Members = successors })
-		n.RunFor(5 * time.Second)
-		ready := n.signAsMembers(next, ring.Claim{Kind: ring.ClaimReady, Subject: next.Hash()})
-		colluder.Transport.Send(restored[0].Status().Contact, &message.Update{Tag: message.NewTag(next.Hash()), Statements: ready})
-		require.True(t, n.RunUntil(time.Second, func() bool { return hasRetired }))
+	n := startNetwork(t, 5, 4, 0, disableResizes)
+	n.RunFor(time.Minute)
+	old := n.waitUntilHealthy(time.Second)[0]
+	n.supervisorHost.Kill()
+	members := n.listMembers(old)
+	restored, colluder := members[:1], members[1]
+	restoreFiles, hasRetired := backUpPeers(restored), false
+	n.withholdReady(func(*testPeer) bool { return true })
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		isRetirement := peer == restored[0] && findStatement(m, ring.ClaimRetire) != nil
+		hasRetired = hasRetired || isRetirement
+		return isRetirement || carriesReady(m)
+	}
+	successors := toMembers(slices.Concat(members[:3], n.listSparePeers(old)))
+	next := n.sendDecision(old, func(next *ring.Config) { next.Members = successors })
+	n.RunFor(5 * time.Second)
+	ready := n.signAsMembers(next, ring.Claim{Kind: ring.ClaimReady, Subject: next.Hash()})
+	colluder.Transport.Send(restored[0].Status().Contact, &message.Update{Tag: message.NewTag(next.Hash()), Statements: ready})
+	require.True(t, n.RunUntil(time.Second, func() bool { return hasRetired }))
 
-		crashPeers(restored)
-		restoreFiles()
-		afterRestore(n, restored)
-		n.restartPeers(restored)
-		require.False(t, n.RunUntil(time.Minute, func() bool {
-			membership, answers := restored[0].Groups.SelectMembership(deriveKey(buildName(0)), old.Ref)
-			return answers && membership.Config.Ref == old.Ref
-		}), "the member votes in %s, although its retirement can activate %s", old.Ref, next.Ref)
-	})
+	crashPeers(restored)
+	restoreFiles()
+	n.restartPeers(restored)
+	require.False(t, n.RunUntil(time.Minute, func() bool {
+		membership, answers := restored[0].Groups.SelectMembership(deriveKey(buildName(0)), old.Ref)
+		return answers && membership.Config.Ref == old.Ref
+	}), "the member votes in %s, although its retirement can activate %s", old.Ref, next.Ref)
 }
 
 func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
-	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := startNetwork(t, 200, 16, 2, disableResizes)
-		n.RunFor(time.Minute)
-		n.supervisorHost.Kill()
-		configs := n.waitUntilHealthy(time.Second)
-		// These peers keep no route cache, so after a restart only a bootstrap peer leads them to the arbiter.
-		n.parameters.Bootstrap = []ring.Contact{n.listSparePeers(configs...)[0].Status().Contact}
-		members := n.listMembers(configs[1])
-		restored := members[6:8]
-		crashPeers(members)
-		backUpPeers(restored)()
-		afterRestore(n, restored)
-		n.isWithheld = func(peer *testPeer, m message.Message) bool {
-			require.False(t, slices.Contains(restored, peer) && findStatement(m, ring.ClaimPromise) != nil && peer.isSignerOf(m.(*message.Update)))
-			return false
-		}
-		n.restartPeers(members[6:])
-		n.RunFor(time.Minute)
-		require.False(t, slices.ContainsFunc(members[8].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }), "eight members are no majority")
-		n.restartPeers(members[5:6])
-		n.restartRefusedPeers()
-		n.waitUntilHealthy(3 * time.Minute)
-		n.requireAllSaved()
-	})
+	n := startNetwork(t, 200, 16, 2, disableResizes)
+	n.RunFor(time.Minute)
+	n.supervisorHost.Kill()
+	configs := n.waitUntilHealthy(time.Second)
+	// These peers keep no route cache, so after a restart only a bootstrap peer leads them to the arbiter.
+	n.parameters.Bootstrap = []ring.Contact{n.listSparePeers(configs...)[0].Status().Contact}
+	members := n.listMembers(configs[1])
+	restored := members[6:8]
+	crashPeers(members)
+	backUpPeers(restored)()
+	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+		require.False(t, slices.Contains(restored, peer) && findStatement(m, ring.ClaimPromise) != nil && peer.isSignerOf(m.(*message.Update)))
+		return false
+	}
+	n.restartPeers(members[6:])
+	n.RunFor(time.Minute)
+	require.False(t, slices.ContainsFunc(members[8].Groups.Statuses(), func(s group.Status) bool { return s.State == "promised" }), "eight members are no majority")
+	n.restartPeers(members[5:6])
+	n.waitUntilHealthy(3 * time.Minute)
+	n.requireAllSaved()
 }
 
 // The list of a network without spares lacks the new identity, so the group has one member less than it could.
@@ -238,7 +261,7 @@ func TestRestoredMembersAreReplaced(t *testing.T) {
 
 // restoreForgottenGroup restores two peers from backups that are older than their slots in the upper group, and requires
 // that its range is unavailable. It then restarts the members that hold the latest writes. The lower group's list is older by listLag.
-func restoreForgottenGroup(t *testing.T, listLag time.Duration, afterRestore func(*testNetwork, []*testPeer)) *testNetwork {
+func restoreForgottenGroup(t *testing.T, listLag time.Duration) *testNetwork {
 	n := startNetwork(t, 24, 7, 1, disableResizes, disableRotation)
 	n.RunFor(time.Minute)
 	configs := n.waitUntilHealthy(time.Second)
@@ -260,7 +283,6 @@ func restoreForgottenGroup(t *testing.T, listLag time.Duration, afterRestore fun
 	n.writeAll()
 	crashPeers(slices.Concat(restored, current))
 	restoreFiles()
-	afterRestore(n, restored)
 	n.restartPeers(restored)
 	n.RunFor(2 * time.Minute)
 	n.restartPeers(absent)
@@ -270,26 +292,21 @@ func restoreForgottenGroup(t *testing.T, listLag time.Duration, afterRestore fun
 			require.ErrorIs(t, n.get(name).Err, lookup.ErrUnavailable)
 		}
 	}
-	n.restartRefusedPeers()
 	n.restartPeers(current)
 	return n
 }
 
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
-	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := restoreForgottenGroup(t, 0, afterRestore)
-		n.waitUntilHealthy(3 * time.Minute)
-		n.requireAllSaved()
-	})
+	n := restoreForgottenGroup(t, 0)
+	n.waitUntilHealthy(3 * time.Minute)
+	n.requireAllSaved()
 }
 
 // Without the supervisor, the lower group keeps its old list, and nothing replaces the restored members of the upper one.
 func TestRestoredPeersDoNotVouchForAGroupWithAMuchNewerList(t *testing.T) {
-	runWithAndWithoutAcceptance(t, func(t *testing.T, afterRestore func(*testNetwork, []*testPeer)) {
-		n := restoreForgottenGroup(t, 10*time.Hour, afterRestore)
-		n.RunFor(time.Minute)
-		n.requireAllSaved()
-	})
+	n := restoreForgottenGroup(t, 10*time.Hour)
+	n.RunFor(time.Minute)
+	n.requireAllSaved()
 }
 
 // This is campaign seed 7330: all peers run, and restored spare peers take half of the slots, from a list that predates the restore.
@@ -345,15 +362,15 @@ func TestCopiesAreOriginalsAfterARestart(t *testing.T) {
 	n.requireAllSaved()
 }
 
-func TestDormantIdentityIsErasedOnceItsRangeServes(t *testing.T) {
+func TestFormerMembershipIsErasedOnceItsRangeServes(t *testing.T) {
 	n := startNetwork(t, 8, 7, 0, disableResizes)
 	restored := n.listMembers(n.waitUntilHealthy(time.Second)[0])[0]
 	n.restartFromCopies([]*testPeer{restored})
 	restored.SetClientOnly(true)
 	restoredStore := restored.Groups.Store()
-	require.NotEmpty(t, restoredStore.StateNames("dormant/"))
+	require.NotEmpty(t, restoredStore.StateNames("former/"))
 	n.RunFor(15 * time.Minute)
-	require.Empty(t, restoredStore.StateNames("dormant/"))
+	require.Empty(t, restoredStore.StateNames("former/"))
 	storedCount, _ := restoredStore.Usage(keyspace.Prefix{})
 	require.Zero(t, storedCount)
 }
@@ -379,4 +396,42 @@ func TestMembersRestoredFromDiskImagesFormNoStaleQuorum(t *testing.T) {
 	knownbug.ExpectFailure(t, "a saved write was rolled back", func(t require.TestingT) {
 		require.True(t, result.Err != nil || string(result.Record.Value) == n.saved[buildName(0)], "a saved write was rolled back")
 	})
+}
+
+func TestCopiesOfAWholeNetworkKeepTheirRecordsAndMemberships(t *testing.T) {
+	n := startNetwork(t, 4, 4, 0, disableResizes)
+	n.RunFor(2 * time.Second)
+	config, members := n.waitUntilHealthy(time.Second)[0], toMembers(n.peers)
+	// Neither a second copy nor the time under new identities loses anything.
+	for range 2 {
+		n.restartFromCopies(n.peers)
+		n.RunFor(time.Hour)
+		require.ErrorIs(t, n.get(buildName(0)).Err, lookup.ErrUnavailable)
+	}
+	for index, peer := range n.peers {
+		require.Negative(t, config.FindSlot(peer.key.ID()))
+		stored, err := group.ListStoredMemberships(peer.Groups.Store())
+		require.NoError(t, err)
+		require.Len(t, stored, 1)
+		require.Equal(t, members[index].ID, stored[0].MemberID)
+		require.Equal(t, config.Hash(), stored[0].Config.Hash())
+		require.True(t, stored[0].IsFormer && stored[0].IsReady)
+		require.EqualValues(t, recordCount, peer.Status().RecordCount)
+	}
+}
+
+func TestCopiesOfAnUnavailableGroupDoNotVouchForAnotherGroup(t *testing.T) {
+	n, _ := startOverlappingGroups(t, 1, 2, 4, 5)
+	n.supervisorHost.Kill()
+	restored := n.peers[:3]
+	restoreFiles := backUpPeers(restored)
+	crashPeers(n.peers[4:5])
+	n.writeAll()
+	crashPeers(n.peers[:6])
+	restoreFiles()
+	n.restartPeers(slices.Concat(restored, n.peers[4:5]))
+	n.RunFor(time.Minute)
+	for index := range recordCount {
+		require.ErrorIs(t, n.get(buildName(index)).Err, lookup.ErrUnavailable)
+	}
 }

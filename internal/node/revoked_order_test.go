@@ -18,19 +18,12 @@ import (
 func TestOperatorRepeatsAnOrderWhoseKeyWasRevoked(t *testing.T) {
 	for _, counts := range [][2]int{{4, 4}, {5, 5}, {4, 5}} {
 		survivorCount, firstThreshold := counts[0], counts[1]
-		for _, isMoved := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%d survivors, first threshold %d, moved: %t", survivorCount, firstThreshold, isMoved), func(t *testing.T) {
-				n := strandOrder(t, survivorCount, firstThreshold, func(n *testNetwork, running []*testPeer, _ store.Snapshot) {
-					if isMoved {
-						backUpPeers(running)()
-						n.acceptBackups(running)
-					}
-				})
-				require.NoError(t, n.recoverRangeWithRetry(survivorCount))
-				n.waitUntilHealthy(10 * time.Minute)
-				n.requireAllSaved()
-			})
-		}
+		t.Run(fmt.Sprintf("%d survivors, first threshold %d", survivorCount, firstThreshold), func(t *testing.T) {
+			n := strandOrder(t, survivorCount, firstThreshold, func(*testNetwork, []*testPeer, store.Snapshot) {})
+			require.NoError(t, n.recoverRangeWithRetry(survivorCount))
+			n.waitUntilHealthy(10 * time.Minute)
+			n.requireAllSaved()
+		})
 	}
 }
 

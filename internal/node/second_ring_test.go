@@ -61,25 +61,6 @@ func TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself(t *testing.
 	n.requireNoRecovery(10*time.Minute, n.peers[6:], stalled)
 }
 
-func TestConfirmedCopyOfANewNetworkCreatesItsRing(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	crashPeers(n.peers)
-	n.peers = nil
-	n.restoreSupervisorFromNewDirectory()
-	n.addPeers(4)
-	require.False(t, n.waitForGenesis(n.peers))
-	require.True(t, n.supervisor.NeedsGenesisConfirmation())
-
-	n.supervisorHost.Kill()
-	n.supervisorDisk.SetEnv(n.AddHost("operator", n.makeAddress(10000)))
-	stopped, err := store.Open(n.supervisorDisk)
-	require.NoError(t, err)
-	require.NoError(t, coordinator.ConfirmGenesis(stopped))
-	n.RunFor(2 * time.Second)
-	n.restartSupervisor()
-	n.waitUntilHealthy(n.parameters.Timing.Lease)
-}
-
 func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
 	crashPeers(n.peers)
@@ -103,20 +84,4 @@ func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
 	n.addPeers(4)
 	hasSecondRing := n.waitForGenesis(n.peers[4:])
 	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
-}
-
-// A daemon exits if its store becomes restored while it runs.
-func TestOriginalOfAConfirmedCopyKeepsRunningOnceItFindsTheRing(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	disk := n.createSupervisorDirectory()
-	n.supervisorHost.Kill()
-	host := n.AddHost("supervisor", n.makeAddress(0))
-	disk.SetEnv(host)
-	original, err := store.Open(disk)
-	require.NoError(t, err)
-	supervisor, err := coordinator.New(coordinator.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: original})
-	require.NoError(t, err)
-	host.SetReceiver(supervisor.Receive)
-	require.True(t, n.RunUntil(n.parameters.Timing.Lease, func() bool { return len(supervisor.Proofs()) > 0 }))
-	require.False(t, original.IsRestored())
 }

@@ -32,6 +32,15 @@ func (s *Store) SetState(name string, value []byte) {
 	s.scheduleCommit()
 }
 
+// DeleteStates deletes the blobs whose names start with one of namePrefixes.
+func (s *Store) DeleteStates(namePrefixes ...string) {
+	for _, namePrefix := range namePrefixes {
+		for _, name := range s.StateNames(namePrefix) {
+			s.SetState(name, nil)
+		}
+	}
+}
+
 // State returns a copy of the blob name. It returns nil if there is none, or if reading it
 // failed, which Err then reports.
 func (s *Store) State(name string) []byte {

@@ -56,7 +56,6 @@ func (r *run) listLocalFaults() []fault {
 		{"supervisor from its key, empty disks", r.restartWithEmptyDisks},
 		{"old disks, from before the replacements", r.restartWithOldDisks},
 		{"all killed", r.killAllProcesses},
-		{"all restored from backups", r.restoreWholeNetwork},
 	}
 }
 
@@ -127,28 +126,12 @@ func (r *run) restartWithEmptyDisks() {
 	r.restartProcesses(members...)
 }
 
-func (r *run) killAllProcesses() { r.restartAllProcesses(func() {}) }
-
-// restoreWholeNetwork follows the operator's steps with backups that lack no saved write.
-func (r *run) restoreWholeNetwork() {
-	r.restartAllProcesses(func() {
-		for _, p := range append([]*process{r.supervisor}, r.peers...) {
-			r.backUpDisk(p)
-			r.restoreDisk(p)
-		}
-		for _, p := range r.peers {
-			runProgram(r.t, r.pollenPath, "network", "accept-backup", "--network", r.filePath, "--data-dir", p.DataDirectory)
-		}
-	})
-}
-
-// restartAllProcesses calls changeDisks while all processes are down. It restarts less than a majority
+// killAllProcesses restarts less than a majority
 // first, and the supervisor only after the ring has healed.
-func (r *run) restartAllProcesses(changeDisks func()) {
+func (r *run) killAllProcesses() {
 	outage := interval{Start: r.getTime()}
 	r.killProcesses(append([]*process{r.supervisor}, r.peers...)...)
 	noQuorum := interval{Start: r.getTime()}
-	changeDisks()
 	r.restartProcesses(r.peers[:r.groupSize/2]...)
 	time.Sleep(2 * shortFault)
 	noQuorum.End = r.getTime()

@@ -86,28 +86,25 @@ func (r *upgradeRun) rollPeers(peers []*process, path string) {
 	}
 }
 
-// buildWithoutCapabilities returns a program that advertises no capability.
-func buildWithoutCapabilities(t *testing.T) string {
-	changes := overlay.Write(t, "../../internal/node/node.go", "Capabilities: capabilities.Shrink", "Capabilities: 0")
+// buildNextRelease returns a program that advertises a further capability.
+func buildNextRelease(t *testing.T) string {
+	changes := overlay.Write(t, "../../internal/capabilities/capabilities.go", "Supported Set = 0", "Supported Set = 1 << 63")
 	path := filepath.Join(t.TempDir(), "pollen")
-	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=old", "-o", path, "../../cmd/pollen")
+	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=next", "-o", path, "../../cmd/pollen")
 	return path
 }
 
 func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
-	oldPath := buildWithoutCapabilities(t)
+	newPath := buildNextRelease(t)
 	r := prepareUpgradeRun(t)
-	newPath := r.pollenPath
 	// Commands keep the old build throughout.
-	r.pollenPath = oldPath
-	for _, p := range r.peers {
-		p.Command[0] = oldPath
-	}
+	oldPath := r.pollenPath
 	r.startProcesses()
 	r.injectFaults([]fault{
 		{"half upgraded", func() {
 			r.rollPeers(r.peers[:groupSize/2], newPath)
-			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version="old"\} 5\n.*_version\{capabilities="shrink",.*\} 5\n`)
+			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version=.*\} 5\n`)
+			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="bit63",version="next"\} 5\n`)
 		}},
 		{"all but one upgraded", func() {
 			r.rollPeers(r.peers[groupSize/2:groupSize-1], newPath)

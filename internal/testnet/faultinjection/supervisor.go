@@ -148,5 +148,5 @@ func (s *supervisor) handleAnnouncement(request *rpc.Request, announcement *mess
 		s.router.Add(ring.Countersign(s.key, config.OtherHalf()))
 	}
 	proof := s.router.Find(config.Prefix.FirstKey())
-	request.Reply(&message.Assignment{Proof: proof, List: s.lists[proof.Config().Prefix], LastListNumber: s.lastListNumber})
+	request.Reply(&message.Assignment{Proof: proof, List: s.lists[proof.Config().Prefix]})
 }
