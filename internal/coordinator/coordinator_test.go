@@ -17,19 +17,20 @@ import (
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // startRing returns a cluster with one active group of 8 among peerCount peers.
-func startRing(t *testing.T, peerCount int) *cluster {
+func startRing(t *testing.T, peerCount int) *testNetwork {
 	c := newCluster(t, peerCount, 0)
-	c.addPeers(peerCount)
+	c.AddPeers(peerCount)
 	c.waitForRing(10*time.Second, 1, 8)
 	return c
 }
 
-func (c *cluster) countListings(id identity.ID) (listCount int) {
+func (c *testNetwork) countListings(id identity.ID) (listCount int) {
 	for _, list := range c.lists {
 		if slices.ContainsFunc(list.Candidates, func(candidate ring.Contact) bool { return candidate.ID == id }) {
 			listCount++
@@ -40,41 +41,41 @@ func (c *cluster) countListings(id identity.ID) (listCount int) {
 
 func TestGenesisWaitsForEnoughPeers(t *testing.T) {
 	c := newCluster(t, 30, 2)
-	c.addPeers(29)
+	c.AddPeers(29)
 	c.RunFor(30 * time.Second)
-	require.Equal(t, coordinator.StateAwaitingGenesis, c.supervisor.Status().State)
+	require.Equal(t, coordinator.StateAwaitingGenesis, c.Supervisor.Status().State)
 
-	c.addPeers(1)
+	c.AddPeers(1)
 	c.waitForRing(5*time.Second, 4, 8)
 	c.RunFor(4 * time.Second)
 	require.Len(t, c.lists, 4)
-	for _, proof := range c.supervisor.Proofs() {
+	for _, proof := range c.Supervisor.Proofs() {
 		assert.Equal(t, ring.OriginGenesis, proof.Base.Origin, "the first list must not end a term")
-		assert.NoError(t, proof.Verify(c.network))
-		assert.NoError(t, c.lists[proof.Base.ListNumber].Verify(c.network))
+		assert.NoError(t, proof.Verify(c.Parameters))
+		assert.NoError(t, c.lists[proof.Base.ListNumber].Verify(c.Parameters))
 	}
 }
 
 func TestSingleGroupFollowsPeersOnOneAddress(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	c.makeAddress = func(index int) netip.AddrPort {
+	c.MakeAddress = func(index int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(5000+index))
 	}
-	c.addPeers(1)
+	c.AddPeers(1)
 	c.waitForRing(5*time.Second, 1, 1)
-	c.addPeers(9)
+	c.AddPeers(9)
 	c.waitForRing(40*time.Second, 1, 8)
 	c.removePeers(5, 15*time.Second)
 	c.waitForRing(time.Minute, 1, 5)
 }
 
 // growRing grows a ring from 12 to 60 peers. Each split waits for random rotation, so the duration depends on seed.
-func growRing(t *testing.T, seed uint64) (c *cluster, duration time.Duration) {
+func growRing(t *testing.T, seed uint64) (c *testNetwork, duration time.Duration) {
 	c = newSeededCluster(t, seed, 12, 0)
-	c.addPeers(12)
+	c.AddPeers(12)
 	c.waitForRing(10*time.Second, 1, 8)
 	startedAt := c.Now()
-	c.addPeers(48)
+	c.AddPeers(48)
 	c.waitForRing(5*time.Minute, 8, 8)
 	return c, c.Now() - startedAt
 }
@@ -89,7 +90,7 @@ func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
 }
 
 func TestRingFollowsPopulation(t *testing.T) {
-	var c *cluster
+	var c *testNetwork
 	const seedCount = 13
 	var durations []time.Duration
 	for seed := uint64(seedCount); seed > 0; seed-- {
@@ -107,7 +108,7 @@ func TestRingFollowsPopulation(t *testing.T) {
 	require.Less(t, total/seedCount, 175*time.Second)
 	c.removePeers(12, 3*time.Second)
 	c.RunFor(time.Minute)
-	require.Len(t, c.supervisor.Proofs(), 8, "a loss of 20% must not merge groups")
+	require.Len(t, c.Supervisor.Proofs(), 8, "a loss of 20% must not merge groups")
 	c.removePeers(32, 6*time.Second)
 	c.waitForRing(4*time.Minute, 2, 8)
 }
@@ -115,7 +116,7 @@ func TestRingFollowsPopulation(t *testing.T) {
 func TestAnnouncementsNeverDrawAnotherList(t *testing.T) {
 	c := startRing(t, 13)
 	c.RunFor(3 * time.Second)
-	proof := c.supervisor.Proofs()[0]
+	proof := c.Supervisor.Proofs()[0]
 	member := c.findPeer(proof.Base.Members[0].ID)
 	for range 20 {
 		assignment := c.announce(member.Transport, &message.Announcement{Proof: proof})
@@ -128,13 +129,13 @@ func TestAnnouncementsNeverDrawAnotherList(t *testing.T) {
 func TestOneNewPeerDrawsNoListWhileThereAreSpareCandidates(t *testing.T) {
 	c := startRing(t, 13)
 	c.RunFor(3 * time.Second)
-	c.waitUntil(time.Minute, func() bool { return len(c.lists) == 2 })
-	c.addPeers(1)
+	c.WaitUntil(time.Minute, func() bool { return len(c.lists) == 2 })
+	c.AddPeers(1)
 	c.RunFor(12 * time.Second)
 	require.Len(t, c.lists, 2)
 
-	c.addPeers(1)
-	c.waitUntil(8*time.Second, func() bool { return len(c.lists) == 3 })
+	c.AddPeers(1)
+	c.WaitUntil(8*time.Second, func() bool { return len(c.lists) == 3 })
 }
 
 func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {
@@ -149,12 +150,12 @@ func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startRing(t, 10)
-			base := c.supervisor.Proofs()[0]
+			base := c.Supervisor.Proofs()[0]
 			next := *base.Base
 			next.Epoch, next.Origin, next.Predecessors = 2, test.origin, []ring.Hash{base.Base.Hash()}
 			certificate := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: next.Hash()}}
 			for slot, member := range base.Base.Members[:test.signerCount] {
-				statement := ring.SignStatement(c.findPeer(member.ID).key, base.Base.Hash(), slot, certificate.Claim)
+				statement := ring.SignStatement(c.findPeer(member.ID).Key, base.Base.Hash(), slot, certificate.Claim)
 				certificate.Signers, certificate.Signatures = certificate.Signers.With(slot), append(certificate.Signatures, statement.Signature)
 			}
 			sender, _ := c.addEndpoint()
@@ -166,12 +167,12 @@ func TestOnlyProvenServingConfigurationsAreCountersigned(t *testing.T) {
 }
 
 // enrollBehindNAT registers a bare endpoint that relay forwards to.
-func (c *cluster) enrollBehindNAT(relay *peer) (identity.ID, *virtual.Host) {
+func (c *testNetwork) enrollBehindNAT(relay *cluster.Peer) (identity.ID, *virtual.Host) {
 	endpoint, host := c.addEndpoint()
-	contact := ring.Contact{ID: endpoint.Self(), Relays: []ring.Contact{{ID: relay.key.ID(), Address: relay.host.Address()}}}
+	contact := ring.Contact{ID: endpoint.Self(), Relays: []ring.Contact{{ID: relay.Key.ID(), Address: relay.Host.Address()}}}
 	mux := new(rpc.Mux)
 	endpoint.SetHandler(mux.Dispatch)
-	client := registration.New(host, endpoint, mux, c.network, registration.Options{
+	client := registration.New(host, endpoint, mux, c.Parameters, registration.Options{
 		Contact: func() (ring.Contact, bool) { return contact, true }, Proofs: func() []*ring.Proof { return nil },
 	})
 	var keepAlive func()
@@ -180,20 +181,20 @@ func (c *cluster) enrollBehindNAT(relay *peer) (identity.ID, *virtual.Host) {
 		host.After(time.Second, keepAlive)
 	}
 	keepAlive()
-	c.waitUntil(time.Second, client.IsRegistered)
+	c.WaitUntil(time.Second, client.IsRegistered)
 	return contact.ID, host
 }
 
 func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 	c := startRing(t, 10)
-	stayingID, _ := c.enrollBehindNAT(c.peers[0])
-	crashedID, crashed := c.enrollBehindNAT(c.peers[0])
-	movedID, moved := c.enrollBehindNAT(c.peers[0])
+	stayingID, _ := c.enrollBehindNAT(c.Peers[0])
+	crashedID, crashed := c.enrollBehindNAT(c.Peers[0])
+	movedID, moved := c.enrollBehindNAT(c.Peers[0])
 	crashed.Kill()
 	// The moved peer stays reachable through its relay, but cannot register its new address.
 	moved.SetAddress(virtual.MakeAddress(1000))
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-		if sender != moved || packet.To != c.network.Supervisor.Address {
+		if sender != moved || packet.To != c.Parameters.Supervisor.Address {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
@@ -208,7 +209,7 @@ func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	c := startRing(t, 13)
 	recoverFrom := func(prefix keyspace.Prefix, promiseCount int) (ring.Ref, error) {
 		return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) {
-			c.supervisor.Recover(prefix, promiseCount, onDone)
+			c.Supervisor.Recover(prefix, promiseCount, onDone)
 		}, prefix)
 	}
 	c.RunFor(3 * time.Second)
@@ -237,36 +238,38 @@ func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 
 func TestOperatorReopensLostRange(t *testing.T) {
 	c := newCluster(t, 24, 1)
-	c.addPeers(24)
+	c.AddPeers(24)
 	c.waitForRing(10*time.Second, 2, 8)
 	lost := c.getFirstConfig()
 	for _, member := range lost.Members[:6] {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	c.waitUntil(3*time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
+	c.WaitUntil(3*time.Minute, func() bool { return c.Supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
 	ref, err := c.reopenRange(lost.Prefix)
 	require.NoError(t, err)
-	c.waitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
+	c.WaitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
 	assert.EqualValues(t, 1, c.getFirstConfig().Era)
 	assert.Greater(t, ref.Generation, lost.Generation+1000)
 }
 
 func TestReopeningSamplesNoPeerThatHasDiedSinceTheLastList(t *testing.T) {
 	c := newCluster(t, 24, 1)
-	c.addPeers(24)
+	c.AddPeers(24)
 	c.waitForRing(10*time.Second, 2, 8)
 	c.RunFor(time.Minute)
 	listCount := len(c.lists)
-	c.waitUntil(time.Minute, func() bool { return len(c.lists) > listCount })
+	c.WaitUntil(time.Minute, func() bool { return len(c.lists) > listCount })
 	lost := c.getFirstConfig()
 	for _, member := range lost.Members {
 		c.killPeer(c.findPeer(member.ID))
 	}
-	for _, p := range slices.Clone(c.peers[12:]) {
+	for _, p := range slices.Clone(c.Peers[12:]) {
 		c.killPeer(p)
 	}
 	_, err := c.reopenRange(lost.Prefix)
 	require.NoError(t, err)
 }
 
-func (c *cluster) getLastListNumber() uint64 { return slices.Max(slices.Collect(maps.Keys(c.lists))) }
+func (c *testNetwork) getLastListNumber() uint64 {
+	return slices.Max(slices.Collect(maps.Keys(c.lists)))
+}

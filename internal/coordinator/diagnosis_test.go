@@ -12,18 +12,15 @@ import (
 func TestOutageShowsWithinAMinuteOfARestart(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
 	c.killOldestPeers(8)
-	c.restartSupervisor(c.disk.Snapshot())
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
 	c.waitForHealth(coordinator.HealthUnavailable)
 }
 
 func TestSilentGroupIsUnknownToACopiedDirectory(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
 	c.killOldestPeers(8)
-	c.host.Kill()
-	c.host = c.AddHost("supervisor", c.network.Supervisor.Address)
-	c.disk.SetEnv(c.host)
-	c.disk.RestoreFiles(c.disk.Snapshot())
-	c.openSupervisor()
+	c.SupervisorDisk.RestoreFiles(c.SupervisorDisk.Snapshot())
+	c.RestartSupervisor()
 	c.RunFor(4 * time.Minute)
 	require.Equal(t, coordinator.HealthUnknown, c.getFirstGroup().Health)
 	c.RunFor(time.Minute)

@@ -12,16 +12,16 @@ import (
 
 func TestShortListNamesDepartedPeers(t *testing.T) {
 	c := newCluster(t, 20, 0)
-	c.addPeers(20)
-	c.waitUntil(time.Minute, func() bool { return len(c.lists) > 0 })
+	c.AddPeers(20)
+	c.WaitUntil(time.Minute, func() bool { return len(c.lists) > 0 })
 	config := c.getFirstConfig()
-	for _, p := range slices.Clone(c.peers) {
-		if config.FindSlot(p.key.ID()) < 1 {
+	for _, p := range slices.Clone(c.Peers) {
+		if config.FindSlot(p.Key.ID()) < 1 {
 			c.killPeer(p)
 		}
 	}
 	var short *ring.CandidateList
-	c.waitUntil(10*time.Minute, func() bool {
+	c.WaitUntil(10*time.Minute, func() bool {
 		for _, list := range c.lists {
 			if int(list.Size) < config.Size() {
 				short = list

@@ -13,27 +13,27 @@ import (
 )
 
 // startProductionGroup returns a network of one healthy group, with the default intervals.
-func startProductionGroup(t *testing.T, seed uint64, groupSize int) *cluster {
+func startProductionGroup(t *testing.T, seed uint64, groupSize int) *testNetwork {
 	c := newSeededCluster(t, seed, groupSize, 0)
-	c.network.GroupSize, c.network.Timing = groupSize, ring.DefaultTiming()
-	c.restartSupervisor(c.disk.Snapshot())
-	c.addPeers(groupSize)
+	c.Parameters.GroupSize, c.Parameters.Timing = groupSize, ring.DefaultTiming()
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
+	c.AddPeers(groupSize)
 	c.waitForRing(5*time.Minute, 1, groupSize)
 	c.waitForHealth(coordinator.HealthOK)
 	return c
 }
 
-func (c *cluster) getFirstGroup() coordinator.GroupStatus { return c.supervisor.Status().Groups[0] }
+func (c *testNetwork) getFirstGroup() coordinator.GroupStatus { return c.Supervisor.Status().Groups[0] }
 
-func (c *cluster) waitForHealth(expected string) coordinator.GroupStatus {
-	c.t.Helper()
-	c.waitUntil(time.Minute, func() bool { return c.getFirstGroup().Health == expected })
+func (c *testNetwork) waitForHealth(expected string) coordinator.GroupStatus {
+	c.T.Helper()
+	c.WaitUntil(time.Minute, func() bool { return c.getFirstGroup().Health == expected })
 	return c.getFirstGroup()
 }
 
-func (c *cluster) killOldestPeers(count int) {
+func (c *testNetwork) killOldestPeers(count int) {
 	for range count {
-		c.killPeer(c.peers[0])
+		c.killPeer(c.Peers[0])
 	}
 }
 
@@ -64,7 +64,7 @@ func TestOutageShowsWithinAMinute(t *testing.T) {
 
 func TestSuggestedRecoveryEndsTheOutage(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
-	c.addPeers(8)
+	c.AddPeers(8)
 	c.RunFor(5 * time.Minute)
 	for _, member := range c.getFirstConfig().Members[:5] {
 		c.killPeer(c.findPeer(member.ID))
@@ -72,7 +72,7 @@ func TestSuggestedRecoveryEndsTheOutage(t *testing.T) {
 	c.waitForHealth(coordinator.HealthUnavailable)
 	c.RunFor(3 * time.Minute)
 	require.Nil(t, c.getFirstGroup().RecoveryAge)
-	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
+	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
 	require.NoError(t, err)
 	group := c.waitForHealth(coordinator.HealthOK)
 	require.Less(t, *group.RecoveryAge, time.Minute)
@@ -81,11 +81,11 @@ func TestSuggestedRecoveryEndsTheOutage(t *testing.T) {
 
 func TestValuesAreUnknownAfterARestart(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
-	c.waitUntil(time.Hour, func() bool { return c.getFirstGroup().RecordCount != nil })
-	c.restartSupervisor(c.disk.Snapshot())
+	c.WaitUntil(time.Hour, func() bool { return c.getFirstGroup().RecordCount != nil })
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
 	group := c.getFirstGroup()
 	require.Equal(t, coordinator.HealthUnknown, group.Health)
-	for _, value := range []any{group.RecordCount, group.RegisteredCount, group.Age, c.supervisor.Status().ClockOffsetSeconds} {
+	for _, value := range []any{group.RecordCount, group.RegisteredCount, group.Age, c.Supervisor.Status().ClockOffsetSeconds} {
 		require.Nil(t, value)
 	}
 	c.waitForHealth(coordinator.HealthOK)
@@ -93,13 +93,13 @@ func TestValuesAreUnknownAfterARestart(t *testing.T) {
 
 func TestChurnRaisesNoAlarm(t *testing.T) {
 	c := newCluster(t, 24, 1)
-	c.addPeers(24)
+	c.AddPeers(24)
 	c.waitForRing(time.Minute, 2, 8)
 	for range 12 {
-		c.addPeers(1)
+		c.AddPeers(1)
 		c.killOldestPeers(1)
 		c.RunFor(20 * time.Second)
-		for _, group := range c.supervisor.Status().Groups {
+		for _, group := range c.Supervisor.Status().Groups {
 			require.Nil(t, group.OutageDuration)
 			require.False(t, group.IsListLate)
 		}
@@ -111,14 +111,14 @@ func TestListIsLateWithoutCandidates(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
 	c.killOldestPeers(8)
 	require.False(t, c.getFirstGroup().IsListLate)
-	c.waitUntil(3*c.network.Timing.ListInterval, func() bool { return c.getFirstGroup().IsListLate })
+	c.WaitUntil(3*c.Parameters.Timing.ListInterval, func() bool { return c.getFirstGroup().IsListLate })
 }
 
 func TestClockOffsetFollowsTheMedianMember(t *testing.T) {
 	c := startProductionGroup(t, 1, 8)
-	c.peers[0].host.SetClockOffset(24 * time.Hour)
+	c.Peers[0].Host.SetClockOffset(24 * time.Hour)
 	c.RunFor(3 * time.Minute)
-	require.InDelta(t, 0, *c.supervisor.Status().ClockOffsetSeconds, 1)
-	c.host.SetClockOffset(-time.Hour)
-	require.InDelta(t, -3600, *c.supervisor.Status().ClockOffsetSeconds, 1)
+	require.InDelta(t, 0, *c.Supervisor.Status().ClockOffsetSeconds, 1)
+	c.SupervisorHost.SetClockOffset(-time.Hour)
+	require.InDelta(t, -3600, *c.Supervisor.Status().ClockOffsetSeconds, 1)
 }

@@ -16,24 +16,24 @@ import (
 func TestRestartOfTheSupervisorFailsNoChallengeAndDelaysNoList(t *testing.T) {
 	const peerCount, depth = 64, 3
 	c := newCluster(t, peerCount, depth)
-	c.network.Timing = ring.DefaultTiming()
-	c.restartSupervisor(c.disk.Snapshot())
-	c.addPeers(peerCount)
+	c.Parameters.Timing = ring.DefaultTiming()
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
+	c.AddPeers(peerCount)
 	c.waitForRing(time.Minute, 1<<depth, 8)
-	interval := c.network.Timing.ListInterval
+	interval := c.Parameters.Timing.ListInterval
 	c.RunFor(interval * 3 / 2)
-	c.restartSupervisor(c.disk.Snapshot())
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
 	restartedAt := c.WallTime()
 	c.RunFor(3 * interval)
 
-	status := c.supervisor.Status()
+	status := c.Supervisor.Status()
 	require.Equal(t, peerCount, status.PeerCount)
 	require.Zero(t, status.Counters.FailedChallenges+status.Counters.RefusedRegistrations)
 	listedAt := map[keyspace.Prefix]time.Time{}
 	for _, number := range slices.Sorted(maps.Keys(c.lists)) {
 		prefix, signedAt := c.lists[number].Prefix, time.UnixMilli(int64(number))
 		// A list that is due at the restart waits until the peers have registered again.
-		if signedAt.After(restartedAt.Add(c.network.Timing.Lease)) {
+		if signedAt.After(restartedAt.Add(c.Parameters.Timing.Lease)) {
 			require.WithinDuration(t, listedAt[prefix], signedAt, interval*3/2, "the list of %s", prefix)
 		}
 		listedAt[prefix] = signedAt

@@ -18,34 +18,34 @@ func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
 	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2, "same key, one group": 0, "same key": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 40, depth)
-			lateNetwork := c.network
-			c.addPeers(32)
-			c.network = new(*lateNetwork)
-			c.addPeers(8)
+			lateNetwork := c.Parameters
+			c.AddPeers(32)
+			c.Parameters = new(*lateNetwork)
+			c.AddPeers(8)
 			c.waitForRing(10*time.Second, 1<<depth, 8)
-			snapshot := c.disk.Snapshot()
+			snapshot := c.SupervisorDisk.Snapshot()
 			if name == "key alone" {
 				snapshot = store.Snapshot{}
 			}
 
 			if !strings.HasPrefix(name, "same key") {
-				c.network.PreviousSupervisorKeys, c.key = []identity.ID{c.key.ID()}, makeKey(9999)
+				c.Parameters.PreviousSupervisorKeys, c.SupervisorKey = []identity.ID{c.SupervisorKey.ID()}, makeKey(9999)
 			}
-			c.network.Supervisor = ring.Contact{ID: c.key.ID(), Address: virtual.MakeAddress(1000)}
-			c.restartSupervisor(snapshot)
-			c.RunFor(10 * c.network.Timing.Lease)
+			c.Parameters.Supervisor = ring.Contact{ID: c.SupervisorKey.ID(), Address: virtual.MakeAddress(1000)}
+			c.RestoreSupervisor(snapshot)
+			c.RunFor(10 * c.Parameters.Timing.Lease)
 			if name == "same key" {
 				// That exceeds the longest wait for a registry that is merely small.
-				c.RunFor(50 * c.network.Timing.ListInterval)
+				c.RunFor(50 * c.Parameters.Timing.ListInterval)
 			}
-			status := c.supervisor.Status()
+			status := c.Supervisor.Status()
 			require.Equal(t, 8, status.PeerCount)
 			require.Equal(t, coordinator.StateRefilling, status.State)
 			require.Zero(t, status.Counters.Lists)
 
-			*lateNetwork = *c.network
-			c.waitUntil(2*time.Minute, func() bool { return c.supervisor.Status().Counters.Lists > 0 })
-			require.Equal(t, 40, c.supervisor.Status().PeerCount)
+			*lateNetwork = *c.Parameters
+			c.WaitUntil(2*time.Minute, func() bool { return c.Supervisor.Status().Counters.Lists > 0 })
+			require.Equal(t, 40, c.Supervisor.Status().PeerCount)
 		})
 	}
 }

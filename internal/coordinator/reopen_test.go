@@ -13,28 +13,29 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-func (c *cluster) reopenRange(prefix keyspace.Prefix) (ring.Ref, error) {
-	return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Reopen(prefix, onDone) }, prefix)
+func (c *testNetwork) reopenRange(prefix keyspace.Prefix) (ring.Ref, error) {
+	return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Reopen(prefix, onDone) }, prefix)
 }
 
 // recoverFromFewest recovers the only range of a ring with groups of 8.
-func (c *cluster) recoverFromFewest() error {
-	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
+func (c *testNetwork) recoverFromFewest() error {
+	_, err := c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }, keyspace.Prefix{})
 	return err
 }
 
-func (c *cluster) requireReopeningRefused() {
-	c.t.Helper()
+func (c *testNetwork) requireReopeningRefused() {
+	c.T.Helper()
 	_, err := c.reopenRange(keyspace.Prefix{})
-	require.ErrorIs(c.t, err, coordinator.ErrRangeAlive)
-	require.Zero(c.t, c.getFirstConfig().Era)
+	require.ErrorIs(c.T, err, coordinator.ErrRangeAlive)
+	require.Zero(c.T, c.getFirstConfig().Era)
 }
 
-func (c *cluster) listFirstMembers() (members []*peer) {
+func (c *testNetwork) listFirstMembers() (members []*cluster.Peer) {
 	for _, member := range c.getFirstConfig().Members {
 		members = append(members, c.findPeer(member.ID))
 	}
@@ -42,17 +43,17 @@ func (c *cluster) listFirstMembers() (members []*peer) {
 }
 
 // startSettledRing returns one healthy group of 8, which does not split, among 24 peers.
-func startSettledRing(t *testing.T) *cluster {
+func startSettledRing(t *testing.T) *testNetwork {
 	c := newCluster(t, 24, 0)
-	c.network.Timing.ResizeDelay, c.network.Timing.ListInterval = 24*time.Hour, time.Hour
-	c.addPeers(24)
+	c.Parameters.Timing.ResizeDelay, c.Parameters.Timing.ListInterval = 24*time.Hour, time.Hour
+	c.AddPeers(24)
 	c.waitForRing(10*time.Second, 1, 8)
 	c.waitForHealth(coordinator.HealthOK)
 	return c
 }
 
 // loseMembers kills count members of the first group, and waits until the outage shows.
-func (c *cluster) loseMembers(count int) {
+func (c *testNetwork) loseMembers(count int) {
 	for _, member := range c.listFirstMembers()[:count] {
 		c.killPeer(member)
 	}
@@ -60,10 +61,10 @@ func (c *cluster) loseMembers(count int) {
 }
 
 // isolatePeers separates peers from all other hosts, until the returned function is called.
-func (c *cluster) isolatePeers(peers []*peer) (reconnect func()) {
+func (c *testNetwork) isolatePeers(peers []*cluster.Peer) (reconnect func()) {
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-		isSenderIsolated := slices.ContainsFunc(peers, func(p *peer) bool { return p.host == sender })
-		if isSenderIsolated == slices.ContainsFunc(peers, func(p *peer) bool { return p.host.Address() == packet.To }) {
+		isSenderIsolated := slices.ContainsFunc(peers, func(p *cluster.Peer) bool { return p.Host == sender })
+		if isSenderIsolated == slices.ContainsFunc(peers, func(p *cluster.Peer) bool { return p.Host.Address() == packet.To }) {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
@@ -171,9 +172,9 @@ func TestReopeningThatWaitsForTheDiskTakesNoEffectLater(t *testing.T) {
 			c := startSettledRing(t)
 			reconnect := c.isolatePeers(c.listFirstMembers())
 			c.RunFor(2 * time.Minute)
-			c.disk.Capacity = 1
+			c.SupervisorDisk.Capacity = 1
 			var results []error
-			cancel := c.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { results = append(results, err) })
+			cancel := c.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { results = append(results, err) })
 			c.RunFor(time.Minute)
 			require.Empty(t, results)
 
@@ -184,11 +185,11 @@ func TestReopeningThatWaitsForTheDiskTakesNoEffectLater(t *testing.T) {
 				reconnect()
 				c.RunFor(10 * time.Second)
 			}
-			c.disk.Capacity = 0
-			if size := c.disk.Size(); ending == "supervisor restarts" {
+			c.SupervisorDisk.Capacity = 0
+			if size := c.SupervisorDisk.Size(); ending == "supervisor restarts" {
 				c.RunFor(2 * time.Second)
-				require.Greater(t, c.disk.Size(), size)
-				c.restartSupervisor(c.disk.Snapshot())
+				require.Greater(t, c.SupervisorDisk.Size(), size)
+				c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
 			}
 			c.RunFor(2 * time.Minute)
 			require.Zero(t, c.getFirstConfig().Era)
@@ -211,13 +212,13 @@ func TestReopeningIgnoresAPollThatSpansAPause(t *testing.T) {
 			reconnect := c.isolatePeers(c.listFirstMembers())
 			c.RunFor(2 * time.Minute)
 			var result error
-			c.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { result = err })
+			c.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { result = err })
 			// The last poll has sent its last retransmission.
 			c.RunFor(9900 * time.Millisecond)
-			pause(c.host)
+			pause(c.SupervisorHost)
 			reconnect()
 			c.RunFor(30 * time.Second)
-			c.host.Resume()
+			c.SupervisorHost.Resume()
 			c.RunFor(30 * time.Second)
 			require.Zero(t, c.getFirstConfig().Era)
 			require.ErrorContains(t, result, "paused")
@@ -229,11 +230,11 @@ func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
 	c := startSettledRing(t)
 	c.loseMembers(5)
 	c.RunFor(time.Minute)
-	c.disk.Capacity = 1
+	c.SupervisorDisk.Capacity = 1
 	var result error
-	c.supervisor.Recover(keyspace.Prefix{}, 3, func(_ ring.Ref, err error) { result = err })
+	c.Supervisor.Recover(keyspace.Prefix{}, 3, func(_ ring.Ref, err error) { result = err })
 	c.RunFor(time.Minute)
-	c.disk.Capacity = 0
+	c.SupervisorDisk.Capacity = 0
 	c.RunFor(2 * time.Minute)
 	require.ErrorContains(t, result, "disk is too slow")
 	require.Zero(t, c.getFirstConfig().Generation)
@@ -242,7 +243,7 @@ func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
 	c.waitForRing(time.Minute, 1, 8)
 }
 
-func countActiveMembers(config *ring.Config, peers []*peer) (count int) {
+func countActiveMembers(config *ring.Config, peers []*cluster.Peer) (count int) {
 	for _, p := range peers {
 		if p.Groups.FindConfig(config.Ref) != nil {
 			count++
@@ -253,13 +254,13 @@ func countActiveMembers(config *ring.Config, peers []*peer) (count int) {
 
 func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
 	for name, test := range map[string]struct {
-		restartSupervisor func(*cluster)
+		restartSupervisor func(*testNetwork)
 		timeout           time.Duration
 	}{
-		"running supervisor":   {func(*cluster) {}, 5 * time.Second},
-		"restarted supervisor": {func(c *cluster) { c.restartSupervisor(c.disk.Snapshot()) }, 5 * time.Second},
-		"supervisor from its key": {func(c *cluster) {
-			c.restartSupervisor(store.Snapshot{})
+		"running supervisor":   {func(*testNetwork) {}, 5 * time.Second},
+		"restarted supervisor": {func(c *testNetwork) { c.RestoreSupervisor(c.SupervisorDisk.Snapshot()) }, 5 * time.Second},
+		"supervisor from its key": {func(c *testNetwork) {
+			c.RestoreSupervisor(store.Snapshot{})
 			c.RunFor(time.Minute)
 		}, 30 * time.Second},
 	} {
@@ -281,15 +282,15 @@ func TestMembersThatReturnAfterAReopeningStop(t *testing.T) {
 }
 
 // reopenWithDirectory replaces all peers, restores the supervisor from snapshot, and reopens the only range.
-func (c *cluster) reopenWithDirectory(snapshot store.Snapshot) *ring.Config {
-	c.killOldestPeers(len(c.peers))
+func (c *testNetwork) reopenWithDirectory(snapshot store.Snapshot) *ring.Config {
+	c.killOldestPeers(len(c.Peers))
 	// A supervisor that knows no group waits for 48 lists.
-	c.network.Timing.ListInterval = 5 * time.Second
-	c.restartSupervisor(snapshot)
-	c.addPeers(8)
-	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	c.Parameters.Timing.ListInterval = 5 * time.Second
+	c.RestoreSupervisor(snapshot)
+	c.AddPeers(8)
+	c.WaitUntil(time.Hour, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
 	_, err := c.reopenRange(keyspace.Prefix{})
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return c.getFirstConfig()
 }
 
@@ -297,7 +298,7 @@ func TestReopeningOutranksOneThatTheSupervisorHasForgotten(t *testing.T) {
 	for _, directory := range []string{"key alone", "old copy"} {
 		t.Run(directory, func(t *testing.T) {
 			c := startSettledRing(t)
-			snapshots := map[string]store.Snapshot{"old copy": c.disk.Snapshot()}
+			snapshots := map[string]store.Snapshot{"old copy": c.SupervisorDisk.Snapshot()}
 			c.loseMembers(8)
 			c.RunFor(time.Minute)
 			_, err := c.reopenRange(keyspace.Prefix{})

@@ -15,12 +15,12 @@ import (
 // hold a slot in each.
 func TestSplitsWaitForRotation(t *testing.T) {
 	c := newCluster(t, 8, 0)
-	c.network.Timing.ResizeDelay = time.Second
-	c.addPeers(8)
+	c.Parameters.Timing.ResizeDelay = time.Second
+	c.AddPeers(8)
 	c.waitForRing(time.Minute, 1, 8)
-	c.addPeers(112)
-	c.waitUntil(10*time.Minute, func() bool {
-		proofs, slotCounts := c.supervisor.Proofs(), map[identity.ID]int{}
+	c.AddPeers(112)
+	c.WaitUntil(10*time.Minute, func() bool {
+		proofs, slotCounts := c.Supervisor.Proofs(), map[identity.ID]int{}
 		for _, proof := range proofs {
 			for _, member := range proof.Base.Members {
 				slotCounts[member.ID]++
@@ -38,15 +38,15 @@ func TestSplitsWaitForRotation(t *testing.T) {
 // The ring has 1.9 slots per peer from the start, so its merges are due after 20 s.
 func TestStormRestartsTheDelayOfMerges(t *testing.T) {
 	c := newCluster(t, 68, 4)
-	c.addPeers(68)
+	c.AddPeers(68)
 	c.waitForRing(10*time.Second, 16, 8)
 	c.RunFor(10 * time.Second)
 	stormAt := c.Now()
-	for _, p := range c.peers[:8] {
+	for _, p := range c.Peers[:8] {
 		p.Leave()
 	}
-	c.waitUntil(time.Minute, func() bool {
-		return slices.ContainsFunc(c.supervisor.Status().Groups, func(g coordinator.GroupStatus) bool { return g.Resize == "merge" })
+	c.WaitUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(c.Supervisor.Status().Groups, func(g coordinator.GroupStatus) bool { return g.Resize == "merge" })
 	})
-	require.GreaterOrEqual(t, c.Now()-stormAt, c.network.Timing.ResizeDelay)
+	require.GreaterOrEqual(t, c.Now()-stormAt, c.Parameters.Timing.ResizeDelay)
 }

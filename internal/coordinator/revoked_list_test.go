@@ -15,20 +15,20 @@ import (
 
 // loseMembersAfterARevocation revokes the supervisor's key in a ring of 16 groups of 8, and kills lostCount members of the
 // last one, whose list comes last. It returns the prefix of that group.
-func loseMembersAfterARevocation(t *testing.T, lostCount int) (*cluster, keyspace.Prefix) {
+func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, keyspace.Prefix) {
 	c := newCluster(t, 128, 4)
-	c.network.Timing.ResizeDelay, c.network.Timing.ListInterval, c.network.Timing.Lease = 24*time.Hour, time.Hour, 5*time.Minute
-	c.addPeers(128)
+	c.Parameters.Timing.ResizeDelay, c.Parameters.Timing.ListInterval, c.Parameters.Timing.Lease = 24*time.Hour, time.Hour, 5*time.Minute
+	c.AddPeers(128)
 	c.waitForRing(time.Minute, 16, 8)
 	c.RunFor(30 * time.Second)
-	c.key = makeKey(9999)
-	c.network.Supervisor.ID = c.key.ID()
-	c.restartSupervisor(c.disk.Snapshot())
-	for _, p := range c.peers {
+	c.SupervisorKey = makeKey(9999)
+	c.Parameters.Supervisor.ID = c.SupervisorKey.ID()
+	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
+	for _, p := range c.Peers {
 		p.Groups.DropRevokedLists()
 	}
 	c.RunFor(30 * time.Second)
-	config := c.supervisor.Proofs()[15].Config()
+	config := c.Supervisor.Proofs()[15].Config()
 	for _, member := range config.Members[:lostCount] {
 		c.killPeer(c.findPeer(member.ID))
 	}
@@ -38,10 +38,10 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*cluster, keyspac
 
 func TestRecoveryThatLacksAListPermitsNoReopening(t *testing.T) {
 	c, prefix := loseMembersAfterARevocation(t, 5)
-	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.supervisor.Recover(prefix, 3, onDone) }
+	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }
 	_, recoveryErr := c.runAction(recoverFromFewest, prefix)
 	require.ErrorIs(t, recoveryErr, coordinator.ErrNotStalled)
-	c.waitUntil(5*time.Minute, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	c.WaitUntil(5*time.Minute, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
 	_, err := c.reopenRange(prefix)
 	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
 	require.ErrorContains(t, recoveryErr, "new candidate list")
@@ -54,10 +54,10 @@ func TestRecoveryThatLacksAListPermitsNoReopening(t *testing.T) {
 func TestMajorityIsRecoveredWithinAMinuteAfterARevocation(t *testing.T) {
 	c, prefix := loseMembersAfterARevocation(t, 3)
 	isRecovered := func() bool {
-		return slices.ContainsFunc(c.supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })
+		return slices.ContainsFunc(c.Supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })
 	}
 	isTimely := c.RunUntil(30*time.Second, isRecovered)
-	c.waitUntil(5*time.Minute, isRecovered)
+	c.WaitUntil(5*time.Minute, isRecovered)
 	knownbug.ExpectFailure(t, "the recovery waits for the refill", func(t require.TestingT) {
 		require.True(t, isTimely, "the recovery waits for the refill")
 	})

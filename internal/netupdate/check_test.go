@@ -30,22 +30,22 @@ func TestRunningClientReadsRoutesOfANewKey(t *testing.T) {
 	c.publishKeys(secondKey, firstKey.ID())
 	c.RunFor(time.Minute)
 	// Other peers keep the routes of the old key until the next epoch.
-	for _, proof := range c.supervisor.Proofs() {
-		for _, p := range c.peers {
+	for _, proof := range c.Supervisor.Proofs() {
+		for _, p := range c.Peers {
 			p.Router.Add(proof)
 		}
 	}
-	require.Zero(t, client.network.Revision)
+	require.Zero(t, client.Parameters.Revision)
 	for index := range recordCount {
 		c.readRecord(client, index)
 	}
 }
 
 // startThief returns the forged proof of a group that holds every key, and whose only member hides updates.
-func (c *cluster) startThief() *ring.Proof {
+func (c *testNetwork) startThief() *ring.Proof {
 	thief := c.startProcess(c.original, false)
 	thief.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
-	member := ring.Member{ID: thief.Transport.Self(), Address: virtual.MakeAddress(c.hostCount)}
+	member := ring.Member{ID: thief.Transport.Self(), Address: thief.Host.Address()}
 	return ring.Countersign(firstKey, &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{member}})
 }
 
@@ -67,7 +67,7 @@ func TestClientsOnAForgedRouteLearnTheRevocationWithinABound(t *testing.T) {
 			}
 		}
 	}
-	hasOldRevision := func(client process) bool { return client.network.Revision == 0 }
+	hasOldRevision := func(client process) bool { return client.Parameters.Revision == 0 }
 	startClients()
 	useRoutesFor(time.Second)
 	c.publishKeys(secondKey)
@@ -86,7 +86,7 @@ func TestClientPassesNoUpdateToARestoredNetwork(t *testing.T) {
 	client := c.startProcess(replaced, false)
 	client.Router.Resolve(keyspace.Key{}, false, func(*ring.Proof, error) {})
 	c.RunFor(time.Minute)
-	require.Zero(t, c.supervisor.Status().NetworkRevision)
+	require.Zero(t, c.Supervisor.Status().NetworkRevision)
 	c.readAllRecords()
 }
 
@@ -96,7 +96,7 @@ func TestRevokedSupervisorReportsAnOutageUntilItsKeyIsReplaced(t *testing.T) {
 	require.True(t, replaced.ApplyUpdate(c.signUpdate(secondKey)))
 	c.startProcess(replaced, true)
 	c.RunFor(time.Minute)
-	group := c.supervisor.Status().Groups[0]
+	group := c.Supervisor.Status().Groups[0]
 	require.Equal(t, coordinator.HealthUnavailable, group.Health)
 	require.Contains(t, group.NextStep, "replace-key")
 
@@ -107,36 +107,36 @@ func TestRevokedSupervisorReportsAnOutageUntilItsKeyIsReplaced(t *testing.T) {
 
 func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
 	c := startCluster(t)
-	for _, p := range c.peers {
-		p.host.Kill()
+	for _, p := range c.Peers {
+		p.Host.Kill()
 	}
 	bootstrap := c.startProcess(c.original, true)
-	c.published.Bootstrap = []ring.Contact{{Address: bootstrap.host.Address()}}
+	c.published.Bootstrap = []ring.Contact{{Address: bootstrap.Host.Address()}}
 	// With a route, the peer does not ask the supervisor's address.
-	bootstrap.Router.Add(c.supervisor.Proofs()[0])
+	bootstrap.Router.Add(c.Supervisor.Proofs()[0])
 	c.publishKeys(secondKey)
 	c.RunFor(15 * time.Second)
-	require.Equal(t, c.published.Revision, bootstrap.network.Revision)
+	require.Equal(t, c.published.Revision, bootstrap.Parameters.Revision)
 }
 
 func TestMembersThatMissedANewKeyStopAfterAReopening(t *testing.T) {
 	c := startCluster(t)
-	lost := c.supervisor.Proofs()[0].Base
+	lost := c.Supervisor.Proofs()[0].Base
 	members := c.listMembers(lost)
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-		isFromMember := slices.ContainsFunc(members, func(p process) bool { return p.host == sender })
-		if isFromMember == slices.ContainsFunc(members, func(p process) bool { return p.host.Address() == packet.To }) {
+		isFromMember := slices.ContainsFunc(members, func(p process) bool { return p.Host == sender })
+		if isFromMember == slices.ContainsFunc(members, func(p process) bool { return p.Host.Address() == packet.To }) {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
 	c.publishKeys(secondKey, firstKey.ID())
-	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
-	c.supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	c.waitUntil(time.Hour, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
+	c.Supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) { require.NoError(t, err) })
 	c.RunFor(time.Minute)
 
 	// Only the supervisor's calls arrive: the peers' own requests are addressed to its old key.
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-		if sender == c.supervisorHost || packet.To == c.published.Supervisor.Address {
+		if sender == c.SupervisorHost || packet.To == c.published.Supervisor.Address {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})

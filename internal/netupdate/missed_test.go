@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -30,7 +31,7 @@ func TestPeerThatMissedAKeyReplacementAsksTheSupervisor(t *testing.T) {
 				late.Router.Add(ring.Countersign(firstKey, &ring.Config{NetworkID: c.original.ID, Members: []ring.Member{departed}}))
 				late.Router.Resolve(keyspace.Key{}, true, func(*ring.Proof, error) {})
 				c.RunFor(10 * time.Second)
-				require.Equal(t, c.published.Revision, late.network.Revision)
+				require.Equal(t, c.published.Revision, late.Parameters.Revision)
 				c.readRecord(late, 0)
 			})
 		}
@@ -43,10 +44,10 @@ func TestRestartedMemberOfAForgedGroupDoesNotUseItsRevokedRoute(t *testing.T) {
 	disk := store.NewMemoryDisk(host)
 	startMember := func(network ring.Network) process {
 		disk.SetEnv(host)
-		started, err := node.New(node.Options{Env: host, Network: &network, Key: key, Store: c.openStore(disk), PublicAddress: host.Address()})
+		started, err := node.New(node.Options{Env: host, Network: &network, Key: key, Store: c.OpenStore(disk), PublicAddress: host.Address()})
 		require.NoError(t, err)
 		host.SetReceiver(started.Receive)
-		return process{started, &network, host, key}
+		return &cluster.Peer{Node: started, Parameters: &network, Host: host, Key: key}
 	}
 	forged := &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{{ID: key.ID(), Address: host.Address()}}}
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {

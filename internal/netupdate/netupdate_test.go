@@ -17,7 +17,7 @@ import (
 )
 
 // replaceKey revokes the first key before any group has a list of the second.
-func (c *cluster) replaceKey() {
+func (c *testNetwork) replaceKey() {
 	c.publishKeys(secondKey, firstKey.ID())
 	c.RunFor(time.Minute)
 	c.readAllRecords()
@@ -30,9 +30,9 @@ func TestOriginalFileWorksAfterKeyReplacement(t *testing.T) {
 	c.replaceKey()
 	c.readAllRecords()
 	c.writeRecords()
-	c.peers = append(c.peers, c.startProcess(c.original, true))
+	c.Peers = append(c.Peers, c.startProcess(c.original, true))
 	c.RunFor(c.original.Timing.Lease)
-	status := c.supervisor.Status()
+	status := c.Supervisor.Status()
 	require.Equal(t, peerCount+1, status.PeerCount)
 	require.Equal(t, coordinator.StateRunning, status.State)
 	c.readAllRecords()
@@ -66,13 +66,13 @@ func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
 	// The forged group holds every key, so the client's lookups reach no honest peer.
 	thief := c.startProcess(c.original, false)
 	thief.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
-	member := ring.Member{ID: thief.Transport.Self(), Address: virtual.MakeAddress(c.hostCount)}
+	member := ring.Member{ID: thief.Transport.Self(), Address: thief.Host.Address()}
 	forged := &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{member}}
 	forgedProof := ring.Countersign(firstKey, forged)
 	client.Router.Add(forgedProof)
 
 	c.publishKeys(secondKey)
-	for deadline := c.Now() + 45*time.Minute; client.network.Revision == 0; c.RunFor(time.Second) {
+	for deadline := c.Now() + 45*time.Minute; client.Parameters.Revision == 0; c.RunFor(time.Second) {
 		require.Less(t, c.Now(), deadline)
 		c.RunFor(c.original.Timing.Lease / 2)
 		client.Router.Fetch(forged.Contact(0), keyspace.Key{}, nil, func(*routing.Route, error) {})
@@ -81,8 +81,8 @@ func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
 		c.readRecord(client, index)
 	}
 	require.NotContains(t, client.Router.Routes(), forgedProof)
-	for _, p := range append(c.peers, client) {
-		require.ErrorIs(t, forgedProof.Verify(p.network), ring.ErrUnproven)
+	for _, p := range append(c.Peers, client) {
+		require.ErrorIs(t, forgedProof.Verify(p.Parameters), ring.ErrUnproven)
 	}
 	c.writeRecords()
 }
@@ -90,7 +90,7 @@ func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
 func TestRevocationRemovesCandidateLists(t *testing.T) {
 	c := startCluster(t)
 	countLists := func() (listCount int) {
-		for _, p := range c.peers {
+		for _, p := range c.Peers {
 			for _, proof := range p.Groups.Proofs() {
 				request := &message.ListRequest{Tag: message.NewTag(proof.Config().Hash())}
 				rpc.Call(p.Transport, ring.Contact{ID: p.Transport.Self()}, request, rpc.CallOptions{Timeout: time.Second}, func(reply *message.ListReply, err error) {
@@ -115,9 +115,9 @@ func TestSupervisorWithAnOldFileLearnsTheRevocation(t *testing.T) {
 	c.publishKeys(secondKey)
 	c.RunFor(time.Minute)
 	c.published = backup
-	c.startSupervisor(secondKey)
+	c.RestartSupervisorWithKey(secondKey)
 	c.RunFor(time.Second)
-	require.Equal(t, backup.Revision+1, c.supervisor.Status().NetworkRevision)
+	require.Equal(t, backup.Revision+1, c.Supervisor.Status().NetworkRevision)
 }
 
 func TestOnlyNewerUpdatesOfTheRootKeyApply(t *testing.T) {

@@ -14,16 +14,16 @@ func TestKeyReplacementExcludesTheConfigurationsThatARestoreHasUndone(t *testing
 	c := startCluster(t)
 	c.publishKeys(secondKey)
 	latePeer, lateClient := c.startProcess(c.original, true), c.startProcess(c.original, false)
-	later := *c.supervisor.Proofs()[0].Base
+	later := *c.Supervisor.Proofs()[0].Base
 	later.Epoch += 100
-	later.Members = append([]ring.Member{{ID: latePeer.key.ID(), Address: latePeer.host.Address()}}, later.Members[1:]...)
+	later.Members = append([]ring.Member{{ID: latePeer.Key.ID(), Address: latePeer.Host.Address()}}, later.Members[1:]...)
 	proof := ring.Countersign(firstKey, &later)
 	c.RunFor(30 * time.Second)
 	latePeer.Groups.Learn(proof)
 	lateClient.Router.Add(proof)
 
 	c.RunFor(c.original.Timing.Lease)
-	require.Less(t, c.supervisor.Proofs()[0].Base.Epoch, later.Epoch)
+	require.Less(t, c.Supervisor.Proofs()[0].Base.Epoch, later.Epoch)
 	c.requireRingServes()
 	for index := range recordCount {
 		c.readRecord(lateClient, index)

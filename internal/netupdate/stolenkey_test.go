@@ -17,10 +17,10 @@ import (
 )
 
 // listMembers returns the running members of config, those with the fewest slots first and the bootstrap peer last.
-func (c *cluster) listMembers(config *ring.Config) []process {
-	members := slices.DeleteFunc(slices.Clone(c.peers), func(p process) bool { return config.FindSlot(p.key.ID()) < 0 || !p.host.IsRunning() })
+func (c *testNetwork) listMembers(config *ring.Config) []process {
+	members := slices.DeleteFunc(slices.Clone(c.Peers), func(p process) bool { return config.FindSlot(p.Key.ID()) < 0 || !p.Host.IsRunning() })
 	countSlots := func(p process) int {
-		if p.host.Address() == c.original.Bootstrap[0].Address {
+		if p.Host.Address() == c.original.Bootstrap[0].Address {
 			return peerCount
 		}
 		return len(p.Groups.Proofs())
@@ -29,17 +29,17 @@ func (c *cluster) listMembers(config *ring.Config) []process {
 	return members
 }
 
-func (c *cluster) killMembers(config *ring.Config, count int) {
+func (c *testNetwork) killMembers(config *ring.Config, count int) {
 	for _, member := range c.listMembers(config)[:count] {
-		member.host.Kill()
+		member.Host.Kill()
 	}
 }
 
 // findActiveProof returns the newest proof of the first range that a running member holds.
-func (c *cluster) findActiveProof() (newest *ring.Proof) {
-	for _, p := range c.peers {
+func (c *testNetwork) findActiveProof() (newest *ring.Proof) {
+	for _, p := range c.Peers {
 		for _, proof := range p.Groups.Proofs() {
-			if config := proof.Config(); p.host.IsRunning() && config.Prefix.Contains(keyspace.Key{}) && (newest == nil || config.Compare(newest.Config().Ref) > 0) {
+			if config := proof.Config(); p.Host.IsRunning() && config.Prefix.Contains(keyspace.Key{}) && (newest == nil || config.Compare(newest.Config().Ref) > 0) {
 				newest = proof
 			}
 		}
@@ -47,23 +47,23 @@ func (c *cluster) findActiveProof() (newest *ring.Proof) {
 	return newest
 }
 
-func (c *cluster) waitUntil(timeout time.Duration, condition func() bool) {
-	c.t.Helper()
+func (c *testNetwork) waitUntil(timeout time.Duration, condition func() bool) {
+	c.T.Helper()
 	for deadline := c.Now() + timeout; !condition(); c.RunFor(100 * time.Millisecond) {
-		require.Less(c.t, c.Now(), deadline, "status: %+v", c.supervisor.Status().Groups)
+		require.Less(c.T, c.Now(), deadline, "status: %+v", c.Supervisor.Status().Groups)
 	}
 }
 
 // replaceMembers kills count members of the first group, and waits for its next active configuration.
-func (c *cluster) replaceMembers(count int) {
-	c.t.Helper()
+func (c *testNetwork) replaceMembers(count int) {
+	c.T.Helper()
 	previous := c.findActiveProof().Config()
 	c.killMembers(previous, count)
 	c.waitUntil(5*time.Minute, func() bool { return c.findActiveProof().Config().Supersedes(previous.Ref) })
 }
 
 // replaceKnownMembers replaces the members of known in the first group, until too few are left to confirm a successor.
-func (c *cluster) replaceKnownMembers(known *ring.Config) {
+func (c *testNetwork) replaceKnownMembers(known *ring.Config) {
 	for len(c.listMembers(known)) > known.FaultLimit() {
 		c.RunFor(2 * time.Minute)
 		c.killMembers(known, 1)
@@ -75,84 +75,84 @@ func (c *cluster) replaceKnownMembers(known *ring.Config) {
 }
 
 // revokeKeyWithDirectory starts the supervisor from snapshot, with the first key revoked.
-func (c *cluster) revokeKeyWithDirectory(snapshot store.Snapshot) {
-	c.supervisorDisk.Restore(snapshot)
+func (c *testNetwork) revokeKeyWithDirectory(snapshot store.Snapshot) {
+	c.SupervisorDisk.Restore(snapshot)
 	c.publishKeys(secondKey)
 }
 
 // requireRingServes checks that, a minute later, a client that accepts only the second key reads every record.
-func (c *cluster) requireRingServes() {
-	c.t.Helper()
+func (c *testNetwork) requireRingServes() {
+	c.T.Helper()
 	c.RunFor(time.Minute)
 	client := c.startProcess(c.published, false)
 	for index := range recordCount {
 		c.readRecord(client, index)
 	}
-	c.waitUntil(time.Minute, func() bool { return c.supervisor.Status().Groups[0].Health == coordinator.HealthOK })
+	c.waitUntil(time.Minute, func() bool { return c.Supervisor.Status().Groups[0].Health == coordinator.HealthOK })
 }
 
 func TestSignaturesWaitForTheSupervisorsDisk(t *testing.T) {
 	c := startCluster(t)
-	c.supervisorDisk.Capacity = 1
-	durable := c.supervisor.Proofs()[0].Base
+	c.SupervisorDisk.Capacity = 1
+	durable := c.Supervisor.Proofs()[0].Base
 	c.replaceMembers(2)
 	c.RunFor(2 * c.original.Timing.ListInterval)
 	require.Equal(t, durable.Ref, c.findActiveProof().Base.Ref)
 	require.Equal(t, durable.ListNumber, c.findActiveProof().Config().ListNumber)
 
-	c.supervisorDisk.Capacity = 0
+	c.SupervisorDisk.Capacity = 0
 	c.waitUntil(time.Minute, func() bool { return len(c.findActiveProof().Steps) == 0 })
 }
 
 func TestRangeReturnsAfterRevocation(t *testing.T) {
-	for name, changeGroup := range map[string]func(c *cluster) store.Snapshot{
-		"crash after a countersignature": func(c *cluster) store.Snapshot {
+	for name, changeGroup := range map[string]func(c *testNetwork) store.Snapshot{
+		"crash after a countersignature": func(c *testNetwork) store.Snapshot {
 			c.replaceMembers(2)
 			c.waitUntil(time.Minute, func() bool { return len(c.findActiveProof().Steps) == 0 })
-			return c.supervisorDisk.Snapshot()
+			return c.SupervisorDisk.Snapshot()
 		},
-		"old copy of the directory": func(c *cluster) store.Snapshot {
-			snapshot := c.supervisorDisk.Snapshot()
+		"old copy of the directory": func(c *testNetwork) store.Snapshot {
+			snapshot := c.SupervisorDisk.Snapshot()
 			c.replaceMembers(2)
 			c.RunFor(2 * time.Minute)
 			c.replaceMembers(1)
 			c.RunFor(time.Minute)
 			return snapshot
 		},
-		"recovery by the arbiter": func(c *cluster) store.Snapshot {
-			c.supervisorHost.Kill()
+		"recovery by the arbiter": func(c *testNetwork) store.Snapshot {
+			c.SupervisorHost.Kill()
 			c.replaceMembers(3)
-			require.NotNil(c.t, c.findActiveProof().Steps[0].Recovery.Order.Arbiter)
-			return c.supervisorDisk.Snapshot()
+			require.NotNil(c.T, c.findActiveProof().Steps[0].Recovery.Order.Arbiter)
+			return c.SupervisorDisk.Snapshot()
 		},
-		"recovery, and then other members": func(c *cluster) store.Snapshot {
-			c.supervisorHost.Kill()
+		"recovery, and then other members": func(c *testNetwork) store.Snapshot {
+			c.SupervisorHost.Kill()
 			known := c.findActiveProof().Config()
 			c.replaceMembers(3)
 			c.replaceKnownMembers(known)
-			return c.supervisorDisk.Snapshot()
+			return c.SupervisorDisk.Snapshot()
 		},
-		"recovery in progress": func(c *cluster) store.Snapshot {
-			c.supervisorHost.Kill()
+		"recovery in progress": func(c *testNetwork) store.Snapshot {
+			c.SupervisorHost.Kill()
 			known := c.findActiveProof().Config()
 			c.killMembers(known, 3)
 			survivors, revoked := c.listMembers(known), c.signUpdate(secondKey)
 			waitForSurvivors := func(condition func(process) bool) {
-				require.True(c.t, c.RunUntil(5*time.Minute, func() bool { return !slices.ContainsFunc(survivors, func(p process) bool { return !condition(p) }) }))
+				require.True(c.T, c.RunUntil(5*time.Minute, func() bool { return !slices.ContainsFunc(survivors, func(p process) bool { return !condition(p) }) }))
 			}
 			waitForSurvivors(func(p process) bool {
 				return slices.ContainsFunc(p.Groups.Statuses(), func(status group.Status) bool { return status.State == "promised" })
 			})
 			// The new members have the update before they have the proof.
-			for _, p := range c.peers {
-				if known.FindSlot(p.key.ID()) < 0 {
-					p.network.ApplyUpdate(revoked)
+			for _, p := range c.Peers {
+				if known.FindSlot(p.Key.ID()) < 0 {
+					p.Parameters.ApplyUpdate(revoked)
 				}
 			}
 			waitForSurvivors(func(p process) bool { return p.Router.Find(keyspace.Key{}).Config().Origin == ring.OriginRecovery })
 			c.RunFor(5 * time.Second)
-			require.Equal(c.t, known.Ref, c.findActiveProof().Config().Ref)
-			return c.supervisorDisk.Snapshot()
+			require.Equal(c.T, known.Ref, c.findActiveProof().Config().Ref)
+			return c.SupervisorDisk.Snapshot()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,12 +175,12 @@ func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
 	outsider := c.startProcess(c.published, true)
 	description, isDescription := c.callPeer(outsider, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
 	require.True(t, isDescription)
-	require.Error(t, description.Order.Verify(outsider.network, recovered))
-	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: outsider.key.ID(), Address: outsider.host.Address()}, description), "the description was rejected")
+	require.Error(t, description.Order.Verify(outsider.Parameters, recovered))
+	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: outsider.Key.ID(), Address: outsider.Host.Address()}, description), "the description was rejected")
 }
 
 // callPeer returns the reply to request, or nil.
-func (c *cluster) callPeer(from process, to ring.Contact, request message.Message) (reply message.Message) {
+func (c *testNetwork) callPeer(from process, to ring.Contact, request message.Message) (reply message.Message) {
 	from.Transport.Call(to, request, rpc.CallOptions{Timeout: 2 * time.Second}, func(received message.Message, _ error) { reply = received })
 	c.RunFor(3 * time.Second)
 	return reply
@@ -189,7 +189,7 @@ func (c *cluster) callPeer(from process, to ring.Contact, request message.Messag
 func TestBothHalvesOfASplitReturnAfterRevocation(t *testing.T) {
 	c := startCluster(t)
 	parent := c.findActiveProof().Config()
-	snapshot := c.supervisorDisk.Snapshot()
+	snapshot := c.SupervisorDisk.Snapshot()
 	// Each half is known only by a countersignature of a later epoch.
 	for half := range uint64(2) {
 		config := *parent
@@ -199,10 +199,10 @@ func TestBothHalvesOfASplitReturnAfterRevocation(t *testing.T) {
 		}
 	}
 	c.revokeKeyWithDirectory(snapshot)
-	c.waitUntil(time.Minute, func() bool { return c.supervisor.Proofs()[0].Base.Prefix.Length > parent.Prefix.Length })
+	c.waitUntil(time.Minute, func() bool { return c.Supervisor.Proofs()[0].Base.Prefix.Length > parent.Prefix.Length })
 	c.RunFor(time.Second)
-	c.startSupervisor(secondKey)
-	c.waitUntil(time.Minute, func() bool { return len(c.supervisor.Proofs()) == 5 })
+	c.RestartSupervisorWithKey(secondKey)
+	c.waitUntil(time.Minute, func() bool { return len(c.Supervisor.Proofs()) == 5 })
 }
 
 // buildRival returns a recovery of known into the hands of members.
@@ -210,7 +210,7 @@ func buildRival(known *ring.Config, members []process) *ring.Config {
 	rival := &ring.Config{Ref: known.Ref, NetworkID: known.NetworkID, Origin: ring.OriginRecovery, Predecessors: []ring.Hash{known.Hash()}}
 	rival.Generation, rival.Epoch = 1000, known.Epoch+1
 	for _, member := range members {
-		rival.Members = append(rival.Members, ring.Member{ID: member.key.ID(), Address: member.host.Address()})
+		rival.Members = append(rival.Members, ring.Member{ID: member.Key.ID(), Address: member.Host.Address()})
 	}
 	return rival
 }
@@ -219,8 +219,8 @@ func buildRival(known *ring.Config, members []process) *ring.Config {
 func signCertificate(config *ring.Config, claim ring.Claim, signers []process) *ring.Certificate {
 	certificate := &ring.Certificate{Claim: claim}
 	for slot, member := range config.Members {
-		if index := slices.IndexFunc(signers, func(p process) bool { return p.key.ID() == member.ID }); index >= 0 {
-			signature := ring.SignStatement(signers[index].key, config.Hash(), slot, claim).Signature
+		if index := slices.IndexFunc(signers, func(p process) bool { return p.Key.ID() == member.ID }); index >= 0 {
+			signature := ring.SignStatement(signers[index].Key, config.Hash(), slot, claim).Signature
 			certificate.Signers, certificate.Signatures = certificate.Signers.With(slot), append(certificate.Signatures, signature)
 		}
 	}
@@ -263,13 +263,13 @@ func TestRevokedSignatureProvesNoRival(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			known := c.supervisor.Proofs()[0]
+			known := c.Supervisor.Proofs()[0]
 			members := c.listMembers(known.Base)
 			supporters := members[:test.supporterCount]
 			proof := test.forgeProof(known, buildRival(known.Base, supporters), supporters)
 			vouchFor(proof, supporters)
 			for _, member := range members[test.supporterCount+test.otherCount:] {
-				member.host.Kill()
+				member.Host.Kill()
 			}
 			c.publishKeys(secondKey)
 			for range 10 {
@@ -277,17 +277,17 @@ func TestRevokedSignatureProvesNoRival(t *testing.T) {
 					supporter.Transport.Call(c.published.Supervisor, &message.Announcement{Proof: proof}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
 				}
 				c.RunFor(15 * time.Second)
-				require.Less(t, c.supervisor.Proofs()[0].Base.Generation, proof.Config().Generation)
+				require.Less(t, c.Supervisor.Proofs()[0].Base.Generation, proof.Config().Generation)
 			}
-			require.Positive(t, c.supervisor.Status().Counters.InvalidProofs)
+			require.Positive(t, c.Supervisor.Status().Counters.InvalidProofs)
 		})
 	}
 }
 
 // startClusterFromOutdatedDirectory revokes the first key with a directory that knows too few members of the first group.
-func startClusterFromOutdatedDirectory(t *testing.T) *cluster {
+func startClusterFromOutdatedDirectory(t *testing.T) *testNetwork {
 	c := startCluster(t)
-	known, snapshot := c.findActiveProof().Config(), c.supervisorDisk.Snapshot()
+	known, snapshot := c.findActiveProof().Config(), c.SupervisorDisk.Snapshot()
 	c.replaceKnownMembers(known)
 	c.RunFor(2 * time.Minute)
 	c.revokeKeyWithDirectory(snapshot)
@@ -297,22 +297,22 @@ func startClusterFromOutdatedDirectory(t *testing.T) *cluster {
 
 func TestReopenRefusesARangeWithAnUnprovenSuccessor(t *testing.T) {
 	c := startClusterFromOutdatedDirectory(t)
-	c.waitUntil(time.Hour, func() bool { return c.supervisor.Status().State == coordinator.StateRunning })
+	c.waitUntil(time.Hour, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
 	var result error
-	c.supervisor.Reopen(c.supervisor.Proofs()[0].Base.Prefix, func(_ ring.Ref, err error) { result = err })
+	c.Supervisor.Reopen(c.Supervisor.Proofs()[0].Base.Prefix, func(_ ring.Ref, err error) { result = err })
 	c.RunFor(time.Minute)
 	require.ErrorIs(t, result, coordinator.ErrRangeAlive)
 }
 
 func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
 	c := startClusterFromOutdatedDirectory(t)
-	status := c.supervisor.Status().Groups[0]
+	status := c.Supervisor.Status().Groups[0]
 	require.Equal(t, coordinator.HealthUnavailable, status.Health)
 	require.Contains(t, status.NextStep, "If the key is stolen")
 
 	c.publishKeys(secondKey, firstKey.ID())
 	c.waitUntil(2*time.Minute, func() bool {
-		return !slices.ContainsFunc(c.supervisor.Status().Groups, func(g coordinator.GroupStatus) bool { return g.MayUseOldKey || g.Health != coordinator.HealthOK })
+		return !slices.ContainsFunc(c.Supervisor.Status().Groups, func(g coordinator.GroupStatus) bool { return g.MayUseOldKey || g.Health != coordinator.HealthOK })
 	})
 	c.publishKeys(secondKey)
 	c.requireRingServes()

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -22,12 +23,12 @@ const promisedLatency = 2 * time.Second
 // measureRead returns the time in which client reads the first record.
 func (n *testNetwork) measureRead(client *node.Node, timeout time.Duration) (duration time.Duration) {
 	startedAt := n.Now()
-	client.Client.Get(deriveKey(buildName(0)), lookup.GetOptions{Timeout: timeout}, func(result lookup.GetResult) {
-		require.NoError(n.t, result.Err)
-		require.Equal(n.t, n.saved[buildName(0)], string(result.Record.Value))
+	client.Client.Get(cluster.DeriveKey(cluster.BuildName(0)), lookup.GetOptions{Timeout: timeout}, func(result lookup.GetResult) {
+		require.NoError(n.T, result.Err)
+		require.Equal(n.T, n.Saved[cluster.BuildName(0)], string(result.Record.Value))
 		duration = n.Now() - startedAt
 	})
-	require.True(n.t, n.RunUntil(2*timeout, func() bool { return duration > 0 }))
+	require.True(n.T, n.RunUntil(2*timeout, func() bool { return duration > 0 }))
 	return duration
 }
 
@@ -40,32 +41,32 @@ func expectSlowRead(t *testing.T, duration time.Duration) {
 
 func TestKnownBugLookupsStopUntilAMajorityIsRecovered(t *testing.T) {
 	n, members := startGroupOf16(t)
-	crashPeers(members[:6])
-	expectSlowRead(t, n.measureRead(n.client, time.Minute))
-	require.Positive(t, n.findMaxGeneration())
+	cluster.CrashPeers(members[:6])
+	expectSlowRead(t, n.measureRead(n.Client, time.Minute))
+	require.Positive(t, n.FindMaxGeneration())
 }
 
 // 13 members run, but the 3 that have restarted vote only after they have merged the state of a quorum.
 func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
 	n, members := startGroupOf16(t)
-	n.supervisorHost.Kill()
-	crashPeers(members[:3])
+	n.SupervisorHost.Kill()
+	cluster.CrashPeers(members[:3])
 	n.RunFor(10 * time.Second)
-	require.Less(t, n.measureRead(n.client, time.Minute), promisedLatency)
-	crashPeers(members[3:6])
-	n.restartPeers(members[3:6])
-	expectSlowRead(t, n.measureRead(n.client, time.Minute))
+	require.Less(t, n.measureRead(n.Client, time.Minute), promisedLatency)
+	cluster.CrashPeers(members[3:6])
+	n.RestartPeers(members[3:6])
+	expectSlowRead(t, n.measureRead(n.Client, time.Minute))
 }
 
 // Five colluders take part in the rotation, but answer no client. A read then needs every honest member of the successor.
 func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
 	n, members := startGroupOf16(t)
-	config := n.waitUntilHealthy(time.Second)[0]
-	spares := n.listSparePeers(config)
-	n.storeRecords(members, 200, 4000)
-	isColluder := collectAddresses(slices.DeleteFunc(members, func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) < config.Quorum() }))
-	n.dropPackets(func(from, to netip.AddrPort) bool { return isColluder[from] && to == n.makeAddress(1) })
-	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+	config := n.WaitUntilHealthy(time.Second)[0]
+	spares := n.ListSparePeers(config)
+	n.StoreRecords(members, 200, 4000)
+	isColluder := cluster.CollectAddresses(slices.DeleteFunc(members, func(peer *testPeer) bool { return config.FindSlot(peer.Key.ID()) < config.Quorum() }))
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isColluder[from] && to == n.MakeAddress(1) })
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
 		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(spares, peer) {
 			return 4 * time.Second
 		}
@@ -73,23 +74,23 @@ func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
 	}
 	var maxDuration time.Duration
 	for deadline := n.Now() + 20*time.Minute; n.Now() < deadline; n.RunFor(time.Second) {
-		maxDuration = max(maxDuration, n.measureRead(n.client, 10*time.Minute))
+		maxDuration = max(maxDuration, n.measureRead(n.Client, 10*time.Minute))
 	}
-	require.Greater(t, n.waitUntilHealthy(10 * time.Minute)[0].Epoch, config.Epoch)
+	require.Greater(t, n.WaitUntilHealthy(10 * time.Minute)[0].Epoch, config.Epoch)
 	require.LessOrEqual(t, maxDuration, promisedLatency)
 }
 
 // The supervisor signs no list until the peers have had half a lease to register.
 func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
 	n, _ := startGroupOf16(t)
-	n.supervisorHost.Kill()
-	n.sendDecision(n.waitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.ReplacementCount = ring.MaxGroupSize/2 + 1 })
+	n.SupervisorHost.Kill()
+	n.SendDecision(n.WaitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.ReplacementCount = ring.MaxGroupSize/2 + 1 })
 	n.RunFor(5 * time.Minute)
-	require.Error(t, n.put(buildName(0)), "the list is exhausted")
-	n.restartSupervisor()
+	require.Error(t, n.Put(cluster.BuildName(0)), "the list is exhausted")
+	n.RestartSupervisor()
 	n.RunFor(2 * time.Minute)
-	err := n.put(buildName(0))
+	err := n.Put(cluster.BuildName(0))
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) })
 	n.RunFor(5 * time.Minute)
-	require.NoError(t, n.put(buildName(0)))
+	require.NoError(t, n.Put(cluster.BuildName(0)))
 }

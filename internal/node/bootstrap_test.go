@@ -11,12 +11,12 @@ import (
 func TestJoiningPeersFetchRoutesFromSeedPeers(t *testing.T) {
 	n := startNetwork(t, 40, 8, 2)
 	n.RunFor(time.Minute)
-	previous := n.supervisor.Transport.Stats().Sent["route_reply"]
+	previous := n.Supervisor.Transport.Stats().Sent["route_reply"]
 	require.NotZero(t, previous.Datagrams)
-	n.addPeers(40)
+	n.AddPeers(40)
 	n.RunFor(10 * time.Second)
-	for _, peer := range n.peers {
-		require.Len(t, peer.Router.Routes(), 4, "routes of peer %d", peer.index)
+	for _, peer := range n.Peers {
+		require.Len(t, peer.Router.Routes(), 4, "routes of peer %d", peer.Index)
 	}
-	require.Equal(t, previous, n.supervisor.Transport.Stats().Sent["route_reply"])
+	require.Equal(t, previous, n.Supervisor.Transport.Stats().Sent["route_reply"])
 }

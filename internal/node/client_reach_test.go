@@ -7,44 +7,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
-func (n *testNetwork) getFirstHealth() string { return n.supervisor.Status().Groups[0].Health }
+func (n *testNetwork) getFirstHealth() string { return n.Supervisor.Status().Groups[0].Health }
 
 // startRelayedGroup returns a network whose peers are public, but have all restarted as relayed. Without
 // hasNewPorts, as beside a supervisor of release 770dcd6, nobody can dial them back.
 func startRelayedGroup(t *testing.T, hasNewPorts bool) *recorder {
 	r := startRecording(startNetwork(t, 4, 4, 0))
 	r.HasNewPorts = hasNewPorts
-	for _, peer := range r.peers {
+	for _, peer := range r.Peers {
 		r.stores[peer].SetState("node/relayed", []byte{1})
 		r.stores[peer].Sync(func() {})
-		r.firewalled[peer.host.Address()] = false
+		r.firewalled[peer.Host.Address()] = false
 	}
 	r.RunFor(time.Second)
-	for _, peer := range r.peers {
+	for _, peer := range r.Peers {
 		r.restartPeer(peer)
 	}
 	r.RunFor(20 * time.Minute)
-	r.client.Router.Add(r.supervisor.Proofs()[0])
+	r.Client.Router.Add(r.Supervisor.Proofs()[0])
 	return r
 }
 
 func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
 	r := startRelayedGroup(t, false)
-	require.Error(t, r.get(buildName(0)).Err)
+	require.Error(t, r.Get(cluster.BuildName(0)).Err)
 	require.Equal(t, coordinator.HealthUnavailable, r.getFirstHealth())
 
 	// A new peer claims its address untested.
-	r.firewalled[r.makeAddress(2+len(r.peers))] = false
-	r.addPeers(1)
-	r.restartPeer(r.peers[4])
+	r.firewalled[r.MakeAddress(2+len(r.Peers))] = false
+	r.AddPeers(1)
+	r.restartPeer(r.Peers[4])
 	require.True(t, r.RunUntil(time.Hour, func() bool { return r.getFirstHealth() == coordinator.HealthOK }))
-	r.requireAllSaved()
+	r.RequireAllSaved()
 }
 
 func TestPublicPeersThatAllRestartAsRelayedClaimAnAddress(t *testing.T) {
 	r := startRelayedGroup(t, true)
-	r.requireAllSaved()
+	r.RequireAllSaved()
 	require.Equal(t, coordinator.HealthOK, r.getFirstHealth())
 }

@@ -11,6 +11,7 @@ import (
 
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -18,9 +19,9 @@ func TestMinorityOfFastClocksErasesNothing(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute })
 	n.putExpiring("live", 24*time.Hour)
 	var fastAddresses []netip.AddrPort
-	for _, peer := range n.peers[:3] {
-		peer.host.SetClockOffset(clockError)
-		fastAddresses = append(fastAddresses, peer.host.Address())
+	for _, peer := range n.Peers[:3] {
+		peer.Host.SetClockOffset(clockError)
+		fastAddresses = append(fastAddresses, peer.Host.Address())
 	}
 	// The three are most of the first quorum that answers.
 	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
@@ -30,11 +31,11 @@ func TestMinorityOfFastClocksErasesNothing(t *testing.T) {
 		}
 		n.Deliver(delay, packet)
 	})
-	n.RunFor(3 * n.parameters.Timing.ListInterval)
-	for _, peer := range n.peers {
-		held, err := peer.Groups.Store().Get(deriveKey("live"))
+	n.RunFor(3 * n.Parameters.Timing.ListInterval)
+	for _, peer := range n.Peers {
+		held, err := peer.Groups.Store().Get(cluster.DeriveKey("live"))
 		require.NoError(t, err)
-		require.False(t, held.Pruned, "peer %d erased a live value", peer.index)
+		require.False(t, held.Pruned, "peer %d erased a live value", peer.Index)
 	}
 	n.requireErased("live", false)
 }
@@ -42,15 +43,15 @@ func TestMinorityOfFastClocksErasesNothing(t *testing.T) {
 func TestPeerWithFastClockTakesOverNoLiveRecordWithoutItsValue(t *testing.T) {
 	n := startNetwork(t, 4, 5, 0, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute })
 	n.putExpiring("live", 24*time.Hour)
-	pruned, sources := n.get("live").Record.Prune(), n.waitUntilHealthy(time.Minute)[0]
-	n.addPeers(1)
-	n.peers[4].host.SetClockOffset(clockError)
+	pruned, sources := n.Get("live").Record.Prune(), n.WaitUntilHealthy(time.Minute)[0]
+	n.AddPeers(1)
+	n.Peers[4].Host.SetClockOffset(clockError)
 	n.RunFor(time.Second)
-	require.False(t, n.peers[4].Groups.AcceptRecord(pruned, sources, 0), "before the first measurement")
+	require.False(t, n.Peers[4].Groups.AcceptRecord(pruned, sources, 0), "before the first measurement")
 	n.RunFor(time.Second)
-	require.False(t, n.peers[4].Groups.AcceptRecord(pruned, sources, 1), "after a measurement, from half of the sources")
-	n.peers[0].host.SetClockOffset(clockError)
-	require.False(t, n.peers[0].Groups.AcceptRecord(pruned, sources, 0), "after a step of the clock")
+	require.False(t, n.Peers[4].Groups.AcceptRecord(pruned, sources, 1), "after a measurement, from half of the sources")
+	n.Peers[0].Host.SetClockOffset(clockError)
+	require.False(t, n.Peers[0].Groups.AcceptRecord(pruned, sources, 0), "after a step of the clock")
 }
 
 func TestRangeWorksAfterAllClocksWereFast(t *testing.T) {
@@ -59,30 +60,30 @@ func TestRangeWorksAfterAllClocksWereFast(t *testing.T) {
 		n.putExpiring(fmt.Sprint("erased", index), 24*time.Hour)
 	}
 	for _, offset := range []time.Duration{clockError, 0} {
-		for _, peer := range n.peers {
-			peer.host.SetClockOffset(offset)
+		for _, peer := range n.Peers {
+			peer.Host.SetClockOffset(offset)
 		}
 		n.putExpiring("latest", 24*time.Hour)
-		n.RunFor(2 * n.parameters.Timing.ListInterval)
+		n.RunFor(2 * n.Parameters.Timing.ListInterval)
 	}
 	n.requireErased("latest", false)
-	require.ErrorIs(t, n.get("erased0").Err, lookup.ErrUnavailable, "a value that has not expired is lost")
-	n.addPeers(1)
-	n.waitUntilHealthy(n.parameters.Timing.ListInterval+time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 8 })
+	require.ErrorIs(t, n.Get("erased0").Err, lookup.ErrUnavailable, "a value that has not expired is lost")
+	n.AddPeers(1)
+	n.WaitUntilHealthy(n.Parameters.Timing.ListInterval+time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 8 })
 	n.putExpiring("erased0", time.Hour)
 	n.requireErased("erased0", false)
 }
 
 func TestMemberWithSlowClockCatchesUpOnErasedValuesWithoutAQuorum(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute })
-	n.supervisorHost.Kill()
-	crashPeers(n.peers[3:])
+	n.SupervisorHost.Kill()
+	cluster.CrashPeers(n.Peers[3:])
 	n.putExpiring("short", time.Second)
-	n.RunFor(n.parameters.Timing.ListInterval)
+	n.RunFor(n.Parameters.Timing.ListInterval)
 	n.requireErased("short", true)
-	crashPeers(n.peers[2:3])
-	n.restartPeers(n.peers[3:])
-	n.peers[3].host.SetClockOffset(-clockError)
+	cluster.CrashPeers(n.Peers[2:3])
+	n.RestartPeers(n.Peers[3:])
+	n.Peers[3].Host.SetClockOffset(-clockError)
 	n.RunFor(30 * time.Second)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }

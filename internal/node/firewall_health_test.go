@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -22,14 +23,14 @@ func (h probeHost) Close() { h.Kill() }
 // addresses. While *filteredCount is positive, the firewalls of that many pass only the hosts that they have contacted, with ports mapped by getFlow.
 func startFirewalledGroup(t *testing.T, getFlow func(netip.AddrPort) netip.AddrPort) (n *testNetwork, filteredCount *int) {
 	n, filteredCount = startNetwork(t, 4, 4, 0), new(0)
-	n.supervisorHost.Kill()
-	n.supervisorHost = n.AddHost("supervisor", n.makeAddress(0))
-	n.supervisorDisk.SetEnv(n.supervisorHost)
-	supervisorStore, err := store.Open(n.supervisorDisk)
+	n.SupervisorHost.Kill()
+	n.SupervisorHost = n.AddHost("supervisor", n.MakeAddress(0))
+	n.SupervisorDisk.SetEnv(n.SupervisorHost)
+	supervisorStore, err := store.Open(n.SupervisorDisk)
 	require.NoError(t, err)
-	address := n.supervisorHost.Address()
-	n.supervisor, err = coordinator.New(coordinator.Options{
-		Env: n.supervisorHost, Network: n.parameters, Key: supervisorKey, Store: supervisorStore,
+	address := n.SupervisorHost.Address()
+	n.Supervisor, err = coordinator.New(coordinator.Options{
+		Env: n.SupervisorHost, Network: n.Parameters, Key: cluster.SupervisorKey, Store: supervisorStore,
 		OpenProbeSocket: func(receive func(netip.AddrPort, []byte)) (coordinator.ProbeSocket, error) {
 			address = netip.AddrPortFrom(address.Addr(), address.Port()+1)
 			host := n.AddHost("probe", address)
@@ -38,17 +39,17 @@ func startFirewalledGroup(t *testing.T, getFlow func(netip.AddrPort) netip.AddrP
 		},
 	})
 	require.NoError(t, err)
-	n.supervisorHost.SetReceiver(n.supervisor.Receive)
+	n.SupervisorHost.SetReceiver(n.Supervisor.Receive)
 	contacted := map[[2]netip.AddrPort]bool{}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		contacted[[2]netip.AddrPort{packet.From, getFlow(packet.To)}] = true
-		isFiltered := slices.ContainsFunc(n.peers[:*filteredCount], func(peer *testPeer) bool { return peer.host.Address() == packet.To })
+		isFiltered := slices.ContainsFunc(n.Peers[:*filteredCount], func(peer *testPeer) bool { return peer.Host.Address() == packet.To })
 		if !isFiltered || contacted[[2]netip.AddrPort{packet.To, getFlow(packet.From)}] {
 			n.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
 	// Within a lease, each member contacts the supervisor.
-	n.RunFor(n.parameters.Timing.Lease)
+	n.RunFor(n.Parameters.Timing.Lease)
 	return n, filteredCount
 }
 
@@ -59,7 +60,7 @@ func TestHealthShowsThatFirewallsKeepNewClientsOut(t *testing.T) {
 
 	*filteredCount = 4
 	n.RunFor(2 * time.Minute)
-	require.Error(t, n.get(buildName(0)).Err)
+	require.Error(t, n.Get(cluster.BuildName(0)).Err)
 	require.Equal(t, coordinator.HealthUnavailable, n.getFirstHealth())
 
 	*filteredCount = 0
@@ -71,7 +72,7 @@ func TestHealthShowsThatFirewallsPassOnlyKnownIPAddresses(t *testing.T) {
 	n, filteredCount := startFirewalledGroup(t, func(remote netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(remote.Addr(), 0) })
 	*filteredCount = 4
 	n.RunFor(2 * time.Minute)
-	require.Error(t, n.get(buildName(0)).Err)
+	require.Error(t, n.Get(cluster.BuildName(0)).Err)
 	knownbug.ExpectFailure(t, "health hides the outage", func(t require.TestingT) {
 		require.NotEqual(t, coordinator.HealthOK, n.getFirstHealth(), "health hides the outage")
 	})

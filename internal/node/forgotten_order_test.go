@@ -13,17 +13,17 @@ import (
 // The supervisor lets the members confirm a configuration whose proof is invalid, and that proof shows no recovery.
 func TestInvalidProofHidesNoRecoveryFromARestoredSupervisor(t *testing.T) {
 	r := startRivalRequests(t)
-	files := r.supervisorDisk.Snapshot()
+	files := r.SupervisorDisk.Snapshot()
 	colluder := r.recoverArbiterWithoutReservation()
 	recovered := colluder.Groups.Proofs()[0].Config()
-	r.supervisorDisk.Crash()
-	r.supervisorDisk.RestoreFiles(files)
+	r.SupervisorDisk.Crash()
+	r.SupervisorDisk.RestoreFiles(files)
 	// The former members answer, so the confirmation ends before an honest member announces its proof.
-	r.restartPeers(slices.DeleteFunc(r.listMembers(r.arbiter), func(peer *testPeer) bool { return peer.host.IsRunning() }))
-	r.restartSupervisor()
+	r.RestartPeers(slices.DeleteFunc(r.ListMembers(r.arbiter), func(peer *testPeer) bool { return peer.Host.IsRunning() }))
+	r.RestartSupervisor()
 	r.announceProof(colluder, &ring.Proof{Base: recovered})
 	r.RunFor(time.Minute)
-	require.Equal(t, recovered.Ref, r.supervisor.Proofs()[1].Config().Ref)
+	require.Equal(t, recovered.Ref, r.Supervisor.Proofs()[1].Config().Ref)
 	require.Nil(t, r.requestRival(colluder))
 	require.NotEmpty(t, colluder.Groups.Proofs()[0].Steps, "the arbiter has a countersignature")
 }

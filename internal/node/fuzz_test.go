@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // tagPlaceholder stands for the tag of the current configuration in a fuzzed message.
@@ -29,18 +30,18 @@ func FuzzHandlers(f *testing.F) {
 			return
 		}
 		n := startNetwork(t, 4, 4, 0)
-		config := n.waitUntilHealthy(time.Second)[0]
+		config := n.WaitUntilHealthy(time.Second)[0]
 		tag := message.NewTag(config.Hash())
 		m, err := message.Decode(bytes.ReplaceAll(data, tagPlaceholder, tag[:]))
 		if err != nil {
 			return
 		}
-		n.peers[0].Transport.Send(n.parameters.Supervisor, m)
+		n.Peers[0].Transport.Send(n.Parameters.Supervisor, m)
 		for slot := range config.Members {
-			n.peers[0].Transport.Send(config.Contact(slot), m)
+			n.Peers[0].Transport.Send(config.Contact(slot), m)
 		}
 		n.RunFor(10 * time.Second)
-		n.requireAllSaved()
+		n.RequireAllSaved()
 	})
 }
 
@@ -59,25 +60,25 @@ func FuzzRestoreState(f *testing.F) {
 			start := int(offset) % len(value)
 			s.SetState(name, slices.Concat(value[:start], patch, value[min(len(value), start+len(patch)):]))
 		}
-		peer := n.peers[0]
-		crashPeers(n.peers[:1])
-		peer.host = n.AddHost("patched peer", peer.host.Address())
-		peer.disk.SetEnv(peer.host)
-		peerStore, err := store.Open(peer.disk)
+		peer := n.Peers[0]
+		cluster.CrashPeers(n.Peers[:1])
+		peer.Host = n.AddHost("patched peer", peer.Host.Address())
+		peer.Disk.SetEnv(peer.Host)
+		peerStore, err := store.Open(peer.Disk)
 		require.NoError(t, err)
 		patchEntry(peerStore)
-		key := node.LoadKey(peerStore, peer.host.Random())
-		if started, err := node.New(node.Options{Env: peer.host, Network: n.parameters, Key: key, Store: peerStore}); err == nil {
-			peer.host.SetReceiver(started.Receive)
+		key := node.LoadKey(peerStore, peer.Host.Random())
+		if started, err := node.New(node.Options{Env: peer.Host, Network: n.Parameters, Key: key, Store: peerStore}); err == nil {
+			peer.Host.SetReceiver(started.Receive)
 		}
 
-		n.supervisorHost.Kill()
-		host := n.AddHost("patched supervisor", n.supervisorHost.Address())
-		n.supervisorDisk.SetEnv(host)
-		supervisorStore, err := store.Open(n.supervisorDisk)
+		n.SupervisorHost.Kill()
+		host := n.AddHost("patched supervisor", n.SupervisorHost.Address())
+		n.SupervisorDisk.SetEnv(host)
+		supervisorStore, err := store.Open(n.SupervisorDisk)
 		require.NoError(t, err)
 		patchEntry(supervisorStore)
-		if started, err := coordinator.New(coordinator.Options{Env: host, Network: n.parameters, Key: supervisorKey, Store: supervisorStore}); err == nil {
+		if started, err := coordinator.New(coordinator.Options{Env: host, Network: n.Parameters, Key: cluster.SupervisorKey, Store: supervisorStore}); err == nil {
 			host.SetReceiver(started.Receive)
 		}
 		n.RunFor(10 * time.Second)

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -29,28 +30,29 @@ func (n *testNetwork) addHiddenPeers(count int, isTranslated bool) {
 		}
 	})
 	for range count {
-		peer := &testPeer{index: len(n.peers), isLocalAddress: func(netip.Addr) bool { return !isTranslated }}
-		n.peers = append(n.peers, peer)
-		n.startPeer(peer)
-		isHidden[peer.host.Address()] = true
+		peer := n.NewPeer()
+		peer.IsLocalAddress = func(netip.Addr) bool { return !isTranslated }
+		n.Peers = append(n.Peers, peer)
+		n.StartPeer(peer)
+		isHidden[peer.Host.Address()] = true
 	}
 }
 
 func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
-	return slices.DeleteFunc(n.listMembers(config), func(peer *testPeer) bool { return !config.Reachable().Has(config.FindSlot(peer.key.ID())) })
+	return slices.DeleteFunc(n.ListMembers(config), func(peer *testPeer) bool { return !config.Reachable().Has(config.FindSlot(peer.Key.ID())) })
 }
 
 func TestRotationKeepsReachableMembers(t *testing.T) {
 	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, publicCount, 16, 0, shortenLists, disableResizes)
+			n := startNetwork(t, publicCount, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 			n.addHiddenPeers(40, true)
-			n.waitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
+			n.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 			for range 2 * ring.ListsPerTerm {
-				n.RunFor(n.parameters.Timing.ListInterval)
-				config := n.waitUntilHealthy(time.Minute)[0]
+				n.RunFor(n.Parameters.Timing.ListInterval)
+				config := n.WaitUntilHealthy(time.Minute)[0]
 				require.Equal(t, publicCount, config.Reachable().Count())
-				n.requireAllSaved()
+				n.RequireAllSaved()
 			}
 		})
 	}
@@ -58,58 +60,58 @@ func TestRotationKeepsReachableMembers(t *testing.T) {
 
 // Every peer has a mapping to the public peer and the supervisor, so only a dial-back from a new port shows its firewall.
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
-	n := startNetwork(t, 1, 16, 0, shortenLists, disableResizes)
+	n := startNetwork(t, 1, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.HasNewPorts = true
 	n.addHiddenPeers(40, false)
 	n.RunFor(20 * time.Minute)
-	config := n.supervisor.Proofs()[0].Config()
+	config := n.Supervisor.Proofs()[0].Config()
 	require.Equal(t, 16, config.Size(), "size of the group")
 	require.Equal(t, 1, config.Reachable().Count())
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }
 
 // replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
 func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
 	n.addHiddenPeers(40, true)
-	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})[0]
 	if !hasSupervisor {
-		n.supervisorHost.Kill()
+		n.SupervisorHost.Kill()
 	}
-	route := n.listMembers(config)[0].Router.Find(keyspace.Key{})
-	crashPeers(listReachableMembers(n, config))
-	n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool {
+	route := n.ListMembers(config)[0].Router.Find(keyspace.Key{})
+	cluster.CrashPeers(listReachableMembers(n, config))
+	n.WaitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool {
 		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
 	})
 	return route
 }
 
 func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
-	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.replaceReachableMembers(true)
-	n.requireAllSaved()
-	n.writeAll()
+	n.RequireAllSaved()
+	n.WriteAll()
 }
 
 // The group decides to replace its reachable members by peers behind NAT, as it does if the reports of skipped candidates are late.
 func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
-	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.addHiddenPeers(40, true)
-	n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+	n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})
-	n.supervisorHost.Kill()
+	n.SupervisorHost.Kill()
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
-	spares := slices.DeleteFunc(n.listSparePeers(config), func(peer *testPeer) bool { return peer.isLocalAddress == nil })
-	n.sendDecision(config, func(next *ring.Config) {
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	spares := slices.DeleteFunc(n.ListSparePeers(config), func(peer *testPeer) bool { return peer.IsLocalAddress == nil })
+	n.SendDecision(config, func(next *ring.Config) {
 		next.Members = slices.Clone(next.Members)
 		for slot := range config.Reachable().All() {
-			next.Members[slot] = ring.Member{ID: spares[slot].key.ID()}
+			next.Members[slot] = ring.Member{ID: spares[slot].Key.ID()}
 		}
 	})
-	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool {
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool {
 		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
 	})
 }
@@ -117,72 +119,72 @@ func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
 // requireAllSavedThrough reads all records through a client that starts with routes.
 func (n *testNetwork) requireAllSavedThrough(routes ...*ring.Proof) {
 	n.replaceClient(routes...)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }
 
 func (n *testNetwork) replaceClient(routes ...*ring.Proof) {
-	host := n.AddHost("late client", n.makeAddress(10001))
-	client, err := node.New(node.Options{Env: host, Network: n.parameters, Key: identity.NewKey(identity.Seed{5}), Routes: routes})
-	require.NoError(n.t, err)
+	host := n.AddHost("late client", n.MakeAddress(10001))
+	client, err := node.New(node.Options{Env: host, Network: n.Parameters, Key: identity.NewKey(identity.Seed{5}), Routes: routes})
+	require.NoError(n.T, err)
 	host.SetReceiver(client.Receive)
-	n.client = client
+	n.Client = client
 }
 
 // The bootstrap peer holds no slot, and knows only the route whose reachable members have left.
 func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
-	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
-	n.parameters.Bootstrap = []ring.Contact{{Address: n.makeAddress(2 + len(n.peers))}}
-	n.addPeers(1)
-	n.peers[8].SetClientOnly(true)
-	crashPeers(n.peers[:8])
-	n.restartPeers(n.peers[:8])
+	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
+	n.Parameters.Bootstrap = []ring.Contact{{Address: n.MakeAddress(2 + len(n.Peers))}}
+	n.AddPeers(1)
+	n.Peers[8].SetClientOnly(true)
+	cluster.CrashPeers(n.Peers[:8])
+	n.RestartPeers(n.Peers[:8])
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Second)
 	n.requireAllSavedThrough(route)
 	n.requireAllSavedThrough()
-	n.writeAll()
+	n.WriteAll()
 }
 
 // The route names no running peer that the client can reach, and there is no bootstrap peer.
 func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *testing.T) {
-	n := startNetwork(t, 8, 16, 0, shortenLists, disableResizes)
+	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Minute)
 	n.replaceClient(route)
 	n.expectUnreadable()
-	n.restartSupervisor()
+	n.RestartSupervisor()
 	n.RunFor(time.Minute)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }
 
 // There is no bootstrap peer, so only the other group can name the successor.
 func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T) {
-	n := startNetwork(t, 24, 16, 1, shortenLists, disableResizes)
+	n := startNetwork(t, 24, 16, 1, cluster.ShortenLists, cluster.DisableResizes)
 	n.addHiddenPeers(100, true)
-	configs := n.waitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
+	configs := n.WaitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Reachable().Count() < configs[0].FaultLimit() && configs[1].Reachable().Count() > 0 &&
-			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.key.ID()) >= 0 })
+			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.Key.ID()) >= 0 })
 	})
-	routes := n.supervisor.Proofs()
-	n.supervisorHost.Kill()
-	crashPeers(listReachableMembers(n, configs[0]))
-	n.waitUntilHealthy(5*time.Minute, func(next []*ring.Config) bool { return next[0].Epoch > configs[0].Epoch && next[0].Reachable() != 0 })
+	routes := n.Supervisor.Proofs()
+	n.SupervisorHost.Kill()
+	cluster.CrashPeers(listReachableMembers(n, configs[0]))
+	n.WaitUntilHealthy(5*time.Minute, func(next []*ring.Config) bool { return next[0].Epoch > configs[0].Epoch && next[0].Reachable() != 0 })
 	n.RunFor(10 * time.Second)
 	n.requireAllSavedThrough(routes...)
 }
 
 func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {
-	n := startNetwork(t, 4, 16, 0, shortenLists, disableResizes)
+	n := startNetwork(t, 4, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.addHiddenPeers(26, true)
-	config := n.waitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
+	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() == 3
 	})[0]
-	n.supervisorHost.Kill()
+	n.SupervisorHost.Kill()
 	kept := listReachableMembers(n, config)[:2]
-	crashPeers(slices.DeleteFunc(slices.Clone(n.peers[:4]), func(peer *testPeer) bool { return slices.Contains(kept, peer) }))
+	cluster.CrashPeers(slices.DeleteFunc(slices.Clone(n.Peers[:4]), func(peer *testPeer) bool { return slices.Contains(kept, peer) }))
 	for range 3 {
-		members := n.listMembers(n.waitUntilHealthy(2 * time.Minute)[0])
-		crashPeers(slices.DeleteFunc(members, func(peer *testPeer) bool { return slices.Contains(kept, peer) })[:2])
+		members := n.ListMembers(n.WaitUntilHealthy(2 * time.Minute)[0])
+		cluster.CrashPeers(slices.DeleteFunc(members, func(peer *testPeer) bool { return slices.Contains(kept, peer) })[:2])
 	}
-	n.waitUntilHealthy(2 * time.Minute)
+	n.WaitUntilHealthy(2 * time.Minute)
 }

@@ -9,36 +9,37 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // requireReadOnly expects the only group that runs to serve the saved records, and to refuse a write.
 func (n *testNetwork) requireReadOnly() {
-	n.t.Helper()
+	n.T.Helper()
 	n.RunFor(2 * time.Minute)
-	n.client.Router.Add(ring.Countersign(supervisorKey, n.waitUntilHealthy(5 * time.Minute)[0]))
-	n.requireAllSaved()
-	require.Error(n.t, n.put(buildName(0)), "the old group has saved a write")
+	n.Client.Router.Add(ring.Countersign(cluster.SupervisorKey, n.WaitUntilHealthy(5 * time.Minute)[0]))
+	n.RequireAllSaved()
+	require.Error(n.T, n.Put(cluster.BuildName(0)), "the old group has saved a write")
 }
 
 // Such a newcomer has restarted since its invitation, or its learner has expired.
 func TestNewcomersWithoutAnInvitationDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
 	n.reopenWithout(0, interruptions["pause"])
 	n.RunFor(time.Minute)
-	n.addPeers(3)
-	n.moveSlots(n.waitUntilHealthy(time.Minute)[0], n.peers[14:])
+	n.AddPeers(3)
+	n.moveSlots(n.WaitUntilHealthy(time.Minute)[0], n.Peers[14:])
 	n.requireReadOnly()
 }
 
 func TestMembersThatMissTwoEpochsDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, disableResizes, disableRotation)
+	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
 	n.reopenWithout(0, interruptions["pause"])
-	for _, lateMembers := range [][]*testPeer{n.peers[:2], n.peers[2:4]} {
+	for _, lateMembers := range [][]*testPeer{n.Peers[:2], n.Peers[2:4]} {
 		n.RunFor(time.Minute)
-		config := n.waitUntilHealthy(time.Minute)[0]
+		config := n.WaitUntilHealthy(time.Minute)[0]
 		resume := interruptions["restart"](n, lateMembers)
 		for range 2 {
-			config = n.sendDecision(config)
+			config = n.SendDecision(config)
 			n.RunFor(40 * time.Second)
 		}
 		resume()
@@ -47,15 +48,15 @@ func TestMembersThatMissTwoEpochsDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) 
 }
 
 func TestLearnersThatWereSuspendedDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, disableResizes)
+	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
 	var learners []*testPeer
 	var config *ring.Config
 	n.reopenWithout(6, func(n *testNetwork, peers []*testPeer) func() {
-		config = n.waitUntilHealthy(time.Minute)[0]
-		learners = n.listSparePeers(config)[:3]
-		for _, member := range n.listMembers(config) {
+		config = n.WaitUntilHealthy(time.Minute)[0]
+		learners = n.ListSparePeers(config)[:3]
+		for _, member := range n.ListMembers(config) {
 			for _, learner := range learners {
-				contact := ring.Contact{ID: learner.key.ID(), Address: learner.host.Address()}
+				contact := ring.Contact{ID: learner.Key.ID(), Address: learner.Host.Address()}
 				member.Transport.Send(contact, &message.Invitation{Tag: message.NewTag(config.Hash())})
 			}
 		}
@@ -69,15 +70,15 @@ func TestLearnersThatWereSuspendedDoNotEndTheWaitOfAReplacedQuorum(t *testing.T)
 func TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 2*time.Hour)
-	members := n.listMembers(n.client.Router.Routes()[0].Config())
-	n.supervisorHost.Kill()
+	members := n.ListMembers(n.Client.Router.Routes()[0].Config())
+	n.SupervisorHost.Kill()
 	resume := interruptions["isolation"](n, members)
 	n.RunFor(5 * time.Minute)
 	resume()
 	n.RunFor(time.Minute)
-	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).votesPartially))
-	n.requireAllSaved()
-	require.Error(t, n.put(buildName(0)), "the group has saved a write, although its range may have been reopened")
-	n.restartSupervisor()
+	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).VotesPartially))
+	n.RequireAllSaved()
+	require.Error(t, n.Put(cluster.BuildName(0)), "the group has saved a write, although its range may have been reopened")
+	n.RestartSupervisor()
 	n.writeWhenWritable(time.Minute)
 }

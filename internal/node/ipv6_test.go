@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
+
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 func TestNetworkWorksOnIPv6(t *testing.T) {
-	n := startNetworkAt(t, func(index int) netip.AddrPort {
+	makeAddress := func(index int) netip.AddrPort {
 		return netip.MustParseAddrPort(fmt.Sprintf("[2001:%x::1]:4000", 0x1000+index))
-	}, 12, 8, 0)
-	n.requireAllSaved()
+	}
+	n := cluster.Start(t, cluster.Options{PeerCount: 12, GroupSize: 8, MakeAddress: makeAddress})
+	n.RequireAllSaved()
 }

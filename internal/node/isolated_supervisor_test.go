@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -17,9 +18,9 @@ import (
 func isolateSupervisor(t *testing.T, reachedCount int) (n *testNetwork, reached []*testPeer) {
 	n = startNetwork(t, 22, 10, 0, shortenLeases, func(timing *ring.Timing) { timing.ListInterval = 10 * time.Minute })
 	n.RunFor(time.Minute)
-	reached = n.listMembers(n.waitUntilHealthy(time.Minute)[0])[:reachedCount]
-	isReached, supervisor := collectAddresses(reached), n.supervisorHost.Address()
-	n.dropPackets(func(from, to netip.AddrPort) bool {
+	reached = n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[:reachedCount]
+	isReached, supervisor := cluster.CollectAddresses(reached), n.SupervisorHost.Address()
+	n.DropPackets(func(from, to netip.AddrPort) bool {
 		return from == supervisor && !isReached[to] || to == supervisor && !isReached[from]
 	})
 	return n, reached
@@ -29,12 +30,12 @@ func isolateSupervisor(t *testing.T, reachedCount int) (n *testNetwork, reached 
 func (n *testNetwork) requireReplacements(spared []*testPeer) {
 	n.RunFor(20 * time.Minute)
 	for range 4 {
-		members := n.listMembers(n.waitUntilHealthy(time.Minute)[0])
+		members := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])
 		index := slices.IndexFunc(members, func(member *testPeer) bool { return !slices.Contains(spared, member) })
-		crashPeers([]*testPeer{members[max(0, index)]})
-		require.Equal(n.t, 10, n.waitUntilHealthy(20 * time.Minute)[0].Size(), "the group has shrunk")
+		cluster.CrashPeers([]*testPeer{members[max(0, index)]})
+		require.Equal(n.T, 10, n.WaitUntilHealthy(20 * time.Minute)[0].Size(), "the group has shrunk")
 	}
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }
 
 func TestSupervisorThatReachesFewMembersDoesNotShrinkTheirGroup(t *testing.T) {
@@ -61,10 +62,10 @@ func TestRestartsBesideAnIsolatedSupervisorDoNotShrinkTheGroup(t *testing.T) {
 		restart      func(n *testNetwork, reached []*testPeer)
 	}{
 		"reached members": {4, func(n *testNetwork, reached []*testPeer) {
-			crashPeers(reached[:3])
-			n.restartPeers(reached[:3])
+			cluster.CrashPeers(reached[:3])
+			n.RestartPeers(reached[:3])
 		}},
-		"supervisor, after a list without spare peers": {10, func(n *testNetwork, _ []*testPeer) { n.restartSupervisor() }},
+		"supervisor, after a list without spare peers": {10, func(n *testNetwork, _ []*testPeer) { n.RestartSupervisor() }},
 		"supervisor, from its key":                     {7, func(n *testNetwork, _ []*testPeer) { n.restoreSupervisorFromKey() }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,71 +78,71 @@ func TestRestartsBesideAnIsolatedSupervisorDoNotShrinkTheGroup(t *testing.T) {
 }
 
 func TestGroupShrinksOnceItsFormerCandidatesHaveLeft(t *testing.T) {
-	n := startNetwork(t, 90, 16, 0, shortenLeases, disableResizes)
+	n := startNetwork(t, 90, 16, 0, shortenLeases, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
-	members := n.listMembers(config)
-	crashPeers(append(n.listSparePeers(config), members[0]))
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members := n.ListMembers(config)
+	cluster.CrashPeers(append(n.ListSparePeers(config), members[0]))
 	var newcomerCount int
 	n.inspectProvenConfigs(3*time.Minute, func(proven *ring.Config) {
-		newcomerCount += proven.Size() - countMembers(proven, members)
+		newcomerCount += proven.Size() - cluster.CountMembers(proven, members)
 	})
 	require.Zero(t, newcomerCount, "a departed candidate has received a slot")
-	require.Equal(t, 15, n.waitUntilHealthy(time.Second)[0].Size())
+	require.Equal(t, 15, n.WaitUntilHealthy(time.Second)[0].Size())
 
 	// The next list names none of them again.
-	n.stopPeers(members[1:2])
-	require.Equal(t, 14, n.waitUntilHealthy(time.Minute)[0].Size())
-	n.serveFor(time.Second)
+	n.StopPeers(members[1:2])
+	require.Equal(t, 14, n.WaitUntilHealthy(time.Minute)[0].Size())
+	n.ServeFor(time.Second)
 }
 
 func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
-	n := startNetwork(t, 110, 16, 0, disableResizes)
+	n := startNetwork(t, 110, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	n.supervisorHost.Kill()
-	config := n.waitUntilHealthy(time.Minute)[0]
-	spares := n.listSparePeers(config)
+	n.SupervisorHost.Kill()
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	spares := n.ListSparePeers(config)
 	departed := spares[:len(spares)-1]
-	crashPeers(departed)
-	n.sendList(config, ring.ResizeNone, spares)
+	cluster.CrashPeers(departed)
+	n.SendList(config, ring.ResizeNone, spares)
 	n.inspectProvenConfigs(10*time.Minute, func(proven *ring.Config) {
-		require.Zero(t, countMembers(proven, departed), "a departed candidate has received a slot")
+		require.Zero(t, cluster.CountMembers(proven, departed), "a departed candidate has received a slot")
 	})
-	require.Equal(t, 1, countMembers(n.waitUntilHealthy(time.Second)[0], spares))
+	require.Equal(t, 1, cluster.CountMembers(n.WaitUntilHealthy(time.Second)[0], spares))
 }
 
 // These are campaign seeds 53915 and 54155. The supervisor lists a bridge and the six peers of its side, which the other six members do not reach.
 func TestListFromAnotherSideOfAPartitionDoesNotShrinkTheGroup(t *testing.T) {
-	n := startNetwork(t, 13, 10, 0, shortenLeases, disableResizes)
+	n := startNetwork(t, 13, 10, 0, shortenLeases, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
-	members, spares := n.listMembers(config), n.listSparePeers(config)
-	isListed, bridge := collectAddresses(slices.Concat(members[:3], spares)), members[3].host.Address()
-	isListed[n.supervisorHost.Address()] = true
-	n.dropPackets(func(from, to netip.AddrPort) bool {
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members, spares := n.ListMembers(config), n.ListSparePeers(config)
+	isListed, bridge := cluster.CollectAddresses(slices.Concat(members[:3], spares)), members[3].Host.Address()
+	isListed[n.SupervisorHost.Address()] = true
+	n.DropPackets(func(from, to netip.AddrPort) bool {
 		return isListed[from] != isListed[to] && from != bridge && to != bridge
 	})
 	n.inspectProvenConfigs(20*time.Minute, func(proven *ring.Config) { require.Equal(t, 10, proven.Size(), "size of %s", proven.Ref) })
-	n.endPartition()
-	n.waitUntilHealthy(5 * time.Minute)
-	n.serveFor(time.Second)
+	n.EndPartition()
+	n.WaitUntilHealthy(5 * time.Minute)
+	n.ServeFor(time.Second)
 }
 
 // This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
 func TestKnownBugPartitionThatHidesAllOtherPeersShrinksAGroupBelowItsColluders(t *testing.T) {
-	n := startNetwork(t, 10, 7, 0, shortenLeases, disableResizes)
+	n := startNetwork(t, 10, 7, 0, shortenLeases, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
-	members := n.listMembers(config)
-	colluders, isCutOff := members[1:3], collectAddresses(append(n.listSparePeers(config), members[0]))
-	n.dropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members := n.ListMembers(config)
+	colluders, isCutOff := members[1:3], cluster.CollectAddresses(append(n.ListSparePeers(config), members[0]))
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
 	n.RunFor(20 * time.Minute)
 	config = members[1].Groups.Proofs()[0].Config()
 	knownbug.ExpectFailure(t, "colluders among 6 members", func(t require.TestingT) {
-		require.LessOrEqual(t, countMembers(config, colluders), config.FaultLimit(), "colluders among %d members", config.Size())
+		require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.FaultLimit(), "colluders among %d members", config.Size())
 	})
-	n.writeAll()
-	n.endPartition()
-	n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
-	n.requireAllSaved()
+	n.WriteAll()
+	n.EndPartition()
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.RequireAllSaved()
 }

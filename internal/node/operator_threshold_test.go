@@ -11,26 +11,27 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // stallResizingHandoff stalls the handoff of a single group of size to a successor of successorSize, and crashes all but the first
 // survivorCount of its members. The supervisor knows the successor, and orders nothing by itself because it was restored.
 func stallResizingHandoff(t *testing.T, size, successorSize, survivorCount int) *testNetwork {
-	n := startNetwork(t, 24, size, 0, disableResizes, shortenLeases)
+	n := startNetwork(t, 24, size, 0, cluster.DisableResizes, shortenLeases)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Second)[0]
-	members := n.listMembers(config)
-	n.supervisorHost.Kill()
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members := n.ListMembers(config)
+	n.SupervisorHost.Kill()
 	n.withholdStatements(ring.ClaimRetire)
-	next := n.sendDecision(config, func(next *ring.Config) {
-		next.Members = toMembers(slices.Concat(members, n.listSparePeers(config))[:successorSize])
+	next := n.SendDecision(config, func(next *ring.Config) {
+		next.Members = cluster.ToMembers(slices.Concat(members, n.ListSparePeers(config))[:successorSize])
 	})
 	n.RunFor(10 * time.Second)
-	crashPeers(members[survivorCount:])
+	cluster.CrashPeers(members[survivorCount:])
 	n.restoreSupervisorFromKey()
-	members[0].Transport.Send(n.parameters.Supervisor, &message.Announcement{Proof: ring.Countersign(supervisorKey, next)})
+	members[0].Transport.Send(n.Parameters.Supervisor, &message.Announcement{Proof: ring.Countersign(cluster.SupervisorKey, next)})
 	n.RunFor(5 * time.Minute)
-	require.Equal(t, next.Ref, n.supervisor.Status().Groups[0].Ref)
+	require.Equal(t, next.Ref, n.Supervisor.Status().Groups[0].Ref)
 	return n
 }
 
@@ -38,9 +39,9 @@ func stallResizingHandoff(t *testing.T, size, successorSize, survivorCount int) 
 func TestOperatorRecoversAMajorityWhoseSuccessorIsLarger(t *testing.T) {
 	n := stallResizingHandoff(t, 7, 10, 4)
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 0))
-	n.isWithheld, n.isCallDropped = nil, nil
-	require.EqualValues(t, 1, n.waitUntilHealthy(2 * time.Minute)[0].Generation)
-	n.serveFor(time.Second)
+	n.IsWithheld, n.IsCallDropped = nil, nil
+	require.EqualValues(t, 1, n.WaitUntilHealthy(2 * time.Minute)[0].Generation)
+	n.ServeFor(time.Second)
 }
 
 func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
@@ -48,34 +49,34 @@ func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
 	require.ErrorContains(t, n.recoverRange(keyspace.Prefix{}, 0), "pass --promises 5")
 	require.ErrorIs(t, n.recoverRange(keyspace.Prefix{}, 3), coordinator.ErrPromiseCount)
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 5))
-	n.isWithheld, n.isCallDropped = nil, nil
-	require.EqualValues(t, 1, n.waitUntilHealthy(2 * time.Minute)[0].Generation)
-	n.serveFor(time.Second)
+	n.IsWithheld, n.IsCallDropped = nil, nil
+	require.EqualValues(t, 1, n.WaitUntilHealthy(2 * time.Minute)[0].Generation)
+	n.ServeFor(time.Second)
 }
 
 // The supervisor probes only the successor, of which five are a majority.
 func TestStatusCountsThePredecessorOfAStalledHandoff(t *testing.T) {
-	advice := stallResizingHandoff(t, 10, 7, 5).supervisor.Status().Groups[0].NextStep
+	advice := stallResizingHandoff(t, 10, 7, 5).Supervisor.Status().Groups[0].NextStep
 	require.Contains(t, advice, "--promises 5")
 }
 
 // Three of 7 members are left, and 5 of the 12 in their successor, which needs at least 4.
 func TestFewestPromisesApplyToALargerSuccessorToo(t *testing.T) {
 	n := stallResizingHandoff(t, 7, 12, 3)
-	newcomers := slices.DeleteFunc(n.listMembers(n.supervisor.Proofs()[0].Config()), func(peer *testPeer) bool { return len(peer.Groups.Proofs()) > 1 })
-	crashPeers(newcomers[:3])
+	newcomers := slices.DeleteFunc(n.ListMembers(n.Supervisor.Proofs()[0].Config()), func(peer *testPeer) bool { return len(peer.Groups.Proofs()) > 1 })
+	cluster.CrashPeers(newcomers[:3])
 	n.RunFor(3 * time.Minute)
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 3))
-	n.isWithheld, n.isCallDropped = nil, nil
-	require.EqualValues(t, 1, n.waitUntilHealthy(5 * time.Minute)[0].Generation)
-	n.requireAllSaved()
+	n.IsWithheld, n.IsCallDropped = nil, nil
+	require.EqualValues(t, 1, n.WaitUntilHealthy(5 * time.Minute)[0].Generation)
+	n.RequireAllSaved()
 }
 
 func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *testing.T) {
 	n := stallResizingHandoff(t, 10, 7, 4)
 	reopen := func() (err error) {
 		isDone := false
-		n.supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, result error) { err, isDone = result, true })
+		n.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, result error) { err, isDone = result, true })
 		require.True(t, n.RunUntil(time.Minute, func() bool { return isDone }))
 		return err
 	}
@@ -87,16 +88,16 @@ func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *test
 
 // The recovered group has five slots, for which both orders have the same threshold.
 func TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup(t *testing.T) {
-	n := startNetwork(t, 10, 10, 0, disableResizes, shortenLeases)
+	n := startNetwork(t, 10, 10, 0, cluster.DisableResizes, shortenLeases)
 	n.RunFor(time.Minute)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
-	crashPeers(members[5:])
+	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
+	cluster.CrashPeers(members[5:])
 	n.RunFor(5 * time.Minute)
-	crashPeers(members[4:5])
+	cluster.CrashPeers(members[4:5])
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 5))
 	n.RunFor(time.Minute)
 	require.False(t, slices.ContainsFunc(members[:4], func(peer *testPeer) bool { return peer.Groups.Proofs()[0].Config().Generation > 0 }))
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 4))
 	n.RunFor(2 * time.Minute)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }

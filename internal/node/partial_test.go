@@ -9,18 +9,14 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
-
-func (p *testPeer) votesPartially() bool {
-	membership, found := p.Groups.SelectMembership(deriveKey(buildName(0)), ring.Ref{})
-	return found && membership.IsPartial
-}
 
 // delayCopies holds back the requests of peers for records until duration has passed.
 func (n *testNetwork) delayCopies(peers []*testPeer, duration time.Duration) {
 	resumeAt := n.Now() + duration
-	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
 		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(peers, peer) {
 			return max(resumeAt-n.Now(), 0)
 		}
@@ -30,113 +26,113 @@ func (n *testNetwork) delayCopies(peers []*testPeer, duration time.Duration) {
 
 // recoverWithoutCopies crashes 7 of 16 members of a large range, and runs for a minute in which no copy ends.
 func recoverWithoutCopies(t *testing.T) (n *testNetwork, newcomers []*testPeer) {
-	n = startNetwork(t, 40, 16, 0, disableResizes)
-	config := n.waitUntilHealthy(time.Second)[0]
-	members, spares := n.listMembers(config), n.listSparePeers(config)
-	n.storeRecords(members, 1700, 4000)
+	n = startNetwork(t, 40, 16, 0, cluster.DisableResizes)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(config), n.ListSparePeers(config)
+	n.StoreRecords(members, 1700, 4000)
 	// Most real candidates have restarted at some time.
-	crashPeers(spares)
-	n.restartPeers(spares)
+	cluster.CrashPeers(spares)
+	n.RestartPeers(spares)
 	n.RunFor(time.Minute)
 	n.delayCopies(spares, 80*time.Second)
-	crashPeers(members[:7])
+	cluster.CrashPeers(members[:7])
 	n.RunFor(time.Minute)
-	newcomers = slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.votesPartially() })
-	n.serveFor(time.Second)
+	newcomers = slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.VotesPartially() })
+	n.ServeFor(time.Second)
 	require.Len(t, newcomers, 7)
 	return n, newcomers
 }
 
 func TestRecoveredRangeServesBeforeAnyCopyEnds(t *testing.T) {
 	n, _ := recoverWithoutCopies(t)
-	n.requireAllSaved()
-	n.waitUntilHealthy(5 * time.Minute)
-	n.requireAllSaved()
+	n.RequireAllSaved()
+	n.WaitUntilHealthy(5 * time.Minute)
+	n.RequireAllSaved()
 }
 
 func TestNextRecoveryKeepsPartiallyAcknowledgedWrites(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
-	generation := n.findMaxGeneration()
-	crashPeers(newcomers)
-	require.Greater(t, n.waitUntilHealthy(10 * time.Minute)[0].Generation, generation)
-	n.requireAllSaved()
+	generation := n.FindMaxGeneration()
+	cluster.CrashPeers(newcomers)
+	require.Greater(t, n.WaitUntilHealthy(10 * time.Minute)[0].Generation, generation)
+	n.RequireAllSaved()
 }
 
 func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
 	restarted := newcomers[:2]
 	restoreFiles := backUpPeers(restarted[:1])
-	n.writeAll()
-	crashPeers(restarted)
+	n.WriteAll()
+	cluster.CrashPeers(restarted)
 	restoreFiles()
-	n.restartPeers(restarted)
-	require.False(t, n.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(restarted, (*testPeer).votesPartially) }))
-	n.requireAllSaved()
+	n.RestartPeers(restarted)
+	require.False(t, n.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(restarted, (*testPeer).VotesPartially) }))
+	n.RequireAllSaved()
 }
 
 // One survivor has missed the latest writes, so it must fetch those from the others.
 func TestRestartedSurvivorsCatchUpFromPartialVoters(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 10*time.Minute)
-	survivors := slices.DeleteFunc(n.listMembers(n.client.Router.Routes()[0].Config()), (*testPeer).votesPartially)
+	survivors := slices.DeleteFunc(n.ListMembers(n.Client.Router.Routes()[0].Config()), (*testPeer).VotesPartially)
 	restarted := survivors[:5]
-	crashPeers(restarted[:1])
-	n.writeAll()
-	crashPeers(restarted[1:])
-	n.restartPeers(restarted)
+	cluster.CrashPeers(restarted[:1])
+	n.WriteAll()
+	cluster.CrashPeers(restarted[1:])
+	n.RestartPeers(restarted)
 	isCatchingUp := func(peer *testPeer) bool {
-		_, isVoting := peer.Groups.SelectMembership(deriveKey(buildName(0)), ring.Ref{})
+		_, isVoting := peer.Groups.SelectMembership(cluster.DeriveKey(cluster.BuildName(0)), ring.Ref{})
 		return !isVoting
 	}
 	require.True(t, n.RunUntil(30*time.Second, func() bool { return !slices.ContainsFunc(restarted, isCatchingUp) }))
-	for name, value := range n.saved {
-		stored, err := restarted[0].Groups.Store().Get(deriveKey(name))
+	for name, value := range n.Saved {
+		stored, err := restarted[0].Groups.Store().Get(cluster.DeriveKey(name))
 		require.NoError(t, err)
 		require.Equal(t, value, string(stored.Value))
 	}
-	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).votesPartially))
-	n.requireAllSaved()
+	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).VotesPartially))
+	n.RequireAllSaved()
 }
 
 // A restarted newcomer may have lost acknowledgements, and gets them back only with its copy.
 func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 2*time.Minute)
-	crashPeers(newcomers)
-	n.restartPeers(newcomers)
-	expectSlowRead(t, n.measureRead(n.client, 10*time.Minute))
+	cluster.CrashPeers(newcomers)
+	n.RestartPeers(newcomers)
+	expectSlowRead(t, n.measureRead(n.Client, 10*time.Minute))
 }
 
 // Five survivors and seven newcomers keep running, but only complete voters end the wait of a restarted member.
 func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsTheirWait(t *testing.T) {
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 10*time.Minute)
-	n.supervisorHost.Kill()
-	survivors := slices.DeleteFunc(n.listMembers(n.client.Router.Routes()[0].Config()), (*testPeer).votesPartially)
-	crashPeers(survivors[:4])
-	n.restartPeers(survivors[:4])
+	n.SupervisorHost.Kill()
+	survivors := slices.DeleteFunc(n.ListMembers(n.Client.Router.Routes()[0].Config()), (*testPeer).VotesPartially)
+	cluster.CrashPeers(survivors[:4])
+	n.RestartPeers(survivors[:4])
 	n.RunFor(30 * time.Second)
-	n.requireAllSaved()
-	err := n.put("new")
+	n.RequireAllSaved()
+	err := n.Put("new")
 	knownbug.ExpectFailure(t, "usable votes", func(t require.TestingT) { require.NoError(t, err) })
-	n.restartSupervisor()
+	n.RestartSupervisor()
 	n.RunFor(30 * time.Second)
-	n.writeAll()
+	n.WriteAll()
 }
 
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.
 func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
-	n := startNetwork(t, 32, 16, 0, disableResizes, disableRotation)
-	config := n.waitUntilHealthy(time.Second)[0]
-	members, spares := n.listMembers(config), n.listSparePeers(config)
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes, cluster.DisableRotation)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(config), n.ListSparePeers(config)
 	n.RunFor(time.Minute)
 	n.delayCopies(spares, 3*time.Minute)
-	crashPeers(members[:1])
-	require.True(t, n.RunUntil(3*time.Minute, func() bool { return slices.ContainsFunc(spares, (*testPeer).votesPartially) }))
-	crashPeers(members[1:6])
-	n.writeAll()
-	n.requireAllSaved()
-	require.True(t, slices.ContainsFunc(spares, (*testPeer).votesPartially))
-	n.waitUntilHealthy(5 * time.Minute)
-	n.requireAllSaved()
+	cluster.CrashPeers(members[:1])
+	require.True(t, n.RunUntil(3*time.Minute, func() bool { return slices.ContainsFunc(spares, (*testPeer).VotesPartially) }))
+	cluster.CrashPeers(members[1:6])
+	n.WriteAll()
+	n.RequireAllSaved()
+	require.True(t, slices.ContainsFunc(spares, (*testPeer).VotesPartially))
+	n.WaitUntilHealthy(5 * time.Minute)
+	n.RequireAllSaved()
 }

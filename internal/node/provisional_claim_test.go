@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer(t *testing.T) {
 	r := startRelayedGroup(t, true)
 	listClaimants := func() []*testPeer {
-		return slices.DeleteFunc(slices.Clone(r.peers[:4]), func(peer *testPeer) bool { return !peer.Status().Contact.IsReachable() })
+		return slices.DeleteFunc(slices.Clone(r.Peers[:4]), func(peer *testPeer) bool { return !peer.Status().Contact.IsReachable() })
 	}
 	claimants := listClaimants()
 	require.NotEmpty(t, claimants)
@@ -25,22 +26,22 @@ func TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer(t *testing.T) {
 		require.True(t, r.RunUntil(15*time.Second, func() bool { return peer.Status().Contact.IsReachable() }))
 	}
 
-	r.addPeers(1)
-	require.True(t, r.RunUntil(r.parameters.Timing.Lease, func() bool { return !claimants[0].Status().Contact.IsReachable() }))
+	r.AddPeers(1)
+	require.True(t, r.RunUntil(r.Parameters.Timing.Lease, func() bool { return !claimants[0].Status().Contact.IsReachable() }))
 	r.RunFor(5 * time.Minute)
-	r.requireAllSavedThrough(r.supervisor.Proofs()...)
+	r.requireAllSavedThrough(r.Supervisor.Proofs()...)
 }
 
 func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 	r := startRecording(startNetwork(t, 12, 4, 0))
-	r.firewalled[r.makeAddress(2+len(r.peers))] = true
-	r.addPeers(1)
-	firewalled := r.peers[12]
+	r.firewalled[r.MakeAddress(2+len(r.Peers))] = true
+	r.AddPeers(1)
+	firewalled := r.Peers[12]
 	r.restartPeer(firewalled)
 	r.RunFor(time.Minute)
 	require.NotEmpty(t, firewalled.Status().Contact.Relays)
 	require.Empty(t, firewalled.Groups.Proofs())
-	crashPeers(r.peers[:12])
+	cluster.CrashPeers(r.Peers[:12])
 	require.True(t, r.RunUntil(5*time.Minute, func() bool { return len(firewalled.Status().Contact.Relays) == 0 }))
 	r.RunFor(time.Second)
 	r.restartPeer(firewalled)
@@ -49,12 +50,12 @@ func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 
 // Two withdrawn addresses wait for the batch interval of a minute.
 func TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn(t *testing.T) {
-	r := startRecording(startNetwork(t, 12, 7, 0, disableResizes))
+	r := startRecording(startNetwork(t, 12, 7, 0, cluster.DisableResizes))
 	r.HasNewPorts = true
-	getConfig := func() *ring.Config { return r.supervisor.Proofs()[0].Config() }
+	getConfig := func() *ring.Config { return r.Supervisor.Proofs()[0].Config() }
 	hidePeers := func(peers []*testPeer, timeout time.Duration) bool {
 		for _, peer := range peers {
-			r.firewalled[peer.host.Address()] = true
+			r.firewalled[peer.Host.Address()] = true
 			r.restartPeer(peer)
 		}
 		return r.RunUntil(timeout, func() bool {

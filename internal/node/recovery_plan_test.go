@@ -10,14 +10,15 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // inspectProvenConfigs runs for duration, and passes each configuration that a running peer holds to inspect.
 func (n *testNetwork) inspectProvenConfigs(duration time.Duration, inspect func(*ring.Config)) {
 	for deadline := n.Now() + duration; n.Now() < deadline; n.RunFor(time.Second) {
-		for _, peer := range n.peers {
+		for _, peer := range n.Peers {
 			for _, status := range peer.Groups.Statuses() {
-				if peer.host.IsRunning() {
+				if peer.Host.IsRunning() {
 					inspect(status.Config)
 				}
 			}
@@ -25,23 +26,17 @@ func (n *testNetwork) inspectProvenConfigs(duration time.Duration, inspect func(
 	}
 }
 
-func countMembers(config *ring.Config, peers []*testPeer) int {
-	return len(slices.DeleteFunc(slices.Clone(peers), func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) < 0 }))
-}
-
-func (n *testNetwork) endPartition() { n.dropPackets(func(_, _ netip.AddrPort) bool { return false }) }
-
 func TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges(t *testing.T) {
 	n := startNetwork(t, 24, 24, 0)
 	n.RunFor(time.Minute)
-	isLeft, isRight := collectAddresses(n.peers[:11]), collectAddresses(n.peers[13:])
-	n.dropPackets(func(from, to netip.AddrPort) bool { return isLeft[from] && isRight[to] || isRight[from] && isLeft[to] })
+	isLeft, isRight := cluster.CollectAddresses(n.Peers[:11]), cluster.CollectAddresses(n.Peers[13:])
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isLeft[from] && isRight[to] || isRight[from] && isLeft[to] })
 	n.inspectProvenConfigs(4*time.Minute, func(config *ring.Config) {
 		require.GreaterOrEqual(t, config.Size(), 13, "size of %s", config.Ref)
 	})
-	n.endPartition()
-	n.waitUntilHealthy(2 * time.Minute)
-	n.serveFor(time.Second)
+	n.EndPartition()
+	n.WaitUntilHealthy(2 * time.Minute)
+	n.ServeFor(time.Second)
 }
 
 // The minority can send to everybody, and receives only from itself.
@@ -56,24 +51,24 @@ func TestOneWayPartitionLeavesTheRangeToTheMajority(t *testing.T) {
 		"without spare peers, a later plan": {0, 12 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 24+test.spareCount, 24, 0, disableResizes)
+			n := startNetwork(t, 24+test.spareCount, 24, 0, cluster.DisableResizes)
 			n.RunFor(time.Minute)
-			members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+			members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 			majority, minority := members[:13], members[13:]
-			isMinority := collectAddresses(minority)
-			n.dropPackets(func(from, to netip.AddrPort) bool { return isMinority[to] && !isMinority[from] })
+			isMinority := cluster.CollectAddresses(minority)
+			n.DropPackets(func(from, to netip.AddrPort) bool { return isMinority[to] && !isMinority[from] })
 			requireMajorityIsKept := func(config *ring.Config) {
 				if config.Origin == ring.OriginRecovery {
-					require.Equal(t, len(majority), countMembers(config, majority), "members of the majority in %s", config.Ref)
+					require.Equal(t, len(majority), cluster.CountMembers(config, majority), "members of the majority in %s", config.Ref)
 				}
 			}
-			majority[0].host.Pause()
+			majority[0].Host.Pause()
 			n.inspectProvenConfigs(test.pauseDuration, requireMajorityIsKept)
-			majority[0].host.Resume()
+			majority[0].Host.Resume()
 			n.inspectProvenConfigs(time.Minute, requireMajorityIsKept)
-			require.Positive(t, n.supervisor.Proofs()[0].Config().Generation, "the majority was not recovered within a minute")
-			crashPeers(minority)
-			n.serveFor(time.Second)
+			require.Positive(t, n.Supervisor.Proofs()[0].Config().Generation, "the majority was not recovered within a minute")
+			cluster.CrashPeers(minority)
+			n.ServeFor(time.Second)
 		})
 	}
 }
@@ -81,17 +76,17 @@ func TestOneWayPartitionLeavesTheRangeToTheMajority(t *testing.T) {
 // A colluder reaches both sides of an even partition, relays the reports of one side to the other, and
 // reports every honest candidate as failed.
 func TestRelayedReportsOfAnotherSideSkipNoCandidate(t *testing.T) {
-	n := startNetwork(t, 96, 24, 0, disableResizes)
+	n := startNetwork(t, 96, 24, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	stalled := n.waitUntilHealthy(time.Second)[0]
-	members, spares := n.listMembers(stalled), n.listSparePeers(stalled)
+	stalled := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(stalled), n.ListSparePeers(stalled)
 	near, far, colludingCandidates := members[:13], members[13:], spares[:11]
-	crashPeers(far)
+	cluster.CrashPeers(far)
 	// Without this member, no plan has a majority before the reports arrive.
-	near[12].host.Pause()
+	near[12].Host.Pause()
 	candidates := slices.Concat(spares[11:], colludingCandidates)
 	listNumber := uint64(n.WallTime().UnixMilli())
-	n.sendList(stalled, ring.ResizeNone, candidates)
+	n.SendList(stalled, ring.ResizeNone, candidates)
 	n.RunFor(2 * time.Minute)
 
 	report := ring.Report{ListNumber: listNumber}
@@ -101,37 +96,37 @@ func TestRelayedReportsOfAnotherSideSkipNoCandidate(t *testing.T) {
 		}
 	}
 	for _, reporter := range far {
-		slot, signed := stalled.FindSlot(reporter.key.ID()), report
+		slot, signed := stalled.FindSlot(reporter.Key.ID()), report
 		signed.Address = stalled.Members[slot].Address
-		statement := ring.SignStatement(reporter.key, stalled.Hash(), slot, ring.Claim{Kind: ring.ClaimReport, Round: 1 << 40, Subject: signed.Hash()})
+		statement := ring.SignStatement(reporter.Key, stalled.Hash(), slot, ring.Claim{Kind: ring.ClaimReport, Round: 1 << 40, Subject: signed.Hash()})
 		statement.Report = &signed
 		for _, peer := range near {
 			near[0].Transport.Send(peer.Status().Contact, &message.Update{Tag: message.NewTag(stalled.Hash()), Statements: []*ring.Statement{statement}})
 		}
 	}
 	n.RunFor(2 * time.Minute)
-	near[12].host.Resume()
+	near[12].Host.Resume()
 	require.True(t, n.RunUntil(3*time.Minute, func() bool { return hasRecovered(near, stalled) }))
 	n.inspectProvenConfigs(time.Second, func(config *ring.Config) {
-		require.Zero(t, countMembers(config, colludingCandidates), "the last candidates of the list have slots in %s", config.Ref)
+		require.Zero(t, cluster.CountMembers(config, colludingCandidates), "the last candidates of the list have slots in %s", config.Ref)
 	})
 }
 
 func TestRecoveryOfAnArbiterKeepsItsLatestOrder(t *testing.T) {
-	n := startNetwork(t, 14, 7, 0, disableResizes)
+	n := startNetwork(t, 14, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	old := n.waitUntilHealthy(time.Second)[0]
-	n.isWithheld = func(_ *testPeer, m message.Message) bool { return findStatement(m, ring.ClaimRetire) != nil }
-	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+	old := n.WaitUntilHealthy(time.Second)[0]
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool { return cluster.FindStatement(m, ring.ClaimRetire) != nil }
+	n.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		pull, isPull := m.(*message.Pull)
 		return isPull && slices.ContainsFunc(pull.Inventories, func(i message.Inventory) bool { return i.Kind == ring.ClaimRetire })
 	}
 	order := &ring.Order{SuccessorHash: ring.Hash{7}}
-	decided := n.sendDecision(old, func(next *ring.Config) { next.Order = order })
+	decided := n.SendDecision(old, func(next *ring.Config) { next.Order = order })
 	n.RunFor(5 * time.Second)
 	// This recovery was planned before the decision, and outranks it.
-	n.sendOrder(buildRecovery(old))
-	recovered := n.waitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Generation > 0 })[0]
+	n.SendOrder(cluster.BuildRecovery(old))
+	recovered := n.WaitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return configs[0].Generation > 0 })[0]
 	require.Contains(t, recovered.Predecessors, decided.Hash())
 	require.Equal(t, order, recovered.Order)
 }
@@ -139,72 +134,72 @@ func TestRecoveryOfAnArbiterKeepsItsLatestOrder(t *testing.T) {
 func TestRingOfTwoGroupsServesWithFewerPeersThanAQuorum(t *testing.T) {
 	for name, batchSize := range map[string]int{"gradual departures": 1, "simultaneous departures": 7} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 16, 16, 1, disableResizes)
+			n := startNetwork(t, 16, 16, 1, cluster.DisableResizes)
 			n.RunFor(time.Minute)
-			for leavers := range slices.Chunk(n.peers[9:], batchSize) {
-				n.stopPeers(leavers)
+			for leavers := range slices.Chunk(n.Peers[9:], batchSize) {
+				n.StopPeers(leavers)
 				n.RunFor(time.Minute)
 			}
-			require.Len(t, n.waitUntilHealthy(5*time.Minute), 2)
-			n.serveFor(time.Second)
-			n.restartPeers(n.peers[9:])
-			n.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size()+configs[1].Size() == 32 })
-			n.requireAllSaved()
+			require.Len(t, n.WaitUntilHealthy(5*time.Minute), 2)
+			n.ServeFor(time.Second)
+			n.RestartPeers(n.Peers[9:])
+			n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size()+configs[1].Size() == 32 })
+			n.RequireAllSaved()
 		})
 	}
 }
 
 func TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered(t *testing.T) {
 	n, configs := startDisjointGroups(t, 1)
-	n.addPeers(8)
-	candidates := n.peers[14:]
-	isCandidate := collectAddresses(candidates)
-	n.dropPackets(func(from, to netip.AddrPort) bool { return isCandidate[from] || isCandidate[to] })
-	n.sendList(configs[0], ring.ResizeNone, candidates)
+	n.AddPeers(8)
+	candidates := n.Peers[14:]
+	isCandidate := cluster.CollectAddresses(candidates)
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isCandidate[from] || isCandidate[to] })
+	n.SendList(configs[0], ring.ResizeNone, candidates)
 	n.RunFor(2 * time.Minute)
-	stalled := n.waitUntilHealthy(time.Second)[0]
-	crashPeers(n.listMembers(stalled)[:3])
-	n.requireNoRecovery(15*time.Minute, n.peers, stalled)
-	n.endPartition()
-	n.waitUntilHealthy(3 * time.Minute)
-	n.serveFor(time.Second)
+	stalled := n.WaitUntilHealthy(time.Second)[0]
+	cluster.CrashPeers(n.ListMembers(stalled)[:3])
+	n.requireNoRecovery(15*time.Minute, n.Peers, stalled)
+	n.EndPartition()
+	n.WaitUntilHealthy(3 * time.Minute)
+	n.ServeFor(time.Second)
 }
 
 // One member of four has crashed unnoticed, and a list ends the term of another in favor of departed candidates.
 func TestGroupDecidesNoSuccessorWithoutARunningMajority(t *testing.T) {
-	n := startNetwork(t, 8, 4, 0, disableResizes)
+	n := startNetwork(t, 8, 4, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	n.supervisorHost.Kill()
-	config := n.waitUntilHealthy(time.Second)[0]
-	departed := n.listSparePeers(config)
-	crashPeers(departed)
+	n.SupervisorHost.Kill()
+	config := n.WaitUntilHealthy(time.Second)[0]
+	departed := n.ListSparePeers(config)
+	cluster.CrashPeers(departed)
 	// Without reports, no candidate is skipped and no slot is vacant.
-	n.isWithheld = func(_ *testPeer, m message.Message) bool { return findStatement(m, ring.ClaimReport) != nil }
-	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool { return cluster.FindStatement(m, ring.ClaimReport) != nil }
+	n.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		pull, isPull := m.(*message.Pull)
 		return isPull && slices.ContainsFunc(pull.Inventories, func(i message.Inventory) bool { return i.Kind == ring.ClaimReport })
 	}
 	crashedSlot := (int(config.RotationCursor) + 1) % config.Size()
-	crashPeers(slices.DeleteFunc(n.listMembers(config), func(peer *testPeer) bool { return config.FindSlot(peer.key.ID()) != crashedSlot }))
-	n.sendList(config, ring.ResizeNone, departed)
+	cluster.CrashPeers(slices.DeleteFunc(n.ListMembers(config), func(peer *testPeer) bool { return config.FindSlot(peer.Key.ID()) != crashedSlot }))
+	n.SendList(config, ring.ResizeNone, departed)
 	n.inspectProvenConfigs(3*time.Minute, func(proven *ring.Config) {
-		require.GreaterOrEqual(t, countRunning(n.listMembers(proven)), proven.Majority(), "running members of %s", proven.Ref)
+		require.GreaterOrEqual(t, cluster.CountRunning(n.ListMembers(proven)), proven.Majority(), "running members of %s", proven.Ref)
 	})
-	n.isWithheld, n.isCallDropped = nil, nil
+	n.IsWithheld, n.IsCallDropped = nil, nil
 	n.RunFor(time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }
 
 func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T) {
-	n := startNetwork(t, 48, 7, 0, disableResizes)
+	n := startNetwork(t, 48, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	stalled := n.waitUntilHealthy(time.Second)[0]
-	members, failedCount := n.listMembers(stalled), 0
-	isSurvivor := collectAddresses(members[3:])
+	stalled := n.WaitUntilHealthy(time.Second)[0]
+	members, failedCount := n.ListMembers(stalled), 0
+	isSurvivor := cluster.CollectAddresses(members[3:])
 	// Candidates answer their invitations, and are cut off whenever they have been given a slot.
 	isCutOff := map[netip.AddrPort]bool{}
-	n.dropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] || isCutOff[to] })
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] || isCutOff[to] })
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		if request, isRequest := m.(*message.OrderRequest); isRequest && int(request.Config.Generation) > failedCount {
 			failedCount = int(request.Config.Generation)
 			for _, member := range request.Config.Members {
@@ -213,65 +208,65 @@ func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T)
 		}
 		return false
 	}
-	crashPeers(members[:3])
-	require.Greater(t, int(n.waitUntilHealthy(time.Hour)[0].Generation), ring.MaxPredecessors+2)
-	n.serveFor(time.Second)
+	cluster.CrashPeers(members[:3])
+	require.Greater(t, int(n.WaitUntilHealthy(time.Hour)[0].Generation), ring.MaxPredecessors+2)
+	n.ServeFor(time.Second)
 }
 
 // The promises of the smaller side never reach the larger one, although all members answer the supervisor.
 func TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne(t *testing.T) {
-	n := startNetwork(t, 40, 10, 1, disableResizes)
+	n := startNetwork(t, 40, 10, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	configs := n.waitUntilHealthy(time.Second)
+	configs := n.WaitUntilHealthy(time.Second)
 	var smallSide []*testPeer
-	for _, peer := range n.peers {
+	for _, peer := range n.Peers {
 		extended := append(slices.Clone(smallSide), peer)
-		if len(peer.Groups.Proofs()) > 0 && countMembers(configs[0], extended) <= 4 && countMembers(configs[1], extended) <= 4 {
+		if len(peer.Groups.Proofs()) > 0 && cluster.CountMembers(configs[0], extended) <= 4 && cluster.CountMembers(configs[1], extended) <= 4 {
 			smallSide = extended
 		}
 	}
-	require.Equal(t, 8, countMembers(configs[0], smallSide)+countMembers(configs[1], smallSide))
-	isPeer, isSmallSide := collectAddresses(n.peers), collectAddresses(smallSide)
-	n.dropPackets(func(from, to netip.AddrPort) bool {
+	require.Equal(t, 8, cluster.CountMembers(configs[0], smallSide)+cluster.CountMembers(configs[1], smallSide))
+	isPeer, isSmallSide := cluster.CollectAddresses(n.Peers), cluster.CollectAddresses(smallSide)
+	n.DropPackets(func(from, to netip.AddrPort) bool {
 		return isPeer[from] && isPeer[to] && isSmallSide[from] != isSmallSide[to]
 	})
 	n.RunFor(90 * time.Second)
-	require.Positive(t, n.findMaxGeneration())
-	n.serveFor(time.Second)
+	require.Positive(t, n.FindMaxGeneration())
+	n.ServeFor(time.Second)
 }
 
 func TestGroupsShrinkAlthoughTheirLastListWasLong(t *testing.T) {
-	n := startNetwork(t, 21, 10, 1, disableResizes, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Hour })
+	n := startNetwork(t, 21, 10, 1, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Hour })
 	n.RunFor(time.Minute)
-	for leavers := range slices.Chunk(n.peers[6:], 3) {
-		n.stopPeers(leavers)
+	for leavers := range slices.Chunk(n.Peers[6:], 3) {
+		n.StopPeers(leavers)
 		n.RunFor(4 * time.Minute)
 	}
-	require.Len(t, n.waitUntilHealthy(time.Minute), 2)
-	n.serveFor(time.Second)
+	require.Len(t, n.WaitUntilHealthy(time.Minute), 2)
+	n.ServeFor(time.Second)
 }
 
 func TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0)
 	n.RunFor(time.Minute)
-	crashPeers(n.peers[:3])
-	for _, peer := range n.peers[3:6] {
+	cluster.CrashPeers(n.Peers[:3])
+	for _, peer := range n.Peers[3:6] {
 		peer.SetClientOnly(true)
 	}
 	n.RunFor(time.Minute)
-	n.serveFor(2 * time.Minute)
+	n.ServeFor(2 * time.Minute)
 }
 
 func TestClientOnlyMemberThatHasLeftCountsAsFailed(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0)
 	n.RunFor(time.Minute)
-	n.supervisorHost.Kill()
-	for _, peer := range n.peers[2:4] {
+	n.SupervisorHost.Kill()
+	for _, peer := range n.Peers[2:4] {
 		peer.SetClientOnly(true)
 	}
 	n.RunFor(10 * time.Second)
-	n.stopPeers(n.peers[:3])
-	n.restartSupervisor()
+	n.StopPeers(n.Peers[:3])
+	n.RestartSupervisor()
 	n.RunFor(time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }

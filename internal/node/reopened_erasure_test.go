@@ -7,21 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // storeRecord gives peer a record that no other peer holds.
 func (n *testNetwork) storeRecord(peer *testPeer, draft record.Record) *record.Record {
-	signed, err := record.Sign(draft, n.parameters.ID, ownerKey)
-	require.NoError(n.t, err)
+	signed, err := record.Sign(draft, n.Parameters.ID, cluster.OwnerKey)
+	require.NoError(n.T, err)
 	_, err = peer.Groups.Store().Put(signed)
-	require.NoError(n.t, err)
+	require.NoError(n.T, err)
 	return signed
 }
 
 func TestBlobsAndRevocationsKeepNoReopenedRange(t *testing.T) {
-	n := startNetwork(t, 10, 4, 0, disableResizes)
-	n.reopenRing(n.listMembers(n.waitUntilHealthy(time.Second)[0]))
-	released := n.listMembers(n.waitUntilHealthy(time.Second)[0])[0]
+	n := startNetwork(t, 10, 4, 0, cluster.DisableResizes)
+	n.reopenRing(n.ListMembers(n.WaitUntilHealthy(time.Second)[0]))
+	released := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[0]
 	n.storeRecord(released, record.Record{Kind: record.KindBlob, Sequence: 1, Value: []byte("blob")})
 	n.storeRecord(released, record.Record{Kind: record.KindRevocation, Name: "revoked", Sequence: record.RevocationSequence})
 	released.SetClientOnly(true)
@@ -30,14 +31,14 @@ func TestBlobsAndRevocationsKeepNoReopenedRange(t *testing.T) {
 }
 
 func TestPeerWithoutASlotPrunesTheExpiredValuesThatItRetains(t *testing.T) {
-	n := startNetwork(t, 10, 4, 0, disableResizes)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	n := startNetwork(t, 10, 4, 0, cluster.DisableResizes)
+	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	expiring := n.storeRecord(members[0], record.Record{Name: "expiring", Sequence: 1, Value: []byte("secret"), ExpiresAt: uint64(n.WallTime().Add(time.Hour).Unix())})
 	n.RunFor(2 * time.Second)
 	n.reopenRing(members)
 	for range 2 {
-		crashPeers(members[:1])
-		n.restartPeers(members[:1])
+		cluster.CrashPeers(members[:1])
+		n.RestartPeers(members[:1])
 		members[0].SetClientOnly(true)
 		n.RunFor(40 * time.Minute)
 	}

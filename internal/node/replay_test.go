@@ -21,6 +21,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -60,44 +61,44 @@ func (t recordingTransport) SetHandler(handler func(*rpc.Request)) {
 
 // restartPeer replaces the process of peer with a recorded one.
 func (r *recorder) restartPeer(peer *testPeer) {
-	crashPeers([]*testPeer{peer})
-	peer.host = r.AddHost(peer.host.Name(), peer.host.Address())
-	peer.disk.SetEnv(peer.host)
-	peerStore, err := store.Open(peer.disk)
-	require.NoError(r.t, err)
+	cluster.CrashPeers([]*testPeer{peer})
+	peer.Host = r.AddHost(peer.Host.Name(), peer.Host.Address())
+	peer.Disk.SetEnv(peer.Host)
+	peerStore, err := store.Open(peer.Disk)
+	require.NoError(r.T, err)
 	r.stores[peer] = peerStore
-	peer.key = node.LoadKey(peerStore, peer.host.Random())
-	options := node.Options{Env: peer.host, Network: r.parameters, Key: peer.key, Store: peerStore, OnNetworkUpdate: func() {}}
-	options.WrapTransport = func(t rpc.Transport) rpc.Transport { return recordingTransport{withholder{t, r.testNetwork, peer}, r} }
-	if _, isDetected := r.firewalled[peer.host.Address()]; !isDetected {
-		options.PublicAddress = peer.host.Address()
+	peer.Key = node.LoadKey(peerStore, peer.Host.Random())
+	options := node.Options{Env: peer.Host, Network: r.Parameters, Key: peer.Key, Store: peerStore, OnNetworkUpdate: func() {}}
+	options.WrapTransport = func(t rpc.Transport) rpc.Transport { return recordingTransport{r.InjectFaults(t, peer), r} }
+	if _, isDetected := r.firewalled[peer.Host.Address()]; !isDetected {
+		options.PublicAddress = peer.Host.Address()
 	}
 	peer.Node, err = node.New(options)
-	require.NoError(r.t, err)
-	peer.host.SetReceiver(peer.Receive)
+	require.NoError(r.T, err)
+	peer.Host.SetReceiver(peer.Receive)
 }
 
 // startRecording also delivers a duplicate of each datagram, up to a minute later.
 func startRecording(n *testNetwork) *recorder {
 	r := &recorder{testNetwork: n, requestTypes: map[string]bool{}, stores: map[*testPeer]*store.Store{}, firewalled: map[netip.AddrPort]bool{}}
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		r.recordType(m)
 		return false
 	}
 	contacted := map[[2]netip.AddrPort]bool{}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		contacted[[2]netip.AddrPort{packet.From, packet.To}] = true
-		if r.firewalled[packet.To] && !contacted[[2]netip.AddrPort{packet.To, packet.From}] || r.isSupervisorCutOff && packet.To == n.supervisorHost.Address() {
+		if r.firewalled[packet.To] && !contacted[[2]netip.AddrPort{packet.To, packet.From}] || r.isSupervisorCutOff && packet.To == n.SupervisorHost.Address() {
 			return
 		}
 		r.packets = append(r.packets, packet)
 		n.Deliver(virtual.DefaultDelay, packet)
 		n.Deliver(time.Minute>>n.Random().IntN(12), packet)
 	})
-	for _, peer := range n.peers {
+	for _, peer := range n.Peers {
 		r.restartPeer(peer)
 	}
-	n.waitUntilHealthy(time.Minute)
+	n.WaitUntilHealthy(time.Minute)
 	return r
 }
 
@@ -121,100 +122,100 @@ func listRequestTypes(t *testing.T, pattern string) (names []string) {
 
 // exerciseLookups watches a key, and reads it from enough new clients to make it hot.
 func (r *recorder) exerciseLookups() {
-	name, watchedValue := buildName(0), ""
-	defer r.peers[0].Client.Watch(deriveKey(name), func(result lookup.GetResult) {
+	name, watchedValue := cluster.BuildName(0), ""
+	defer r.Peers[0].Client.Watch(cluster.DeriveKey(name), func(result lookup.GetResult) {
 		if result.Record != nil {
 			watchedValue = string(result.Record.Value)
 		}
 	})()
-	r.serveFor(time.Second)
+	r.ServeFor(time.Second)
 	for index := range 600 {
-		routes := r.client.Router.Routes()
-		host := r.AddHost("reader", r.makeAddress(20000+index))
+		routes := r.Client.Router.Routes()
+		host := r.AddHost("reader", r.MakeAddress(20000+index))
 		reader, err := node.New(node.Options{
-			Env: host, Network: r.parameters, Key: identity.GenerateKey(host.Random()), Routes: routes[min(index%4, len(routes)):],
-			WrapTransport: func(t rpc.Transport) rpc.Transport { return withholder{t, r.testNetwork, nil} },
+			Env: host, Network: r.Parameters, Key: identity.GenerateKey(host.Random()), Routes: routes[min(index%4, len(routes)):],
+			WrapTransport: func(t rpc.Transport) rpc.Transport { return r.InjectFaults(t, nil) },
 		})
-		require.NoError(r.t, err)
+		require.NoError(r.T, err)
 		host.SetReceiver(reader.Receive)
-		reader.Client.Get(deriveKey(name), lookup.GetOptions{Timeout: 10 * time.Second}, func(result lookup.GetResult) {
-			require.NoError(r.t, result.Err)
-			require.Equal(r.t, r.saved[name], string(result.Record.Value))
+		reader.Client.Get(cluster.DeriveKey(name), lookup.GetOptions{Timeout: 10 * time.Second}, func(result lookup.GetResult) {
+			require.NoError(r.T, result.Err)
+			require.Equal(r.T, r.Saved[name], string(result.Record.Value))
 			host.Kill()
 		})
 		r.RunFor(time.Millisecond)
 	}
 	r.RunFor(10 * time.Second)
-	require.Equal(r.t, r.saved[name], watchedValue)
+	require.Equal(r.T, r.Saved[name], watchedValue)
 }
 
 // exerciseWatchChecks watches so many keys that their leases outlast the interval of the checks.
 func (r *recorder) exerciseWatchChecks() {
 	for index := range 100 {
-		defer r.peers[0].Client.Watch(deriveKey(buildName(index)), func(result lookup.GetResult) { require.NoError(r.t, result.Err) })()
+		defer r.Peers[0].Client.Watch(cluster.DeriveKey(cluster.BuildName(index)), func(result lookup.GetResult) { require.NoError(r.T, result.Err) })()
 	}
 	r.RunFor(time.Minute)
 }
 
 // exerciseBurst has a peer read all keys at once.
 func (r *recorder) exerciseBurst() {
-	for index := range recordCount {
-		r.peers[0].Client.Get(deriveKey(buildName(index)), lookup.GetOptions{}, func(result lookup.GetResult) { require.NoError(r.t, result.Err) })
+	for index := range cluster.RecordCount {
+		r.Peers[0].Client.Get(cluster.DeriveKey(cluster.BuildName(index)), lookup.GetOptions{}, func(result lookup.GetResult) { require.NoError(r.T, result.Err) })
 	}
 	r.RunFor(lookup.DefaultTimeout)
 }
 
 // exerciseDivergentHandoff gives each member other unsaved records just before a handoff, enough to be pruned.
 func (r *recorder) exerciseDivergentHandoff() {
-	config, recordSent := r.waitUntilHealthy(time.Minute)[0], r.isWithheld
-	r.isWithheld = func(peer *testPeer, m message.Message) bool {
+	config, recordSent := r.WaitUntilHealthy(time.Minute)[0], r.IsWithheld
+	r.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		if update, _ := m.(*message.Update); update != nil && len(update.Statements) == 1 && update.Statements[0].Kind == ring.ClaimPrevote {
 			for index := range 300 {
-				unsaved, err := record.Sign(record.Record{Name: fmt.Sprint(peer.index, "/", index), Sequence: 1}, r.parameters.ID, ownerKey)
-				require.NoError(r.t, err)
+				unsaved, err := record.Sign(record.Record{Name: fmt.Sprint(peer.Index, "/", index), Sequence: 1}, r.Parameters.ID, cluster.OwnerKey)
+				require.NoError(r.T, err)
 				_, err = r.stores[peer].Put(unsaved)
-				require.NoError(r.t, err)
+				require.NoError(r.T, err)
 			}
 		}
-		if findStatement(m, ring.ClaimReady) != nil {
+		if cluster.FindStatement(m, ring.ClaimReady) != nil {
 			// A slower takeover would have announced its progress.
 			peer.Transport.Send(config.Contact(0), &message.TakeoverProgress{Tag: m.(*message.Update).Tag})
 		}
 		return recordSent(peer, m)
 	}
-	r.waitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
-	r.isWithheld = recordSent
+	r.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
+	r.IsWithheld = recordSent
 }
 
 // exerciseMembership has peers join behind firewalls, a group recover, and a member leave and return.
 func (r *recorder) exerciseMembership() {
 	for index := range 4 {
-		r.firewalled[r.makeAddress(2+len(r.peers))] = index > 0
-		r.addPeers(1)
-		r.restartPeer(r.peers[len(r.peers)-1])
+		r.firewalled[r.MakeAddress(2+len(r.Peers))] = index > 0
+		r.AddPeers(1)
+		r.restartPeer(r.Peers[len(r.Peers)-1])
 	}
 	r.RunFor(5 * time.Minute)
-	stalled := r.waitUntilHealthy(time.Minute)[1]
+	stalled := r.WaitUntilHealthy(time.Minute)[1]
 	// Members send this only if their probes happen to be overdue together.
 	for slot := range stalled.Members {
 		notice := &message.FailureNotice{Tag: message.NewTag(stalled.Hash()), Overdue: stalled.AllSlots()}
-		r.listMembers(stalled)[stalled.Size()-1].Transport.Send(stalled.Contact(slot), notice)
+		r.ListMembers(stalled)[stalled.Size()-1].Transport.Send(stalled.Contact(slot), notice)
 	}
-	crashPeers(r.listMembers(stalled)[:stalled.FaultLimit()+1])
+	cluster.CrashPeers(r.ListMembers(stalled)[:stalled.FaultLimit()+1])
 	for range 200 {
-		r.supervisor.Recover(stalled.Prefix, 0, func(ring.Ref, error) {})
+		r.Supervisor.Recover(stalled.Prefix, 0, func(ring.Ref, error) {})
 		r.RunFor(250 * time.Millisecond)
 	}
-	returning := r.listMembers(r.waitUntilHealthy(3 * time.Minute)[0])[0]
+	returning := r.ListMembers(r.WaitUntilHealthy(3 * time.Minute)[0])[0]
 	// Only a group with few reachable members sends this.
-	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
+	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
 	// Only a member that has seen two records with one sequence sends this.
-	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.RivalNotice{})
+	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RivalNotice{})
 	// Only a member with a slow disk sends this.
-	returning.Transport.Send(r.peers[len(r.peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
+	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
 	// The arbiter may have ordered the recovery before the operator could reserve it.
-	arbiter, request := r.waitUntilHealthy(time.Minute)[2], r.signRequest(stalled, buildRecovery(stalled))
-	reservation := ring.SignReservation(supervisorKey, &request.RecoveryRequest, 1, false)
+	arbiter, request := r.WaitUntilHealthy(time.Minute)[2], r.SignRequest(stalled, cluster.BuildRecovery(stalled))
+	reservation := ring.SignReservation(cluster.SupervisorKey, &request.RecoveryRequest, 1, false)
 	for slot := range arbiter.Members {
 		returning.Transport.Send(arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(arbiter.Hash()), Reservation: reservation})
 	}
@@ -222,19 +223,19 @@ func (r *recorder) exerciseMembership() {
 	r.RunFor(virtual.DefaultDelay / 2)
 	r.restartPeer(returning)
 	r.RunFor(5 * time.Minute)
-	r.serveFor(time.Second)
+	r.ServeFor(time.Second)
 }
 
 // describeState returns what no replay may change.
 func (r *recorder) describeState() (lines []string) {
-	for _, config := range r.waitUntilHealthy(time.Minute) {
+	for _, config := range r.WaitUntilHealthy(time.Minute) {
 		lines = append(lines, config.String())
 	}
-	for _, peer := range r.peers {
+	for _, peer := range r.Peers {
 		status := peer.Status()
-		lines = append(lines, fmt.Sprint(peer.index, status.Contact.Address, status.Registered, status.Counters))
+		lines = append(lines, fmt.Sprint(peer.Index, status.Contact.Address, status.Registered, status.Counters))
 	}
-	return append(lines, fmt.Sprint("leases: ", r.supervisor.Status().LeaseCount))
+	return append(lines, fmt.Sprint("leases: ", r.Supervisor.Status().LeaseCount))
 }
 
 func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
@@ -251,13 +252,13 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 
 // replayRequests delivers every recorded datagram again. They must include a request of each of expectedTypes.
 func (r *recorder) replayRequests(expectedTypes []string) {
-	t := r.t
+	t := r.T
 	for _, name := range expectedTypes {
 		assert.True(t, r.requestTypes[name], "no %s was sent: extend an exercise method of this test so that one is", name)
 	}
 
-	r.parameters.Timing.ListInterval = 24 * time.Hour
-	r.RunFor(r.parameters.Timing.Lease)
+	r.Parameters.Timing.ListInterval = 24 * time.Hour
+	r.RunFor(r.Parameters.Timing.Lease)
 	expected := r.describeState()
 	for index, packet := range r.packets {
 		r.Deliver(time.Duration(index)*200*time.Microsecond, packet)
@@ -266,5 +267,5 @@ func (r *recorder) replayRequests(expectedTypes []string) {
 		r.RunFor(time.Second)
 		require.Equal(t, expected, r.describeState())
 	}
-	r.serveFor(time.Second)
+	r.ServeFor(time.Second)
 }

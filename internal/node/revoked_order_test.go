@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -21,17 +22,17 @@ func TestOperatorRepeatsAnOrderWhoseKeyWasRevoked(t *testing.T) {
 		t.Run(fmt.Sprintf("%d survivors, first threshold %d", survivorCount, firstThreshold), func(t *testing.T) {
 			n := strandOrder(t, survivorCount, firstThreshold, func(*testNetwork, []*testPeer, store.Snapshot) {})
 			require.NoError(t, n.recoverRangeWithRetry(survivorCount))
-			n.waitUntilHealthy(10 * time.Minute)
-			n.requireAllSaved()
+			n.WaitUntilHealthy(10 * time.Minute)
+			n.RequireAllSaved()
 		})
 	}
 }
 
 func TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange(t *testing.T) {
 	n := strandOrder(t, 4, 4, func(n *testNetwork, _ []*testPeer, beforeOrder store.Snapshot) {
-		n.supervisorHost.Kill()
-		n.supervisorDisk.Crash()
-		n.supervisorDisk.RestoreFiles(beforeOrder)
+		n.SupervisorHost.Kill()
+		n.SupervisorDisk.Crash()
+		n.SupervisorDisk.RestoreFiles(beforeOrder)
 	})
 	err := n.recoverRangeWithRetry(4)
 	knownbug.ExpectFailure(t, "too few members of the group request a recovery", func(t require.TestingT) { require.NoError(t, err) })
@@ -39,24 +40,24 @@ func TestKnownBugSupervisorWithoutAnOrderOfARevokedKeyCannotRecoverItsRange(t *t
 
 // strandOrder orders a recovery that lacks one promise, stops the survivors and spare peers, calls whileStopped, and revokes the key.
 func strandOrder(t *testing.T, survivorCount, threshold int, whileStopped func(n *testNetwork, running []*testPeer, beforeOrder store.Snapshot)) *testNetwork {
-	n := startNetwork(t, 10, 10, 0, disableResizes)
+	n := startNetwork(t, 10, 10, 0, cluster.DisableResizes)
 	n.RunFor(2 * time.Second)
-	crashPeers(n.peers[threshold:])
-	n.addPeers(7)
+	cluster.CrashPeers(n.Peers[threshold:])
+	n.AddPeers(7)
 	n.RunFor(20 * time.Minute)
-	beforeOrder := n.supervisorDisk.Snapshot()
-	crashPeers(n.peers[:1])
+	beforeOrder := n.SupervisorDisk.Snapshot()
+	cluster.CrashPeers(n.Peers[:1])
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, threshold))
 	n.RunFor(10 * time.Second)
-	crashPeers(n.peers[survivorCount:threshold])
+	cluster.CrashPeers(n.Peers[survivorCount:threshold])
 
-	running := slices.Concat(n.peers[:survivorCount], n.peers[10:])
-	crashPeers(running)
+	running := slices.Concat(n.Peers[:survivorCount], n.Peers[10:])
+	cluster.CrashPeers(running)
 	whileStopped(n, running, beforeOrder)
 	key := identity.NewKey(identity.Seed{7, 7})
-	n.parameters.Supervisor.ID = key.ID()
-	n.restartSupervisorWithKey(key)
-	n.restartPeers(running)
+	n.Parameters.Supervisor.ID = key.ID()
+	n.RestartSupervisorWithKey(key)
+	n.RestartPeers(running)
 	n.RunFor(20 * time.Minute)
 	return n
 }

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -17,19 +18,19 @@ import (
 func (n *testNetwork) restoreSupervisorFromNewDirectory() {
 	disk := n.createSupervisorDirectory()
 	disk.RestoreFiles(disk.Snapshot())
-	n.supervisorDisk = disk
-	n.restartSupervisor()
+	n.SupervisorDisk = disk
+	n.RestartSupervisor()
 }
 
 // createSupervisorDirectory returns the directory of "pollen network init".
 func (n *testNetwork) createSupervisorDirectory() *store.MemoryDisk {
-	disk := store.NewMemoryDisk(n.supervisorHost)
+	disk := store.NewMemoryDisk(n.SupervisorHost)
 	created, err := store.Open(disk)
-	require.NoError(n.t, err)
+	require.NoError(n.T, err)
 	coordinator.AllowGenesis(created)
 	isDurable := false
 	created.Sync(func() { isDurable = true })
-	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDurable }))
+	require.True(n.T, n.RunUntil(time.Minute, func() bool { return isDurable }))
 	return disk
 }
 
@@ -38,7 +39,7 @@ func (n *testNetwork) waitForGenesis(peers []*testPeer) bool {
 	isFounder := func(peer *testPeer) bool {
 		return slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Origin == ring.OriginGenesis })
 	}
-	return n.RunUntil(n.parameters.Timing.Lease, func() bool { return slices.ContainsFunc(peers, isFounder) })
+	return n.RunUntil(n.Parameters.Timing.Lease, func() bool { return slices.ContainsFunc(peers, isFounder) })
 }
 
 // The network has no bootstrap peers, so the new peers know no route, and register long before the members renew their leases.
@@ -46,42 +47,42 @@ func TestSupervisorRestoredFromBeforeGenesisCreatesNoSecondRing(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
 	n.RunFor(time.Minute)
 	n.restoreSupervisorFromNewDirectory()
-	n.addPeers(4)
-	require.False(t, n.waitForGenesis(n.peers[4:]))
-	require.Len(t, n.waitUntilHealthy(time.Minute), 1)
-	n.requireAllSaved()
+	n.AddPeers(4)
+	require.False(t, n.waitForGenesis(n.Peers[4:]))
+	require.Len(t, n.WaitUntilHealthy(time.Minute), 1)
+	n.RequireAllSaved()
 }
 
 // Colluders could complete a second majority of a group that the original supervisor has recovered.
 func TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0, shortenLeases)
-	stalled := n.waitUntilHealthy(time.Minute)[0]
-	crashPeers(n.peers[:6])
+	stalled := n.WaitUntilHealthy(time.Minute)[0]
+	cluster.CrashPeers(n.Peers[:6])
 	n.restoreSupervisorFromNewDirectory()
-	n.requireNoRecovery(10*time.Minute, n.peers[6:], stalled)
+	n.requireNoRecovery(10*time.Minute, n.Peers[6:], stalled)
 }
 
 func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
-	crashPeers(n.peers)
+	cluster.CrashPeers(n.Peers)
 	n.restoreSupervisorFromNewDirectory()
-	n.addPeers(4)
+	n.AddPeers(4)
 	for range 2 {
-		require.False(t, n.waitForGenesis(n.peers[4:]), "a second ring exists")
-		n.restartSupervisor()
+		require.False(t, n.waitForGenesis(n.Peers[4:]), "a second ring exists")
+		n.RestartSupervisor()
 	}
-	n.restartPeers(n.peers[:4])
-	n.waitUntilHealthy(time.Minute)
-	n.requireAllSaved()
+	n.RestartPeers(n.Peers[:4])
+	n.WaitUntilHealthy(time.Minute)
+	n.RequireAllSaved()
 }
 
 // A confirmed copy has created the ring. The original has never run, so it equals the directory of a new network.
 func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
 	n := startNetwork(t, 4, 4, 0)
-	crashPeers(n.peers)
-	n.supervisorDisk = n.createSupervisorDirectory()
-	n.restartSupervisor()
-	n.addPeers(4)
-	hasSecondRing := n.waitForGenesis(n.peers[4:])
+	cluster.CrashPeers(n.Peers)
+	n.SupervisorDisk = n.createSupervisorDirectory()
+	n.RestartSupervisor()
+	n.AddPeers(4)
+	hasSecondRing := n.waitForGenesis(n.Peers[4:])
 	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
 }

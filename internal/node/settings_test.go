@@ -7,25 +7,27 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 func TestMembersThatBecomeClientsHandOverTheirSlots(t *testing.T) {
 	for _, clientCount := range []int{1, 4, 7} {
 		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
 			n := startNetwork(t, 16, 7, 0)
-			clients := n.listMembers(n.waitUntilHealthy(time.Minute)[0])[:clientCount]
+			clients := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[:clientCount]
 			for _, peer := range clients {
 				peer.SetClientOnly(true)
 			}
 			holdsSlot := func(peer *testPeer) bool { return len(peer.Status().Memberships) > 0 }
-			for deadline := n.Now() + 10*time.Minute; slices.ContainsFunc(clients, holdsSlot); n.serveFor(10 * time.Second) {
+			for deadline := n.Now() + 10*time.Minute; slices.ContainsFunc(clients, holdsSlot); n.ServeFor(10 * time.Second) {
 				require.Less(t, n.Now(), deadline)
 			}
-			require.Equal(t, 16-clientCount, n.supervisor.Status().PeerCount)
+			require.Equal(t, 16-clientCount, n.Supervisor.Status().PeerCount)
 			clients[0].SetClientOnly(false)
 			require.True(t, n.RunUntil(5*time.Second, func() bool { return clients[0].Status().Registered }))
-			crashPeers(clients)
-			n.requireAllSaved()
+			cluster.CrashPeers(clients)
+			n.RequireAllSaved()
 		})
 	}
 }
@@ -34,11 +36,11 @@ func TestClientsWithoutReplacementsKeepTheRangeAvailable(t *testing.T) {
 	for _, clientCount := range []int{4, 7} {
 		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
 			n := startNetwork(t, 7, 7, 1)
-			for _, peer := range n.peers[:clientCount] {
+			for _, peer := range n.Peers[:clientCount] {
 				peer.SetClientOnly(true)
 			}
 			n.RunFor(10 * time.Minute)
-			n.serveFor(time.Second)
+			n.ServeFor(time.Second)
 		})
 	}
 }

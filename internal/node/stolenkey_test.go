@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -25,10 +26,10 @@ import (
 func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 	decrypted, impostors := map[string]bool{}, map[netip.AddrPort]*transport.Endpoint{}
 	claimedAddresses := map[*virtual.Host]netip.AddrPort{}
-	for _, peer := range n.peers {
-		host, deriver := n.AddHost("thief", n.makeAddress(20000+peer.index)), packet.NewKeyDeriver(peer.key, n.parameters.ID)
-		impostor := transport.New(host, peer.key, n.parameters.ID, transport.Options{DeriveKeys: func(id identity.ID) (packet.Keys, error) {
-			if id != victim.key.ID() {
+	for _, peer := range n.Peers {
+		host, deriver := n.AddHost("thief", n.MakeAddress(20000+peer.Index)), packet.NewKeyDeriver(peer.Key, n.Parameters.ID)
+		impostor := transport.New(host, peer.Key, n.Parameters.ID, transport.Options{DeriveKeys: func(id identity.ID) (packet.Keys, error) {
+			if id != victim.Key.ID() {
 				return packet.Keys{}, errors.New("the thief has neither secret")
 			}
 			return deriver.DeriveKeys(id)
@@ -44,7 +45,7 @@ func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 				request.Reply(&message.WatchCheckReply{CurrentMask: 1, SubscribedMask: 1})
 			}
 		})
-		impostors[peer.host.Address()], claimedAddresses[host] = impostor, peer.host.Address()
+		impostors[peer.Host.Address()], claimedAddresses[host] = impostor, peer.Host.Address()
 	}
 	n.SetLink(func(sender *virtual.Host, sent virtual.Packet) {
 		claimedAddress, isForged := claimedAddresses[sender]
@@ -52,9 +53,9 @@ func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 		case isForged:
 			sent.From = claimedAddress
 			n.Deliver(virtual.DefaultDelay, sent)
-		case sender == victim.host && impostor != nil:
+		case sender == victim.Host && impostor != nil:
 			impostor.Receive(sent.From, sent.Payload)
-		case sent.To != victim.host.Address():
+		case sent.To != victim.Host.Address():
 			n.Deliver(virtual.DefaultDelay, sent)
 		}
 	})
@@ -63,53 +64,53 @@ func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 
 func (n *testNetwork) getThroughPeer(peer *testPeer, name string) (result lookup.GetResult) {
 	isDone := false
-	peer.Client.Get(deriveKey(name), lookup.GetOptions{}, func(r lookup.GetResult) { result, isDone = r, true })
-	require.True(n.t, n.RunUntil(time.Minute, func() bool { return isDone }))
+	peer.Client.Get(cluster.DeriveKey(name), lookup.GetOptions{}, func(r lookup.GetResult) { result, isDone = r, true })
+	require.True(n.T, n.RunUntil(time.Minute, func() bool { return isDone }))
 	return result
 }
 
 func TestStolenKeyForgesNoQuorumForItsPeer(t *testing.T) {
-	n := startNetwork(t, 10, 7, 0, disableRotation)
-	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
-	require.Equal(t, n.saved[buildName(0)], string(n.getThroughPeer(victim, buildName(0)).Record.Value))
+	n := startNetwork(t, 10, 7, 0, cluster.DisableRotation)
+	victim := n.ListSparePeers(n.ListHealthyGroups()...)[0]
+	require.Equal(t, n.Saved[cluster.BuildName(0)], string(n.getThroughPeer(victim, cluster.BuildName(0)).Record.Value))
 	decrypted := n.impersonateAllPeers(victim)
 
-	require.ErrorIs(t, n.getThroughPeer(victim, buildName(1)).Err, lookup.ErrUnavailable, "a read of a saved record")
+	require.ErrorIs(t, n.getThroughPeer(victim, cluster.BuildName(1)).Err, lookup.ErrUnavailable, "a read of a saved record")
 	var putErr error
-	victim.Client.Put(ownerKey, record.Record{Name: "new"}, lookup.WriteOptions{}, func(_ *record.Record, err error) { putErr = err })
+	victim.Client.Put(cluster.OwnerKey, record.Record{Name: "new"}, lookup.WriteOptions{}, func(_ *record.Record, err error) { putErr = err })
 	n.RunFor(time.Minute)
 	require.ErrorIs(t, putErr, lookup.ErrUnavailable, "a write that no member has received")
 	require.NotContains(t, decrypted, message.GetType(&message.Read{}).Name)
 }
 
 func TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue(t *testing.T) {
-	n := startNetwork(t, 10, 7, 0, disableRotation)
-	victim := n.listSparePeers(n.listHealthyGroups()...)[0]
+	n := startNetwork(t, 10, 7, 0, cluster.DisableRotation)
+	victim := n.ListSparePeers(n.ListHealthyGroups()...)[0]
 	var latest lookup.GetResult
-	victim.Client.Watch(deriveKey(buildName(0)), func(result lookup.GetResult) { latest = result })
+	victim.Client.Watch(cluster.DeriveKey(cluster.BuildName(0)), func(result lookup.GetResult) { latest = result })
 	n.RunFor(5 * time.Second)
-	require.NoError(t, n.put(buildName(0)))
+	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(time.Second)
-	require.Equal(t, n.saved[buildName(0)], string(latest.Record.Value), "notifications reach the ephemeral key")
+	require.Equal(t, n.Saved[cluster.BuildName(0)], string(latest.Record.Value), "notifications reach the ephemeral key")
 
 	n.impersonateAllPeers(victim)
-	require.NoError(t, n.put(buildName(0)))
+	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(2 * time.Minute)
 	require.ErrorIs(t, latest.Err, lookup.ErrUnavailable)
 }
 
 // A member is its own voter, forwarder and notifier, under its other key.
 func TestEveryMemberReadsAndWatchesItsOwnRange(t *testing.T) {
-	n := startNetwork(t, 20, 16, 0, disableRotation)
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
 	latest := map[*testPeer]lookup.GetResult{}
-	for _, peer := range n.peers {
-		require.Equal(t, n.saved[buildName(1)], string(n.getThroughPeer(peer, buildName(1)).Record.Value))
-		peer.Client.Watch(deriveKey(buildName(0)), func(result lookup.GetResult) { latest[peer] = result })
+	for _, peer := range n.Peers {
+		require.Equal(t, n.Saved[cluster.BuildName(1)], string(n.getThroughPeer(peer, cluster.BuildName(1)).Record.Value))
+		peer.Client.Watch(cluster.DeriveKey(cluster.BuildName(0)), func(result lookup.GetResult) { latest[peer] = result })
 	}
 	n.RunFor(3 * time.Minute)
-	require.NoError(t, n.put(buildName(0)))
+	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(time.Second)
-	for _, peer := range n.peers {
-		require.Equal(t, n.saved[buildName(0)], string(latest[peer].Record.Value), "peer %d", peer.index)
+	for _, peer := range n.Peers {
+		require.Equal(t, n.Saved[cluster.BuildName(0)], string(latest[peer].Record.Value), "peer %d", peer.Index)
 	}
 }

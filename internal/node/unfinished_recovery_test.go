@@ -10,72 +10,73 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // recoverFromFewestSurvivors recovers a group of 16 from 6 members, and returns those while no newcomer has finished its copy.
 func recoverFromFewestSurvivors(t *testing.T) (n *testNetwork, survivors []*testPeer) {
-	n = startNetwork(t, 40, 16, 0, disableResizes)
+	n = startNetwork(t, 40, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	stalled := n.waitUntilHealthy(time.Second)[0]
-	members, spares := n.listMembers(stalled), n.listSparePeers(stalled)
-	n.storeRecords(members, 1700, 4000)
+	stalled := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(stalled), n.ListSparePeers(stalled)
+	n.StoreRecords(members, 1700, 4000)
 	copiesResumeAt := n.Now() + 3*time.Minute
-	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
 		if _, isFetch := m.(*message.RecordBatchRequest); isFetch && slices.Contains(spares, peer) {
 			return max(copiesResumeAt-n.Now(), 0)
 		}
 		return 0
 	}
-	crashPeers(members[6:])
+	cluster.CrashPeers(members[6:])
 	n.RunFor(2 * time.Minute)
 	require.NoError(t, n.recoverRange(stalled.Prefix, 6))
 	n.RunFor(20 * time.Second)
-	n.serveFor(time.Second)
-	require.Len(t, slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.votesPartially() }), 10)
+	n.ServeFor(time.Second)
+	require.Len(t, slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.VotesPartially() }), 10)
 	return n, members[:6]
 }
 
 func TestCopiesOfAMinorityRecoveryEndAlthoughSurvivorsLeave(t *testing.T) {
 	n, survivors := recoverFromFewestSurvivors(t)
-	crashPeers(survivors[:2])
-	n.waitUntilHealthy(10 * time.Minute)
-	n.requireAllSaved()
+	cluster.CrashPeers(survivors[:2])
+	n.WaitUntilHealthy(10 * time.Minute)
+	n.RequireAllSaved()
 }
 
 func TestHalfOfTheSurvivorsOfAMinorityRecoveryVouchForNoCopy(t *testing.T) {
 	n, survivors := recoverFromFewestSurvivors(t)
-	crashPeers(survivors[:3])
+	cluster.CrashPeers(survivors[:3])
 	n.RunFor(10 * time.Minute)
-	require.Error(t, n.get(buildName(0)).Err)
-	n.restartPeers(survivors[:1])
-	n.waitUntilHealthy(10 * time.Minute)
-	n.requireAllSaved()
+	require.Error(t, n.Get(cluster.BuildName(0)).Err)
+	n.RestartPeers(survivors[:1])
+	n.WaitUntilHealthy(10 * time.Minute)
+	n.RequireAllSaved()
 }
 
 // Of three newcomers, one crashes and two never announce that they are ready. So the successor serves, but never becomes active.
 func TestRestoredSupervisorAsksTheOperatorToReplaceARecoveryThatServesButNeverEnds(t *testing.T) {
-	n := startNetwork(t, 20, 7, 0, disableResizes)
+	n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	stalled := n.waitUntilHealthy(time.Second)[0]
-	members := n.listMembers(stalled)
+	stalled := n.WaitUntilHealthy(time.Second)[0]
+	members := n.ListMembers(stalled)
 	n.restoreSupervisorFromKey()
-	crashPeers(members[:3])
+	cluster.CrashPeers(members[:3])
 	n.RunFor(2 * time.Minute)
 	var newcomers []*testPeer
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		if request, isRequest := m.(*message.OrderRequest); isRequest {
-			newcomers = slices.DeleteFunc(n.listMembers(request.Config), func(peer *testPeer) bool { return slices.Contains(members, peer) })
+			newcomers = slices.DeleteFunc(n.ListMembers(request.Config), func(peer *testPeer) bool { return slices.Contains(members, peer) })
 		}
 		return false
 	}
 	require.True(t, n.RunUntil(time.Minute, func() bool { return newcomers != nil }))
-	crashPeers(newcomers[:1])
-	n.withholdReady(func(peer *testPeer) bool { return slices.Contains(newcomers, peer) })
+	cluster.CrashPeers(newcomers[:1])
+	n.WithholdReady(func(peer *testPeer) bool { return slices.Contains(newcomers, peer) })
 	require.NoError(t, n.recoverRange(stalled.Prefix, 0))
 	n.RunFor(3 * time.Minute)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 	for range 5 {
-		status := n.supervisor.Status().Groups[0]
+		status := n.Supervisor.Status().Groups[0]
 		require.Equal(t, coordinator.HealthDegraded, status.Health)
 		require.Contains(t, status.NextStep, "pollen ring recover")
 		n.RunFor(time.Minute)
@@ -86,6 +87,6 @@ func TestRestoredSupervisorAsksTheOperatorToReplaceARecoveryThatServesButNeverEn
 		return slices.ContainsFunc(members[3].Groups.Statuses(), func(status group.Status) bool { return status.State == "active" })
 	}), "no successor has become active")
 	n.RunFor(time.Minute)
-	require.NotContains(t, n.supervisor.Status().Groups[0].NextStep, "pollen ring recover")
-	n.requireAllSaved()
+	require.NotContains(t, n.Supervisor.Status().Groups[0].NextStep, "pollen ring recover")
+	n.RequireAllSaved()
 }

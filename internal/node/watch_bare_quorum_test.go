@@ -9,27 +9,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // The promise check tolerates a watch that is briefly unavailable, since it may run on saturated processors.
 func TestWatchOfABusyKeyStaysAvailableWhileFaultLimitMembersAreReplaced(t *testing.T) {
-	n := startNetwork(t, 20, 10, 0, disableResizes)
+	n := startNetwork(t, 20, 10, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Second)[0]
-	members := n.listMembers(config)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members := n.ListMembers(config)
 	latest := map[*testPeer]string{}
-	for _, peer := range []*testPeer{members[len(members)-1], n.listSparePeers(config)[0]} {
-		peer.Client.Watch(deriveKey(buildName(0)), func(result lookup.GetResult) {
+	for _, peer := range []*testPeer{members[len(members)-1], n.ListSparePeers(config)[0]} {
+		peer.Client.Watch(cluster.DeriveKey(cluster.BuildName(0)), func(result lookup.GetResult) {
 			require.NoError(t, result.Err)
 			latest[peer] = string(result.Record.Value)
 		})
 	}
 	n.RunFor(time.Second)
-	crashPeers(members[:config.FaultLimit()])
+	cluster.CrashPeers(members[:config.FaultLimit()])
 	for deadline := n.Now() + 3*time.Minute; n.Now() < deadline; n.RunFor(100 * time.Millisecond) {
-		require.NoError(t, n.put(buildName(0)))
+		require.NoError(t, n.Put(cluster.BuildName(0)))
 	}
-	require.Zero(t, countMembers(n.waitUntilHealthy(time.Minute)[0], members[:config.FaultLimit()]))
+	require.Zero(t, cluster.CountMembers(n.WaitUntilHealthy(time.Minute)[0], members[:config.FaultLimit()]))
 	n.RunFor(time.Minute)
-	require.Equal(t, []string{n.saved[buildName(0)], n.saved[buildName(0)]}, slices.Collect(maps.Values(latest)))
+	require.Equal(t, []string{n.Saved[cluster.BuildName(0)], n.Saved[cluster.BuildName(0)]}, slices.Collect(maps.Values(latest)))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -17,13 +18,13 @@ func TestWatchOnMinoritySideBecomesUnavailable(t *testing.T) {
 	n := startNetwork(t, 16, 16, 0)
 	latest := make([]lookup.GetResult, 300)
 	for index := range latest {
-		n.peers[0].Client.Watch(deriveKey(fmt.Sprint("contact", index)), func(result lookup.GetResult) { latest[index] = result })
+		n.Peers[0].Client.Watch(cluster.DeriveKey(fmt.Sprint("contact", index)), func(result lookup.GetResult) { latest[index] = result })
 	}
 	n.RunFor(time.Minute)
 	require.Equal(t, make([]lookup.GetResult, len(latest)), latest)
 	isInside := map[netip.AddrPort]bool{}
-	for _, peer := range n.peers[:5] {
-		isInside[peer.host.Address()] = true
+	for _, peer := range n.Peers[:5] {
+		isInside[peer.Host.Address()] = true
 	}
 	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
 		if isInside[sender.Address()] == isInside[packet.To] {

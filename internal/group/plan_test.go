@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"testing"
@@ -8,27 +8,28 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 func TestOrderThatArrivesManyListsLaterStillMatchesAPlan(t *testing.T) {
-	n := startNetwork(t, 60, 16, 1, disableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
+	n := startNetwork(t, 60, 16, 1, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
 	n.RunFor(3 * time.Minute)
-	config := n.waitUntilHealthy(time.Minute)[0]
+	config := n.WaitUntilHealthy(time.Minute)[0]
 	var request *message.OrderRequest
-	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+	n.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		sent, isRequest := m.(*message.OrderRequest)
 		if isRequest && request == nil && sent.HasMajority() {
 			request = sent
-			n.sendToRange(config.Prefix.NextKey(), request)
+			n.SendToRange(config.Prefix.NextKey(), request)
 		}
 		return isRequest
 	}
-	crashPeers(n.listMembers(config)[:config.FaultLimit()+1])
+	cluster.CrashPeers(n.ListMembers(config)[:config.FaultLimit()+1])
 	n.RunFor(30 * time.Minute)
 	require.NotNil(t, request)
 	// Only the arbiter may end the stall.
-	n.isCallDropped = nil
-	n.supervisorHost.Kill()
+	n.IsCallDropped = nil
+	n.SupervisorHost.Kill()
 	n.RunFor(time.Minute)
-	require.Positive(t, n.findMaxGeneration())
+	require.Positive(t, n.FindMaxGeneration())
 }

@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"testing"
@@ -9,17 +9,18 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 func TestBusyMemberVerifiesFewProofsOfAStrangerAndAllOfAMember(t *testing.T) {
 	const requestCount = 3000
 	n, members := startGroupOf16(t)
-	config, busy := n.waitUntilHealthy(time.Second)[0], members[0]
-	busy.host.SetReceiveDelay(200 * time.Millisecond)
+	config, busy := n.WaitUntilHealthy(time.Second)[0], members[0]
+	busy.Host.SetReceiveDelay(200 * time.Millisecond)
 	countAcks := func(sender rpc.Transport) (ackCount int) {
-		assignment := &message.Assignment{Proof: ring.Countersign(supervisorKey, config)}
+		assignment := &message.Assignment{Proof: ring.Countersign(cluster.SupervisorKey, config)}
 		for range requestCount {
-			sender.Call(config.Contact(config.FindSlot(busy.key.ID())), assignment, rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
+			sender.Call(config.Contact(config.FindSlot(busy.Key.ID())), assignment, rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
 				if err == nil {
 					ackCount++
 				}
@@ -29,6 +30,6 @@ func TestBusyMemberVerifiesFewProofsOfAStrangerAndAllOfAMember(t *testing.T) {
 		n.RunFor(time.Second)
 		return ackCount
 	}
-	require.Less(t, countAcks(n.client.Transport), requestCount*4/5)
+	require.Less(t, countAcks(n.Client.Transport), requestCount*4/5)
 	require.Equal(t, requestCount, countAcks(members[1].Transport))
 }

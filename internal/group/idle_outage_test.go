@@ -1,35 +1,36 @@
-package node_test
+package group_test
 
 import (
 	"testing"
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // An idle group without a quorum does not keep the slots of members that return, because lookups would wait for them.
 func TestIdleGroupWithoutAQuorumServesBeforeItsMembersReturn(t *testing.T) {
 	const absence = 50 * time.Second
-	n := startNetwork(t, 32, 16, 0, disableResizes)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
-	n.storeRecords(members, 1700, 4000)
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
+	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
+	n.StoreRecords(members, 1700, 4000)
 	n.RunFor(time.Minute)
-	n.getCallDelay = func(_ *testPeer, m message.Message) time.Duration {
+	n.GetCallDelay = func(_ *testPeer, m message.Message) time.Duration {
 		if isCopyRequest(m) {
 			return 15 * time.Second
 		}
 		return 0
 	}
 	for _, peer := range members[:6] {
-		peer.host.Pause()
+		peer.Host.Pause()
 	}
 	n.RunFor(absence)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 	for _, peer := range members[:6] {
-		peer.host.Resume()
+		peer.Host.Resume()
 	}
-	n.serveFor(30 * time.Second)
-	n.getCallDelay = nil
-	n.waitUntilHealthy(3 * time.Minute)
-	n.requireAllSaved()
+	n.ServeFor(30 * time.Second)
+	n.GetCallDelay = nil
+	n.WaitUntilHealthy(3 * time.Minute)
+	n.RequireAllSaved()
 }

@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"slices"
@@ -23,37 +23,37 @@ func TestMembersWithFailedDisksAreReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 12, 7, 0)
-			config := n.waitUntilHealthy(time.Minute)[0]
+			config := n.WaitUntilHealthy(time.Minute)[0]
 			var failed []*testPeer
 			for range 4 {
-				peer := n.listMembers(config)[0]
+				peer := n.ListMembers(config)[0]
 				failed = append(failed, peer)
-				test.failDisk(peer.disk)
-				n.writeAll()
-				config = n.waitUntilHealthy(test.timeout, func(configs []*ring.Config) bool {
-					return !slices.ContainsFunc(failed, func(peer *testPeer) bool { return configs[0].FindSlot(peer.key.ID()) >= 0 })
+				test.failDisk(peer.Disk)
+				n.WriteAll()
+				config = n.WaitUntilHealthy(test.timeout, func(configs []*ring.Config) bool {
+					return !slices.ContainsFunc(failed, func(peer *testPeer) bool { return configs[0].FindSlot(peer.Key.ID()) >= 0 })
 				})[0]
 			}
-			n.serveFor(time.Second)
-			n.RunFor(n.parameters.Timing.Lease + time.Minute)
-			require.Equal(t, 8, n.supervisor.Status().LeaseCount)
+			n.ServeFor(time.Second)
+			n.RunFor(n.Parameters.Timing.Lease + time.Minute)
+			require.Equal(t, 8, n.Supervisor.Status().LeaseCount)
 		})
 	}
 }
 
 func TestGroupWhoseDisksAreAllFullServesReadsAndResumes(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0)
-	for _, peer := range n.peers {
-		fillDisk(peer.disk)
+	for _, peer := range n.Peers {
+		fillDisk(peer.Disk)
 	}
-	require.Error(t, n.put("unsaved"))
+	require.Error(t, n.Put("unsaved"))
 	n.RunFor(20 * time.Minute)
-	n.requireAllSaved()
-	for _, peer := range n.peers {
+	n.RequireAllSaved()
+	for _, peer := range n.Peers {
 		require.True(t, peer.Groups.IsResigning())
-		peer.disk.Capacity = 0
+		peer.Disk.Capacity = 0
 	}
 	n.RunFor(time.Minute)
-	n.serveFor(time.Second)
-	require.True(t, n.RunUntil(n.parameters.Timing.Lease/2, func() bool { return n.peers[0].Status().Registered }))
+	n.ServeFor(time.Second)
+	require.True(t, n.RunUntil(n.Parameters.Timing.Lease/2, func() bool { return n.Peers[0].Status().Registered }))
 }

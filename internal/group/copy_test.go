@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"slices"
@@ -9,18 +9,19 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // The dropped calls never time out, so only the timeout of the comparison can replace their sources.
 func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	members, isCopied := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
-	n.isCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
+	members, isCopied := n.ListMembers(n.WaitUntilHealthy(time.Second)[0]), false
+	n.IsCallDropped = func(_ *testPeer, to ring.Contact, m message.Message) bool {
 		_, isSummary := m.(*message.SummaryRequest)
 		return isSummary && slices.ContainsFunc(members[1:3], func(silent *testPeer) bool { return silent.Transport.Self() == to.ID })
 	}
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		status, isStatus := m.(*message.LearnerStatus)
 		isCopied = isCopied || isStatus && status.Copied
 		return false
@@ -33,18 +34,18 @@ func TestLearnerCopiesAroundSilentMembers(t *testing.T) {
 func TestLateMemberStoresWritesWithoutVoting(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	members := n.listMembersForLateTakeover(n.waitUntilHealthy(time.Second)[0])
+	members := n.listMembersForLateTakeover(n.WaitUntilHealthy(time.Second)[0])
 	late := members[1]
 	n.limitMergeSources(late, nil)
 	members[0].Leave()
 	n.RunFor(20 * time.Second)
-	require.True(t, late.votesPartially())
-	crashPeers([]*testPeer{late})
-	n.startPeer(late)
+	require.True(t, late.VotesPartially())
+	cluster.CrashPeers([]*testPeer{late})
+	n.StartPeer(late)
 	n.RunFor(5 * time.Second)
-	require.NoError(t, n.put("new"))
+	require.NoError(t, n.Put("new"))
 	n.RunFor(time.Second)
-	require.EqualValues(t, recordCount+1, late.Status().RecordCount)
-	_, isVoting := late.Groups.SelectMembership(deriveKey("new"), ring.Ref{})
+	require.EqualValues(t, cluster.RecordCount+1, late.Status().RecordCount)
+	_, isVoting := late.Groups.SelectMembership(cluster.DeriveKey("new"), ring.Ref{})
 	require.False(t, isVoting)
 }

@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"slices"
@@ -11,13 +11,14 @@ import (
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // listMembersForLateTakeover orders the members of config so that the second one is no collector of
 // the checkpoint when the first one leaves.
 func (n *testNetwork) listMembersForLateTakeover(config *ring.Config) []*testPeer {
-	members, ranking := n.listMembers(config), checkpoint.RankMembers(config, &ring.Config{Members: config.Members[1:]})
-	slices.SortFunc(members, func(a, b *testPeer) int { return config.FindSlot(a.key.ID()) - config.FindSlot(b.key.ID()) })
+	members, ranking := n.ListMembers(config), checkpoint.RankMembers(config, &ring.Config{Members: config.Members[1:]})
+	slices.SortFunc(members, func(a, b *testPeer) int { return config.FindSlot(a.Key.ID()) - config.FindSlot(b.Key.ID()) })
 	slot := ranking[len(ranking)-2]
 	members[1], members[slot] = members[slot], members[1]
 	return members
@@ -25,11 +26,11 @@ func (n *testNetwork) listMembersForLateTakeover(config *ring.Config) []*testPee
 
 // limitMergeSources keeps checkpoints from member, and lets its merges complete only with sources.
 func (n *testNetwork) limitMergeSources(member *testPeer, sources []*testPeer) {
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		_, isCheckpoint := m.(*message.Checkpoint)
 		return isCheckpoint
 	}
-	n.isCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
+	n.IsCallDropped = func(peer *testPeer, to ring.Contact, m message.Message) bool {
 		if _, isPoll := m.(*message.CheckpointRequest); isPoll {
 			return peer == member
 		}
@@ -57,15 +58,15 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 16, 10, 0)
 			n.RunFor(time.Minute)
-			previous := n.waitUntilHealthy(time.Second)[0]
+			previous := n.WaitUntilHealthy(time.Second)[0]
 			members := n.listMembersForLateTakeover(previous)
 			late := members[1]
 			n.limitMergeSources(late, members[2:2+test.sourceCount])
 			members[0].Leave()
 			require.True(t, n.RunUntil(time.Minute, func() bool { return len(late.Groups.Statuses()) == 2 }))
 			if test.isRestarted {
-				crashPeers(members[1:2])
-				n.restartPeers(members[1:2])
+				cluster.CrashPeers(members[1:2])
+				n.RestartPeers(members[1:2])
 			}
 			n.RunFor(20 * time.Second)
 			statuses := late.Groups.Statuses()
@@ -79,16 +80,16 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	members, hasSigned := n.listMembers(n.waitUntilHealthy(time.Second)[0]), false
-	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+	members, hasSigned := n.ListMembers(n.WaitUntilHealthy(time.Second)[0]), false
+	n.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		_, isSignature := m.(*message.CheckpointSignature)
 		hasSigned = hasSigned || isSignature && peer == members[1]
 		return false
 	}
 	members[0].Leave()
 	require.True(t, n.RunUntil(time.Minute, func() bool { return hasSigned }))
-	crashPeers(members[1:2])
-	n.restartPeers(members[1:2])
+	cluster.CrashPeers(members[1:2])
+	n.RestartPeers(members[1:2])
 	require.True(t, slices.ContainsFunc(members[1].Groups.Statuses(), func(status group.Status) bool { return status.Frozen }))
 }
 
@@ -96,26 +97,26 @@ func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
 func TestWritesAreSavedDuringAHandoff(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)
-	previous := n.waitUntilHealthy(time.Second)[0]
-	members, isReady := n.listMembers(previous), false
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
+	previous := n.WaitUntilHealthy(time.Second)[0]
+	members, isReady := n.ListMembers(previous), false
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		update, isUpdate := m.(*message.Update)
 		hasReady := isUpdate && slices.ContainsFunc(update.Statements, func(s *ring.Statement) bool { return s.Kind == ring.ClaimReady })
 		isReady = isReady || hasReady
 		return hasReady
 	}
-	n.isCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+	n.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		_, isPull := m.(*message.Pull)
 		return isPull
 	}
 	members[0].Leave()
 	require.True(t, n.RunUntil(time.Minute, func() bool { return isReady }))
 	n.RunFor(time.Second)
-	n.writeAll()
+	n.WriteAll()
 	require.True(t, members[1].Groups.Statuses()[0].IsJoint)
-	n.requireAllSaved()
+	n.RequireAllSaved()
 
-	n.isWithheld, n.isCallDropped = nil, nil
-	n.waitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > previous.Epoch })
-	n.requireAllSaved()
+	n.IsWithheld, n.IsCallDropped = nil, nil
+	n.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > previous.Epoch })
+	n.RequireAllSaved()
 }

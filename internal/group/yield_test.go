@@ -1,7 +1,6 @@
-package node_test
+package group_test
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 )
 
 // hiddenMergeRelease withholds and collects the precommits for the yield of one upper half. It also
@@ -35,16 +35,8 @@ func newHiddenMergeRelease(upper *ring.Proof) *hiddenMergeRelease {
 	return &hiddenMergeRelease{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
 }
 
-// findStatement returns the first statement of m, if m is an update and that has the given kind.
-func findStatement(m message.Message, kind ring.ClaimKind) *ring.Statement {
-	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Statements) > 0 && update.Statements[0].Kind == kind {
-		return update.Statements[0]
-	}
-	return nil
-}
-
 func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
-	if vote := findStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
+	if vote := cluster.FindStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
 		if vote.Round > h.round && len(h.precommits) < h.config.Quorum() {
 			h.round = vote.Round
 			clear(h.precommits)
@@ -54,7 +46,7 @@ func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 		}
 		return true
 	}
-	if findStatement(m, ring.ClaimPromise) != nil {
+	if cluster.FindStatement(m, ring.ClaimPromise) != nil {
 		h.isPromised = true
 		return true
 	}
@@ -62,19 +54,9 @@ func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 	return isPull && pull.Ref == h.upper.Config().Ref && (pull.NeedsLock || h.isPromised)
 }
 
-func buildCertificate(statements []*ring.Statement) *ring.Certificate {
-	slices.SortFunc(statements, func(a, b *ring.Statement) int { return cmp.Compare(a.Slot, b.Slot) })
-	certificate := &ring.Certificate{}
-	for _, statement := range statements {
-		certificate.Claim, certificate.Signers = statement.Claim, certificate.Signers.With(int(statement.Slot))
-		certificate.Signatures = append(certificate.Signatures, statement.Signature)
-	}
-	return certificate
-}
-
 // describeDecision returns the yield with the collected precommits.
 func (h *hiddenMergeRelease) describeDecision() *message.Description {
-	certificate := buildCertificate(slices.Collect(maps.Values(h.precommits)))
+	certificate := cluster.BuildCertificate(slices.Collect(maps.Values(h.precommits)))
 	return &message.Description{
 		Succession: ring.Succession{Config: h.config, Predecessors: []*ring.Config{h.upper.Config()}},
 		Proof:      h.upper.Extend(ring.Step{Config: h.config, Certificate: certificate}),
@@ -85,58 +67,41 @@ func (h *hiddenMergeRelease) describeDecision() *message.Description {
 // withholds what hiddenMergeRelease does, and the messages that satisfy isAlsoWithheld.
 func (n *testNetwork) hideMergeRelease(isAlsoWithheld func(message.Message) bool) (hidden *hiddenMergeRelease) {
 	proofs := map[ring.Ref]*ring.Proof{}
-	n.isWithheld = func(peer *testPeer, m message.Message) bool {
+	n.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
 			proofs[proof.Config().Ref] = proof
-			vote, isUpper := findStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
+			vote, isUpper := cluster.FindStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
 			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenMergeRelease(proof).config.Hash() {
 				previous := proof.Config().Ref
 				previous.Epoch--
 				hidden = newHiddenMergeRelease(proof)
 				hidden.previous = proofs[previous]
-				n.supervisorHost.Kill()
+				n.SupervisorHost.Kill()
 			}
 		}
 		return hidden != nil && (hidden.isWithheld(m) || isAlsoWithheld(m))
 	}
-	require.True(n.t, n.RunUntil(20*time.Minute, func() bool { return hidden != nil }))
+	require.True(n.T, n.RunUntil(20*time.Minute, func() bool { return hidden != nil }))
 	return hidden
-}
-
-// sendToRange sends m from the client to each peer that holds key.
-func (n *testNetwork) sendToRange(key keyspace.Key, m message.Message) {
-	for _, peer := range n.peers {
-		if slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix.Contains(key) }) {
-			n.client.Transport.Send(peer.Status().Contact, m)
-		}
-	}
-}
-
-// signAsMembers returns the statement of every member of config for claim.
-func (n *testNetwork) signAsMembers(config *ring.Config, claim ring.Claim) (statements []*ring.Statement) {
-	for _, peer := range n.listMembers(config) {
-		statements = append(statements, ring.SignStatement(peer.key, config.Hash(), config.FindSlot(peer.key.ID()), claim))
-	}
-	return statements
 }
 
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
 
 func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
-	n := startNetwork(t, 14, 7, 2, shortenLists)
+	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
 	n.RunFor(20 * time.Second)
-	require.NoError(t, hidden.describeDecision().Proof.Verify(n.parameters))
-	n.sendToRange(hidden.config.Prefix.Sibling().FirstKey(), hidden.describeDecision())
+	require.NoError(t, hidden.describeDecision().Proof.Verify(n.Parameters))
+	n.SendToRange(hidden.config.Prefix.Sibling().FirstKey(), hidden.describeDecision())
 	n.RunFor(10 * time.Second)
-	n.isWithheld = nil
+	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }
 
 func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
-	n := startNetwork(t, 14, 7, 2, shortenLists)
+	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	var request *message.OrderRequest
 	hidden := n.hideMergeRelease(func(m message.Message) bool {
 		orderRequest, isRequest := m.(*message.OrderRequest)
@@ -146,56 +111,56 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 		return isRequest
 	})
 	require.True(t, n.RunUntil(20*time.Minute, func() bool { return request != nil }))
-	n.sendToRange(hidden.config.Prefix.NextKey(), request)
+	n.SendToRange(hidden.config.Prefix.NextKey(), request)
 	n.RunFor(20 * time.Second)
-	n.sendToRange(hidden.config.Prefix.FirstKey(), hidden.describeDecision())
+	n.SendToRange(hidden.config.Prefix.FirstKey(), hidden.describeDecision())
 	n.RunFor(10 * time.Second)
-	n.isWithheld = nil
+	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }
 
 func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
-	n := startNetwork(t, 14, 7, 2, shortenLists)
+	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
 	n.RunFor(20 * time.Second)
 	// The members confirm the yield although they have promised, as colluders would.
 	upper, lowerKey := hidden.upper.Config(), hidden.config.Prefix.Sibling().FirstKey()
-	confirmations := n.signAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: hidden.config.Hash()})
-	n.sendToRange(lowerKey, hidden.describeDecision())
+	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: hidden.config.Hash()})
+	n.SendToRange(lowerKey, hidden.describeDecision())
 	n.RunFor(time.Second)
-	n.sendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
+	n.SendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
 	n.RunFor(10 * time.Second)
-	require.True(t, slices.ContainsFunc(n.peers, func(peer *testPeer) bool {
+	require.True(t, slices.ContainsFunc(n.Peers, func(peer *testPeer) bool {
 		return slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool { return status.Config.Prefix == upper.Prefix.Parent() })
 	}), "the lower half has not decided the merge")
-	n.isWithheld = nil
+	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }
 
 func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(t *testing.T) {
-	n := startNetwork(t, 14, 7, 2, shortenLists)
+	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	// The previous epoch requested this recovery during its handoff, and the request was delayed.
 	previous, upper, successor := hidden.previous.Config(), hidden.upper.Config(), *hidden.config
 	successor.Origin, successor.Generation, successor.Predecessors = ring.OriginRecovery, upper.Generation+1, []ring.Hash{previous.Hash(), upper.Hash()}
 	plan := ring.Succession{Config: &successor, Predecessors: []*ring.Config{previous, upper}}
-	reports := buildCertificate(n.signAsMembers(previous, ring.Claim{Kind: ring.ClaimStall, Subject: successor.Hash()}))
-	n.sendToRange(upper.Prefix.NextKey(), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: hidden.previous, Reports: reports}})
+	reports := cluster.BuildCertificate(n.SignAsMembers(previous, ring.Claim{Kind: ring.ClaimStall, Subject: successor.Hash()}))
+	n.SendToRange(upper.Prefix.NextKey(), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: hidden.previous, Reports: reports}})
 	n.RunFor(5 * time.Second)
-	for _, peer := range n.peers {
+	for _, peer := range n.Peers {
 		for _, arbiter := range peer.Groups.Proofs() {
 			if config := arbiter.Config(); config.Order != nil {
-				ready := buildCertificate(n.signAsMembers(config, ring.Claim{Kind: ring.ClaimReady, Subject: config.Hash()}))
-				n.sendToRange(upper.Prefix.FirstKey(), &message.Description{Succession: plan, Order: &ring.OrderProof{Arbiter: arbiter, Ready: ready}})
+				ready := cluster.BuildCertificate(n.SignAsMembers(config, ring.Claim{Kind: ring.ClaimReady, Subject: config.Hash()}))
+				n.SendToRange(upper.Prefix.FirstKey(), &message.Description{Succession: plan, Order: &ring.OrderProof{Arbiter: arbiter, Ready: ready}})
 			}
 		}
 	}
 	n.RunFor(time.Second)
-	n.sendToRange(upper.Prefix.FirstKey(), hidden.describeDecision())
-	n.isWithheld = nil
+	n.SendToRange(upper.Prefix.FirstKey(), hidden.describeDecision())
+	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
-	n.serveFor(time.Second)
+	n.ServeFor(time.Second)
 }

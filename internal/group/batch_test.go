@@ -1,4 +1,4 @@
-package node_test
+package group_test
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -17,98 +18,98 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	const groupSize = 3 * ring.ListsPerTerm
 	n := startNetwork(t, groupSize+12, groupSize, 0)
 	// The first list comes at a random time, and would end the batch early. The next one is an interval away.
-	config := n.waitUntilHealthy(2*n.parameters.Timing.ListInterval, func(configs []*ring.Config) bool { return configs[0].Epoch > 1 })[0]
+	config := n.WaitUntilHealthy(2*n.Parameters.Timing.ListInterval, func(configs []*ring.Config) bool { return configs[0].Epoch > 1 })[0]
 	requireOneEpoch := func(timeout time.Duration, reason string) {
-		next := n.waitUntilHealthy(timeout)[0]
+		next := n.WaitUntilHealthy(timeout)[0]
 		require.Equal(t, config.Epoch+1, next.Epoch, reason)
 		config = next
 	}
-	for _, peer := range n.listMembers(config)[:3] {
+	for _, peer := range n.ListMembers(config)[:3] {
 		n.RunFor(90 * time.Second)
-		crashPeers([]*testPeer{peer})
+		cluster.CrashPeers([]*testPeer{peer})
 	}
 	requireOneEpoch(time.Minute, "a full batch")
 
-	n.stopPeers(n.listMembers(config)[:2])
-	requireOneEpoch(n.parameters.Timing.ListInterval, "the next list")
+	n.StopPeers(n.ListMembers(config)[:2])
+	requireOneEpoch(n.Parameters.Timing.ListInterval, "the next list")
 	require.WithinDuration(t, n.WallTime(), time.UnixMilli(int64(config.ListNumber)), time.Minute, "the time of the list")
 
-	n.supervisorHost.Kill()
-	crashPeers(n.listMembers(config)[:1])
+	n.SupervisorHost.Kill()
+	cluster.CrashPeers(n.ListMembers(config)[:1])
 	requireOneEpoch(16*time.Minute, "the longest wait")
-	n.requireAllSaved()
+	n.RequireAllSaved()
 }
 
 func TestMembersKeepTheirSlotsThroughAShortSharedOutage(t *testing.T) {
 	const groupSize = 2 * ring.ListsPerTerm
 	n := startNetwork(t, groupSize+8, groupSize, 0)
 	n.RunFor(time.Minute)
-	config := n.waitUntilHealthy(time.Second)[0]
-	victims := n.listMembers(config)[:4]
+	config := n.WaitUntilHealthy(time.Second)[0]
+	victims := n.ListMembers(config)[:4]
 	for _, peer := range victims {
-		peer.host.Pause()
+		peer.Host.Pause()
 	}
 	n.RunFor(45 * time.Second)
 	for _, peer := range victims {
-		peer.host.Resume()
+		peer.Host.Resume()
 	}
 	n.RunFor(time.Minute)
-	require.Equal(t, config.Epoch, n.waitUntilHealthy(time.Second)[0].Epoch)
+	require.Equal(t, config.Epoch, n.WaitUntilHealthy(time.Second)[0].Epoch)
 
-	crashPeers(victims)
-	require.Equal(t, config.Epoch+1, n.waitUntilHealthy(2 * time.Minute)[0].Epoch)
+	cluster.CrashPeers(victims)
+	require.Equal(t, config.Epoch+1, n.WaitUntilHealthy(2 * time.Minute)[0].Epoch)
 }
 
 func TestSuccessiveCrashesAreNotASharedOutage(t *testing.T) {
 	n := startNetwork(t, 90, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
-	members := n.listMembers(n.waitUntilHealthy(time.Second)[0])
+	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	for index := range 7 {
-		crashPeers(members[index : index+1])
+		cluster.CrashPeers(members[index : index+1])
 		n.RunFor(11 * time.Second)
 	}
-	require.Positive(t, n.countDatagrams("invitation"))
+	require.Positive(t, n.CountDatagrams("invitation"))
 }
 
 func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 	n := startNetwork(t, 32, 32, 0)
 	n.RunFor(time.Minute)
 	// A new list would cause another report.
-	n.supervisorHost.Kill()
-	config, moved := n.waitUntilHealthy(time.Second)[0], n.peers[:1]
+	n.SupervisorHost.Kill()
+	config, moved := n.WaitUntilHealthy(time.Second)[0], n.Peers[:1]
 	var firstReportAt time.Duration
-	n.isWithheld = func(_ *testPeer, m message.Message) bool {
-		if findStatement(m, ring.ClaimReport) != nil {
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
+		if cluster.FindStatement(m, ring.ClaimReport) != nil {
 			firstReportAt = cmp.Or(firstReportAt, n.Now())
 			return n.Now()-firstReportAt < 5*time.Second
 		}
 		_, isPull := m.(*message.Pull)
 		return isPull
 	}
-	crashPeers(moved)
-	n.makeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
-	n.restartPeers(moved)
-	n.waitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool {
-		return configs[0].Members[config.FindSlot(moved[0].key.ID())].Address == moved[0].host.Address()
+	cluster.CrashPeers(moved)
+	n.MakeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
+	n.RestartPeers(moved)
+	n.WaitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool {
+		return configs[0].Members[config.FindSlot(moved[0].Key.ID())].Address == moved[0].Host.Address()
 	})
 }
 
 func TestExhaustedListIsReplacedWithoutWaitingForCopies(t *testing.T) {
-	n := startNetwork(t, 32, 16, 0, disableResizes)
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
 	n.RunFor(3 * time.Minute)
-	config := n.waitUntilHealthy(time.Second)[0]
+	config := n.WaitUntilHealthy(time.Second)[0]
 	exhausted := *config
 	exhausted.Epoch, exhausted.Origin, exhausted.Predecessors = config.Epoch+1, ring.OriginChange, []ring.Hash{config.Hash()}
 	exhausted.ReplacementCount = ring.MaxGroupSize
-	n.getCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
 		if message.GetType(m).Priority == message.PriorityMembership || len(peer.Groups.Statuses()) > 0 {
 			return 0
 		}
 		return 20 * time.Second
 	}
-	n.sendToRange(config.Prefix.FirstKey(), &message.Description{
-		Succession: ring.Succession{Config: &exhausted, Predecessors: []*ring.Config{config}}, Proof: ring.Countersign(supervisorKey, &exhausted),
+	n.SendToRange(config.Prefix.FirstKey(), &message.Description{
+		Succession: ring.Succession{Config: &exhausted, Predecessors: []*ring.Config{config}}, Proof: ring.Countersign(cluster.SupervisorKey, &exhausted),
 	})
-	require.True(t, n.RunUntil(10*time.Second, func() bool { return n.supervisor.Proofs()[0].Config().Epoch > exhausted.Epoch }))
-	n.serveFor(time.Second)
+	require.True(t, n.RunUntil(10*time.Second, func() bool { return n.Supervisor.Proofs()[0].Config().Epoch > exhausted.Epoch }))
+	n.ServeFor(time.Second)
 }
