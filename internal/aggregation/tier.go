@@ -56,17 +56,12 @@ type tierRoutes struct {
 }
 
 func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
-	return c.findFirstRoutes(key, tier, int(tierGroupCounts[tier]))
-}
-
-// findFirstRoutes is findTierRoutes for the first groupCount groups of tier.
-func (c *Client) findFirstRoutes(key keyspace.Key, tier message.Tier, groupCount int) tierRoutes {
 	t, home := tierRoutes{client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
 	if t.home != nil {
 		home = t.home.Config.Prefix
 	}
 	tierKeys := listTierKeys(key, home, tier)
-	for _, tierKey := range tierKeys[:min(len(tierKeys), groupCount)] {
+	for _, tierKey := range tierKeys[:min(len(tierKeys), int(tierGroupCounts[tier]))] {
 		group := c.router.FindRoute(tierKey)
 		if group != nil && group.Monitors != 0 {
 			t.groups = append(t.groups, group)

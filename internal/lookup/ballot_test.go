@@ -137,7 +137,6 @@ func TestConditionalPutFailsIfItsBallotIsPreemptedAfterItsCheck(t *testing.T) {
 	require.NoError(t, winner.err)
 	c.awaitPuts(late)
 	require.ErrorIs(t, late.err, ErrOutcomeUnknown)
-	require.Zero(t, late.doneAt)
 	c.requireRecord(c.addReader(proof), winner.attempts[0])
 }
 

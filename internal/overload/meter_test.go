@@ -79,13 +79,3 @@ func TestRetryDelayFollowsOnlyTheProcessor(t *testing.T) {
 	assert.Equal(t, maxRetryDelay, m.GetRetryDelay(testTime))
 	assert.Zero(t, m.GetRetryDelay(testTime+sampleLifetime))
 }
-
-func (s *fixedSignal) GetRetryDelay() time.Duration { return time.Duration(*s) }
-
-func TestRetryNoticesThatTheRetryDelayHasFallen(t *testing.T) {
-	busy, idle := new(fixedSignal(maxRetryDelay)), new(fixedSignal(0))
-	assert.Equal(t, time.Second, ComputeRetryWait(busy, time.Second))
-	assert.Equal(t, retryPollInterval, ComputeRetryWait(busy, -time.Second))
-	assert.Zero(t, ComputeRetryWait(idle, -time.Second))
-	assert.Zero(t, ComputeRetryWait(busy, -maxRetryDelay))
-}

@@ -5,8 +5,8 @@
 // the median excess of recent round trips over each peer's shortest. Each peer has one sample, so
 // colluders cannot raise it.
 //
-// While datagrams wait for the processor, redundant requests only lengthen that wait. Every retransmission,
-// hedge, takeover and fallback then also waits for the retry delay, a multiple of that wait.
+// While datagrams wait for the processor, redundant requests only lengthen that wait. Every retransmission
+// then also waits for the retry delay, a multiple of that wait.
 //
 // Work is refused if it cannot finish by its caller's deadline, or has queued too long. That limit is
 // lower for reads than for writes, for a higher level, and for a source that has recently caused much
