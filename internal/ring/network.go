@@ -77,6 +77,13 @@ func DefaultTiming() Timing {
 	}
 }
 
+// GetWriteLease returns how long a member may acknowledge writes after it has last made sure that it knows every reset.
+func (t Timing) GetWriteLease() time.Duration { return max(15*t.Heartbeat, 30*time.Second) }
+
+// GetFenceWait returns the time from the moment at which every supervisor has stored a reset until the write leases of
+// members that are gone have ended. It allows for clocks whose rates differ by a tenth. See spec/fence.pml.
+func (t Timing) GetFenceWait() time.Duration { return t.GetWriteLease() * 11 / 10 }
+
 // verifySupervisor reports whether a supervisor key signed hash in domain.
 func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.Signature) bool {
 	return n.VerifySupervisorSignature(buildSignedMessage(domain, hash), signature)
