@@ -93,8 +93,11 @@ func (f connectionFlags) openClient() (*pollen.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return pollen.Open(network, pollen.Options{CacheDirectory: f.CacheDir, Logger: logger})
+	return pollen.Open(network, pollen.Options{CacheDirectory: f.CacheDir, Logger: newWarningLogger()})
+}
+
+func newWarningLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 }
 
 // useClient runs operation on a new client, within the timeout.

@@ -7,13 +7,18 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/store"
 )
 
 // InspectDirectory passes the store in the data directory of a stopped daemon to read. It changes no file. Of a damaged
 // store it passes the records that are still valid.
 func InspectDirectory(directory string, networkID [32]byte, read func(*store.Store) error) error {
-	err := store.Inspect(filepath.Join(directory, storeDirectoryName), func(s *store.Store) error {
+	directory, err := fileio.ResolvePath(directory)
+	if err != nil {
+		return err
+	}
+	err = store.Inspect(filepath.Join(directory, storeDirectoryName), func(s *store.Store) error {
 		if saved := s.State(networkStateName); saved != nil && !bytes.Equal(saved, networkID[:]) {
 			return fmt.Errorf("it belongs to network %x, expected %x", saved, networkID)
 		}

@@ -73,28 +73,19 @@ func (c *Client) exportRange(
 	prefix keyspace.Prefix, config *ring.Config, output Output, onDone func([]keyspace.Prefix, error),
 ) env.Cancel {
 	collection := c.NewCollection(prefix)
-	var cancelRead, cancelRefresh, cancelSearch env.Cancel
+	var cancelRead, cancelRefresh env.Cancel
 	stop := func() {
 		cancelRead()
 		cancelRefresh()
-		cancelSearch.Stop()
 		collection.Close()
 	}
-	cancelRefresh = env.Repeat(c.env, routeRefreshInterval, func() {
-		if cancelSearch != nil {
+	cancelRefresh = c.FollowRoute(prefix.FirstKey(), routeRefreshInterval, func(route *ring.Proof) {
+		if route.Config().Prefix.Covers(prefix) {
+			config = route.Config()
 			return
 		}
-		cancelSearch = c.node.Router.Resolve(prefix.FirstKey(), true, func(route *ring.Proof, err error) {
-			cancelSearch = nil
-			switch {
-			case err != nil:
-			case route.Config().Prefix.Covers(prefix):
-				config = route.Config()
-			default:
-				stop()
-				onDone([]keyspace.Prefix{prefix.Extend(0, 1), prefix.Extend(1, 1)}, nil)
-			}
-		})
+		stop()
+		onDone([]keyspace.Prefix{prefix.Extend(0, 1), prefix.Extend(1, 1)}, nil)
 	})
 	cancelRead = collection.Read(func() Source { return buildServingSource(config) }, func(merged ring.Slots) {
 		exported := archive.Range{Prefix: prefix}

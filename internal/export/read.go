@@ -64,19 +64,22 @@ func (c *Collection) Read(getSource func() Source, onDone func(merged ring.Slots
 
 func (r *read) startStage(next stage) {
 	r.cancelStage.Stop()
-	config, slots := r.source.Config, r.source.Slots
+	config, slots, prefix := r.source.Config, r.source.Slots, r.prefix
+	if prefix.Covers(config.Prefix) {
+		prefix = config.Prefix
+	}
 	if next == stageMergeQuorum && slots.Count() < config.Quorum() {
 		next = stageMergeAll
 	}
 	r.stage, r.progressAt = next, r.client.env.Now()
 	if next == stageCopy {
 		buildSource := func() (*ring.Config, statesync.Scope) { return r.source.Config, r.source.Scope }
-		r.cancelStage = r.sync.Copy(r.prefix, buildSource, func() { r.startStage(stageMergeQuorum) })
+		r.cancelStage = r.sync.Copy(prefix, buildSource, func() { r.startStage(stageMergeQuorum) })
 		return
 	}
 	threshold := min(slots.Count(), config.Quorum())
 	r.cancelStage = r.sync.Merge(statesync.Merge{
-		Sources: config, Excluded: config.AllSlots() &^ slots, Prefix: r.prefix,
+		Sources: config, Excluded: config.AllSlots() &^ slots, Prefix: prefix,
 		BuildScope: func() statesync.Scope { return r.source.Scope },
 		Threshold:  threshold, SpareCount: slots.Count() - threshold, Grace: spareTimeout,
 		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged,

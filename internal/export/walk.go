@@ -2,6 +2,7 @@ package export
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
@@ -77,4 +78,20 @@ func (c *Client) listRoutePrefixes() (prefixes []keyspace.Prefix) {
 		prefixes = append(prefixes, route.Config().Prefix)
 	}
 	return prefixes
+}
+
+// FollowRoute searches for a newer route to key after each interval, and passes the best one to onRoute.
+func (c *Client) FollowRoute(key keyspace.Key, interval time.Duration, onRoute func(*ring.Proof)) env.Cancel {
+	var cancel env.Cancel
+	var search func()
+	search = func() {
+		cancel = c.node.Router.Resolve(key, true, func(route *ring.Proof, err error) {
+			cancel = c.env.After(interval, search)
+			if err == nil {
+				onRoute(route)
+			}
+		})
+	}
+	cancel = c.env.After(interval, search)
+	return func() { cancel() }
 }

@@ -23,6 +23,10 @@ func isTakeover(scope statesync.Scope) bool {
 // requested and, for a takeover, the successor that the source must be frozen for. request
 // is nil if nobody has asked.
 func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, prefix keyspace.Prefix) uint8 {
+	// The loader of a reset has learned from the seals which members count, so it asks for the store as it is.
+	if scope == (statesync.Scope{}) && request != nil && g.network.Resets.IsLoader(request.From, prefix) {
+		return statesync.SourceRunning
+	}
 	source, successor := message.Tag(scope.Source), message.Tag(scope.Successor)
 	if isTakeover(scope) && request != nil {
 		g.requestDescription(successor, buildSenderContact(request))

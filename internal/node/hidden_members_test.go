@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -13,30 +12,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/virtual"
 )
-
-const mappingTimeout = 30 * time.Second
-
-// addHiddenPeers adds peers that receive only from public addresses to which they have recently sent. Without isTranslated,
-// they have that address on an interface, behind a firewall.
-func (n *testNetwork) addHiddenPeers(count int, isTranslated bool) {
-	isHidden, sentAt := map[netip.AddrPort]bool{}, map[[2]netip.AddrPort]time.Duration{}
-	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-		sentAt[[2]netip.AddrPort{packet.From, packet.To}] = n.Now()
-		openedAt, isMapped := sentAt[[2]netip.AddrPort{packet.To, packet.From}]
-		if !isHidden[packet.To] || !isHidden[packet.From] && isMapped && n.Now()-openedAt < mappingTimeout {
-			n.Deliver(virtual.DefaultDelay, packet)
-		}
-	})
-	for range count {
-		peer := n.NewPeer()
-		peer.IsLocalAddress = func(netip.Addr) bool { return !isTranslated }
-		n.Peers = append(n.Peers, peer)
-		n.StartPeer(peer)
-		isHidden[peer.Host.Address()] = true
-	}
-}
 
 func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 	return slices.DeleteFunc(n.ListMembers(config), func(peer *testPeer) bool { return !config.Reachable().Has(config.FindSlot(peer.Key.ID())) })
@@ -46,7 +22,7 @@ func TestRotationKeepsReachableMembers(t *testing.T) {
 	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-			n.addHiddenPeers(40, true)
+			n.AddHiddenPeers(40, true)
 			n.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 			for range 2 * ring.ListsPerTerm {
 				n.RunFor(n.Parameters.Timing.ListInterval)
@@ -62,7 +38,7 @@ func TestRotationKeepsReachableMembers(t *testing.T) {
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 	n := startNetwork(t, 1, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.HasNewPorts = true
-	n.addHiddenPeers(40, false)
+	n.AddHiddenPeers(40, false)
 	n.RunFor(20 * time.Minute)
 	config := n.Supervisor.Proofs()[0].Config()
 	require.Equal(t, 16, config.Size(), "size of the group")
@@ -72,7 +48,7 @@ func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 
 // replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
 func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
-	n.addHiddenPeers(40, true)
+	n.AddHiddenPeers(40, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})[0]
@@ -97,7 +73,7 @@ func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
 // The group decides to replace its reachable members by peers behind NAT, as it does if the reports of skipped candidates are late.
 func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.addHiddenPeers(40, true)
+	n.AddHiddenPeers(40, true)
 	n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})
@@ -160,7 +136,7 @@ func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *test
 // There is no bootstrap peer, so only the other group can name the successor.
 func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T) {
 	n := startNetwork(t, 24, 16, 1, cluster.ShortenLists, cluster.DisableResizes)
-	n.addHiddenPeers(100, true)
+	n.AddHiddenPeers(100, true)
 	configs := n.WaitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Reachable().Count() < configs[0].FaultLimit() && configs[1].Reachable().Count() > 0 &&
 			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.Key.ID()) >= 0 })
@@ -175,7 +151,7 @@ func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T
 
 func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {
 	n := startNetwork(t, 4, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.addHiddenPeers(26, true)
+	n.AddHiddenPeers(26, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() == 3
 	})[0]

@@ -1,0 +1,135 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"pollen.example/pollen/internal/archive"
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
+)
+
+const (
+	// occupancyBits is the length of the prefixes by which an inventory remembers where a store has records.
+	occupancyBits = 12
+	// verificationBatchSize is the number of signatures that are verified together.
+	verificationBatchSize = 256
+)
+
+// StoppedStore opens the store of a stopped peer, and passes it to read.
+type StoppedStore func(read func(*store.Store) error) error
+
+// inventory describes stopped stores, of which only one is open at a time.
+type inventory struct {
+	networkID [32]byte
+	stores    []StoppedStore
+	// occupied holds, for each store, the prefixes in which it has records.
+	occupied [][]keyspace.Prefix
+	// configs are those in which a store was ready, and members the identities that any store has had.
+	configs map[ring.Ref]*ring.Config
+	members map[identity.ID]bool
+}
+
+// ExportStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
+// of stores holds, and counts the members of its newest group to which one of them belonged.
+func ExportStores(ctx context.Context, networkID [32]byte, stores []StoppedStore, prefixes []keyspace.Prefix, output Output) error {
+	v := &inventory{networkID: networkID, stores: stores, configs: map[ring.Ref]*ring.Config{}, members: map[identity.ID]bool{}}
+	for _, open := range stores {
+		err := openUnlessDone(ctx, open, v.addStore)
+		if err != nil {
+			return err
+		}
+	}
+	for _, prefix := range keyspace.Union(prefixes) {
+		for _, part := range ring.PartitionByNewest(prefix, slices.Collect(maps.Values(v.configs))) {
+			err := v.exportRange(ctx, part, output)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func openUnlessDone(ctx context.Context, open StoppedStore, read func(*store.Store) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return open(read)
+}
+
+func (v *inventory) addStore(s *store.Store) error {
+	var occupied []keyspace.Prefix
+	for entry := range s.Entries(keyspace.Prefix{}) {
+		prefix := entry.Key.Prefix(occupancyBits)
+		if len(occupied) == 0 || occupied[len(occupied)-1] != prefix {
+			occupied = append(occupied, prefix)
+		}
+	}
+	v.occupied = append(v.occupied, keyspace.Union(occupied))
+	memberships, err := group.ListStoredMemberships(s)
+	for _, m := range memberships {
+		v.members[m.MemberID] = true
+		if m.IsReady {
+			v.configs[m.Config.Ref] = m.Config
+		}
+	}
+	return err
+}
+
+func (v *inventory) exportRange(ctx context.Context, part ring.Part, output Output) error {
+	exported, newest := archive.Range{Prefix: part.Prefix}, map[keyspace.Key]*record.Record{}
+	if part.Config != nil {
+		isAbsent := func(member ring.Member) bool { return !v.members[member.ID] }
+		exported.SetGroup(part.Config, len(slices.DeleteFunc(slices.Clone(part.Config.Members), isAbsent)))
+	}
+	for index, open := range v.stores {
+		if !slices.ContainsFunc(v.occupied[index], part.Prefix.Overlaps) {
+			continue
+		}
+		err := openUnlessDone(ctx, open, func(s *store.Store) error { return v.mergeStore(s, part.Prefix, newest) })
+		if err != nil {
+			return err
+		}
+	}
+	var records []*record.Record
+	for _, key := range slices.SortedFunc(maps.Keys(newest), func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) }) {
+		// A peer stores no record of a future era, so a later one shows a group that no store has belonged to.
+		if newest[key].Era() > exported.Era {
+			exported = archive.Range{Prefix: part.Prefix, Era: newest[key].Era()}
+		}
+		records = append(records, newest[key])
+	}
+	return output(exported, records)
+}
+
+// mergeStore adds the records of s that newest lacks, or holds without their value.
+func (v *inventory) mergeStore(s *store.Store, prefix keyspace.Prefix, newest map[keyspace.Key]*record.Record) error {
+	var added []*record.Record
+	for entry := range s.Entries(prefix) {
+		if held := newest[entry.Key]; held != nil {
+			order := entry.Version.Compare(held.Version())
+			if order < 0 || order == 0 && (entry.Pruned || !held.Pruned) {
+				continue
+			}
+		}
+		r, err := s.Get(entry.Key)
+		if err != nil {
+			return err
+		}
+		newest[entry.Key], added = r, append(added, r)
+	}
+	for batch := range slices.Chunk(added, verificationBatchSize) {
+		err := record.VerifyAll(batch, v.networkID)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
