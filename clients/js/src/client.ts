@@ -1,27 +1,27 @@
-import { randomUUID } from "node:crypto";
-
-import { type NextSequence, reserveWithBallot } from "./ballot.js";
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
 import { decodeOwner } from "./owner.js";
-import { type ExpectedRecord, type Receipt, verifyReceipt } from "./receipt.js";
+import { encodeBlobPath, encodeTime } from "./path.js";
+import { type Precondition, encodePrecondition, rejectPrecondition } from "./precondition.js";
+import { WriteQueue } from "./queue.js";
+import { type Receipt, buildReceipt } from "./receipt.js";
 import {
-  REVOCATION_SEQUENCE,
   type SignedRecord,
   computeHash,
   decodeRecord,
-  encodeRecord,
+  hashRecord,
+  validateFields,
   validateName,
   verifyRecord,
 } from "./record.js";
-import type { Result, ResultJson } from "./result.js";
+import type { Result, ResultJson, VerifiedRecord } from "./result.js";
 import type { PeerStatus } from "./status.js";
-import { TimeQueryPool } from "./timequery.js";
+import { type Change, runUpdate } from "./update.js";
 import { ChangeFilter, streamResults } from "./watch.js";
-import { type PendingWrite, type StoredWrite, WriteQueue, computeLiveUntil, startWrite } from "./write.js";
+import { type Expiry, type Write, Writer, encodeExpiry } from "./writer.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
 const MAX_BATCH_SIZE = 1000;
@@ -32,7 +32,7 @@ export type ConnectOptions = PeerLocation & {
 };
 
 export interface ReadOptions extends RequestOptions {
-  /** Asks a quorum of members, which also finds writes that are stored but not yet saved. */
+  /** Has no effect, because every read has the votes of a quorum. */
   quorum?: boolean;
 }
 
@@ -41,11 +41,21 @@ export interface SignOptions extends RequestOptions {
   key?: OwnerKey;
 }
 
-export interface PutOptions extends SignOptions {
-  /** The time until the value expires, rounded up to seconds. It needs no correct local clock. */
-  lifetimeMs?: number;
-  /** The network's time at which the value expires. */
-  expiresAt?: Date;
+export interface DeleteOptions extends SignOptions, Precondition {}
+
+export interface PutOptions extends SignOptions, Precondition, Expiry {}
+
+export interface BlobOptions extends SignOptions, Expiry {}
+
+export interface UpdateOptions extends SignOptions, Expiry {
+  /** Declares that the change does no harm if it is applied twice, so that update continues after an unknown outcome. */
+  idempotent?: boolean;
+}
+
+/** A write in progress. Both fields hold one promise, which resolves once every read finds the write or a newer version. */
+export interface PendingWrite<Value> {
+  stored: Promise<Value>;
+  saved: Promise<Value>;
 }
 
 export interface Settings {
@@ -62,13 +72,6 @@ export interface BlobAddress {
   expiresAt?: Date;
 }
 
-/** The expiry in a blob's address. If it is the end of a lifetime, the blob is not sent after it. */
-interface BlobExpiry {
-  address: Pick<BlobAddress, "expiresAt">;
-  /** Set if the expiry stands for a lifetime. */
-  liveUntilMs?: number;
-}
-
 export type BlobReadOptions = ReadOptions & Pick<BlobAddress, "expiresAt">;
 
 /** Reads and writes records through a local `pollen peer`. An address is OWNER/NAME, and OWNER may be "self". */
@@ -76,14 +79,15 @@ export class PollenClient {
   readonly networkId: string;
   /** The owner of the records that the peer signs. */
   readonly owner: string;
-  readonly #timeQueries = new TimeQueryPool<BlobExpiry>();
   readonly #connection: Connection;
+  readonly #writer: Writer;
   readonly #writeQueue = new WriteQueue();
 
   private constructor(connection: Connection, status: PeerStatus) {
     this.#connection = connection;
     this.networkId = connection.networkId = status.network_id;
     this.owner = status.owner;
+    this.#writer = new Writer(connection, this.networkId, this.owner);
   }
 
   static async connect(options: ConnectOptions): Promise<PollenClient> {
@@ -108,11 +112,8 @@ export class PollenClient {
   }
 
   /** Returns the latest saved version, or null if there is none or it is deleted, revoked or expired. */
-  async get(address: string, options?: ReadOptions): Promise<SignedRecord | null> {
-    const [result] = await this.getBatch([address], options);
-    if (result.outcome === "ok") return result.record;
-    if (result.record || result.outcome === "not_found") return null;
-    throw new PollenError(result.outcome, result.detail);
+  async get(address: string, options?: ReadOptions): Promise<VerifiedRecord | null> {
+    return extractValue((await this.getBatch([address], options))[0]);
   }
 
   /** Returns one result for each address, in order. Each succeeds or fails by itself. */
@@ -127,86 +128,94 @@ export class PollenClient {
     });
     const results = await this.#lookUpAll(
       parsed.filter((entry) => typeof entry === "string"),
-      options,
+      new Deadline(options),
     );
     let position = 0;
     return parsed.map((entry) => (typeof entry === "string" ? results[position++] : entry));
   }
 
-  async #lookUpAll(normalized: string[], options?: ReadOptions): Promise<Result[]> {
-    const deadline = new Deadline(options);
-    if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUpInParts(normalized, options, deadline, 0);
+  async #lookUpAll(normalized: string[], deadline: Deadline): Promise<Result[]> {
+    if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUpInParts(normalized, deadline, 0);
     // One unavailable address makes its request last until the timeout. So time is kept for a second attempt of such addresses.
-    const results = await this.#lookUpInParts(normalized, options, deadline, 1);
+    const results = await this.#lookUpInParts(normalized, deadline, 1);
     const failedIndexes = results.flatMap(({ outcome }, index) => (outcome === "unavailable" ? [index] : []));
     const failedAddresses = failedIndexes.map((index) => normalized[index]);
-    for (const [position, result] of (await this.#lookUpInParts(failedAddresses, options, deadline, 0)).entries()) {
+    for (const [position, result] of (await this.#lookUpInParts(failedAddresses, deadline, 0)).entries()) {
       results[failedIndexes[position]] = result;
     }
     return results;
   }
 
-  /** Saves value under name. It takes effect at most once, and outranks the earlier calls of this client, even failed ones. */
-  put(name: string, value: Uint8Array | string, options?: PutOptions): Promise<Receipt> {
-    return this.startPut(name, value, options).saved;
+  /** Saves value under name. It takes effect at most once, and outranks every write that was sent before the call. */
+  async put(name: string, value: Uint8Array | string, options: PutOptions = {}): Promise<Receipt> {
+    return this.#enqueueWrite({ kind: "value", name, value: Buffer.from(value), expiry: encodeExpiry(options) }, options);
+  }
+
+  /**
+   * Reads name, and saves the result of change unless another write has come between. In that case it starts again.
+   * If it resolves, the change was applied exactly once. If it rejects with outcomeUnknown or because its signal aborted, once
+   * or not at all, and after any other error not at all. With idempotent, "once" becomes "at least once".
+   * The client's later writes of name wait for it, so change must not await one.
+   */
+  async update(name: string, change: Change, options: UpdateOptions = {}): Promise<Receipt> {
+    rejectPrecondition("update", options);
+    const { key, idempotent = false } = options;
+    const address = this.#normalizeAddress(`${key?.owner ?? this.owner}/${name}`);
+    const [expiry, deadline] = [encodeExpiry(options), new Deadline(options)];
+    const read = async () => extractValue((await this.#lookUp([address], deadline))[0]);
+    const write = (value: Buffer, precondition: Precondition) =>
+      this.#writer.saveNamed({ kind: "value", name, value, key, expiry, headers: encodePrecondition(precondition) }, deadline);
+    return this.#writeQueue.enqueue(address, deadline, { send: () => runUpdate({ read, change, write }, idempotent, deadline) });
   }
 
   /** Saves a tombstone under name, like put. */
-  delete(name: string, options?: SignOptions): Promise<Receipt> {
-    return this.startDelete(name, options).saved;
+  async delete(name: string, options: DeleteOptions = {}): Promise<Receipt> {
+    return this.#enqueueWrite({ kind: "tombstone", name, value: Buffer.alloc(0) }, options);
   }
 
   /** Deletes name permanently: every later write of it fails with the code "revoked", whoever holds the key. */
-  revoke(name: string, options?: SignOptions): Promise<Receipt> {
-    return this.startRevoke(name, options).saved;
+  async revoke(name: string, options: DeleteOptions = {}): Promise<Receipt> {
+    return this.#enqueueWrite({ kind: "revocation", name, value: Buffer.alloc(0) }, options);
   }
 
   /** Saves an immutable value and returns its address for getBlob. */
-  putBlob(value: Uint8Array | string, options?: PutOptions): Promise<BlobAddress> {
-    return this.startPutBlob(value, options).saved;
+  async putBlob(value: Uint8Array | string, options: BlobOptions = {}): Promise<BlobAddress> {
+    const body = Buffer.from(value);
+    const deadline = new Deadline(options);
+    const { save, ...address } = await this.#prepareBlobs(options, deadline);
+    await save(body, deadline);
+    return { ...address, valueHash: computeHash(body) };
   }
 
   /** Saves a record of any owner and kind that was signed elsewhere. */
-  publish(record: SignedRecord, options?: RequestOptions): Promise<void> {
-    return this.startPublish(record, options).saved;
+  async publish(record: SignedRecord, options: RequestOptions & Precondition = {}): Promise<void> {
+    if (record.kind === "blob") rejectPrecondition("a blob", options);
+    await this.#writer.saveSigned(record, { headers: encodePrecondition(options) }, new Deadline(options));
   }
 
-  startPut(name: string, value: Uint8Array | string, options: PutOptions = {}): PendingWrite<Receipt> {
-    return startWrite(options, (deadline) =>
-      this.#storeNamed(options.key, { kind: "value", name, value: Buffer.from(value) }, encodeExpiry(options), deadline),
-    );
+  startPut(name: string, value: Uint8Array | string, options?: PutOptions): PendingWrite<Receipt> {
+    return buildPendingWrite(this.put(name, value, options));
   }
 
-  startDelete(name: string, options: SignOptions = {}): PendingWrite<Receipt> {
-    return startWrite(options, (deadline) =>
-      this.#storeNamed(options.key, { kind: "tombstone", name, value: Buffer.alloc(0) }, undefined, deadline),
-    );
+  startDelete(name: string, options?: DeleteOptions): PendingWrite<Receipt> {
+    return buildPendingWrite(this.delete(name, options));
   }
 
-  startRevoke(name: string, { key, ...options }: SignOptions = {}): PendingWrite<Receipt> {
-    const draft = { kind: "revocation", name, value: Buffer.alloc(0), sequence: REVOCATION_SEQUENCE, expiresAt: 0 } as const;
-    return startWrite(options, (deadline) =>
-      this.#enqueueWrite(key, name, deadline, async () =>
-        key
-          ? this.#storeSigned(key.sign(this.networkId, draft), deadline)
-          : this.#storeOwn({ method: "PUT", path: `/v1/revocations/${encodePath("self", name)}` }, draft, deadline),
-      ),
-    );
+  startRevoke(name: string, options?: DeleteOptions): PendingWrite<Receipt> {
+    return buildPendingWrite(this.revoke(name, options));
   }
 
-  startPutBlob(value: Uint8Array | string, { key, ...options }: PutOptions = {}): PendingWrite<BlobAddress> {
-    return startWrite(options, async (deadline) =>
-      this.#storeBlob(key, Buffer.from(value), await this.#resolveExpiry(options, deadline), deadline),
-    );
+  startPutBlob(value: Uint8Array | string, options?: BlobOptions): PendingWrite<BlobAddress> {
+    return buildPendingWrite(this.putBlob(value, options));
   }
 
-  startPublish(record: SignedRecord, options?: RequestOptions): PendingWrite<void> {
-    return startWrite(options, async (deadline) => ({ ...(await this.#storeSigned(record, deadline)), value: undefined }));
+  startPublish(record: SignedRecord, options?: RequestOptions & Precondition): PendingWrite<void> {
+    return buildPendingWrite(this.publish(record, options));
   }
 
   /** Returns the sequence number that put would choose, for a record to be signed elsewhere. Each call returns a higher one. */
   async getNextSequence(owner: string, name: string, options?: RequestOptions): Promise<bigint> {
-    return BigInt((await this.#reserveSequence(owner, name, new Deadline(options))).sequence);
+    return BigInt((await this.#writer.getNextSequence(this.#normalizeOwner(owner), name, new Deadline(options))).sequence);
   }
 
   /** Returns the value of a blob, checked against valueHash, or null if there is none or it has expired. */
@@ -215,14 +224,11 @@ export class PollenClient {
   }
 
   /** Saves up to 1 MiB as blobs and returns the address for getLargeValue. Without timeoutMs, each blob has the default timeout. */
-  async putLargeValue(value: Uint8Array | string, { lifetimeMs, expiresAt, ...options }: PutOptions = {}): Promise<BlobAddress> {
+  async putLargeValue(value: Uint8Array | string, options: BlobOptions = {}): Promise<BlobAddress> {
     const getOptions = shareTimeout(options);
     const body = Buffer.from(value);
-    const expiry = await this.#resolveExpiry({ lifetimeMs, expiresAt }, new Deadline(options));
-    const valueHash = await writeTree(body, (chunk) =>
-      startWrite(getOptions(), (deadline) => this.#storeBlob(options.key, Buffer.from(chunk), expiry, deadline)),
-    );
-    return { owner: options.key?.owner ?? this.owner, valueHash, ...expiry.address };
+    const { save, ...address } = await this.#prepareBlobs(options, new Deadline(options));
+    return { ...address, valueHash: await writeTree(body, (chunk) => save(chunk, new Deadline(getOptions()))) };
   }
 
   /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" or "expired" if there is none. */
@@ -234,7 +240,8 @@ export class PollenClient {
   /**
    * Yields the current state of each address, then its newer versions in order. When it can no longer vouch for a state, it
    * yields "unavailable" once, and later the current state again. It reconnects after a restart of the peer, and ends when
-   * signal aborts or the caller leaves the loop.
+   * signal aborts or the caller leaves the loop. It fails with the code "version_lost" if the restarted peer no longer finds a
+   * version that the watch has yielded, which is possible only if its write was not saved.
    */
   async *watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
     const filter = new ChangeFilter();
@@ -247,7 +254,7 @@ export class PollenClient {
 
   async #readBlob(owner: string, valueHash: string, options?: BlobReadOptions): Promise<Buffer | null> {
     const path = encodeBlobPath(this.#normalizeOwner(owner), valueHash, encodeTime(options?.expiresAt));
-    const request: ApiRequest = { method: "GET", path, query: encodeReadQuery(options) };
+    const request: ApiRequest = { method: "GET", path };
     const response = await replaceErrorWithNull("not_found", this.#connection.call(request, new Deadline(options)));
     if (response && computeHash(response.body) !== valueHash.toLowerCase()) {
       throw new PollenError("invalid", `the blob does not match the hash ${valueHash}`);
@@ -255,121 +262,44 @@ export class PollenClient {
     return response && response.body;
   }
 
-  /** Returns the expiry of a blob's address, which is a whole second of the network's time. */
-  async #resolveExpiry(options: PutOptions, deadline: Deadline): Promise<BlobExpiry> {
-    const query = encodeExpiry(options);
-    if (!query) return { address: {} };
-    if (query.expires_in === undefined) return { address: { expiresAt: new Date(Number(query.expires_at) * 1000) } };
-    return this.#timeQueries.awaitResult(query.expires_in, deadline, async (attempt) => {
-      const liveUntilMs = computeLiveUntil(query.expires_in);
-      // The name only selects the group to ask, and the peer keeps no file for a number with a ballot.
-      const { expires_at } = await this.#reserveSequence("self", randomUUID(), attempt, { ...query, ballot: "true" });
-      return { address: { expiresAt: new Date(Number(expires_at) * 1000) }, liveUntilMs };
+  /** Returns the fields that the addresses of blobs with these options share, and the function that saves one. */
+  async #prepareBlobs(options: BlobOptions, deadline: Deadline) {
+    rejectPrecondition("a blob", options);
+    const { key, lifetimeMs } = options;
+    const expiresAt = await this.#writer.resolveExpiry(options, deadline);
+    const save = async (value: Buffer, deadline: Deadline) =>
+      this.#writer.saveBlob(key, value, expiresAt, lifetimeMs !== undefined, deadline);
+    return { save, owner: key?.owner ?? this.owner, ...(expiresAt && { expiresAt }) };
+  }
+
+  #enqueueWrite(draft: Write, options: DeleteOptions): Promise<Receipt> {
+    const write = { ...draft, key: options.key, headers: encodePrecondition(options) };
+    const header = { ...draft, owner: options.key?.owner ?? this.owner, expiresAt: Number(draft.expiry?.expires_at ?? 0) };
+    // The peer never sees a write that a later one replaces, and so cannot refuse it.
+    validateFields({ ...header, kind: "value", sequence: 1n, valueHash: computeHash(draft.value) });
+    const isReplaceable = !write.headers && draft.kind !== "revocation";
+    const deadline = new Deadline(options);
+    return this.#writeQueue.enqueue(`${header.owner}/${draft.name}`, deadline, {
+      send: () => this.#writer.saveNamed(write, deadline),
+      deriveReceipt: isReplaceable ? (sequence) => buildReceipt({ ...header, sequence }) : undefined,
     });
-  }
-
-  async #storeBlob(
-    key: OwnerKey | undefined,
-    value: Buffer,
-    { address, liveUntilMs }: BlobExpiry,
-    deadline: Deadline,
-  ): Promise<StoredWrite<BlobAddress>> {
-    const draft = { kind: "blob", name: "", value, sequence: 1n, expiresAt: encodeTime(address.expiresAt) } as const;
-    const query = { if_expired: liveUntilMs === undefined ? "succeed" : "fail" };
-    const stored = await (key
-      ? this.#storeSigned(key.sign(this.networkId, draft), deadline, query)
-      : this.#storeOwn(
-          { method: "POST", path: "/v1/blobs/self", query: { ...query, ...encodeExpiry(address) } },
-          draft,
-          deadline,
-        ));
-    return this.#addLifetimeCheck(
-      { ...stored, value: { owner: stored.value.owner, valueHash: computeHash(value), ...address } },
-      liveUntilMs,
-      deadline,
-    );
-  }
-
-  /** The lifetime may have begun late in the call, so the network time decides once liveUntilMs has passed. */
-  #addLifetimeCheck<Value>(stored: StoredWrite<Value>, liveUntilMs: number | undefined, deadline: Deadline): StoredWrite<Value> {
-    if (liveUntilMs === undefined) return stored;
-    const checkLive = async () => {
-      if (performance.now() < liveUntilMs) return true;
-      const nextSecond = await this.#resolveExpiry({ lifetimeMs: 1000 }, deadline).catch(() => deadline.signal?.throwIfAborted());
-      return !!nextSecond && encodeTime(nextSecond.address.expiresAt) <= stored.expiresAt;
-    };
-    return { ...stored, checkLive };
-  }
-
-  async #store(request: ApiRequest, expected: ExpectedRecord, deadline: Deadline): Promise<StoredWrite<Receipt>> {
-    const response = await this.#connection.call({ ...request, query: { ...request.query, wait: "stored" } }, deadline);
-    return verifyReceipt(response, expected);
-  }
-
-  #storeSigned(record: SignedRecord, deadline: Deadline, query?: ApiRequest["query"]): Promise<StoredWrite<Receipt>> {
-    return this.#store({ ...buildPublishRequest(record), query }, record, deadline);
-  }
-
-  /** Sends a request that makes the peer sign draft. */
-  #storeOwn(request: ApiRequest, draft: Omit<ExpectedRecord, "owner">, deadline: Deadline): Promise<StoredWrite<Receipt>> {
-    return this.#store({ ...request, body: draft.value, owner: this.owner }, { ...draft, owner: this.owner }, deadline);
-  }
-
-  /** Sends the put or deletion for the peer to sign, or with key, the equivalent signed record. */
-  #storeNamed(
-    key: OwnerKey | undefined,
-    draft: Pick<SignedRecord, "kind" | "name" | "value">,
-    expiry: ApiRequest["query"],
-    deadline: Deadline,
-  ): Promise<StoredWrite<Receipt>> {
-    const path = `/v1/records/${encodePath("self", draft.name)}`;
-    const { expires_at, ...lifetime } = expiry ?? {};
-    const expiresAt = lifetime.expires_in ? undefined : Number(expires_at ?? 0);
-    return this.#enqueueWrite(key, draft.name, deadline, async () => {
-      const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
-      const liveUntilMs = computeLiveUntil(lifetime.expires_in);
-      if (!key)
-        return this.#addLifetimeCheck(
-          await this.#storeOwn({ method, path, query: expiry }, { ...draft, expiresAt }, deadline),
-          liveUntilMs,
-          deadline,
-        );
-      const next = await reserveWithBallot(
-        deadline,
-        () => this.#reserveSequence(key.owner, draft.name, deadline, { ...lifetime, ballot: "true" }),
-        (ballot) => this.#storeSigned(key.sign(this.networkId, ballot), deadline, { if_newer: "succeed" }),
-      );
-      const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
-      const query = { if_newer: "succeed", if_expired: lifetime.expires_in ? "fail" : "succeed" };
-      const stored = await this.#storeSigned(key.sign(this.networkId, { ...draft, ...chosen }), deadline, query);
-      return this.#addLifetimeCheck(stored, liveUntilMs, deadline);
-    });
-  }
-
-  #enqueueWrite<Value>(key: OwnerKey | undefined, name: string, deadline: Deadline, write: () => Promise<Value>): Promise<Value> {
-    return this.#writeQueue.enqueue(`${key?.owner ?? this.owner}/${name}`, deadline, write);
   }
 
   /** Makes one request at a time, which leaves the peer capacity for other calls. They share the time equally with spareCount more. */
-  async #lookUpInParts(
-    addresses: string[],
-    options: ReadOptions | undefined,
-    deadline: Deadline,
-    spareCount: number,
-  ): Promise<Result[]> {
+  async #lookUpInParts(addresses: string[], deadline: Deadline, spareCount: number): Promise<Result[]> {
     const results: Result[] = [];
     for (let start = 0; start < addresses.length; start += MAX_BATCH_SIZE) {
       const shareCount = Math.ceil((addresses.length - start) / MAX_BATCH_SIZE) + spareCount;
       const share = new Deadline({ signal: deadline.signal, timeoutMs: deadline.getRemainingMs() / shareCount });
-      results.push(...(await this.#lookUp(addresses.slice(start, start + MAX_BATCH_SIZE), options, share)));
+      results.push(...(await this.#lookUp(addresses.slice(start, start + MAX_BATCH_SIZE), share)));
     }
     return results;
   }
 
   /** Makes one request. If the peer has no time left for it, each of its addresses is unavailable. */
-  async #lookUp(addresses: string[], options: ReadOptions | undefined, deadline: Deadline): Promise<Result[]> {
+  async #lookUp(addresses: string[], deadline: Deadline): Promise<Result[]> {
     const body = JSON.stringify({ addresses });
-    const request: ApiRequest = { method: "POST", path: "/v1/lookup", query: encodeReadQuery(options), body };
+    const request: ApiRequest = { method: "POST", path: "/v1/lookup", body };
     try {
       const { results } = await this.#connection.callJson<{ results: ResultJson[] }>(request, deadline);
       return addresses.map((address, index) => this.#verifyResult(address, results[index]));
@@ -377,11 +307,6 @@ export class PollenClient {
       if (!hasCode(error, "unavailable")) throw error;
       return addresses.map((address) => ({ address, outcome: "unavailable", detail: (error as Error).message }));
     }
-  }
-
-  #reserveSequence(owner: string, name: string, deadline: Deadline, query?: ApiRequest["query"]) {
-    const path = `/v1/next-sequence/${encodePath(this.#normalizeOwner(owner), name)}`;
-    return this.#connection.callJson<NextSequence>({ method: "GET", path, query }, deadline);
   }
 
   #normalizeAddress(address: string): string {
@@ -403,7 +328,8 @@ export class PollenClient {
       const record = decodeRecord(json.record);
       verifyRecord(this.networkId, record);
       const isIntact = json.outcome !== "ok" || (record.kind === "value" && computeHash(record.value) === record.valueHash);
-      if (`${record.owner}/${record.name}` === address && isIntact) return { ...json, record } as Result;
+      if (`${record.owner}/${record.name}` === address && isIntact)
+        return { ...json, record: { ...record, hash: hashRecord(record) } } as Result;
       return { address, outcome: "invalid", detail: `the peer returned another record for ${address}` };
     } catch (error) {
       return { address, outcome: "invalid", detail: `the peer returned an invalid record for ${address}: ${error}` };
@@ -417,35 +343,14 @@ function shareTimeout<Options extends RequestOptions>(options: Options): () => O
   return () => (options.timeoutMs === undefined ? options : { ...options, timeoutMs: deadline.getRemainingMs() });
 }
 
-function encodeReadQuery({ quorum }: ReadOptions = {}): ApiRequest["query"] {
-  return quorum ? { quorum: "true" } : undefined;
+/** Returns the record of result if that has a value, and throws if the read has failed. */
+function extractValue(result: Result): VerifiedRecord | null {
+  if (result.outcome === "ok") return result.record;
+  if (result.record || result.outcome === "not_found") return null;
+  throw new PollenError(result.outcome, result.detail);
 }
 
-/** Returns Unix seconds, in which 0 means never. */
-function encodeTime(expiresAt?: Date): number {
-  return expiresAt ? Math.max(Math.floor(expiresAt.getTime() / 1000), 1) : 0;
-}
-
-function encodeBlobPath(owner: string, valueHash: string, expiresAt: number): string {
-  return `/v1/blobs/${encodePath(owner, expiresAt === 0 ? valueHash : `${valueHash}@${expiresAt}`)}`;
-}
-
-function encodeExpiry({ lifetimeMs, expiresAt }: PutOptions): ApiRequest["query"] {
-  if (lifetimeMs === undefined) return expiresAt && { expires_at: String(encodeTime(expiresAt)) };
-  if (expiresAt) throw new PollenError("invalid", "lifetimeMs and expiresAt are both set, expected at most one");
-  if (!(lifetimeMs >= 1000)) throw new PollenError("invalid", `lifetimeMs is ${lifetimeMs}, minimum is 1000`);
-  return { expires_in: String(Math.ceil(lifetimeMs / 1000)) };
-}
-
-function buildPublishRequest(record: SignedRecord): ApiRequest {
-  const path =
-    record.kind === "blob"
-      ? encodeBlobPath(record.owner, record.valueHash, record.expiresAt)
-      : `/v1/records/${encodePath(record.owner, record.name)}`;
-  return { method: "PUT", path, body: JSON.stringify(encodeRecord(record)) };
-}
-
-function encodePath(owner: string, name: string): string {
-  validateName(name);
-  return `${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
+function buildPendingWrite<Value>(saved: Promise<Value>): PendingWrite<Value> {
+  saved.catch(() => {}); // The caller may await it only later.
+  return { stored: saved, saved };
 }

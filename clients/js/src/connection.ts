@@ -20,7 +20,10 @@ export interface ApiRequest {
   /** Percent-encoded already. */
   path: string;
   query?: Record<string, string>;
+  headers?: Record<string, string>;
   body?: Uint8Array | string;
+  /** Makes the outcome of a request without a response unknown. */
+  isWrite?: boolean;
   /** Makes the request fail unless "self" stands for this owner. */
   owner?: string;
 }
@@ -88,14 +91,19 @@ export class Connection {
 
   async #open(
     { url, token }: Endpoint,
-    { method, path, query, body, owner }: ApiRequest,
+    { method, path, query, headers, body, owner }: ApiRequest,
     timeout: number,
     signal?: AbortSignal,
   ): Promise<IncomingMessage> {
     const options: VerifiedRequestOptions = {
       method,
       path: `${path}?${new URLSearchParams(query)}`,
-      headers: { authorization: `Bearer ${token}`, "pollen-network": this.networkId ?? "", "pollen-owner": owner ?? "" },
+      headers: {
+        ...headers,
+        authorization: `Bearer ${token}`,
+        "pollen-network": this.networkId ?? "",
+        "pollen-owner": owner ?? "",
+      },
       signal,
       timeout,
       agent: this.#agent,
@@ -124,10 +132,9 @@ async function readEndpoint(dataDirectory: string): Promise<Endpoint> {
   }
 }
 
-function convertError(error: unknown, { query }: ApiRequest, signal?: AbortSignal): unknown {
+function convertError(error: unknown, { isWrite }: ApiRequest, signal?: AbortSignal): unknown {
   if (signal?.aborted) return signal.reason;
   if (error instanceof PollenError) return error;
   // The agent reports a failure to connect itself, so the request may have been sent.
-  const outcomeUnknown = query?.wait !== undefined;
-  return new PollenError("connection", `the peer does not answer: ${error}`, { cause: error, outcomeUnknown });
+  return new PollenError("connection", `the peer does not answer: ${error}`, { cause: error, outcomeUnknown: isWrite });
 }

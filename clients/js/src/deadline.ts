@@ -1,5 +1,3 @@
-import { setTimeout as sleep } from "node:timers/promises";
-
 import { PollenError } from "./error.js";
 
 export interface RequestOptions {
@@ -30,19 +28,33 @@ export class Deadline {
     return Math.max(Math.floor(this.#endMs - performance.now()), 1);
   }
 
+  /** Throws if the deadline has passed or the signal has aborted. description names what the caller waits for. */
+  throwIfEnded(description: string): void {
+    if (this.signal?.aborted || performance.now() >= this.#endMs) throw this.#buildError(description);
+  }
+
+  /** Calls reject when the deadline passes or the signal aborts, unless the returned function has run. */
+  onEnd(description: string, reject: (error: unknown) => void): () => void {
+    const stop = () => {
+      clearTimeout(timer);
+      this.signal?.removeEventListener("abort", end);
+    };
+    const end = () => {
+      stop();
+      reject(this.#buildError(description));
+    };
+    const timer = setTimeout(end, this.getRemainingMs());
+    this.signal?.addEventListener("abort", end);
+    if (this.signal?.aborted) end();
+    return stop;
+  }
+
   /** Waits for step, unless the deadline passes or the signal aborts first. */
-  async waitFor<Value>(step: Promise<Value>, description: string, outcomeUnknown = false): Promise<Value> {
-    const finished = new AbortController();
-    const abort = () => finished.abort();
-    this.signal?.addEventListener("abort", abort);
-    if (this.signal?.aborted) abort();
-    const timer = sleep(this.getRemainingMs(), false, { signal: finished.signal }).catch(() => false);
-    const isInTime = await Promise.race([step.then(() => true), timer]).finally(() => {
-      abort();
-      this.signal?.removeEventListener("abort", abort);
-    });
-    this.signal?.throwIfAborted();
-    if (!isInTime) throw new PollenError("unavailable", `timeout while waiting for ${description}`, { outcomeUnknown });
-    return step;
+  waitFor<Value>(step: Promise<Value>, description: string): Promise<Value> {
+    return new Promise((resolve, reject) => void step.then(resolve, reject).finally(this.onEnd(description, reject)));
+  }
+
+  #buildError(description: string): unknown {
+    return this.signal?.aborted ? this.signal.reason : new PollenError("unavailable", `timeout while waiting for ${description}`);
   }
 }

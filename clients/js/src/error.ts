@@ -1,4 +1,4 @@
-/** The causes of the HTTP API's problem documents, and "connection" for a peer that does not answer. */
+/** The causes of the HTTP API's problem documents, "connection" for a peer that does not answer, and "version_lost" of a watch. */
 export type ErrorCode =
   | "invalid"
   | "unauthorized"
@@ -15,11 +15,12 @@ export type ErrorCode =
   | "method_not_allowed"
   | "precondition_failed"
   | "internal"
-  | "connection";
+  | "connection"
+  | "version_lost";
 
 export class PollenError extends Error {
   override readonly name = "PollenError";
-  /** Whether the failed write may still take effect. The next write of this client outranks it. */
+  /** Whether the failed write may still take effect. It never replaces a write that begins later. */
   readonly outcomeUnknown: boolean;
 
   constructor(
@@ -34,6 +35,11 @@ export class PollenError extends Error {
 
 export function hasCode(error: unknown, code: ErrorCode): boolean {
   return error instanceof PollenError && error.code === code;
+}
+
+/** Returns whether a write that has failed with error is known never to take effect. */
+export function hasNoEffect(error: unknown): boolean {
+  return error instanceof PollenError && !error.outcomeUnknown;
 }
 
 /** Resolves to null where promise fails with code. */

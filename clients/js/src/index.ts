@@ -1,5 +1,17 @@
 export { PollenClient } from "./client.js";
-export type { BlobAddress, BlobReadOptions, ConnectOptions, PutOptions, ReadOptions, Settings, SignOptions } from "./client.js";
+export type {
+  BlobAddress,
+  BlobOptions,
+  BlobReadOptions,
+  ConnectOptions,
+  DeleteOptions,
+  PendingWrite,
+  PutOptions,
+  ReadOptions,
+  Settings,
+  SignOptions,
+  UpdateOptions,
+} from "./client.js";
 export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
@@ -17,6 +29,7 @@ export {
 } from "./record.js";
 export type { Kind, RecordJson, SignedRecord } from "./record.js";
 export type { Receipt } from "./receipt.js";
-export type { Result } from "./result.js";
+export type { Precondition } from "./precondition.js";
+export type { Result, VerifiedRecord } from "./result.js";
 export type { PeerStatus } from "./status.js";
-export type { PendingWrite } from "./write.js";
+export type { Change } from "./update.js";

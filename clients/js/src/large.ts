@@ -1,7 +1,6 @@
 // A large value is a hash tree of blobs. docs/records.md gives the format.
 import { PollenError } from "./error.js";
 import { MAX_VALUE_SIZE, computeHash } from "./record.js";
-import type { PendingWrite } from "./write.js";
 
 export const MAX_LARGE_VALUE_SIZE = 1 << 20;
 
@@ -13,7 +12,7 @@ const HASH_SIZE = 32;
 const CHUNK_WRITE_WINDOW = 2;
 const CHUNK_READ_WINDOW = 8;
 
-type BlobWriter = (value: Buffer) => PendingWrite<unknown>;
+type BlobWriter = (value: Buffer) => Promise<unknown>;
 type BlobReader = (valueHash: string) => Promise<Buffer | null>;
 
 function splitBuffer(data: Buffer, partSize: number): Buffer[] {
@@ -22,24 +21,25 @@ function splitBuffer(data: Buffer, partSize: number): Buffer[] {
 }
 
 /** Saves the tree of value, each level after the one below, and returns the hash of its root. */
-export async function writeTree(value: Buffer, startPutBlob: BlobWriter): Promise<string> {
+export async function writeTree(value: Buffer, putBlob: BlobWriter): Promise<string> {
   if (value.length > MAX_LARGE_VALUE_SIZE) {
     throw new PollenError("too_large", `value is ${value.length} bytes, limit is ${MAX_LARGE_VALUE_SIZE}`);
   }
   let level = value;
   while (level.length > MAX_ROOT_BODY_SIZE) {
     const chunks = splitBuffer(level, MAX_VALUE_SIZE);
-    const writes: PendingWrite<unknown>[] = [];
+    const writes: Promise<unknown>[] = [];
     for (const chunk of chunks) {
-      await writes.at(-CHUNK_WRITE_WINDOW)?.stored;
-      writes.push(startPutBlob(chunk));
+      await writes.at(-CHUNK_WRITE_WINDOW);
+      writes.push(putBlob(chunk));
+      writes.at(-1)?.catch(() => {}); // It may fail while an earlier one is awaited.
     }
-    await Promise.all(writes.map(({ saved }) => saved));
+    await Promise.all(writes);
     level = Buffer.from(chunks.map((chunk) => computeHash(chunk)).join(""), "hex");
   }
   const root = Buffer.concat([ROOT_MAGIC, Buffer.alloc(4), level]);
   root.writeUInt32BE(value.length, ROOT_MAGIC.length);
-  await startPutBlob(root).saved;
+  await putBlob(root);
   return computeHash(root);
 }
 

@@ -1,13 +1,13 @@
 import type { ApiResponse } from "./connection.js";
 import { PollenError } from "./error.js";
 import { type SignedRecord, computeHash, hashRecord } from "./record.js";
-import type { StoredWrite } from "./write.js";
 
 /** Identifies a saved version. */
 export interface Receipt {
   owner: string;
   name: string;
   sequence: bigint;
+  /** The value for the option ifVersion. */
   hash: string;
 }
 
@@ -15,26 +15,25 @@ export interface Receipt {
 export type ExpectedRecord = Pick<SignedRecord, "kind" | "owner" | "name" | "value"> &
   Partial<Pick<SignedRecord, "sequence" | "expiresAt">>;
 
-/** Throws unless response confirms that a quorum has stored the expected record. */
-export function verifyReceipt({ headers, body }: ApiResponse, expected: ExpectedRecord): StoredWrite<Receipt> {
+export function buildReceipt(record: Required<ExpectedRecord>): Receipt {
+  const { owner, name, sequence, value } = record;
+  return { owner: owner.toLowerCase(), name, sequence, hash: hashRecord({ ...record, valueHash: computeHash(value) }) };
+}
+
+/** Throws unless response confirms that the expected record is saved. */
+export function verifyReceipt({ headers, body }: ApiResponse, expected: ExpectedRecord): Receipt {
   try {
     const json = JSON.parse(body.toString());
-    const record: SignedRecord = {
-      ...expected,
-      owner: expected.owner.toLowerCase(),
-      // The header keeps all 64 bits, unlike a JSON number.
-      sequence: expected.sequence ?? BigInt(String(headers["pollen-sequence"])),
-      expiresAt: expected.expiresAt ?? Number(headers["pollen-expires-at"]),
-      valueHash: computeHash(expected.value),
-      signature: Buffer.alloc(0),
-    };
-    const { owner, name, sequence, valueHash, expiresAt } = record;
-    const hash = hashRecord(record);
-    const blobAddress = `${owner}/${valueHash}${expiresAt === 0 ? "" : `@${expiresAt}`}`;
-    if (record.kind === "blob" ? json.address !== blobAddress : json.hash !== hash) throw new Error("it names another record");
-    const savedIn = String(headers["pollen-saved-in-ms"]);
-    if (!/^\d+$/.test(savedIn)) throw new Error(`Pollen-Saved-In-Ms is ${savedIn}`);
-    return { value: { owner, name, sequence, hash }, savedInMs: Number(savedIn), expiresAt };
+    // The header keeps all 64 bits, unlike a JSON number.
+    const sequence = expected.sequence ?? BigInt(String(headers["pollen-sequence"]));
+    const expiresAt = expected.expiresAt ?? Number(headers["pollen-expires-at"]);
+    const receipt = buildReceipt({ ...expected, sequence, expiresAt });
+    const isExpected =
+      expected.kind === "blob"
+        ? json.address === `${receipt.owner}/${computeHash(expected.value)}${expiresAt === 0 ? "" : `@${expiresAt}`}`
+        : json.hash === receipt.hash;
+    if (!isExpected) throw new Error("it names another record");
+    return receipt;
   } catch (error) {
     throw new PollenError("invalid", `the peer returned an invalid receipt: ${error}`, { cause: error, outcomeUnknown: true });
   }

@@ -50,15 +50,19 @@ export interface RecordJson {
   signature: string;
 }
 
-type Header = Omit<SignedRecord, "signature">;
+export type Header = Omit<SignedRecord, "signature">;
 
 /** Returns the SHA-256 of data in hexadecimal. */
 export function computeHash(data: Uint8Array): string {
   return createHash("sha256").update(data).digest("hex");
 }
 
-function decodeHash(field: string, text: string): Buffer {
-  requireValid(/^[0-9a-f]{64}$/i.test(text), `${field} ${JSON.stringify(text)} is not 64 hexadecimal digits`);
+/** Parses 64 hexadecimal digits. field names them in an error. */
+export function decodeHash(field: string, text: string): Buffer {
+  requireValid(
+    typeof text === "string" && /^[0-9a-f]{64}$/i.test(text),
+    `${field} ${JSON.stringify(text)} is not 64 hexadecimal digits`,
+  );
   return Buffer.from(text, "hex");
 }
 
@@ -127,7 +131,7 @@ export function buildSignedMessage(networkId: string, record: Header): Buffer {
 }
 
 /** Returns the digest that identifies a version, in hexadecimal. */
-export function hashRecord(record: SignedRecord): string {
+export function hashRecord(record: Header): string {
   return computeHash(encodeHeader(record));
 }
 

@@ -1,8 +1,14 @@
 import type { RecordJson, SignedRecord } from "./record.js";
 
+/** A record that a read has returned. */
+export interface VerifiedRecord extends SignedRecord {
+  /** Identifies this version, as the value for the option ifVersion. */
+  hash: string;
+}
+
 /** The outcome of reading one address. A record has been verified. */
 export type Result = { address: string } & (
-  | { outcome: "ok" | "deleted" | "revoked" | "expired"; record: SignedRecord }
+  | { outcome: "ok" | "deleted" | "revoked" | "expired"; record: VerifiedRecord }
   | { outcome: "not_found" | "invalid" | "quota" | "unavailable"; record?: undefined; detail: string }
 );
 

@@ -2,7 +2,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { ApiRequest, Connection } from "./connection.js";
 import { PollenError, hasCode } from "./error.js";
-import { hashRecord } from "./record.js";
 import type { Result, ResultJson } from "./result.js";
 
 const RECONNECT_DELAY_MS = 500;
@@ -38,19 +37,28 @@ export async function* streamResults(
 
 /** Passes a result only if it is newer than the earlier ones of its address, or begins or ends an error. */
 export class ChangeFilter {
-  readonly #delivered = new Map<string, { rank: string; outcome: Result["outcome"] }>();
+  /** state is the latest result that is no error, and outcome that of the latest result. */
+  readonly #delivered = new Map<string, { state?: Result; outcome: Result["outcome"] }>();
 
+  /** Throws "version_lost" for an older version: one peer process never goes back, so a new one has not found the newer. */
   admitResult(result: Result): boolean {
     const previous = this.#delivered.get(result.address);
     const isError = !result.record && result.outcome !== "not_found";
-    const rank = isError ? (previous?.rank ?? "") : rankResult(result);
-    if (previous && (rank < previous.rank || (rank === previous.rank && result.outcome === previous.outcome))) return false;
-    this.#delivered.set(result.address, { rank, outcome: result.outcome });
+    const [rank, previousRank] = [rankVersion(result), rankVersion(previous?.state)];
+    if (!isError && rank < previousRank) {
+      const found = result.record ? `sequence ${result.record.sequence}` : "no version";
+      const message = `the watch has delivered sequence ${previous?.state?.record?.sequence} of ${result.address}, which was never saved and is lost: the network has ${found}; start a new watch`;
+      throw new PollenError("version_lost", message);
+    }
+    const isNewer = !isError && rank > previousRank;
+    const revivesExpired = result.outcome === "ok" && previous?.state?.outcome === "expired";
+    if (!isNewer && (revivesExpired || result.outcome === previous?.outcome)) return false;
+    this.#delivered.set(result.address, { state: isError ? previous?.state : result, outcome: result.outcome });
     return true;
   }
 }
 
-/** Returns a string that sorts the results of one address by sequence, record hash and expiry. */
-function rankResult({ record, outcome }: Result): string {
-  return record ? `${record.sequence.toString(16).padStart(16, "0")}${hashRecord(record)}${outcome === "expired" ? 1 : 0}` : "0";
+/** Returns a string that sorts the versions of one address by sequence and record hash. */
+function rankVersion(result?: Result): string {
+  return result?.record ? result.record.sequence.toString(16).padStart(16, "0") + result.record.hash : "";
 }

@@ -116,6 +116,30 @@ for (const key of [undefined, new OwnerKey()]) {
     assert.equal(await reader.getBlob(owner, expired.valueHash, expired), null);
   });
 
+  test(`obeys preconditions with ${signer}`, async () => {
+    const refused = { code: "precondition_failed", outcomeUnknown: false };
+    const first = await writer.put("conditional", "1", { key, ifAbsent: true });
+    await assert.rejects(writer.put("conditional", "2", { key, ifAbsent: true }), refused);
+    assert.equal((await reader.get(`${owner}/conditional`))?.hash, first.hash);
+    const second = await writer.put("conditional", "2", { key, ifVersion: first.hash.toUpperCase() });
+    await assert.rejects(writer.put("conditional", "3", { key, ifVersion: first.hash }), refused);
+    await assert.rejects(writer.delete("conditional", { key, ifVersion: first.hash }), refused);
+    await assert.rejects(writer.revoke("conditional", { key, ifVersion: first.hash }), refused);
+    await writer.delete("conditional", { key, ifVersion: second.hash });
+    await writer.put("conditional", "4", { key, ifAbsent: true });
+  });
+
+  test(`updates in the order of the calls with ${signer}`, async () => {
+    const updates = Array.from({ length: 20 }, () => writer.update("counter", increment, { key }));
+    await Promise.all([...updates, writer.update("counter", async (current) => `${current?.value}!`, { key })]);
+    const failure = new Error("no change");
+    await assert.rejects(
+      writer.update("counter", () => Promise.reject(failure), { key }),
+      failure,
+    );
+    assert.equal(String((await reader.get(`${owner}/counter`))?.value), "20!");
+  });
+
   test(`applies overlapping writes in the order of their calls with ${signer}`, async () => {
     const receipts = await Promise.all(
       Array.from({ length: 30 }, (_, index) =>
@@ -157,22 +181,18 @@ test("shares a key with the command line and with a second device", async () => 
   assert.equal(runProgram("pollen", "get", ...networkFlags, `${owner}/shared`), first.sequence > second.sequence ? "0" : "1");
 });
 
-test("outranks another device's unsent put of a name that is ahead", async () => {
+test("starts an update again after the write of another device", async () => {
   const key = new OwnerKey();
-  await writer.publish(key.sign(writer.networkId, { name: "ahead", sequence: BigInt(Date.now() + 3_600_000) << 8n }));
-  const sign = key.sign.bind(key);
-  for (let round = 0; round < 12; round++) {
-    let unsent = 0n;
-    key.sign = (networkId, draft) => {
-      if (draft.name !== "ahead") return sign(networkId, draft);
-      unsent = draft.sequence;
-      throw new Error("interrupted");
-    };
-    await assert.rejects(writer.put("ahead", "failed", { key }), /interrupted/);
-    key.sign = sign;
-    assert.ok((await reader.startPut("ahead", "later", { key }).stored).sequence > unsent);
-  }
-  await Promise.all([writer, reader].flatMap((client) => [1, 2, 3].map((value) => client.put("ahead", `${value}`, { key }))));
+  /** @type {import("../dist/index.js").Change} */
+  const change = async (current) => {
+    if (Number(current?.value ?? 0) < 20) await reader.put("raced", current ? "20" : "10", { key });
+    return increment(current);
+  };
+  const { hash } = await writer.update("raced", change, { key });
+  assert.equal(String((await reader.get(`${key.owner}/raced`))?.value), "21");
+  const draft = { name: "raced", sequence: await reader.getNextSequence(key.owner, "raced") };
+  await assert.rejects(reader.publish(key.sign(writer.networkId, draft), { ifAbsent: true }), { code: "precondition_failed" });
+  await reader.publish(key.sign(writer.networkId, draft), { ifVersion: hash });
 });
 
 test("reports the cause of a failure", async () => {
@@ -309,39 +329,32 @@ test("reports a watch as unavailable if its peer keeps ending it", { timeout: 60
   await results.return();
 });
 
-// A known issue. Remove the assertion of the failure when it is fixed.
-test("is expected to leave a watch unavailable if its peer returns with a lower version", { timeout: 60_000 }, async (t) => {
+test("ends a watch with an error if its peer returns with a lower version", { timeout: 60_000 }, async (t) => {
   const key = new OwnerKey();
-  const [address, other] = [`${key.owner}/a`, `${key.owner}/b`];
-  const buildResult = (/** @type {bigint} */ sequence) => ({
+  const address = `${key.owner}/a`;
+  const buildResult = (/** @type {bigint} */ sequence, outcome = "ok") => ({
     address,
-    outcome: "ok",
+    outcome,
     record: encodeRecord(key.sign(writer.networkId, { name: "a", sequence, value: "x" })),
   });
-  const events = [
-    buildResult(2n),
-    { address, outcome: "unavailable" },
-    buildResult(1n),
-    { address: other, outcome: "not_found" },
-  ];
-  const client = await connectToFakePeer(t, (_, response) =>
-    response.write(events.map((event) => `data: ${JSON.stringify(event)}\n\n`).join("")),
-  );
-  /** @type {string[]} */
-  const outcomes = [];
-  for await (const result of client.watch([address, other])) {
-    if (result.address === other) break;
-    outcomes.push(result.outcome);
+  for (const lower of [buildResult(1n), { address, outcome: "not_found" }]) {
+    const events = [buildResult(2n), buildResult(2n, "expired"), buildResult(2n), { address, outcome: "unavailable" }, lower];
+    const client = await connectToFakePeer(t, (_, response) => response.end(`data: ${JSON.stringify(events.shift())}\n\n`));
+    /** @type {string[]} */
+    const outcomes = [];
+    const collectOutcomes = async () => {
+      for await (const { outcome } of client.watch([address])) outcomes.push(outcome);
+    };
+    await assert.rejects(collectOutcomes(), { code: "version_lost", message: /sequence 2 of/ });
+    assert.deepEqual(outcomes, ["ok", "expired", "unavailable"]);
   }
-  assert.deepEqual(outcomes.slice(0, 2), ["ok", "unavailable"]);
-  assert.throws(() => assert.equal(outcomes.at(-1), "ok"), "the known issue did not show");
 });
 
 test("fails a blob or a large value that outlasts its lifetime", async (t) => {
   // The real peer gets each write with an expiry that has passed.
   const client = await connectToFakePeer(t, async (request, response) => {
     if (request.method === "GET") return response.end(JSON.stringify({ expires_at: "1000" }));
-    await forwardRequest(request, response, 0);
+    await forwardRequest(request, response);
   });
   const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: false };
   for (const key of [undefined, new OwnerKey()]) {
@@ -351,84 +364,109 @@ test("fails a blob or a large value that outlasts its lifetime", async (t) => {
   }
 });
 
-/**
- * Passes request to the real peer, and claims a commit wait of savedInMs.
- * @param {import("node:http").IncomingMessage} request @param {import("node:http").ServerResponse} response @param {number} savedInMs
- */
-async function forwardRequest(request, response, savedInMs) {
-  const headers = { authorization: `Bearer ${peers[0].api_token}` };
-  const body = request.method === "GET" ? undefined : await buffer(request);
-  const answer = await fetch(peers[0].api_url + request.url, { method: request.method, headers, body });
+/** Passes request to the real peer. @type {import("node:http").RequestListener} */
+async function forwardRequest(request, response) {
+  const { method, url, headers } = request;
+  const answer = await fetch(peers[0].api_url + url, {
+    method,
+    headers: { .../** @type {Record<string, string>} */ (headers), authorization: `Bearer ${peers[0].api_token}` },
+    body: method === "GET" ? undefined : await buffer(request),
+  });
   answer.headers.forEach((value, name) => response.setHeader(name, value));
-  response.writeHead(answer.status, { "pollen-saved-in-ms": savedInMs }).end(await answer.text());
+  response.writeHead(answer.status).end(await answer.text());
 }
 
-test("reports no write as saved whose lifetime ends during the commit wait", async (t) => {
-  const client = await connectToFakePeer(t, (request, response) => forwardRequest(request, response, 3500));
-  const expected = { code: "unavailable", message: /lifetime/, outcomeUnknown: true };
-  const results = [undefined, new OwnerKey()].flatMap((key) => [
-    assert.rejects(client.put("short", "x", { key, lifetimeMs: 3000 }), expected),
-    assert.rejects(client.putBlob("x", { key, lifetimeMs: 3000 }), expected),
-    assert.rejects(client.putLargeValue("x", { key, lifetimeMs: 3000 }), expected),
-    client.put("long", "x", { key, lifetimeMs: 60_000 }),
-  ]);
-  await Promise.all(results);
+/** @param {import("node:http").ServerResponse} response @param {string} code */
+function sendProblem(response, code, outcomeUnknown = false) {
+  response.writeHead(500).end(JSON.stringify({ code, detail: code, outcome_unknown: outcomeUnknown }));
+}
+
+/** @type {import("../dist/index.js").Change} */
+function increment(current) {
+  return String(Number(current?.value ?? 0) + 1);
+}
+
+test("refuses a precondition that is malformed or would be ignored", async () => {
+  const hash = "0".repeat(64);
+  for (const ifVersion of [undefined, null, "", "abc", `"${hash}"`, Buffer.from(hash)]) {
+    const options = { ifVersion: /** @type {string} */ (ifVersion) };
+    await assert.rejects(writer.put("malformed", "x", options), { code: "invalid", message: /ifVersion .* 64 hexadecimal/ });
+  }
+  await assert.rejects(writer.put("malformed", "x", { ifVersion: hash, ifAbsent: true }), { code: "invalid" });
+  const conditional = { ifAbsent: true, timeoutMs: 1000 };
+  await assert.rejects(writer.putBlob("x", conditional), { code: "invalid" });
+  await assert.rejects(writer.update("malformed", increment, conditional), { code: "invalid" });
+  const returnNothing = /** @type {() => never} */ (() => {});
+  await assert.rejects(writer.update("malformed", returnNothing), { code: "invalid", outcomeUnknown: false });
+  assert.equal(await writer.get("self/malformed"), null);
 });
 
-test("reports a slow write as saved if its lifetime began late enough", async (t) => {
-  const client = await connectToFakePeer(t, async (request, response) => {
-    if (request.method === "PUT") await sleep(4000);
-    await forwardRequest(request, response, 1000);
-  });
-  await client.put("slow", "x", { lifetimeMs: 5000, timeoutMs: 30_000 });
-});
-
-test("asks another range for the time of a blob if the first one is unavailable", async (t) => {
-  /** @type {string | undefined} */
-  let unavailablePath;
+test("repeats an update after an unknown outcome only if it is idempotent", async (t) => {
+  /** @type {[string, boolean][]} */
+  let failures = [];
   const client = await connectToFakePeer(t, (request, response) => {
-    const path = request.url?.split("?")[0];
-    unavailablePath ??= path;
-    if (path !== unavailablePath) return forwardRequest(request, response, 0);
+    const failure = request.method === "PUT" && failures.shift();
+    return failure ? sendProblem(response, ...failure) : forwardRequest(request, response);
   });
-  assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
+  failures = [["unavailable", true]];
+  await assert.rejects(client.update("unknown", increment), { code: "unavailable", outcomeUnknown: true });
+  failures = [
+    ["unavailable", true],
+    ["quota", false],
+  ];
+  await assert.rejects(client.update("unknown", increment, { idempotent: true }), { code: "quota", outcomeUnknown: true });
+  failures = Array(100_000).fill(["precondition_failed", false]);
+  await assert.rejects(client.update("unknown", increment, { timeoutMs: 200 }), { code: "unavailable", outcomeUnknown: false });
+  const hanging = () => new Promise(() => {});
+  await assert.rejects(client.update("unknown", hanging, { timeoutMs: 50 }), { code: "unavailable", outcomeUnknown: false });
+  failures = [["unavailable", true]];
+  await client.update("unknown", increment, { idempotent: true });
+  assert.equal(String((await client.get("self/unknown"))?.value), "1");
 });
 
-test("shares the time query of concurrent blobs with one lifetime, even if the first is aborted", async (t) => {
-  /** @type {Set<string | null>} */
-  const lifetimes = new Set();
-  let queryCount = 0;
-  const aborted = new AbortController();
+test("signs again only if the peer has not sent the superseded record", async (t) => {
+  const outcomes = [false, false, true];
+  const client = await connectToFakePeer(t, (request, response) =>
+    request.method === "PUT" ? sendProblem(response, "superseded", outcomes.shift()) : forwardRequest(request, response),
+  );
+  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "superseded", outcomeUnknown: true });
+  assert.deepEqual(outcomes, []);
+});
+
+test("sends only the last of the queued puts of a name", async (t) => {
+  /** @type {number[]} */
+  const sentSizes = [];
+  const [refusedSize, unknownSize] = [100, 200];
   const client = await connectToFakePeer(t, (request, response) => {
-    if (request.method !== "GET") return forwardRequest(request, response, 0);
-    queryCount++;
-    aborted.abort();
-    const lifetime = new URL(String(request.url), "http://peer").searchParams.get("expires_in");
-    lifetimes.add(lifetime);
-    response.end(JSON.stringify({ sequence: "1", expires_at: String(Math.round(Date.now() / 1000) + Number(lifetime)) }));
+    const size = Number(request.headers["content-length"]);
+    sentSizes.push(size);
+    if (size === refusedSize || size === unknownSize) return sendProblem(response, "quota", size === unknownSize);
+    return forwardRequest(request, response);
   });
-  const first = assert.rejects(client.putBlob("x", { lifetimeMs: 60_000, signal: aborted.signal }), { name: "AbortError" });
-  const blobs = await Promise.all([60, 60, 60, 600].map((s, index) => client.putBlob(`${index}`, { lifetimeMs: 1000 * s })));
-  await first;
-  assert.deepEqual(lifetimes, new Set(["60", "600"]));
-  assert.ok(queryCount < blobs.length, `${queryCount} queries`);
-  assert.ok(Number(blobs[3]?.expiresAt) - Number(blobs[2]?.expiresAt) > 500_000);
-});
-
-test("takes the time of a blob from a slow range that answers first", async (t) => {
-  let queryCount = 0;
-  const client = await connectToFakePeer(t, async (request, response) => {
-    if (request.method === "GET") {
-      if (queryCount++ > 0) return;
-      // A real peer gives up at the timeout of the request.
-      if (parseFloat(String(new URL(String(request.url), "http://peer").searchParams.get("timeout"))) < 2000) {
-        return response.writeHead(503).end(JSON.stringify({ code: "unavailable" }));
-      }
-      await sleep(2000);
-    }
-    await forwardRequest(request, response, 0);
-  });
-  assert.ok((await client.putBlob("x", { lifetimeMs: 60_000 })).expiresAt);
+  const putSize = (/** @type {number} */ size, options = {}) =>
+    client.put("coalesced", Buffer.alloc(size), options).then(
+      () => "saved",
+      ({ code, outcomeUnknown }) => (outcomeUnknown ? "unknown" : code),
+    );
+  const aborted = { signal: AbortSignal.abort("aborted") };
+  const conditional = { ifAbsent: true };
+  assert.deepEqual(
+    await Promise.all([
+      putSize(1),
+      putSize(2),
+      putSize(4097),
+      putSize(3),
+      putSize(4, conditional),
+      putSize(5),
+      putSize(6, aborted),
+    ]),
+    ["saved", "saved", "too_large", "saved", "precondition_failed", "saved", undefined],
+  );
+  assert.deepEqual(sentSizes.splice(0), [1, 3, 4, 5]);
+  assert.deepEqual(await Promise.all([1, 2, 3, refusedSize].map((size) => putSize(size))), ["saved", "saved", "saved", "quota"]);
+  assert.deepEqual(sentSizes.splice(0), [1, refusedSize, 3]);
+  assert.deepEqual(await Promise.all([1, 2, unknownSize].map((size) => putSize(size))), ["saved", "unavailable", "unknown"]);
+  assert.deepEqual(sentSizes.splice(0), [1, unknownSize]);
 });
 
 test("asks the peer to refuse an expired record only for a lifetime", async (t) => {
@@ -445,32 +483,8 @@ test("asks the peer to refuse an expired record only for a lifetime", async (t) 
   assert.deepEqual(queries, ["if_newer=succeed&if_expired=fail", "if_newer=succeed&if_expired=succeed"]);
 });
 
-test("signs no other name as a ballot, and knows the outcome of a put whose ballot has failed", async (t) => {
-  const ballot = { name: "presence", sequence: "1" };
-  const client = await connectToFakePeer(t, ({ method }, response) =>
-    method === "GET"
-      ? response.end(JSON.stringify({ sequence: "1", ballot }))
-      : response.writeHead(503).end(JSON.stringify({ code: "unavailable", outcome_unknown: true })),
-  );
-  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "invalid" });
-  ballot.name = ".pollen/ballot/0/00";
-  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "unavailable", outcomeUnknown: false });
-});
-
-test("sends no record whose ballot a full range has refused", async (t) => {
-  let writeCount = 0;
-  const client = await connectToFakePeer(t, ({ method }, response) => {
-    if (method === "GET")
-      return response.end(JSON.stringify({ sequence: "1", ballot: { name: ".pollen/ballot/0/00", sequence: "1" } }));
-    writeCount++;
-    response.writeHead(429).end(JSON.stringify({ code: "quota" }));
-  });
-  await assert.rejects(client.put("a", "x", { key: new OwnerKey() }), { code: "quota", outcomeUnknown: false });
-  assert.equal(writeCount, 1);
-});
-
 test("verifies each receipt", async (t) => {
-  const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "0" };
+  const headers = { "pollen-sequence": "1" };
   const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end(buildReceipt()));
   const expected = { code: "invalid", outcomeUnknown: true };
   await client.put("a", "x");
@@ -479,7 +493,7 @@ test("verifies each receipt", async (t) => {
   await assert.rejects(client.revoke("a"), expected);
   await assert.rejects(client.putBlob("x"), expected);
   await assert.rejects(client.publish(new OwnerKey().sign(writer.networkId, { name: "a", sequence: 1n, value: "x" })), expected);
-  headers["pollen-saved-in-ms"] = "";
+  headers["pollen-sequence"] = "";
   await assert.rejects(client.put("a", "x"), expected);
 });
 
@@ -497,17 +511,6 @@ test("fails only the address of a forged or substituted record", async (t) => {
     batch.map(({ outcome }) => outcome),
     ["invalid", "invalid", "ok"],
   );
-});
-
-test("reports a write as saved only after its commit wait", async (t) => {
-  const headers = { "pollen-sequence": "1", "pollen-saved-in-ms": "300" };
-  const client = await connectToFakePeer(t, (_, response) => response.writeHead(200, headers).end(buildReceipt()));
-  const startMs = performance.now();
-  assert.equal((await client.put("a", "x")).sequence, 1n);
-  assert.ok(performance.now() - startMs >= 300);
-  const { stored, saved } = client.startPut("a", "x", { timeoutMs: 200 });
-  assert.equal((await stored).sequence, 1n);
-  await assert.rejects(saved, { code: "unavailable", outcomeUnknown: true });
 });
 
 test("says whether a write to an unresponsive peer may take effect", async (t) => {
