@@ -43,6 +43,17 @@ linters:
           deny:
             - pkg: pollen.example/pollen/internal/testnet
               desc: the product contains no attacker or emulation code
+        http-api-uses-the-public-api:
+          files:
+            - "**/internal/httpapi/**"
+            - "!$test"
+          list-mode: lax
+          allow:
+            - pollen.example/pollen/internal/fileio
+            - pollen.example/pollen/internal/savedport
+          deny:
+            - pkg: pollen.example/pollen/internal
+              desc: whatever the HTTP API can do, a Go program can do too
     exhaustive:
       default-signifies-exhaustive: true
     gocognit:

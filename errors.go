@@ -24,7 +24,7 @@ var (
 	// ErrUnavailable means that no quorum answered in time.
 	ErrUnavailable = lookup.ErrUnavailable
 	// ErrOutcomeUnknown accompanies the error of a write that may be or become the latest version.
-	// The next write of this client outranks it, unless it is a revocation.
+	// Unless it is a revocation, it never replaces a write that begins after the error.
 	ErrOutcomeUnknown = lookup.ErrOutcomeUnknown
 	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
 	// after it had lost its records. Reads succeed again once the owner has written.
@@ -32,6 +32,8 @@ var (
 	// ErrSuperseded means that the network holds a newer version than the record to publish, or
 	// with ErrOutcomeUnknown, one that competes with it.
 	ErrSuperseded = lookup.ErrSuperseded
+	// ErrPreconditionFailed means that an option such as [IfVersion] has refused a write, which has no effect.
+	ErrPreconditionFailed = errors.New("precondition failed")
 	// ErrQuota means that the group of the address is full, or that a watch
 	// exceeds MaxWatches.
 	ErrQuota = lookup.ErrQuota

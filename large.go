@@ -9,9 +9,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
-
-	"pollen.example/pollen/internal/lookup"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -32,14 +29,14 @@ const (
 // PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for
 // [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat. Without a deadline
 // in ctx, each blob has the default timeout. onProgress may be nil, and runs on the caller's goroutine.
-func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int), options ...PutOption) (BlobAddress, error) {
+func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int), options ...WriteOption) (BlobAddress, error) {
 	value, err := io.ReadAll(io.LimitReader(source, MaxLargeValueSize+1))
 	if len(value) > MaxLargeValueSize {
 		err = fmt.Errorf("%w: source exceeds the limit of %d bytes", ErrValueTooLarge, MaxLargeValueSize)
 	}
-	var sharedExpiry PutOption
+	var sharedExpiry WriteOption
 	if err == nil {
-		sharedExpiry, err = c.resolveExpiry(ctx, key.Owner(), options)
+		sharedExpiry, err = c.resolveExpiry(ctx, options)
 	}
 	level := value
 	for err == nil && len(level) > maxRootBodySize {
@@ -62,18 +59,17 @@ func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, 
 }
 
 // resolveExpiry converts a lifetime to a time, because all blobs of a large value share one expiry.
-func (c *Client) resolveExpiry(ctx context.Context, owner Owner, options []PutOption) (PutOption, error) {
-	chosen, err := applyOptions(options)
-	if err != nil || chosen.lifetime == 0 {
-		return WithExpiry(chosen.at), err
+func (c *Client) resolveExpiry(ctx context.Context, options []WriteOption) (WriteOption, error) {
+	chosen, err := applyOptions(options, KindBlob, false)
+	if err == nil && chosen.lifetime != 0 {
+		chosen.expiresAt, err = c.GetExpiry(ctx, chosen.lifetime)
+		chosen.lifetime, chosen.failsIfExpired = 0, true
 	}
-	// The address only selects the first group to ask.
-	now, err := c.queryTime(ctx, Address{owner, "time"}, chosen.lifetime, (*lookup.Client).GetTimeOfAnyGroup)
-	return func(e *expiry) { *e = expiry{at: now.Add(chosen.lifetime).Round(time.Second), requiresLive: true} }, err
+	return func(o *writeOptions) { *o = chosen }, err
 }
 
 // putChunks saves level as blobs, and returns their concatenated hashes.
-func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedExpiry PutOption, onStored func(storedSize int)) (hashes []byte, err error) {
+func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedExpiry WriteOption, onStored func(storedSize int)) (hashes []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
@@ -82,17 +78,12 @@ func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedEx
 		for len(writes) < min(index+chunkWriteWindow, len(chunks)) {
 			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)], sharedExpiry))
 		}
-		if _, err := writes[index].Stored(); err != nil {
-			return nil, err
-		}
-		onStored(index*MaxValueSize + len(chunks[index]))
-	}
-	for _, write := range writes {
-		saved, err := write.Saved()
+		saved, err := writes[index].Saved()
 		if err != nil {
 			return nil, err
 		}
 		hashes = append(hashes, saved.ValueHash[:]...)
+		onStored(index*MaxValueSize + len(chunks[index]))
 	}
 	return hashes, nil
 }

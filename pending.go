@@ -1,6 +1,7 @@
 package pollen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -68,11 +69,15 @@ func newFailedWrite(err error) *PendingWrite {
 type writeStarter func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel
 
 // startWrite runs start after that of every earlier call. operation and subject describe an error.
-func (c *Client) startWrite(ctx context.Context, operation string, subject any, start writeStarter) *PendingWrite {
+func (c *Client) startWrite(
+	callerContext context.Context, operation string, subject any, options lookup.WriteOptions, start writeStarter,
+) *PendingWrite {
 	w := &PendingWrite{finished: make(chan struct{})}
-	ctx, timeout, cancel := limitContext(ctx)
+	ctx, timeout, cancel := limitContext(callerContext)
+	options.Timeout, options.OnAttempt = timeout, w.addSent
+	// A derived context may learn of a cancellation later than its parent's Err does.
+	options.CheckCancelled = func() error { return cmp.Or(callerContext.Err(), ctx.Err()) }
 	running := daemon.Begin(ctx, c.getDaemon(), func(n *node.Node, finish func(hasFinished bool, err error)) env.Cancel {
-		options := lookup.WriteOptions{Timeout: timeout, OnAttempt: w.addSent, CheckCancelled: func() error { return daemon.CheckCancelled(ctx) }}
 		return start(n.Client, options, func(err error) { finish(true, err) })
 	})
 	go func() {

@@ -19,6 +19,9 @@ const (
 	MaxNameSize  = record.MaxNameSize
 )
 
+// MaxExpiry is the latest expiry of a record, in Unix seconds.
+const MaxExpiry = record.MaxExpiresAt
+
 // RevocationSequence is the Sequence of every revocation, and of no other record.
 const RevocationSequence = record.RevocationSequence
 
@@ -76,7 +79,7 @@ func (r *Record) BlobAddress() BlobAddress { return BlobAddress{r.Owner, r.Value
 // Address returns the address of a record that is no blob.
 func (r *Record) Address() Address { return Address{r.Owner, r.Name} }
 
-// Hash returns the digest of the signed fields, which identifies this version.
+// Hash returns the digest of the signed fields, which identifies this version, as in [IfVersion].
 func (r *Record) Hash() Hash { return r.toInternal().Hash() }
 
 // Receipt returns the fields that identify this version.

@@ -43,5 +43,5 @@ func TestClientOfAnOlderNetworkGetsBothVersions(t *testing.T) {
 	defer cancel()
 	_, err = client.Get(ctx, pollen.Address{Owner: owner, Name: "name"})
 	require.ErrorIs(t, err, pollen.ErrUnavailable)
-	require.ErrorContains(t, err, "uses protocol version 3 and this program uses version 4")
+	require.ErrorContains(t, err, "uses protocol version 3 and this program uses version 5")
 }

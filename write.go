@@ -3,6 +3,7 @@ package pollen
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -15,61 +16,27 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// PutOption sets an optional field of the record that a put saves. The last expiry option applies.
-type PutOption func(*expiry)
-
-// expiry is an absolute time or a lifetime. The zero value means never.
-type expiry struct {
-	at       time.Time
-	lifetime time.Duration
-	// requiresLive says that at is the end of a lifetime.
-	requiresLive bool
-}
-
-func applyOptions(options []PutOption) (chosen expiry, err error) {
-	for _, apply := range options {
-		apply(&chosen)
-	}
-	if chosen.lifetime != 0 && chosen.lifetime < time.Second {
-		err = fmt.Errorf("%w: lifetime is %s, minimum is 1s", ErrInvalid, chosen.lifetime)
-	}
-	return chosen, err
-}
-
-// WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second.
-// It needs no correct local clock. The minimum is one second, and zero means never. The lifetime counts
-// from a moment during the call, and the write fails with ErrUnavailable if it ends before the value is
-// saved.
-func WithLifetime(lifetime time.Duration) PutOption {
-	return func(e *expiry) { *e = expiry{lifetime: lifetime} }
-}
-
-// WithExpiry makes reads report ErrExpired from expiresAt on, by the network's time. The zero time
-// means never. If expiresAt has passed there but not by the local clock, the write fails with ErrInvalid.
-func WithExpiry(expiresAt time.Time) PutOption {
-	return func(e *expiry) { *e = expiry{at: expiresAt} }
-}
-
-// Put saves value under name and returns the signed record. It takes effect at most once. It
-// outranks every saved version, and every earlier write of this client, even a failed one.
-// After an error it can take effect only if the error matches ErrOutcomeUnknown.
-func (c *Client) Put(ctx context.Context, key *Key, name string, value []byte, options ...PutOption) (*Record, error) {
+// Put saves value under name and returns the signed record. It takes effect at most once, and outranks every
+// write of any device that was sent before the call, even a failed one. After an error it can take effect only if
+// the error matches ErrOutcomeUnknown.
+func (c *Client) Put(ctx context.Context, key *Key, name string, value []byte, options ...WriteOption) (*Record, error) {
 	return c.StartPut(ctx, key, name, value, options...).Saved()
 }
 
 // Delete saves a tombstone under name, like [Client.Put]. No older version can be served again.
-func (c *Client) Delete(ctx context.Context, key *Key, name string) (*Record, error) {
-	return c.StartDelete(ctx, key, name).Saved()
+func (c *Client) Delete(ctx context.Context, key *Key, name string, options ...WriteOption) (*Record, error) {
+	return c.StartDelete(ctx, key, name, options...).Saved()
 }
 
-// Revoke deletes name permanently: every later write of it fails with ErrRevoked, whoever holds key.
-// It outranks every version, so a thief of key cannot prevent it. It is safe to repeat.
-func (c *Client) Revoke(ctx context.Context, key *Key, name string) (*Record, error) {
-	return c.StartRevoke(ctx, key, name).Saved()
+// Revoke deletes name permanently: every later write of it fails with ErrRevoked, whoever holds key. It is safe to
+// repeat. It outranks every version, so a thief of key cannot prevent it, and neither can a write of another device
+// that follows the test of its precondition.
+func (c *Client) Revoke(ctx context.Context, key *Key, name string, options ...WriteOption) (*Record, error) {
+	return c.StartRevoke(ctx, key, name, options...).Saved()
 }
 
 // PutBlob saves an immutable value. Its address is the [Record.BlobAddress] of the result, which includes the expiry.
-func (c *Client) PutBlob(ctx context.Context, key *Key, value []byte, options ...PutOption) (*Record, error) {
+func (c *Client) PutBlob(ctx context.Context, key *Key, value []byte, options ...WriteOption) (*Record, error) {
 	return c.StartPutBlob(ctx, key, value, options...).Saved()
 }
 
@@ -81,52 +48,84 @@ func (c *Client) Publish(ctx context.Context, records ...*Record) error {
 }
 
 // StartPut begins a [Client.Put]. The puts and deletions of one address take effect in the order of their start.
-func (c *Client) StartPut(ctx context.Context, key *Key, name string, value []byte, options ...PutOption) *PendingWrite {
-	return c.startDraft(ctx, "put", Address{key.Owner(), name}, key, Record{Name: name, Value: value}, options...)
+// Of consecutive ones that wait and have no precondition, only the last is sent, and all succeed with it.
+func (c *Client) StartPut(ctx context.Context, key *Key, name string, value []byte, options ...WriteOption) *PendingWrite {
+	return c.startDraft(ctx, "put", Address{key.Owner(), name}, key, Record{Name: name, Value: value}, options)
 }
 
 // StartDelete begins a [Client.Delete].
-func (c *Client) StartDelete(ctx context.Context, key *Key, name string) *PendingWrite {
-	return c.startDraft(ctx, "delete", Address{key.Owner(), name}, key, Record{Kind: KindTombstone, Name: name})
+func (c *Client) StartDelete(ctx context.Context, key *Key, name string, options ...WriteOption) *PendingWrite {
+	return c.startDraft(ctx, "delete", Address{key.Owner(), name}, key, Record{Kind: KindTombstone, Name: name}, options)
 }
 
 // StartRevoke begins a [Client.Revoke].
-func (c *Client) StartRevoke(ctx context.Context, key *Key, name string) *PendingWrite {
-	return c.startDraft(ctx, "revoke", Address{key.Owner(), name}, key, Record{Kind: KindRevocation, Name: name})
+func (c *Client) StartRevoke(ctx context.Context, key *Key, name string, options ...WriteOption) *PendingWrite {
+	return c.startDraft(ctx, "revoke", Address{key.Owner(), name}, key, Record{Kind: KindRevocation, Name: name}, options)
 }
 
 // StartPutBlob begins a [Client.PutBlob].
-func (c *Client) StartPutBlob(ctx context.Context, key *Key, value []byte, options ...PutOption) *PendingWrite {
-	return c.startDraft(ctx, "put blob of", key.Owner(), key, Record{Kind: KindBlob, Value: value}, options...)
+func (c *Client) StartPutBlob(ctx context.Context, key *Key, value []byte, options ...WriteOption) *PendingWrite {
+	return c.startDraft(ctx, "put blob of", key.Owner(), key, Record{Kind: KindBlob, Value: value}, options)
 }
 
 // startDraft signs draft with key and saves it. operation and subject describe an error.
-func (c *Client) startDraft(ctx context.Context, operation string, subject any, key *Key, draft Record, putOptions ...PutOption) *PendingWrite {
-	chosen, err := applyOptions(putOptions)
+func (c *Client) startDraft(
+	ctx context.Context, operation string, subject any, key *Key, draft Record, options []WriteOption,
+) *PendingWrite {
+	chosen, err := applyOptions(options, draft.Kind, false)
+	if err == nil && draft.Kind == KindRevocation {
+		err = c.readPreconditions(ctx, Address{key.Owner(), draft.Name}, chosen)
+	}
 	if err != nil {
 		return newFailedWrite(wrapError(operation, subject, err))
 	}
-	draft.ExpiresAt = chosen.at
-	internalDraft := draft.toInternal()
-	return c.startWrite(ctx, operation, subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.Lifetime, options.RequiresLive, options.Condition = chosen.lifetime, chosen.requiresLive || daemon.RequiresLive(ctx), daemon.GetCondition(ctx)
-		return client.Put((*identity.Key)(key), *internalDraft, options, func(_ *record.Record, err error) { onDone(err) })
-	})
+	draft.ExpiresAt = chosen.expiresAt
+	unsigned := *draft.toInternal()
+	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return client.Put((*identity.Key)(key), unsigned, options, func(_ *record.Record, err error) { onDone(err) })
+	}
+	return c.startWrite(ctx, operation, subject, chosen.toInternal(), start)
 }
 
 // StartPublish begins a [Client.Publish].
 func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingWrite {
-	return c.startPublish(ctx, records, false)
+	return c.startPublish(ctx, records, lookup.WriteOptions{})
 }
 
 // StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
-// [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent write other than a revocation has
-// a higher sequence.
-func (c *Client) StartPutSigned(ctx context.Context, signed *Record) *PendingWrite {
-	return c.startPublish(ctx, []*Record{signed}, true)
+// [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent put has a higher sequence. If a conditional
+// write has one, or with a precondition any write, it fails with ErrSuperseded: sign again with a new sequence.
+func (c *Client) StartPutSigned(ctx context.Context, signed *Record, options ...WriteOption) (pending *PendingWrite) {
+	chosen, err := applyOptions(options, signed.Kind, true)
+	if err == nil && chosen.preconditions != nil {
+		var release func()
+		if release, err = c.getDaemon().LockKey(ctx, signed.Address().deriveKey()); err == nil {
+			defer func() {
+				<-pending.finished
+				release()
+			}()
+			err = c.readPreconditions(ctx, signed.Address(), chosen)
+		}
+	}
+	if err != nil {
+		return newFailedWrite(wrapError("publish", signed.Address(), err))
+	}
+	converted := chosen.toInternal()
+	converted.IsReserved = !chosen.failsIfNewer
+	converted.RequiresNewest = converted.Condition != nil
+	return c.startPublish(ctx, []*Record{signed}, converted)
 }
 
-func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved bool) *PendingWrite {
+// readPreconditions tests the preconditions of a write whose lookup.WriteOptions.Condition has no effect.
+func (c *Client) readPreconditions(ctx context.Context, address Address, chosen writeOptions) error {
+	if chosen.preconditions == nil {
+		return nil
+	}
+	current, err := c.getDaemon().Get(ctx, address.deriveKey(), lookup.GetOptions{})
+	return cmp.Or(err, current.Err, chosen.checkPreconditions(current))
+}
+
+func (c *Client) startPublish(ctx context.Context, records []*Record, options lookup.WriteOptions) *PendingWrite {
 	signed := make([]*record.Record, len(records))
 	for index, r := range records {
 		signed[index] = r.toInternal()
@@ -138,42 +137,43 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, isReserved
 	if len(records) == 1 {
 		subject = records[0].Address()
 	}
-	return c.startWrite(ctx, "publish", subject, func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		options.IsReserved, options.RequiresLive, options.RequiresNewest = isReserved, daemon.RequiresLive(ctx), daemon.RequiresNewest(ctx)
+	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return client.Write(signed, options, onDone)
-	})
+	}
+	return c.startWrite(ctx, "publish", subject, options, start)
 }
 
-// GetNextSequence returns the sequence number that [Client.Put] would choose, for a record to be
-// signed elsewhere. Each call returns a higher one, with a cache or data directory also after a restart.
-// If several devices write the name, prefer [Client.ProposeSequence].
+// GetNextSequence returns the sequence number for a record to be signed elsewhere. It is above that of every write
+// that was sent before the call, and above the earlier results of c.
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
 	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).ReserveSequence)
 }
 
-// ProposeSequence is [Client.GetNextSequence] for a record that c publishes at once. Another device's later write
-// outranks that record even if its write fails where no clock orders the two. There, ballot is a draft that the owner
-// must sign and store with [Client.StartPutSigned] first. If that fails with ErrSuperseded, call ProposeSequence again.
+// ProposeSequence is [Client.GetNextSequence]. ballot is always nil.
 func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence uint64, ballot *Record, err error) {
-	proposal, err := queryGroup(ctx, c, "propose sequence of", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(lookup.Proposal, error)) env.Cancel {
-		return client.ProposeSequence(identity.ID(address.Owner), key, timeout, onDone)
-	})
-	return proposal.Sequence, newRecord(proposal.Ballot), err
+	sequence, err = c.GetNextSequence(ctx, address)
+	return sequence, nil, err
 }
 
 // GetNetworkTime returns the time by which a record at address expires, to within about a second:
-// the median of the clocks of a quorum.
+// the median of the clocks of a quorum, at a moment during the call.
 func (c *Client) GetNetworkTime(ctx context.Context, address Address) (time.Time, error) {
-	return c.queryTime(ctx, address, daemon.GetLifetime(ctx), (*lookup.Client).GetTimeForLifetime)
+	return queryGroup(ctx, c, "get network time for", address, (*lookup.Client).GetNetworkTime)
 }
 
-// timeQuery is a method of lookup.Client that returns the time from which lifetime counts.
-type timeQuery func(client *lookup.Client, key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel
-
-func (c *Client) queryTime(ctx context.Context, address Address, lifetime time.Duration, query timeQuery) (time.Time, error) {
-	return queryGroup(ctx, c, "get network time for", address, func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-		return query(client, key, lifetime, timeout, onDone)
+// GetExpiry returns the network time at which lifetime ends if it begins during the call, for a blob to be signed
+// elsewhere. Unlike GetNetworkTime, it needs no particular range to be available.
+func (c *Client) GetExpiry(ctx context.Context, lifetime time.Duration) (time.Time, error) {
+	ctx, timeout, cancel := limitContext(ctx)
+	defer cancel()
+	now, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(time.Time, error)) env.Cancel {
+		// The key only selects the first group to ask.
+		return n.Client.GetTimeOfAnyGroup(Address{Name: rand.Text()}.deriveKey(), lifetime, timeout, finish)
 	})
+	if err != nil {
+		return time.Time{}, wrapError("get expiry for", lifetime, err)
+	}
+	return now.Add(lifetime).Round(time.Second), nil
 }
 
 // groupQuery is a method of lookup.Client that asks the group of key.

@@ -75,14 +75,14 @@ func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
 	}
 	p := &Peer{Client: (*pollen.Client)(d)}
 	if options.APIAddress != "" {
-		if err := p.startAPI(options); err != nil {
+		if err := p.startAPI(network, options); err != nil {
 			return nil, errors.Join(fmt.Errorf("start peer: %w", err), p.Close())
 		}
 	}
 	return p, nil
 }
 
-func (p *Peer) startAPI(options Options) (err error) {
+func (p *Peer) startAPI(network *pollen.Network, options Options) (err error) {
 	key := options.APIKey
 	if key == nil {
 		path := filepath.Join(options.DataDirectory, ownerKeyFileName)
@@ -95,7 +95,8 @@ func (p *Peer) startAPI(options Options) (err error) {
 		}
 		key = (*pollen.Key)(saved)
 	}
-	p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, httpapi.NewPeerRoutes(p.Client, key), options.Logger)
+	routes := httpapi.NewPeerRoutes(p, p.Client, network.ID(), key)
+	p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, routes, options.Logger)
 	return err
 }
 

@@ -19,6 +19,8 @@ const (
 	exitUsage       = 2
 	exitNotFound    = 3
 	exitUnavailable = 4
+	// exitPreconditionFailed means that --if-version or --if-absent has refused a write.
+	exitPreconditionFailed = 5
 )
 
 // commandError is an error with an exit code and the user's next step.
@@ -49,6 +51,7 @@ func newUsageError(err error) error {
 
 // knownCauses classifies the errors of the library. The first match applies.
 var knownCauses = []commandError{
+	{pollen.ErrPreconditionFailed, exitPreconditionFailed, "nothing was written; read the record again, and repeat the change"},
 	{pollen.ErrNotFound, exitNotFound, ""},
 	{pollen.ErrRevoked, exitError, "use another name or a new key"},
 	{lookup.ErrSequenceNotSaved, exitError, `name a writable --cache-dir, or pass --cache-dir="" to write without one`},
@@ -65,6 +68,9 @@ var knownCauses = []commandError{
 func reportError(err error) int {
 	classified := classifyError(err)
 	printProgress("pollen: %s", strings.ReplaceAll(err.Error(), "\n", "\n        "))
+	if errors.Is(err, pollen.ErrOutcomeUnknown) {
+		classified.hint = "the write may still take effect; repeat it only if it does no harm twice"
+	}
 	if classified.hint != "" {
 		printProgress("hint: %s", classified.hint)
 	}

@@ -17,14 +17,11 @@ type readFlags struct {
 	clientFlags
 
 	Trace  bool `help:"Print each hop, timeout and rejected answer to standard error."`
-	Quorum bool `help:"Ask a quorum of members, which also finds writes that are stored but not yet saved."`
+	Quorum bool `help:"Has no effect: every read asks a quorum." hidden:""`
 }
 
 // printValue writes the value that get returns for address.
 func (f readFlags) printValue(ctx context.Context, address pollen.Address, get func(context.Context, *pollen.Client) (*pollen.Record, error)) error {
-	if f.Quorum {
-		ctx = pollen.WithQuorum(ctx)
-	}
 	if f.Trace {
 		ctx = pollen.WithTrace(ctx, func(event pollen.TraceEvent) {
 			printProgress("%8.1f ms  %-8s  %-8.8s  %s", float64(event.Elapsed)/float64(time.Millisecond), event.Kind, event.Peer, event.Detail)
@@ -42,6 +39,7 @@ func (f readFlags) printValue(ctx context.Context, address pollen.Address, get f
 
 type getCommand struct {
 	readFlags
+	hashFileFlag
 
 	Address recordAddress `arg:"" help:"OWNER/NAME."`
 }
@@ -49,7 +47,7 @@ type getCommand struct {
 func (c *getCommand) Run(ctx context.Context) error {
 	address := pollen.Address(c.Address)
 	return c.printValue(ctx, address, func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
-		return client.Get(ctx, address)
+		return c.saveHash(func() (*pollen.Record, error) { return client.Get(ctx, address) })
 	})
 }
 

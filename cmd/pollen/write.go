@@ -36,7 +36,7 @@ type writeFlags struct {
 	clientFlags
 	keyFlag
 
-	Wait string `help:"Return when every read finds the write (saved), or earlier, when a quorum has it on disk (stored)." enum:"saved,stored" default:"saved"`
+	Wait string `help:"Has no effect: a write is saved once it is stored." enum:"saved,stored" default:"saved" hidden:""`
 }
 
 // savedInField is the part of a JSON result that --wait stored adds.
@@ -44,17 +44,17 @@ type savedInField struct {
 	SavedInMilliseconds *int64 `json:"saved_in_ms,omitzero"`
 }
 
-// writeStarter begins the write of a command.
-type writeStarter func(context.Context, *pollen.Client, *pollen.Key) *pollen.PendingWrite
+// writeFunc makes the write of a command.
+type writeFunc func(context.Context, *pollen.Client, *pollen.Key) (*pollen.Record, error)
 
-// saveRecord runs start with the owner's key and prints the address of its result.
-func (f writeFlags) saveRecord(ctx context.Context, start writeStarter) error {
+// saveRecord runs write with the owner's key and prints the address of its result.
+func (f writeFlags) saveRecord(ctx context.Context, write writeFunc) error {
 	key, err := loadKey(f.Key)
 	if err != nil {
 		return err
 	}
 	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		written, err := start(ctx, client, key).Saved()
+		written, err := write(ctx, client, key)
 		if err != nil {
 			return err
 		}
@@ -115,6 +115,8 @@ func readValue(ctx context.Context, path string, maxSize int) (value []byte, err
 
 type putCommand struct {
 	writeFlags
+	preconditionFlags
+	hashFileFlag
 
 	ExpiresIn time.Duration `help:"Lifetime of the value, such as 90s or 24h (default: unlimited)."`
 	Name      recordName    `arg:"" help:"1 to 255 bytes of UTF-8."`
@@ -129,25 +131,29 @@ func (c *putCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
-		return client.StartPut(ctx, key, string(c.Name), value, pollen.WithLifetime(c.ExpiresIn))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return c.saveHash(func() (*pollen.Record, error) {
+			return client.Put(ctx, key, string(c.Name), value, append(c.listOptions(), pollen.WithLifetime(c.ExpiresIn))...)
+		})
 	})
 }
 
 type deleteCommand struct {
 	writeFlags
+	preconditionFlags
 
 	Name recordName `arg:"" help:"The name of the record."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
-		return client.StartDelete(ctx, key, string(c.Name))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.Delete(ctx, key, string(c.Name), c.listOptions()...)
 	})
 }
 
 type revokeCommand struct {
 	writeFlags
+	preconditionFlags
 
 	Yes  bool       `help:"Confirm that the name can never be written again." env:"-"`
 	Name recordName `arg:"" help:"The name of the record."`
@@ -157,8 +163,8 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if !c.Yes {
 		return &commandError{fmt.Errorf("a revocation of %q cannot be undone", c.Name), exitUsage, `confirm it with --yes, or use "pollen delete"`}
 	}
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
-		return client.StartRevoke(ctx, key, string(c.Name))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.Revoke(ctx, key, string(c.Name), c.listOptions()...)
 	})
 }
 
@@ -184,7 +190,7 @@ func (c *blobPutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) *pollen.PendingWrite {
-		return client.StartPutBlob(ctx, key, value, pollen.WithLifetime(c.ExpiresIn))
+	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
+		return client.PutBlob(ctx, key, value, pollen.WithLifetime(c.ExpiresIn))
 	})
 }

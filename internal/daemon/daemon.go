@@ -62,6 +62,7 @@ type Options struct {
 // not be called from that loop.
 type Daemon struct {
 	*host
+	keyLocks
 
 	// network is a copy, whose keys and addresses change on the event loop.
 	network *ring.Network

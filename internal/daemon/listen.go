@@ -1,19 +1,17 @@
 package daemon
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
 	"pollen.example/pollen/internal/eventloop"
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/savedport"
 )
 
 // receiveBufferSize holds the votes of a few hundred concurrent lookups. The system may grant less.
@@ -34,7 +32,7 @@ func checkReceiveBufferLimit(logger *slog.Logger, limitPath string) {
 func (h *host) openLoop(socket eventloop.Socket, address, directory string, clock eventloop.Clock) error {
 	options := eventloop.Options{Logger: h.logger, Clock: clock}
 	if socket == nil {
-		connection, err := Listen(address, directory, portFileName, listenUDP)
+		connection, err := savedport.Listen(address, directory, portFileName, listenUDP)
 		if err != nil {
 			return err
 		}
@@ -64,31 +62,6 @@ func listenUDP(address string) (*net.UDPConn, net.Addr, error) {
 		return nil, nil, err
 	}
 	return connection.(*net.UDPConn), connection.LocalAddr(), nil
-}
-
-// Listen binds address with bind. For port 0 it prefers the port of the previous run, which it
-// keeps in the file of that name in directory. An empty directory disables that.
-func Listen[S interface{ Close() error }](address, directory, name string, bind func(address string) (S, net.Addr, error)) (socket S, err error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return socket, fmt.Errorf("listen address %q is not host:port: %w", address, err)
-	}
-	path, isRemembered := filepath.Join(directory, name), directory != "" && cmp.Or(port, "0") == "0"
-	if isRemembered {
-		saved, _ := os.ReadFile(path) // Without a usable file, the system picks a port.
-		if previous, err := strconv.ParseUint(string(saved), 10, 16); err == nil && previous != 0 {
-			if socket, _, err := bind(net.JoinHostPort(host, string(saved))); err == nil {
-				return socket, nil
-			}
-		}
-	}
-	socket, bound, err := bind(address)
-	if err != nil || !isRemembered {
-		return socket, err
-	}
-	_, port, _ = net.SplitHostPort(bound.String())
-	_ = fileio.ReplaceCache(path, []byte(port)) // On a full disk, the next start picks another port.
-	return socket, nil
 }
 
 // selectBindAddress returns address if it is on loopback, and else its port on all interfaces.

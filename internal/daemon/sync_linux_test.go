@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/savedport"
 )
 
 // failSyncs makes each fsync of the test's goroutine fail with EIO. The thread ends with that goroutine.
@@ -38,7 +39,7 @@ func failSyncs(t *testing.T) {
 func TestSavedPortIsSyncedBeforeItsRename(t *testing.T) {
 	savePort := func() (path string) {
 		directory := t.TempDir()
-		socket, err := Listen("127.0.0.1:0", directory, portFileName, listenUDP)
+		socket, err := savedport.Listen("127.0.0.1:0", directory, portFileName, listenUDP)
 		require.NoError(t, err)
 		require.NoError(t, socket.Close())
 		return filepath.Join(directory, portFileName)

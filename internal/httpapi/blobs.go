@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 
 	"pollen.example/pollen"
@@ -24,7 +25,9 @@ func (a *peerAPI) postOwnBlob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	saved, err := runWrite(w, r, func() *pollen.PendingWrite { return a.client.StartPutBlob(r.Context(), a.key, value, expiry) })
+	saved, err := runWrite(w, r, nil, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+		return a.client.StartPutBlob(ctx, a.key, value, append(options, expiry)...)
+	})
 	if err != nil {
 		return err
 	}
@@ -43,7 +46,10 @@ func (a *peerAPI) putSignedBlob(w http.ResponseWriter, r *http.Request) error {
 	if signed.Kind != pollen.KindBlob || address != signed.BlobAddress() {
 		return newBadRequest("the record is a %s at %s, but the path names the blob %s", signed.Kind, signed.BlobAddress(), address)
 	}
-	if _, err := runWrite(w, r, func() *pollen.PendingWrite { return a.client.StartPublish(r.Context(), &signed) }); err != nil {
+	_, err = runWrite(w, r, nil, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+		return a.client.StartPutSigned(ctx, &signed, append(options, pollen.FailIfNewer())...)
+	})
+	if err != nil {
 		return err
 	}
 	return WriteJSON(w, address.Receipt())

@@ -3,19 +3,35 @@ package httpapi
 import (
 	"context"
 	"net"
-
-	"pollen.example/pollen/internal/daemon"
 )
 
-// addDisconnectCheck lets a write ask the kernel whether its client has closed connection. The server
-// cancels the context too, but after a stall of the process that races with the write.
-func addDisconnectCheck(ctx context.Context, connection net.Conn) context.Context {
-	tcp, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
-		return ctx
+type connectionKey struct{}
+
+func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// disconnectContext is the context of a write. Its Err asks the kernel whether the client has closed the connection.
+// The server cancels the request too, but after a stall of the process that races with the write.
+type disconnectContext struct {
+	context.Context
+
+	cancel context.CancelFunc
+}
+
+func withDisconnectCheck(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	return disconnectContext{ctx, cancel}, cancel
+}
+
+func (c disconnectContext) Err() error {
+	if connection, isTCP := c.Value(connectionKey{}).(*net.TCPConn); isTCP && isDisconnected(connection) {
+		c.cancel()
 	}
-	return daemon.WithCancelCheck(ctx, func() (isClosed bool) {
-		raw, err := tcp.SyscallConn()
-		return err != nil || raw.Control(func(socket uintptr) { isClosed = isClosedByClient(socket) }) != nil || isClosed
-	})
+	return c.Context.Err()
+}
+
+func isDisconnected(connection *net.TCPConn) (isClosed bool) {
+	raw, err := connection.SyscallConn()
+	return err != nil || raw.Control(func(socket uintptr) { isClosed = isClosedByClient(socket) }) != nil || isClosed
 }

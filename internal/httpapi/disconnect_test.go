@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pollen.example/pollen/internal/daemon"
 )
 
 func TestClosedConnectionCancelsAWriteWithoutARead(t *testing.T) {
@@ -20,9 +18,10 @@ func TestClosedConnectionCancelsAWriteWithoutARead(t *testing.T) {
 	connection, err := listener.Accept()
 	require.NoError(t, err)
 	defer connection.Close()
-	ctx := addDisconnectCheck(t.Context(), connection)
-	require.NoError(t, daemon.CheckCancelled(ctx))
+	ctx, cancel := withDisconnectCheck(addConnection(t.Context(), connection))
+	defer cancel()
+	require.NoError(t, ctx.Err())
 	require.NoError(t, client.Close())
-	require.Eventually(t, func() bool { return daemon.CheckCancelled(ctx) != nil }, 5*time.Second, time.Millisecond)
-	require.ErrorIs(t, daemon.CheckCancelled(ctx), context.Canceled)
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, 5*time.Second, time.Millisecond)
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
 }

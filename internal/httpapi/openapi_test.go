@@ -137,7 +137,7 @@ func TestSpecificationListsExactlyTheRoutes(t *testing.T) {
 			documented = append(documented, strings.ToUpper(method)+" "+path)
 		}
 	}
-	for _, route := range httpapi.NewPeerRoutes(nil, nil) {
+	for _, route := range httpapi.NewPeerRoutes(nil, nil, "", nil) {
 		served = append(served, route.Method+" "+route.Path)
 		require.False(t, route.IsPublic, route.Path)
 	}

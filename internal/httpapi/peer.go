@@ -3,19 +3,14 @@ package httpapi
 import (
 	"context"
 	_ "embed" // For openapi.json.
-	"encoding/hex"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/node"
 )
 
 const (
@@ -28,14 +23,21 @@ const (
 //go:embed openapi.json
 var openAPIDocument []byte
 
+// Peer holds the methods that a peer.Peer has besides those of its client.
+type Peer interface {
+	SetClientOnly(isClientOnly bool) error
+	CheckReady(ctx context.Context) error
+}
+
 // peerAPI serves the records of a network through one client.
 type peerAPI struct {
-	client *pollen.Client
+	peer      Peer
+	client    *pollen.Client
+	networkID string
 	// key signs the records of the owner "self".
 	key *pollen.Key
 	// watchSlots and batchSlots count the addresses of the requests in progress.
 	watchSlots, batchSlots *semaphore.Weighted
-	writeLocks             addressLocks
 }
 
 // PeerStatus is the body of a peer's /v1/status.
@@ -47,18 +49,22 @@ type PeerStatus struct {
 }
 
 // NewPeerRoutes returns the API of a peer.
-func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
-	a := &peerAPI{client: client, key: key, watchSlots: semaphore.NewWeighted(pollen.MaxWatches), batchSlots: semaphore.NewWeighted(maxRunningAddresses)}
+func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *pollen.Key) []Route {
+	a := &peerAPI{
+		peer: peer, client: client, networkID: networkID, key: key,
+		watchSlots: semaphore.NewWeighted(pollen.MaxWatches), batchSlots: semaphore.NewWeighted(maxRunningAddresses),
+	}
 	routes := AddMetrics(a.collectMetrics, []Route{
-		newWriteRoute(http.MethodPut, "/v1/records/self/{name}", a.putOwnRecord, "wait", "expires_in", "expires_at"),
-		newWriteRoute(http.MethodDelete, "/v1/records/self/{name}", a.deleteOwnRecord, "wait"),
-		newWriteRoute(http.MethodPut, "/v1/revocations/self/{name}", a.revokeOwnRecord, "wait"),
+		newTimedRoute(http.MethodPut, "/v1/records/self/{name}", a.putOwnRecord, "wait", "expires_in", "expires_at"),
+		newTimedRoute(http.MethodDelete, "/v1/records/self/{name}", a.deleteOwnRecord, "wait"),
+		newTimedRoute(http.MethodPut, "/v1/revocations/self/{name}", a.revokeOwnRecord, "wait"),
 		newReadRoute(http.MethodGet, "/v1/records/{owner}/{name}", a.getRecord),
-		newWriteRoute(http.MethodPut, "/v1/records/{owner}/{name}", withExpiryCheck(a.putSignedRecord), "wait", "if_newer", "if_expired"),
-		newWriteRoute(http.MethodGet, "/v1/next-sequence/{owner}/{name}", a.getNextSequence, "expires_in", "ballot"),
-		newWriteRoute(http.MethodPost, "/v1/blobs/self", withExpiryCheck(a.postOwnBlob), "wait", "if_expired", "expires_in", "expires_at"),
+		newTimedRoute(http.MethodPut, "/v1/records/{owner}/{name}", a.putSignedRecord, "wait", "if_newer", "if_expired"),
+		newTimedRoute(http.MethodGet, "/v1/next-sequence/{owner}/{name}", a.getNextSequence, "expires_in", "ballot"),
+		newTimedRoute(http.MethodGet, "/v1/expiry", a.getExpiry, "expires_in"),
+		newTimedRoute(http.MethodPost, "/v1/blobs/self", a.postOwnBlob, "wait", "if_expired", "expires_in", "expires_at"),
 		newReadRoute(http.MethodGet, "/v1/blobs/{owner}/{value_hash}", a.getBlob),
-		newWriteRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", withExpiryCheck(a.putSignedBlob), "wait", "if_expired"),
+		newTimedRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", a.putSignedBlob, "wait", "if_expired"),
 		{Method: http.MethodPost, Path: "/v1/large-values/self", Parameters: []string{"expires_in", "expires_at"}, Handler: a.postLargeValue},
 		{Method: http.MethodGet, Path: "/v1/large-values/{owner}/{value_hash}", Handler: a.getLargeValue},
 		newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch),
@@ -81,10 +87,15 @@ func NewPeerRoutes(client *pollen.Client, key *pollen.Key) []Route {
 	return routes
 }
 
+// newTimedRoute returns a route with the default timeout.
+func newTimedRoute(method, path string, handler Handler, parameters ...string) Route {
+	return Route{Method: method, Path: path, Handler: handler, Parameters: parameters, DefaultTimeout: defaultTimeout}
+}
+
 // checkIdentity refuses a client that expects another network or owner, as after a restart on a new data directory.
 func (a *peerAPI) checkIdentity(r *http.Request) error {
 	for _, field := range []struct{ header, actual string }{
-		{"Pollen-Network", hex.EncodeToString((*daemon.Daemon)(a.client).Network().ID[:])}, {"Pollen-Owner", a.key.Owner().String()},
+		{"Pollen-Network", a.networkID}, {"Pollen-Owner", a.key.Owner().String()},
 	} {
 		if expected := r.Header.Get(field.header); expected != "" && !strings.EqualFold(expected, field.actual) {
 			return newBadRequest("%s is %.80q, but the peer has %s: connect again", field.header, expected, field.actual)
@@ -123,33 +134,8 @@ func (a *peerAPI) checkLiveness(context.Context) error {
 	return err
 }
 
-// checkMemberships fails until the peer is registered and votes in all its slots, so that the next one can be restarted.
-func checkMemberships(status node.Status) error {
-	if status.HasUnreplacedIdentity {
-		return errors.New("the data directory is a copy, and its groups have not yet replaced the former identity")
-	}
-	for _, slot := range status.Memberships {
-		// In a handoff, a continuing member votes in the previous configuration meanwhile, unless it has restarted since.
-		isPredecessor := func(other group.Status) bool {
-			return other.Ready && other.Config.Prefix.Covers(slot.Config.Prefix) && other.Config.Epoch+1 == slot.Config.Epoch
-		}
-		if slot.State == "catching_up" && !slices.ContainsFunc(status.Memberships, isPredecessor) {
-			return errors.New("still catching up in range " + slot.Config.Prefix.String())
-		}
-	}
-	return nil
-}
-
 func (a *peerAPI) checkReadiness(ctx context.Context) error {
-	status, err := a.client.Status()
-	if status.RegistrationError != "" {
-		return errors.New("not registered: " + status.RegistrationError)
-	}
-	(*daemon.Daemon)(a.client).Do(func(n *node.Node) { err = checkMemberships(n.Status()) })
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	return a.client.Ping(ctx)
+	return a.peer.CheckReady(ctx)
 }

@@ -164,6 +164,11 @@ func (a *apiTest) testConditionalRequests(t *testing.T) {
 	a.expect(t, 412, newPut("conditional", "3", "If-Match", "W/"+first))
 	a.expect(t, 200, newPut("conditional", "3", "If-Match", first))
 	a.expect(t, 412, call{"deleteOwnRecord", "/v1/records/self/conditional", "", []string{"If-Match", first}})
+	require.Contains(t, a.expect(t, 412, newPut("conditional", "4", "If-Match", `"other", `+first)).body, "current version")
+	for _, malformed := range []string{"", strings.Trim(first, `"`), first + first, `"open`} {
+		require.Contains(t, a.expect(t, 400, newPut("conditional", "4", "If-Match", malformed)).body, "double quotes")
+		a.expect(t, 400, newPut("conditional", "4", "If-None-Match", malformed))
+	}
 	require.Equal(t, "3", a.expect(t, 200, newGet("self/conditional", "If-None-Match", first)).body)
 }
 
@@ -175,7 +180,7 @@ func (a *apiTest) testSignedRecords(t *testing.T) {
 	a.expect(t, 200, publish(signed))
 	a.expect(t, 200, publish(strings.Replace(signed, `"5"`, "5", 1)))
 	require.Equal(t, "x", a.expect(t, 200, newGet(address)).body)
-	next := a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address + "?expires_in=90"})
+	next := a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address + "?expires_in=90&ballot=true"})
 	require.Regexp(t, `^{"sequence":"\d{15}","expires_at":"\d{10}"}`, next.body)
 
 	a.expect(t, 200, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed", a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 3}), nil})
@@ -320,6 +325,9 @@ func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {
 }
 
 func (a *apiTest) testExpiringBlobs(t *testing.T) {
+	expiry := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "getExpiry", target: "/v1/expiry?expires_in=3600"}).body)
+	require.InDelta(t, time.Now().Unix()+3600, decodeJSON[int64](t, expiry["expires_at"]), 60)
+	a.expect(t, 400, call{operation: "getExpiry", target: "/v1/expiry"})
 	for path, operations := range map[string][2]string{"/v1/blobs/": {"postOwnBlob", "getBlob"}, "/v1/large-values/": {"postLargeValue", "getLargeValue"}} {
 		for query, status := range map[string]int{"expires_in=3600": 200, "expires_at=1000": 410} {
 			receipt := decodeJSON[map[string]string](t, a.expect(t, 200, call{operations[0], path + "self?" + query, "expiring", nil}).body)

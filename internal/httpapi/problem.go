@@ -38,6 +38,7 @@ var problemCauses = []struct {
 	status int
 	code   string
 }{
+	{pollen.ErrPreconditionFailed, http.StatusPreconditionFailed, "precondition_failed"},
 	{pollen.ErrDeleted, http.StatusGone, "deleted"},
 	{pollen.ErrExpired, http.StatusGone, "expired"},
 	{pollen.ErrNotFound, http.StatusNotFound, "not_found"},

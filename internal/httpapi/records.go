@@ -32,18 +32,14 @@ func (a *peerAPI) parsePathAddress(r *http.Request) (pollen.Address, error) {
 	return a.parseAddress(r.PathValue("owner") + "/" + r.PathValue("name"))
 }
 
-// newReadRoute returns a route whose reads follow the query parameter quorum.
+// newReadRoute returns a route that accepts the query parameter quorum. It has no effect, because every read asks one.
 func newReadRoute(method, path string, handler Handler) Route {
-	return Route{Method: method, Path: path, Parameters: []string{"quorum"}, DefaultTimeout: defaultTimeout, Handler: func(w http.ResponseWriter, r *http.Request) error {
-		quorum, err := parseChoice(r, "quorum", "false", "true")
-		if err != nil {
+	return newTimedRoute(method, path, func(w http.ResponseWriter, r *http.Request) error {
+		if _, err := parseChoice(r, "quorum", "false", "true"); err != nil {
 			return err
 		}
-		if quorum == "true" {
-			r = r.WithContext(pollen.WithQuorum(r.Context()))
-		}
 		return handler(w, r)
-	}}
+	}, "quorum")
 }
 
 func (a *peerAPI) getRecord(w http.ResponseWriter, r *http.Request) error {

@@ -18,8 +18,8 @@ import (
 	"strings"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/savedport"
 )
 
 // The files in a data directory through which local programs find the API.
@@ -63,7 +63,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	if err != nil {
 		return nil, fmt.Errorf("API token: %w", err)
 	}
-	listener, err := daemon.Listen(address, dataDirectory, portFileName, listenTCP)
+	listener, err := savedport.Listen(address, dataDirectory, portFileName, listenTCP)
 	if err != nil {
 		return nil, fmt.Errorf("start API: %w", err)
 	}
@@ -80,7 +80,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	server := &http.Server{
 		Handler: &router{routes: routes, token: token}, BaseContext: func(net.Listener) context.Context { return requestContext },
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ConnState: limitSendBuffer, ConnContext: addDisconnectCheck, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnState: limitSendBuffer, ConnContext: addConnection, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	server.RegisterOnShutdown(cancelRequests)
 	go func() {

@@ -3,8 +3,6 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
-
-	"pollen.example/pollen/internal/daemon"
 )
 
 // changeSettings applies the query parameters role and upload_limit, or neither if one is invalid.
@@ -24,7 +22,7 @@ func (a *peerAPI) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if query.Has("role") {
-		if err := (*daemon.Daemon)(a.client).SetClientRole(role == "client"); err != nil {
+		if err := a.peer.SetClientOnly(role == "client"); err != nil {
 			return err
 		}
 	}
