@@ -212,6 +212,11 @@ func (m *membership) allowsTransition(transition message.Transition) bool {
 	if isOrder(transition) {
 		return m.allowsOrder(transition == message.TransitionStrictOrder)
 	}
+	// From the release until the merge is active, the loss of either half stops both. With many suspects, a recovery
+	// could need colluders for its majority. The lower half makes the same test before it says that it serves.
+	if transition == message.TransitionMergeRelease && m.hasManySuspects() && m.agreement.GetState().Lock == nil {
+		return false
+	}
 	return m.allowsResize(transition)
 }
 
