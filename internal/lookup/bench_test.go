@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -27,7 +28,7 @@ const (
 
 // modelCluster is a cluster on the links of a scenario, without churn.
 type modelCluster struct {
-	*cluster
+	*static.Cluster
 	scenario *scenario.Scenario
 	topology *link.Topology
 	links    map[netip.AddrPort]*link.Link
@@ -36,7 +37,7 @@ type modelCluster struct {
 }
 
 func newModelCluster(b *testing.B, s *scenario.Scenario, seed uint64) *modelCluster {
-	m := &modelCluster{cluster: newCluster(b), scenario: s, links: map[netip.AddrPort]*link.Link{}}
+	m := &modelCluster{Cluster: static.New(b), scenario: s, links: map[netip.AddrPort]*link.Link{}}
 	m.Network, m.destinations = virtual.New(seed), map[netip.AddrPort]map[netip.AddrPort]bool{}
 	var shares []float64
 	for _, name := range s.Network.Regions.Names() {
@@ -52,7 +53,7 @@ func newModelCluster(b *testing.B, s *scenario.Scenario, seed uint64) *modelClus
 		packet, isSent := m.links[sender.Address()].Send(m.Now(), sent.To, len(sent.Payload))
 		if site, _ := link.FindSite(sent.To); isSent && m.links[site.Address(0)] != nil {
 			m.After(packet.ArrivesAt-m.Now(), func() {
-				if receiver := m.peers[site.Address(0)]; m.links[site.Address(0)].Receive(packet) && receiver.IsRunning() {
+				if receiver := m.Peers[site.Address(0)]; m.links[site.Address(0)].Receive(packet) && receiver.IsRunning() {
 					receiver.Receive(packet.From, sent.Payload)
 				}
 			})
@@ -62,7 +63,7 @@ func newModelCluster(b *testing.B, s *scenario.Scenario, seed uint64) *modelClus
 }
 
 // connect draws a home link for p, or gives it a perfect one.
-func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
+func (m *modelCluster) connect(p *static.Peer, isPerfect bool) {
 	var profile link.Profile
 	if network, random := m.scenario.Network, m.Random(); !isPerfect {
 		profile = link.Profile{
@@ -71,7 +72,7 @@ func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
 		}
 		if nat := link.NATType(network.NAT.Choose(random.Float64())); nat != "" && nat != link.Public && nat != link.FullCone {
 			profile.NAT.Type = link.PortRestricted
-			putBehindNAT(p)
+			static.PutBehindNAT(p)
 		}
 	}
 	profile.Site, _ = link.FindSite(p.Address())
@@ -80,19 +81,19 @@ func (m *modelCluster) connect(p *testPeer, isPerfect bool) {
 
 // addModelMembers starts 64 members. Each colluder drops requests, or votes correctly but does not
 // forward, or votes for a version that does not exist.
-func (m *modelCluster) addModelMembers() []*testPeer {
-	members := m.addMembers(64)
+func (m *modelCluster) addModelMembers() []*static.Peer {
+	members := m.AddMembers(64)
 	for _, p := range members {
 		isColluder := m.Random().Float64() < m.scenario.Attack.Share
 		m.connect(p, isColluder)
 		switch strategy := m.Random().IntN(3); {
 		case !isColluder:
 		case strategy == 0:
-			p.intercept = func(*rpc.Request) bool { return true }
+			p.Intercept = func(*rpc.Request) bool { return true }
 		case strategy == 1:
-			withholdBatches(p)
+			static.WithholdBatches(p)
 		default:
-			corrupt([]*testPeer{p}, func(query message.Query) (message.Vote, *record.Record) {
+			static.Corrupt([]*static.Peer{p}, func(query message.Query) (message.Vote, *record.Record) {
 				return message.Vote{Status: message.VoteVersion, Ref: query.Header().Ref, Version: record.Version{Sequence: 99}}, nil
 			})
 		}
@@ -101,18 +102,18 @@ func (m *modelCluster) addModelMembers() []*testPeer {
 }
 
 // settle gives the monitors of groups the traffic of a running network, and then kills some members.
-func (m *modelCluster) settle(groups ...[]*testPeer) {
-	client := m.addReader()
+func (m *modelCluster) settle(groups ...[]*static.Peer) {
+	client := m.AddReader()
 	m.connect(client, true)
-	client.endpoint.SetUploadLimit(1 << 30)
+	client.Endpoint.SetUploadLimit(1 << 30)
 	for range 2 {
 		m.RunFor(2 * time.Second)
 		for _, members := range groups {
-			config := members[0].memberships[0].Config
+			config := members[0].Memberships[0].Config
 			for slot := range config.Monitors().All() {
 				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot), VoteCount: uint8(config.Quorum())}
 				m.After(time.Duration(slot)*10*time.Millisecond, func() {
-					client.endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})
+					client.Endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})
 				})
 			}
 		}
@@ -132,8 +133,8 @@ type samples struct {
 }
 
 func (m *modelCluster) sumTraffic() (total transport.Traffic) {
-	for _, p := range m.peers {
-		for name, traffic := range p.endpoint.Stats().Sent {
+	for _, p := range m.Peers {
+		for name, traffic := range p.Endpoint.Stats().Sent {
 			if name != "heartbeat" {
 				total.Bytes, total.Datagrams = total.Bytes+traffic.Bytes, total.Datagrams+traffic.Datagrams
 			}
@@ -143,7 +144,7 @@ func (m *modelCluster) sumTraffic() (total transport.Traffic) {
 }
 
 // measure adds one operation of each client to s.
-func (m *modelCluster) measure(s *samples, clients []*testPeer, operate func(index int, p *testPeer)) {
+func (m *modelCluster) measure(s *samples, clients []*static.Peer, operate func(index int, p *static.Peer)) {
 	before := m.sumTraffic()
 	for index, p := range clients {
 		start := m.Now()
@@ -180,22 +181,22 @@ func BenchmarkCall(b *testing.B) {
 			for seed := range uint64(benchmarkGroupCount) {
 				m := newModelCluster(b, s, seed)
 				members := m.addModelMembers()
-				proof := m.startGroup("*", 1, members)
+				proof := m.StartGroup("*", 1, members)
 				m.settle(members)
-				clients := make([]*testPeer, benchmarkClientCount)
+				clients := make([]*static.Peer, benchmarkClientCount)
 				for index := range clients {
-					clients[index] = m.addReader(proof)
+					clients[index] = m.AddReader(proof)
 					m.connect(clients[index], false)
 				}
 				signDraft := func(name string) *record.Record {
-					return m.sign(record.Record{Name: name, Sequence: 1, Value: make([]byte, 900)})
+					return m.Sign(record.Record{Name: name, Sequence: 1, Value: make([]byte, 900)})
 				}
 				for index, reads := range []*samples{&first, &second} {
 					saved := signDraft(fmt.Sprint("read", index))
-					m.storeRecord(saved, members)
-					m.measure(reads, clients, func(_ int, p *testPeer) { m.requireRecord(p, saved) })
+					m.StoreRecord(saved, members)
+					m.measure(reads, clients, func(_ int, p *static.Peer) { m.RequireRecord(p, saved) })
 				}
-				m.measure(&writes, clients, func(index int, p *testPeer) { require.NoError(b, m.write(p, signDraft(fmt.Sprint("write", index)))) })
+				m.measure(&writes, clients, func(index int, p *static.Peer) { require.NoError(b, m.Write(p, signDraft(fmt.Sprint("write", index)))) })
 			}
 			first.report(b, "first")
 			second.report(b, "second")

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -6,25 +6,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestReturnedBlobIsNeverAbsentLater(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	reader := c.addReader(c.startGroup("*", 1, members))
-	blob := c.sign(record.Record{Kind: record.KindBlob, Sequence: 1, Value: []byte("at one member")})
-	c.storeRecord(blob, members[:1])
+	c := static.New(t)
+	members := c.AddMembers(4)
+	reader := c.AddReader(c.StartGroup("*", 1, members))
+	blob := c.Sign(record.Record{Kind: record.KindBlob, Sequence: 1, Value: []byte("at one member")})
+	c.StoreRecord(blob, members[:1])
 	members[1].Pause()
-	c.requireRecord(reader, blob)
+	c.RequireRecord(reader, blob)
 	members[1].Resume()
 	members[0].Kill()
-	for index := range maxCachedBlobs {
-		other := c.sign(record.Record{Kind: record.KindBlob, Sequence: 1, Value: fmt.Append(nil, index)})
-		c.storeRecord(other, members[1:])
-		c.requireRecord(reader, other)
+	for index := range lookup.MaxCachedBlobs {
+		other := c.Sign(record.Record{Kind: record.KindBlob, Sequence: 1, Value: fmt.Append(nil, index)})
+		c.StoreRecord(other, members[1:])
+		c.RequireRecord(reader, other)
 	}
-	require.ErrorIs(t, c.get(reader, blob.Key()).Err, ErrUnavailable)
-	c.storeRecord(blob, members[1:])
-	c.requireRecord(reader, blob)
+	require.ErrorIs(t, c.Get(reader, blob.Key()).Err, lookup.ErrUnavailable)
+	c.StoreRecord(blob, members[1:])
+	c.RequireRecord(reader, blob)
 }

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -8,50 +8,52 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestBlobWithALifetimeAsksAnotherRangeForTheTime(t *testing.T) {
-	c := newCluster(t)
-	others := c.addMembers(4)
-	lower := c.startGroup("0", 1, c.addMembers(4))
-	writer := c.addReader(lower, c.startGroup("1", 1, others))
-	killPeers(others)
+	c := static.New(t)
+	others := c.AddMembers(4)
+	lower := c.StartGroup("0", 1, c.AddMembers(4))
+	writer := c.AddReader(lower, c.StartGroup("1", 1, others))
+	static.KillPeers(others)
 	unsentCount := 0
 	for index := range 16 {
 		// A blob that is not sent has failed before its expiry, and so its range, was known.
-		if len(c.runPut(writer, record.Record{Kind: record.KindBlob, Value: fmt.Append(nil, index)}, WriteOptions{Lifetime: time.Hour}).attempts) == 0 {
+		if len(runPut(c, writer, record.Record{Kind: record.KindBlob, Value: fmt.Append(nil, index)}, lookup.WriteOptions{Lifetime: time.Hour}).attempts) == 0 {
 			unsentCount++
 		}
 	}
 	require.Zero(t, unsentCount, "blobs got no time")
-	require.NoError(t, await(c, func(onDone func(error)) {
-		writer.client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, 0, func(_ time.Time, err error) { onDone(err) })
+	require.NoError(t, static.Await(c, func(onDone func(error)) {
+		writer.Client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, 0, func(_ time.Time, err error) { onDone(err) })
 	}))
 }
 
 func TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange(t *testing.T) {
-	c := newCluster(t)
-	others := c.addMembers(4)
-	lower := c.startGroup("0", 1, c.addMembers(4))
-	writer := c.addReader(lower, c.startGroup("1", 1, others))
-	killPeers(others)
-	name := c.findNameApartFromBallot(lower.Config().Prefix, "pointer")
+	c := static.New(t)
+	others := c.AddMembers(4)
+	lower := c.StartGroup("0", 1, c.AddMembers(4))
+	writer := c.AddReader(lower, c.StartGroup("1", 1, others))
+	static.KillPeers(others)
+	name := findNameApartFromBallot(c, lower.Config().Prefix, "pointer")
 	for index := range 60 {
-		c.startPut(writer, c.owner, record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2500d", index)}, WriteOptions{Lifetime: time.Hour})
-		require.NoError(t, c.runPut(writer, record.Record{Name: name, Value: make([]byte, record.MaxValueSize)}, WriteOptions{Timeout: 4 * time.Second}).err)
+		startPut(c, writer, c.Owner, record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2500d", index)}, lookup.WriteOptions{Lifetime: time.Hour})
+		require.NoError(t, runPut(c, writer, record.Record{Name: name, Value: make([]byte, record.MaxValueSize)}, lookup.WriteOptions{Timeout: 4 * time.Second}).err)
 	}
 }
 
 func TestLifetimeOfABlobExcludesItsWaitInTheQueue(t *testing.T) {
-	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(7)))
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(7)))
 	var outcomes []*putOutcome
 	for index := range 25 {
 		draft := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4000d", index)}
-		outcomes = append(outcomes, c.startPut(writer, c.owner, draft, WriteOptions{Lifetime: 2 * time.Second, Timeout: time.Minute}))
+		outcomes = append(outcomes, startPut(c, writer, c.Owner, draft, lookup.WriteOptions{Lifetime: 2 * time.Second, Timeout: time.Minute}))
 	}
-	c.awaitPuts(outcomes...)
+	awaitPuts(c, outcomes...)
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
 	}

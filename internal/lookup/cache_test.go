@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -6,71 +6,73 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // readOtherKeys makes reader return 600 records of members, which is far fewer than maxMinVersions.
-func (c *cluster) readOtherKeys(reader *testPeer, members []*testPeer) {
+func readOtherKeys(c *static.Cluster, reader *static.Peer, members []*static.Peer) {
 	for index := range 600 {
-		other := c.signValue(fmt.Sprint("other", index), 1)
-		c.storeRecord(other, members)
-		c.requireRecord(reader, other)
+		other := c.SignValue(fmt.Sprint("other", index), 1)
+		c.StoreRecord(other, members)
+		c.RequireRecord(reader, other)
 	}
 }
 
 // fillRecordCache evicts the confirmed records of reader, but not their minimum versions.
-func (c *cluster) fillRecordCache(reader *testPeer) {
+func fillRecordCache(c *static.Cluster, reader *static.Peer) {
 	value := make([]byte, record.MaxValueSize)
-	for index := range maxConfirmedBytes / record.MaxValueSize {
+	for index := range lookup.MaxConfirmedBytes / record.MaxValueSize {
 		other := &record.Record{Name: fmt.Sprint("large", index), Sequence: 1, Value: value}
-		reader.client.cache.remember(observation{GetResult: GetResult{Record: other}, isConfirmed: true})
+		reader.Client.Remember(other, true)
 	}
-	require.InDelta(c.t, maxConfirmedBytes/(record.MaxValueSize+cachedRecordOverhead), reader.client.cache.confirmed.Len(), 20)
+	require.InDelta(c.T, lookup.MaxConfirmedBytes/(record.MaxValueSize+lookup.CachedRecordOverhead), reader.Client.CountConfirmed(), 20)
 }
 
 func TestOwnerWritesAgainAfterAReopening(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	owner := c.addReader(c.startGroup("*", 1, members))
-	lost := c.put(owner, record.Record{Name: "presence"})
-	c.fillRecordCache(owner)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	owner := c.AddReader(c.StartGroup("*", 1, members))
+	lost := c.Put(owner, record.Record{Name: "presence"})
+	fillRecordCache(c, owner)
 
-	killPeers(members)
-	owner.router.Add(c.startGroup("*", 2, c.addMembers(4), func(config *ring.Config) { config.Era = 1 }))
-	require.ErrorIs(t, c.get(owner, lost.Key()).Err, ErrReopened)
-	require.EqualValues(t, 1, c.put(owner, record.Record{Name: "presence"}).Era())
+	static.KillPeers(members)
+	owner.Router.Add(c.StartGroup("*", 2, c.AddMembers(4), func(config *ring.Config) { config.Era = 1 }))
+	require.ErrorIs(t, c.Get(owner, lost.Key()).Err, lookup.ErrReopened)
+	require.EqualValues(t, 1, c.Put(owner, record.Record{Name: "presence"}).Era())
 }
 
 // loseVersionAfterRead returns a reader, and a version that it has read before runBetween and that its group has then lost.
-func (c *cluster) loseVersionAfterRead(runBetween func(reader *testPeer, members []*testPeer)) (*testPeer, *record.Record) {
-	members, successors := c.addMembers(4), c.addMembers(4)
-	reader, unsynced := c.addReader(c.startGroup("*", 1, members)), c.signValue("presence", 2)
-	c.storeRecord(unsynced, members)
-	c.requireRecord(reader, unsynced)
+func loseVersionAfterRead(c *static.Cluster, runBetween func(reader *static.Peer, members []*static.Peer)) (*static.Peer, *record.Record) {
+	members, successors := c.AddMembers(4), c.AddMembers(4)
+	reader, unsynced := c.AddReader(c.StartGroup("*", 1, members)), c.SignValue("presence", 2)
+	c.StoreRecord(unsynced, members)
+	c.RequireRecord(reader, unsynced)
 	runBetween(reader, members)
 
-	killPeers(members)
-	c.storeRecord(c.signValue("presence", 1), successors)
-	reader.router.Add(c.startGroup("*", 2, successors))
+	static.KillPeers(members)
+	c.StoreRecord(c.SignValue("presence", 1), successors)
+	reader.Router.Add(c.StartGroup("*", 2, successors))
 	return reader, unsynced
 }
 
 func TestReaderKeepsAVersionThatAllMembersHaveLost(t *testing.T) {
-	c := newCluster(t)
-	reader, unsynced := c.loseVersionAfterRead(c.readOtherKeys)
-	c.requireRecord(reader, unsynced)
-	require.Greater(t, c.put(reader, record.Record{Name: "presence"}).Sequence, unsynced.Sequence)
+	c := static.New(t)
+	reader, unsynced := loseVersionAfterRead(c, func(reader *static.Peer, members []*static.Peer) { readOtherKeys(c, reader, members) })
+	c.RequireRecord(reader, unsynced)
+	require.Greater(t, c.Put(reader, record.Record{Name: "presence"}).Sequence, unsynced.Sequence)
 }
 
 func TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost(t *testing.T) {
-	c := newCluster(t)
-	reader, unsynced := c.loseVersionAfterRead(func(reader *testPeer, _ []*testPeer) { c.fillRecordCache(reader) })
-	result := c.get(reader, unsynced.Key())
+	c := static.New(t)
+	reader, unsynced := loseVersionAfterRead(c, func(reader *static.Peer, _ []*static.Peer) { fillRecordCache(c, reader) })
+	result := c.Get(reader, unsynced.Key())
 	require.Contains(t, []*record.Record{nil, unsynced}, result.Record)
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, result.Err) })
-	saved := c.put(reader, record.Record{Name: "presence"})
+	saved := c.Put(reader, record.Record{Name: "presence"})
 	require.Greater(t, saved.Sequence, unsynced.Sequence)
-	c.requireRecord(reader, saved)
+	c.RequireRecord(reader, saved)
 }

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"testing"
@@ -9,28 +9,21 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
-
-// measureLatency returns the virtual duration of one read.
-func (c *cluster) measureLatency(reader *testPeer, expected *record.Record) time.Duration {
-	startedAt := c.Now()
-	c.requireRecord(reader, expected)
-	return c.Now() - startedAt
-}
 
 // The two nearest monitors vote correctly. As forwarders they send only claim, again and again.
 func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 	measure := func(claim func(own message.Vote) message.Message) time.Duration {
-		c, members, proof, saved := startHomeGroup(t)
-		reader := c.addReader(proof)
+		c, members, proof, saved := static.StartHomeGroup(t)
+		reader := c.AddReader(proof)
 		for _, p := range members[:2] {
-			p.delay = time.Millisecond
-			reader.client.ranker.AddForwardingOutcome(p.endpoint.Self(), true)
-			p.intercept = func(request *rpc.Request) bool {
+			p.Delay = time.Millisecond
+			reader.Client.GetRanker().AddForwardingOutcome(p.Endpoint.Self(), true)
+			p.Intercept = func(request *rpc.Request) bool {
 				if read, isRead := request.Message.(*message.Read); isRead && read.VoteCount > 0 {
 					if read.Forward = 0; claim != nil {
 						own := message.Vote{Status: message.VoteVersion, Ref: read.Ref, Version: saved.Version()}
@@ -40,7 +33,7 @@ func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 				return false
 			}
 		}
-		return c.measureLatency(reader, saved)
+		return c.MeasureLatency(reader, saved)
 	}
 	forge := func(vote message.Vote) message.Message {
 		return &message.VoteBatch{Sets: []message.VoteSet{{Vote: vote, Voters: 1<<63 | 1<<62, MACs: make([]message.VoteMAC, 2)}}}
@@ -66,25 +59,25 @@ func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 
 func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 	measure := func(isLying bool) time.Duration {
-		c := newCluster(t)
-		proofs, groups := c.startRing(1)
-		saved := c.signValue("presence", 1)
+		c := static.New(t)
+		proofs, groups := c.StartRing(1)
+		saved := c.SignValue("presence", 1)
 		home := int(saved.Key()[0] >> 7)
-		c.storeRecord(saved, groups[home])
+		c.StoreRecord(saved, groups[home])
 		// The colluder answers first, and names absent members of a range that is closer than any real one.
 		colluder := groups[home^1][:1]
-		serveReferral(colluder, func(target keyspace.Prefix) *message.Referral {
+		static.ServeReferral(colluder, func(target keyspace.Prefix) *message.Referral {
 			referral := &message.Referral{Prefix: target}
 			for index := 0; isLying && index < message.MaxReferralMonitors; index++ {
-				referral.Monitors = append(referral.Monitors, ring.Member{ID: makeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
+				referral.Monitors = append(referral.Monitors, ring.Member{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
 			}
 			return referral
 		})
-		reader := c.addReader(proofs[home^1])
-		reader.endpoint.Call(proofs[home^1].Config().Contact(0), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+		reader := c.AddReader(proofs[home^1])
+		reader.Endpoint.Call(proofs[home^1].Config().Contact(0), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
-		latency := c.measureLatency(reader, saved)
-		require.NotZero(t, countSent(colluder, "referral"))
+		latency := c.MeasureLatency(reader, saved)
+		require.NotZero(t, static.CountSent(colluder, "referral"))
 		return latency
 	}
 	require.LessOrEqual(t, measure(true), measure(false)+rpc.TimeoutMargin)

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -15,37 +17,37 @@ import (
 // Three of seven members are wrong by skew. One device's quorum has them all, and the other's has only one. A fourth
 // member, which is in both, is wrong by fourthSkew.
 func listMisorderedOffsets(t *testing.T, skew, fourthSkew time.Duration) (offsets []time.Duration) {
-	c := newCluster(t)
-	members := c.addMembers(7)
+	c := static.New(t)
+	members := c.AddMembers(7)
 	setLoopbackDelay(members...)
-	proof := c.startGroup("*", 1, members)
+	proof := c.StartGroup("*", 1, members)
 	for _, p := range members[4:] {
 		p.SetClockOffset(skew)
 	}
 	members[2].SetClockOffset(fourthSkew)
-	runWithout := func(absent []*testPeer, device *testPeer, name string) *record.Record {
+	runWithout := func(absent []*static.Peer, device *static.Peer, name string) *record.Record {
 		for _, p := range absent {
 			p.Pause()
 			defer p.Resume()
 		}
 		defer device.Kill()
-		outcome := c.startPut(device, c.owner, record.Record{Name: name}, WriteOptions{})
-		require.True(t, c.RunUntil(DefaultTimeout, func() bool { return len(outcome.attempts) > 0 }))
+		outcome := startPut(c, device, c.Owner, record.Record{Name: name}, lookup.WriteOptions{})
+		require.True(t, c.RunUntil(lookup.DefaultTimeout, func() bool { return len(outcome.attempts) > 0 }))
 		return outcome.attempts[0]
 	}
 	dropWrites(members, true)
 	for offset := -9 * time.Second; offset <= 9*time.Second; offset += 130 * time.Millisecond {
-		for index, absent := range [][2][]*testPeer{{members[:2], members[5:]}, {members[5:], members[:2]}} {
-			name, laptop, phone := fmt.Sprint("pointer", offset, index), c.addReader(proof), c.addReader(proof)
+		for index, absent := range [][2][]*static.Peer{{members[:2], members[5:]}, {members[5:], members[:2]}} {
+			name, laptop, phone := fmt.Sprint("pointer", offset, index), c.AddReader(proof), c.AddReader(proof)
 			setLoopbackDelay(laptop, phone)
 			laptop.SetClockOffset(offset)
 			phone.SetClockOffset(offset)
 			// The devices learn which members are absent, so that the second put does not come later than necessary.
-			for deviceIndex, device := range []*testPeer{laptop, phone} {
+			for deviceIndex, device := range []*static.Peer{laptop, phone} {
 				for _, p := range absent[deviceIndex] {
 					p.Pause()
 				}
-				require.NoError(t, c.get(device, record.DeriveKey(c.owner.ID(), name)).Err)
+				require.NoError(t, c.Get(device, record.DeriveKey(c.Owner.ID(), name)).Err)
 				for _, p := range absent[deviceIndex] {
 					p.Resume()
 				}

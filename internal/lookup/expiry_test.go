@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"slices"
@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -21,71 +23,71 @@ const (
 )
 
 // signExpiring returns a record that expires after lifetime, which may be negative.
-func (c *cluster) signExpiring(sequence uint64, lifetime time.Duration) *record.Record {
-	return c.sign(record.Record{Name: "presence", Sequence: sequence, Value: []byte("online"), ExpiresAt: uint64(c.WallTime().Add(lifetime).Unix())})
+func signExpiring(c *static.Cluster, sequence uint64, lifetime time.Duration) *record.Record {
+	return c.Sign(record.Record{Name: "presence", Sequence: sequence, Value: []byte("online"), ExpiresAt: uint64(c.WallTime().Add(lifetime).Unix())})
 }
 
 // falsifyTime makes colluders the fastest peers, and has them lie about the time on every path.
-func falsifyTime(colluders []*testPeer, offset time.Duration) {
+func falsifyTime(colluders []*static.Peer, offset time.Duration) {
 	for _, p := range colluders {
-		p.delay = time.Millisecond
+		p.Delay = time.Millisecond
 		p.SetClockOffset(offset)
 	}
 }
 
 // requireTimelyExpiry checks that r is live, and then that it has expired, while the colluders and
 // the reader's clock claim the opposite. Readers cache r, as after a write that timed out.
-func (c *cluster) requireTimelyExpiry(r *record.Record, colluders []*testPeer, proofs ...*ring.Proof) {
+func requireTimelyExpiry(c *static.Cluster, r *record.Record, colluders []*static.Peer, proofs ...*ring.Proof) {
 	for _, offset := range []time.Duration{clockError, -clockError} {
 		falsifyTime(colluders, offset)
-		reader := c.addReader(proofs...)
+		reader := c.AddReader(proofs...)
 		reader.SetClockOffset(offset)
-		reader.client.cache.remember(observation{GetResult: GetResult{Record: r}})
-		require.Equal(c.t, GetResult{Record: r, Expired: offset < 0}, c.get(reader, r.Key()))
+		reader.Client.Remember(r, false)
+		require.Equal(c.T, lookup.GetResult{Record: r, Expired: offset < 0}, c.Get(reader, r.Key()))
 		c.RunFor(testLifetime)
 	}
 }
 
 func TestUnsavedVersionExpiresOnTime(t *testing.T) {
-	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
-		colluders, honest := pickColluders(members)
-		c.storeRecord(c.signValue("presence", 1), members)
-		for index, holders := range [][]*testPeer{nil, honest[:1], colluders, slices.Concat(colluders, honest[:1])} {
-			unsaved := c.signExpiring(uint64(2+index), testLifetime)
-			c.storeRecord(unsaved, holders)
-			c.requireTimelyExpiry(unsaved, colluders, proof)
+	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
+		colluders, honest := static.PickColluders(members)
+		c.StoreRecord(c.SignValue("presence", 1), members)
+		for index, holders := range [][]*static.Peer{nil, honest[:1], colluders, slices.Concat(colluders, honest[:1])} {
+			unsaved := signExpiring(c, uint64(2+index), testLifetime)
+			c.StoreRecord(unsaved, holders)
+			requireTimelyExpiry(c, unsaved, colluders, proof)
 		}
 	})
 }
 
 func TestColludersThatDenySavedVersionCannotMoveItsExpiry(t *testing.T) {
-	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
-		colluders, honest := pickColluders(members)
-		saved := c.signExpiring(1, testLifetime)
+	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
+		colluders, honest := static.PickColluders(members)
+		saved := signExpiring(c, 1, testLifetime)
 		// The colluders acknowledged the write too.
-		c.storeRecord(saved, honest[:22])
+		c.StoreRecord(saved, honest[:22])
 		honest[0].Kill()
-		c.requireTimelyExpiry(saved, colluders, proof)
+		requireTimelyExpiry(c, saved, colluders, proof)
 	})
 }
 
 func TestExpiryIsDecidedWhileColludersAreSilent(t *testing.T) {
-	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
-		colluders, honest := pickColluders(members)
-		killPeers(colluders)
-		unsaved := c.signExpiring(1, -time.Second)
-		c.storeRecord(unsaved.Prune(), honest[:1])
-		require.Equal(c.t, GetResult{Record: unsaved.Prune(), Expired: true}, c.get(c.addReader(proof), unsaved.Key()))
+	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
+		colluders, honest := static.PickColluders(members)
+		static.KillPeers(colluders)
+		unsaved := signExpiring(c, 1, -time.Second)
+		c.StoreRecord(unsaved.Prune(), honest[:1])
+		require.Equal(c.T, lookup.GetResult{Record: unsaved.Prune(), Expired: true}, c.Get(c.AddReader(proof), unsaved.Key()))
 	})
 }
 
 func TestHoldersDecideExpiryWithoutCheck(t *testing.T) {
-	c := newCluster(t)
-	members, saved := c.addMembers(16), c.signExpiring(1, testLifetime)
-	proof := c.startGroup("*", 1, members)
-	c.storeRecord(saved, members)
+	c := static.New(t)
+	members, saved := c.AddMembers(16), signExpiring(c, 1, testLifetime)
+	proof := c.StartGroup("*", 1, members)
+	c.StoreRecord(saved, members)
 	for _, p := range members {
-		p.intercept = func(request *rpc.Request) bool {
+		p.Intercept = func(request *rpc.Request) bool {
 			if read, isRead := request.Message.(*message.Read); isRead {
 				require.Zero(t, read.Deadline)
 			}
@@ -93,35 +95,35 @@ func TestHoldersDecideExpiryWithoutCheck(t *testing.T) {
 		}
 	}
 	// Nine of any eleven votes are a majority.
-	c.requireTimelyExpiry(saved, members[:2], proof)
+	requireTimelyExpiry(c, saved, members[:2], proof)
 }
 
 func TestExpiredVersionStaysExpired(t *testing.T) {
-	c := newCluster(t)
-	members, saved := c.addMembers(4), c.signExpiring(1, -time.Second)
-	reader := c.addReader(c.startGroup("*", 1, members))
-	c.storeRecord(saved, members)
+	c := static.New(t)
+	members, saved := c.AddMembers(4), signExpiring(c, 1, -time.Second)
+	reader := c.AddReader(c.StartGroup("*", 1, members))
+	c.StoreRecord(saved, members)
 	for _, offset := range []time.Duration{0, -time.Minute} {
 		falsifyTime(members, offset)
-		require.Equal(t, GetResult{Record: saved, Expired: true}, c.get(reader, saved.Key()))
+		require.Equal(t, lookup.GetResult{Record: saved, Expired: true}, c.Get(reader, saved.Key()))
 	}
-	c.requireRecord(reader, c.put(reader, record.Record{Name: "presence", Value: []byte("online")}))
+	c.RequireRecord(reader, c.Put(reader, record.Record{Name: "presence", Value: []byte("online")}))
 }
 
 func TestHotReadOfUnsavedVersionExpiresOnTime(t *testing.T) {
-	h, _ := newHotRing(t, signPresence)
-	shedAllReads(h.members)
-	colluders, honest := pickColluders(h.members)
-	unsaved := h.signExpiring(2, testLifetime)
+	h, _ := static.NewHotRing(t, func(c *static.Cluster) *record.Record { return c.SignValue("presence", 1) })
+	static.ShedAllReads(h.Members)
+	colluders, honest := static.PickColluders(h.Members)
+	unsaved := signExpiring(h.Cluster, 2, testLifetime)
 	// With 21 running holders, every quorum has too few of them.
-	h.storeRecord(unsaved, honest[:22])
+	h.StoreRecord(unsaved, honest[:22])
 	honest[0].Kill()
-	h.requireTimelyExpiry(unsaved, colluders, h.proofs...)
+	requireTimelyExpiry(h.Cluster, unsaved, colluders, h.Proofs...)
 }
 
 func TestAttestationMustDecideExpiry(t *testing.T) {
-	c := newCluster(t)
-	proof, unsaved := c.certify("*", 1, c.addMembers(4)), c.signExpiring(1, testLifetime)
+	c := static.New(t)
+	proof, unsaved := c.Certify("*", 1, c.AddMembers(4)), signExpiring(c, 1, testLifetime)
 	for deadline, isValid := range map[uint64]bool{0: false, unsaved.ExpiresAt - 1: true, unsaved.ExpiresAt: true, unsaved.ExpiresAt + 1: false} {
 		votes := quorum.NewTally(proof.Config())
 		for _, member := range proof.Config().Members {
@@ -132,16 +134,16 @@ func TestAttestationMustDecideExpiry(t *testing.T) {
 }
 
 func TestWatchDeliversNoPushedValueAfterItsExpiry(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	writer, watcher := c.addReader(proof), c.addReader(proof)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	writer, watcher := c.AddReader(proof), c.AddReader(proof)
 	watcher.SetClockOffset(-clockError)
-	results, expected := c.startWatch(watcher), []GetResult{{}}
+	results, expected := c.StartWatch(watcher), []lookup.GetResult{{}}
 	for index, lifetime := range []time.Duration{-time.Second, testLifetime, testLifetime, -time.Second} {
-		saved := c.signExpiring(uint64(1+index), lifetime)
-		require.NoError(t, c.write(writer, saved))
-		expected = append(expected, GetResult{Record: saved, Expired: lifetime < 0})
+		saved := signExpiring(c, uint64(1+index), lifetime)
+		require.NoError(t, c.Write(writer, saved))
+		expected = append(expected, lookup.GetResult{Record: saved, Expired: lifetime < 0})
 		c.RunFor(3 * time.Second)
 		require.Equal(t, expected, *results)
 	}
@@ -149,18 +151,18 @@ func TestWatchDeliversNoPushedValueAfterItsExpiry(t *testing.T) {
 
 // A quorum of 16 has 11 votes, of which 6 may be honest. That is no majority, so the reader needs more.
 func TestExpiryNeedsNoCheckBesideFaultLimitLiars(t *testing.T) {
-	c := newCluster(t)
-	members, saved, checkCount := c.addMembers(16), c.signExpiring(1, testLifetime), 0
-	proof := c.startGroup("*", 1, members)
-	c.storeRecord(saved, members)
+	c := static.New(t)
+	members, saved, checkCount := c.AddMembers(16), signExpiring(c, 1, testLifetime), 0
+	proof := c.StartGroup("*", 1, members)
+	c.StoreRecord(saved, members)
 	for _, p := range members {
-		p.intercept = func(request *rpc.Request) bool {
+		p.Intercept = func(request *rpc.Request) bool {
 			if read, isRead := request.Message.(*message.Read); isRead && read.Deadline != 0 {
 				checkCount++
 			}
 			return false
 		}
 	}
-	c.requireTimelyExpiry(saved, members[:5], proof)
+	requireTimelyExpiry(c, saved, members[:5], proof)
 	knownbug.ExpectFailure(t, "reads with a deadline", func(t require.TestingT) { require.Zero(t, checkCount, "reads with a deadline") })
 }

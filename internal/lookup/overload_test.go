@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -9,15 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // limitProcessor makes p take cost for each datagram that it receives or sends, and buffer 256.
-func limitProcessor(c *cluster, p *testPeer, cost time.Duration) {
+func limitProcessor(c *static.Cluster, p *static.Peer, cost time.Duration) {
 	type arrival struct {
 		from     netip.AddrPort
 		datagram []byte
@@ -26,11 +28,11 @@ func limitProcessor(c *cluster, p *testPeer, cost time.Duration) {
 	var buffered []arrival
 	var processNext func()
 	processNext = func() {
-		next, sentCount := buffered[0], p.endpoint.Stats().TotalSent().Datagrams
+		next, sentCount := buffered[0], p.Endpoint.Stats().TotalSent().Datagrams
 		p.SetReceiveDelay(c.Now() - next.at)
-		p.endpoint.Receive(next.from, next.datagram)
-		p.endpoint.Flush()
-		p.After(cost*time.Duration(1+p.endpoint.Stats().TotalSent().Datagrams-sentCount), func() {
+		p.Endpoint.Receive(next.from, next.datagram)
+		p.Endpoint.Flush()
+		p.After(cost*time.Duration(1+p.Endpoint.Stats().TotalSent().Datagrams-sentCount), func() {
 			if buffered = buffered[1:]; len(buffered) > 0 {
 				processNext()
 			}
@@ -47,17 +49,17 @@ func limitProcessor(c *cluster, p *testPeer, cost time.Duration) {
 
 // measureGoodput starts readRate reads a second for 8 s, and returns how many a second succeed in the
 // last 4 s. It then requires that reads are fast again 5 s after the last of them has ended.
-func measureGoodput(c *cluster, members []*testPeer, proof *ring.Proof, readRate int) int {
+func measureGoodput(c *static.Cluster, members []*static.Peer, proof *ring.Proof, readRate int) int {
 	var records []*record.Record
-	var readers []*testPeer
+	var readers []*static.Peer
 	for index := range 64 {
-		records, readers = append(records, c.signValue(fmt.Sprint("key", index), 1)), append(readers, c.addReader(proof))
-		c.storeRecord(records[index], members)
+		records, readers = append(records, c.SignValue(fmt.Sprint("key", index), 1)), append(readers, c.AddReader(proof))
+		c.StoreRecord(records[index], members)
 	}
 	const duration, timeout = 8 * time.Second, 5 * time.Second
 	successCount, endAt := 0, c.Now()+duration
 	for c.Now() < endAt {
-		readers[c.Random().IntN(len(readers))].client.Get(records[c.Random().IntN(len(records))].Key(), GetOptions{Timeout: timeout}, func(result GetResult) {
+		readers[c.Random().IntN(len(readers))].Client.Get(records[c.Random().IntN(len(records))].Key(), lookup.GetOptions{Timeout: timeout}, func(result lookup.GetResult) {
 			if result.Err == nil && c.Now() > endAt-duration/2 && c.Now() <= endAt {
 				successCount++
 			}
@@ -66,30 +68,30 @@ func measureGoodput(c *cluster, members []*testPeer, proof *ring.Proof, readRate
 	}
 	c.RunFor(2 * timeout)
 	startedAt := c.Now()
-	c.requireRecord(readers[0], records[0])
-	require.Less(c.t, c.Now()-startedAt, time.Second)
+	c.RequireRecord(readers[0], records[0])
+	require.Less(c.T, c.Now()-startedAt, time.Second)
 	return successCount / int(duration/2/time.Second)
 }
 
 func TestOverloadedGroupKeepsServingReads(t *testing.T) {
-	limitUpload := func(_ *cluster, p *testPeer) { p.endpoint.SetUploadLimit(10_000) }
+	limitUpload := func(_ *static.Cluster, p *static.Peer) { p.Endpoint.SetUploadLimit(10_000) }
 	for _, test := range []struct {
 		name                          string
 		natCount, minGoodput, offered int
-		limit                         func(*cluster, *testPeer)
+		limit                         func(*static.Cluster, *static.Peer)
 	}{
 		// A direct read costs each member about 80 bytes, or two datagrams. The capacities are 140 and 60 reads a second.
 		{"direct reads, upload", 0, 95, 250, limitUpload},
-		{"direct reads, processor", 0, 20, 100, func(c *cluster, p *testPeer) { limitProcessor(c, p, 10*time.Millisecond) }},
+		{"direct reads, processor", 0, 20, 100, func(c *static.Cluster, p *static.Peer) { limitProcessor(c, p, 10*time.Millisecond) }},
 		// A delegated read costs one of 4 monitors about 9 kB at the default upload limit, which allows 55.
-		{"delegated reads, upload", 60, 40, 120, func(*cluster, *testPeer) {}},
+		{"delegated reads, upload", 60, 40, 120, func(*static.Cluster, *static.Peer) {}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t)
-			members := c.addMembers(64)
-			putBehindNAT(members[:test.natCount]...)
-			proof := c.startGroup("*", 1, members)
+			c := static.New(t)
+			members := c.AddMembers(64)
+			static.PutBehindNAT(members[:test.natCount]...)
+			proof := c.StartGroup("*", 1, members)
 			for _, member := range members {
 				test.limit(c, member)
 			}
@@ -103,15 +105,15 @@ func TestOverloadedGroupKeepsServingReads(t *testing.T) {
 // The uplink of the client is the bottleneck of its reads.
 func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
 	measure := func(readRate int) int {
-		c := newCluster(t)
-		members := c.addMembers(16)
-		putBehindNAT(members[8:]...)
-		reader := c.addReader(c.startGroup("*", 1, members))
-		reader.endpoint.SetUploadLimit(4000)
+		c := static.New(t)
+		members := c.AddMembers(16)
+		static.PutBehindNAT(members[8:]...)
+		reader := c.AddReader(c.StartGroup("*", 1, members))
+		reader.Endpoint.SetUploadLimit(4000)
 		const duration, timeout = 20 * time.Second, 5 * time.Second
 		successCount, endAt := 0, c.Now()+duration
 		for index := 0; c.Now() < endAt; index++ {
-			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), GetOptions{Timeout: timeout}, func(result GetResult) {
+			reader.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), lookup.GetOptions{Timeout: timeout}, func(result lookup.GetResult) {
 				if result.Err == nil && c.Now() > endAt-duration/2 {
 					successCount++
 				}
@@ -130,22 +132,22 @@ func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
 }
 
 func TestRangeWithoutQuorumDoesNotDelayOtherRanges(t *testing.T) {
-	c := newCluster(t)
-	members, saved := c.addMembers(32), c.signValue("presence", 1)
-	putBehindNAT(slices.Concat(members[8:16], members[24:])...)
+	c := static.New(t)
+	members, saved := c.AddMembers(32), c.SignValue("presence", 1)
+	static.PutBehindNAT(slices.Concat(members[8:16], members[24:])...)
 	prefix := saved.Key().Prefix(1)
-	reader := c.addReader(c.startGroup(prefix.String(), 1, members[:16]), c.startGroup(prefix.Sibling().String(), 1, members[16:]))
-	c.storeRecord(saved, members[:16])
+	reader := c.AddReader(c.StartGroup(prefix.String(), 1, members[:16]), c.StartGroup(prefix.Sibling().String(), 1, members[16:]))
+	c.StoreRecord(saved, members[:16])
 	// Reads of the healthy range need hedges too.
-	killPeers(slices.Concat(members[:5], members[23:]))
+	static.KillPeers(slices.Concat(members[:5], members[23:]))
 	for index := range 4 * readwindow.MaxReads {
 		key := prefix.Sibling().FirstKey()
 		key[1], key[2] = byte(index), byte(index>>8)
-		reader.client.Get(key, GetOptions{Timeout: time.Minute}, func(GetResult) {})
+		reader.Client.Get(key, lookup.GetOptions{Timeout: time.Minute}, func(lookup.GetResult) {})
 	}
 	for range 10 {
 		c.RunFor(time.Second)
-		require.Less(t, c.measureLatency(reader, saved), 2*time.Second)
+		require.Less(t, c.MeasureLatency(reader, saved), 2*time.Second)
 	}
 }
 
@@ -155,46 +157,46 @@ type loadedTransport struct{ rpc.Transport }
 func (loadedTransport) GetLoadDelay() time.Duration { return time.Second }
 
 func TestLoadDoesNotPostponeRouteSearchBeyondDeadline(t *testing.T) {
-	c, _, proof, saved := startHomeGroup(t)
-	c.network.Bootstrap = []ring.Contact{proof.Config().Contact(0)}
-	former := c.addMembers(16)
-	killPeers(former)
-	reader := c.addIdleReader(c.certify("*", 0, former), 0)
-	reader.client = NewClient(reader, loadedTransport{reader.endpoint}, c.network, reader.router)
-	c.requireRecord(reader, saved)
+	c, _, proof, saved := static.StartHomeGroup(t)
+	c.Parameters.Bootstrap = []ring.Contact{proof.Config().Contact(0)}
+	former := c.AddMembers(16)
+	static.KillPeers(former)
+	reader := c.AddIdleReader(c.Certify("*", 0, former), 0)
+	reader.Client = lookup.NewClient(reader, loadedTransport{reader.Endpoint}, c.Parameters, reader.Router)
+	c.RequireRecord(reader, saved)
 }
 
 // setDelays replaces the random delay of every peer, which is from 10 to 50 ms.
-func (c *cluster) setDelays(delay time.Duration) {
-	for _, p := range c.peers {
-		p.delay = delay
+func setDelays(c *static.Cluster, delay time.Duration) {
+	for _, p := range c.Peers {
+		p.Delay = delay
 	}
 }
 
 func TestConcurrentReadsOfManyClientsShareDatagrams(t *testing.T) {
-	c, members, proof, saved := startHomeGroup(t)
-	var readers []*testPeer
+	c, members, proof, saved := static.StartHomeGroup(t)
+	var readers []*static.Peer
 	for range 2 * message.MaxBatchedReads {
-		reader := c.addIdleReader(proof, 0)
-		reader.client.ranker.AddForwardingOutcome(members[0].endpoint.Self(), true)
+		reader := c.AddIdleReader(proof, 0)
+		reader.Client.GetRanker().AddForwardingOutcome(members[0].Endpoint.Self(), true)
 		readers = append(readers, reader)
 	}
 	// Readers would hedge a forwarder that happens to be far from the members, and each would choose another one.
-	c.setDelays(15 * time.Millisecond)
-	members[0].endpoint.SetUploadLimit(10_000_000)
-	single := c.measureRead(readers[0], saved)
-	before, doneCount := countDatagrams(c), 0
+	setDelays(c, 15*time.Millisecond)
+	members[0].Endpoint.SetUploadLimit(10_000_000)
+	single := c.MeasureRead(readers[0], saved)
+	before, doneCount := static.CountDatagrams(c), 0
 	for index, reader := range readers {
-		expected := c.signValue(fmt.Sprint("key", index), 1)
-		c.storeRecord(expected, members)
-		reader.client.Get(expected.Key(), GetOptions{}, func(result GetResult) {
-			require.Equal(t, GetResult{Record: expected}, result)
+		expected := c.SignValue(fmt.Sprint("key", index), 1)
+		c.StoreRecord(expected, members)
+		reader.Client.Get(expected.Key(), lookup.GetOptions{}, func(result lookup.GetResult) {
+			require.Equal(t, lookup.GetResult{Record: expected}, result)
 			doneCount++
 		})
 	}
-	c.RunFor(DefaultTimeout)
+	c.RunFor(lookup.DefaultTimeout)
 	require.Equal(t, len(readers), doneCount)
-	shared := int(countDatagrams(c)-before) / len(readers)
+	shared := int(static.CountDatagrams(c)-before) / len(readers)
 	t.Log("datagrams:", single, shared)
 	require.Less(t, shared, single/2)
 }

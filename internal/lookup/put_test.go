@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // putOutcome collects the callbacks of one Put. Its times are relative to the start.
@@ -24,32 +26,32 @@ type putOutcome struct {
 	err      error
 }
 
-func (c *cluster) startPut(p *testPeer, owner *identity.Key, draft record.Record, options WriteOptions) *putOutcome {
+func startPut(c *static.Cluster, p *static.Peer, owner *identity.Key, draft record.Record, options lookup.WriteOptions) *putOutcome {
 	outcome, startedAt := new(putOutcome), c.Now()
 	options.OnAttempt = func(r *record.Record) { outcome.attempts = append(outcome.attempts, r) }
-	p.client.Put(owner, draft, options, func(_ *record.Record, err error) {
-		require.False(c.t, outcome.isDone, "second callback")
+	p.Client.Put(owner, draft, options, func(_ *record.Record, err error) {
+		require.False(c.T, outcome.isDone, "second callback")
 		outcome.doneAt, outcome.isDone, outcome.err = c.Now()-startedAt, true, err
 	})
 	return outcome
 }
 
-func (c *cluster) awaitPuts(outcomes ...*putOutcome) {
+func awaitPuts(c *static.Cluster, outcomes ...*putOutcome) {
 	for _, outcome := range outcomes {
-		require.True(c.t, outcome.isDone || c.RunUntil(testTimeout, func() bool { return outcome.isDone }), "no callback")
+		require.True(c.T, outcome.isDone || c.RunUntil(static.TestTimeout, func() bool { return outcome.isDone }), "no callback")
 	}
 }
 
-func (c *cluster) runPut(p *testPeer, draft record.Record, options WriteOptions) *putOutcome {
-	outcome := c.startPut(p, c.owner, draft, options)
-	c.awaitPuts(outcome)
+func runPut(c *static.Cluster, p *static.Peer, draft record.Record, options lookup.WriteOptions) *putOutcome {
+	outcome := startPut(c, p, c.Owner, draft, options)
+	awaitPuts(c, outcome)
 	return outcome
 }
 
 // dropWrites lets ballots pass, so that a put gets as far as sending its record.
-func dropWrites(members []*testPeer, isDropping bool) {
+func dropWrites(members []*static.Peer, isDropping bool) {
 	for _, p := range members {
-		p.intercept = func(request *rpc.Request) bool {
+		p.Intercept = func(request *rpc.Request) bool {
 			write, isWrite := request.Message.(*message.Write)
 			return isWrite && isDropping && !strings.HasPrefix(write.Records[0].Name, record.BallotPrefix)
 		}
@@ -59,19 +61,19 @@ func dropWrites(members []*testPeer, isDropping bool) {
 func compareVersions(a, b *record.Record) int { return a.Version().Compare(b.Version()) }
 
 func TestConcurrentPutsSignOnceAndKeepTheOrderOfEachClient(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(16)
-	proof := c.startGroup("*", 1, members)
-	killPeers(members[13:])
+	c := static.New(t)
+	members := c.AddMembers(16)
+	proof := c.StartGroup("*", 1, members)
+	static.KillPeers(members[13:])
 	const putCount = 5
 	var outcomes []*putOutcome
-	for _, device := range []*testPeer{c.addReader(proof), c.addReader(proof), c.addReader(proof)} {
+	for _, device := range []*static.Peer{c.AddReader(proof), c.AddReader(proof), c.AddReader(proof)} {
 		for index := range putCount {
 			draft := record.Record{Name: "presence", Value: fmt.Append(nil, device.Name(), index)}
-			outcomes = append(outcomes, c.startPut(device, c.owner, draft, WriteOptions{}))
+			outcomes = append(outcomes, startPut(c, device, c.Owner, draft, lookup.WriteOptions{}))
 		}
 	}
-	c.awaitPuts(outcomes...)
+	awaitPuts(c, outcomes...)
 	var saved []*record.Record
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
@@ -81,44 +83,44 @@ func TestConcurrentPutsSignOnceAndKeepTheOrderOfEachClient(t *testing.T) {
 	for ofDevice := range slices.Chunk(saved, putCount) {
 		require.True(t, slices.IsSortedFunc(ofDevice, compareVersions))
 	}
-	c.requireRecord(c.addReader(proof), slices.MaxFunc(saved, compareVersions))
+	c.RequireRecord(c.AddReader(proof), slices.MaxFunc(saved, compareVersions))
 }
 
 func TestDeletionOutranksEarlierFailedWrite(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
 	for index := range 12 {
-		name, writer := fmt.Sprint("presence", index), c.addReader(proof)
+		name, writer := fmt.Sprint("presence", index), c.AddReader(proof)
 		lead := []time.Duration{-time.Hour, 2 * time.Second, time.Hour, 48 * time.Hour}[index%4]
-		c.storeRecord(c.signValue(name, uint64(c.WallTime().Add(lead).UnixMilli())<<clockShift), members)
+		c.StoreRecord(c.SignValue(name, uint64(c.WallTime().Add(lead).UnixMilli())<<lookup.ClockShift), members)
 		dropWrites(members, true)
-		failed := c.runPut(writer, record.Record{Name: name}, WriteOptions{Timeout: 2 * time.Second})
-		require.ErrorIs(t, failed.err, ErrOutcomeUnknown)
+		failed := runPut(c, writer, record.Record{Name: name}, lookup.WriteOptions{Timeout: 2 * time.Second})
+		require.ErrorIs(t, failed.err, lookup.ErrOutcomeUnknown)
 		switch index % 3 {
 		case 1:
 			writer.SetClockOffset(-time.Hour)
 		case 2:
-			failed.attempts[0] = c.signValue(name, maxClockSequence)
-			require.ErrorIs(t, c.write(writer, failed.attempts[0]), ErrOutcomeUnknown)
+			failed.attempts[0] = c.SignValue(name, lookup.MaxClockSequence)
+			require.ErrorIs(t, c.Write(writer, failed.attempts[0]), lookup.ErrOutcomeUnknown)
 		}
 		dropWrites(members, false)
-		tombstone := c.put(writer, record.Record{Name: name, Kind: record.KindTombstone})
+		tombstone := c.Put(writer, record.Record{Name: name, Kind: record.KindTombstone})
 		require.Greater(t, tombstone.Sequence, failed.attempts[0].Sequence, "case %d", index)
 	}
 }
 
 func TestErrorOfTheWinningWriteSaysThatItMayTakeEffect(t *testing.T) {
-	c := newCluster(t)
-	proof := c.startGroup("*", 1, c.addMembers(7))
-	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(7))
+	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
 	for trial := range 8 {
 		errs, sequenceGap := map[*record.Record]error{}, trial%2
 		var records []*record.Record
 		for index, device := range devices {
-			r := c.sign(record.Record{Name: fmt.Sprint(trial), Sequence: uint64(1 + index*sequenceGap), Value: []byte{byte(index)}})
+			r := c.Sign(record.Record{Name: fmt.Sprint(trial), Sequence: uint64(1 + index*sequenceGap), Value: []byte{byte(index)}})
 			records = append(records, r)
-			device.client.Write([]*record.Record{r}, WriteOptions{}, func(err error) { errs[r] = err })
+			device.Client.Write([]*record.Record{r}, lookup.WriteOptions{}, func(err error) { errs[r] = err })
 		}
 		require.True(t, c.RunUntil(2*time.Second, func() bool { return len(errs) == 2 }))
 		slices.SortFunc(records, compareVersions)
@@ -126,55 +128,55 @@ func TestErrorOfTheWinningWriteSaysThatItMayTakeEffect(t *testing.T) {
 		case sequenceGap > 0:
 			require.NoError(t, winnerErr)
 		case winnerErr == nil:
-			require.ErrorIs(t, loserErr, ErrSuperseded, "two records of one sequence were saved")
+			require.ErrorIs(t, loserErr, lookup.ErrSuperseded, "two records of one sequence were saved")
 		default:
-			require.ErrorIs(t, winnerErr, ErrOutcomeUnknown)
+			require.ErrorIs(t, winnerErr, lookup.ErrOutcomeUnknown)
 		}
 	}
 }
 
 func TestErrorWithoutEffectIsNotUnknown(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	c.storeRecord(c.signValue("presence", 5), members[1:])
-	err := c.write(writer, c.signValue("presence", 4))
-	require.ErrorIs(t, err, ErrSuperseded)
-	require.NotErrorIs(t, err, ErrOutcomeUnknown)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	c.StoreRecord(c.SignValue("presence", 5), members[1:])
+	err := c.Write(writer, c.SignValue("presence", 4))
+	require.ErrorIs(t, err, lookup.ErrSuperseded)
+	require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 
-	killPeers(members[2:])
-	outcome := c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{})
-	require.ErrorIs(t, outcome.err, ErrUnavailable)
-	require.NotErrorIs(t, outcome.err, ErrOutcomeUnknown)
+	static.KillPeers(members[2:])
+	outcome := runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{})
+	require.ErrorIs(t, outcome.err, lookup.ErrUnavailable)
+	require.NotErrorIs(t, outcome.err, lookup.ErrOutcomeUnknown)
 	require.Empty(t, outcome.attempts)
 }
 
 func TestExpiryFollowsTheClocksOfMostMembers(t *testing.T) {
-	runWithAndWithoutNAT(t, func(c *cluster, members []*testPeer, proof *ring.Proof) {
-		colluders, _ := pickColluders(members)
+	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
+		colluders, _ := static.PickColluders(members)
 		for _, p := range colluders {
 			p.SetClockOffset(-time.Hour)
 		}
-		writer := c.addReader(proof)
+		writer := c.AddReader(proof)
 		for _, offset := range []time.Duration{0, 48 * time.Hour, -2 * time.Minute} {
 			writer.SetClockOffset(offset)
-			outcome := c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{Lifetime: 90 * time.Second})
-			require.NoError(c.t, outcome.err)
-			require.InDelta(c.t, c.WallTime().Unix()+90, outcome.attempts[0].ExpiresAt, 2, "offset %s", offset)
+			outcome := runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{Lifetime: 90 * time.Second})
+			require.NoError(c.T, outcome.err)
+			require.InDelta(c.T, c.WallTime().Unix()+90, outcome.attempts[0].ExpiresAt, 2, "offset %s", offset)
 		}
-		draft := record.Record{Name: "presence", Sequence: maxClockSequence, ExpiresAt: uint64(writer.WallTime().Unix() + 90)}
-		require.ErrorIs(c.t, c.runPut(writer, draft, WriteOptions{}).err, record.ErrInvalid)
-		require.ErrorIs(c.t, c.write(writer, c.sign(draft)), record.ErrInvalid)
-		require.False(c.t, c.get(c.addReader(proof), c.sign(draft).Key()).Expired)
+		draft := record.Record{Name: "presence", Sequence: lookup.MaxClockSequence, ExpiresAt: uint64(writer.WallTime().Unix() + 90)}
+		require.ErrorIs(c.T, runPut(c, writer, draft, lookup.WriteOptions{}).err, record.ErrInvalid)
+		require.ErrorIs(c.T, c.Write(writer, c.Sign(draft)), record.ErrInvalid)
+		require.False(c.T, c.Get(c.AddReader(proof), c.Sign(draft).Key()).Expired)
 	})
 }
 
 func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
-	c := newCluster(t)
-	peers := c.addMembers(77)
+	c := static.New(t)
+	peers := c.AddMembers(77)
 	members := slices.Clone(peers[:64])
-	previous := c.startGroup("*", 1, members)
-	addMemberships(previous, members, false)
+	previous := c.StartGroup("*", 1, members)
+	static.AddMemberships(previous, members, false)
 	for index, spare := range peers[64:] {
 		members[5*index].Kill()
 		members[5*index] = spare
@@ -182,12 +184,12 @@ func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
 	const writerCount, spacing = 20, 100 * time.Millisecond
 	var outcomes []*putOutcome
 	for index := range writerCount {
-		outcomes = append(outcomes, c.startPut(c.addReader(previous), c.owner, record.Record{Name: fmt.Sprint(index)}, WriteOptions{}))
+		outcomes = append(outcomes, startPut(c, c.AddReader(previous), c.Owner, record.Record{Name: fmt.Sprint(index)}, lookup.WriteOptions{}))
 		c.RunFor(spacing)
 	}
-	removeMemberships(previous, peers)
-	c.startGroup("*", 2, members)
-	c.awaitPuts(outcomes...)
+	static.RemoveMemberships(previous, peers)
+	c.StartGroup("*", 2, members)
+	awaitPuts(c, outcomes...)
 	var delays []time.Duration
 	for index, outcome := range outcomes {
 		require.NoError(t, outcome.err)

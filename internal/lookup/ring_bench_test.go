@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 
@@ -33,20 +35,20 @@ type modelRing struct {
 
 func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 	r := &modelRing{modelCluster: m, outdated: map[keyspace.Prefix][]*ring.Proof{}}
-	m.network.GenesisDepth = depth
-	groups, routers := map[keyspace.Prefix][]*testPeer{}, map[keyspace.Prefix][]*testPeer{}
-	var active [][]*testPeer
+	m.Parameters.GenesisDepth = depth
+	groups, routers := map[keyspace.Prefix][]*static.Peer{}, map[keyspace.Prefix][]*static.Peer{}
+	var active [][]*static.Peer
 	for index := range recordCount {
-		saved := m.sign(record.Record{Name: fmt.Sprint("contact", index), Sequence: 1 << 48, Value: make([]byte, 700)})
+		saved := m.Sign(record.Record{Name: fmt.Sprint("contact", index), Sequence: 1 << 48, Value: make([]byte, 700)})
 		prefix, digit := saved.Key().Prefix(depth), saved.Key().Prefix(min(depth, fingerBits))
 		if groups[prefix] == nil {
 			groups[prefix] = m.addModelMembers()
 			active = append(active, groups[prefix])
-			proof := m.certify(prefix.String(), 2, groups[prefix])
-			addMemberships(proof, groups[prefix], true)
+			proof := m.Certify(prefix.String(), 2, groups[prefix])
+			static.AddMemberships(proof, groups[prefix], true)
 			r.addRoute(routers, digit, groups[prefix], proof)
 		}
-		m.storeRecord(saved, groups[prefix])
+		m.StoreRecord(saved, groups[prefix])
 		r.records = append(r.records, saved)
 	}
 	for prefix, members := range groups {
@@ -56,8 +58,8 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 		digit := finger.Config().Prefix.Truncate(min(depth, fingerBits))
 		addRoutes(routers[digit], slices.Concat(r.fingers, r.outdated[digit]))
 		for _, p := range routers[digit] {
-			if p.natMappings == nil && p.intercept == nil && len(m.network.Bootstrap) < benchmarkBootstrapCount {
-				m.network.Bootstrap = append(m.network.Bootstrap, ring.Contact{Address: p.Address()})
+			if p.NATMappings == nil && p.Intercept == nil && len(m.Parameters.Bootstrap) < benchmarkBootstrapCount {
+				m.Parameters.Bootstrap = append(m.Parameters.Bootstrap, ring.Contact{Address: p.Address()})
 			}
 		}
 	}
@@ -65,18 +67,18 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 	return r
 }
 
-func addRoutes(peers []*testPeer, routes []*ring.Proof) {
+func addRoutes(peers []*static.Peer, routes []*ring.Proof) {
 	for _, p := range peers {
 		for _, proof := range routes {
-			if p.natMappings == nil {
-				p.router.Add(proof)
+			if p.NATMappings == nil {
+				p.Router.Add(proof)
 			}
 		}
 	}
 }
 
 // addRoute certifies an outdated configuration of a new group, and the finger of its first digit.
-func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keyspace.Prefix, members []*testPeer, proof *ring.Proof) {
+func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*static.Peer, digit keyspace.Prefix, members []*static.Peer, proof *ring.Proof) {
 	prefix := proof.Config().Prefix
 	if prefix == digit {
 		routers[digit], r.fingers = members, append(r.fingers, proof)
@@ -85,32 +87,32 @@ func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*testPeer, digit keys
 	if routers[digit] == nil {
 		routers[digit] = r.addModelMembers()
 		// No record lies in the finger, because its prefix is longer.
-		r.fingers = append(r.fingers, r.certify(digit.FirstKey().Prefix(ring.MaxDepth).String(), 3, routers[digit]))
+		r.fingers = append(r.fingers, r.Certify(digit.FirstKey().Prefix(ring.MaxDepth).String(), 3, routers[digit]))
 	}
 	previous := slices.Clone(members)
 	for _, slot := range r.Random().Perm(len(members))[:staleMemberCount] {
-		previous[slot] = r.addReader(proof)
+		previous[slot] = r.AddReader(proof)
 		if r.connect(previous[slot], false); r.Random().IntN(2) == 0 {
 			previous[slot].Kill()
 		}
 	}
-	r.outdated[digit] = append(r.outdated[digit], r.certify(prefix.String(), 1, previous))
+	r.outdated[digit] = append(r.outdated[digit], r.Certify(prefix.String(), 1, previous))
 }
 
 // certifyObsoleteRoutes returns routes to all records that have no member in common with the current ones.
 func (r *modelRing) certifyObsoleteRoutes() (routes []*ring.Proof) {
 	former := r.addModelMembers()
-	killPeers(former[:len(former)/2])
+	static.KillPeers(former[:len(former)/2])
 	addRoutes(former, r.fingers)
 	for _, saved := range r.records {
-		routes = append(routes, r.certify(saved.Key().Prefix(r.network.GenesisDepth).String(), 0, former))
+		routes = append(routes, r.Certify(saved.Key().Prefix(r.Parameters.GenesisDepth).String(), 0, former))
 	}
 	return routes
 }
 
-func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*testPeer) {
+func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*static.Peer) {
 	for range count {
-		p := r.addReader(routes...)
+		p := r.AddReader(routes...)
 		r.connect(p, false)
 		r.destinations[p.Address()] = map[netip.AddrPort]bool{}
 		clients = append(clients, p)
@@ -120,16 +122,16 @@ func (r *modelRing) addClients(count int, routes ...*ring.Proof) (clients []*tes
 
 // measureReads makes each client start readCount reads, one every readInterval. The clients start
 // clientInterval apart. It reports the reads under name.
-func (r *modelRing) measureReads(b *testing.B, name string, clients []*testPeer, readCount int, clientInterval, readInterval time.Duration) {
+func (r *modelRing) measureReads(b *testing.B, name string, clients []*static.Peer, readCount int, clientInterval, readInterval time.Duration) {
 	var reads samples
 	before := r.sumTraffic()
 	for clientIndex, p := range clients {
-		p.client.cache = newVersionCache()
+		p.Client.ClearCache()
 		for index := range readCount {
 			saved := r.records[(7*clientIndex+index)%len(r.records)]
 			r.After(time.Duration(clientIndex)*clientInterval+time.Duration(index)*readInterval, func() {
 				start := r.Now()
-				p.client.Get(saved.Key(), GetOptions{Timeout: time.Minute}, func(result GetResult) {
+				p.Client.Get(saved.Key(), lookup.GetOptions{Timeout: time.Minute}, func(result lookup.GetResult) {
 					require.NoError(b, result.Err)
 					require.Equal(b, saved, result.Record)
 					reads.latencies = append(reads.latencies, r.Now()-start)
@@ -137,14 +139,14 @@ func (r *modelRing) measureReads(b *testing.B, name string, clients []*testPeer,
 			})
 		}
 	}
-	require.True(b, r.RunUntil(testTimeout, func() bool { return len(reads.latencies) == readCount*len(clients) }))
+	require.True(b, r.RunUntil(static.TestTimeout, func() bool { return len(reads.latencies) == readCount*len(clients) }))
 	r.RunFor(2 * time.Second)
 	reads.addTraffic(before, r.sumTraffic())
 	reads.report(b, name)
 }
 
 // measureLogins reports simultaneous reads of each client.
-func (r *modelRing) measureLogins(b *testing.B, kind string, clients []*testPeer, readCount int) {
+func (r *modelRing) measureLogins(b *testing.B, kind string, clients []*static.Peer, readCount int) {
 	name, mappingCount := fmt.Sprint(kind, readCount), 0
 	r.measureReads(b, name, clients, readCount, time.Second+time.Duration(readCount)*10*time.Millisecond, 0)
 	for _, p := range clients {
@@ -174,7 +176,7 @@ func BenchmarkRing(b *testing.B) {
 			peers := r.addClients(100)
 			for _, p := range peers {
 				for _, finger := range r.fingers {
-					p.router.Add(finger)
+					p.Router.Add(finger)
 				}
 			}
 			r.measureReads(b, "miss", peers, 25, 10*time.Millisecond, time.Second)

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"slices"
@@ -7,23 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func TestDevicesThatContendInABurstDoNotTie(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
 	setLoopbackDelay(slices.Concat(members, devices)...)
 	tieCount := 0
 	for range 2000 {
 		outcomes := []*putOutcome{
-			c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{}),
-			c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{}),
+			startPut(c, devices[0], c.Owner, record.Record{Name: "counter", Value: []byte{0}}, lookup.WriteOptions{}),
+			startPut(c, devices[1], c.Owner, record.Record{Name: "counter", Value: []byte{1}}, lookup.WriteOptions{}),
 		}
-		if c.awaitPuts(outcomes...); outcomes[0].attempts[0].Sequence == outcomes[1].attempts[0].Sequence {
+		if awaitPuts(c, outcomes...); outcomes[0].attempts[0].Sequence == outcomes[1].attempts[0].Sequence {
 			tieCount++
 		}
 	}
@@ -32,27 +34,27 @@ func TestDevicesThatContendInABurstDoNotTie(t *testing.T) {
 }
 
 func TestBurstOnANameThatIsSlightlyAheadStaysNearTheClock(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
 	setLoopbackDelay(append(members, writer)...)
-	c.storeRecord(c.signValue("pointer", convertToSequence(c.WallTime().Add(1500*time.Millisecond))), members)
+	c.StoreRecord(c.SignValue("pointer", lookup.ConvertToSequence(c.WallTime().Add(1500*time.Millisecond))), members)
 	for range 500 {
-		require.Less(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, convertToSequence(c.WallTime().Add(2*time.Second)))
+		require.Less(t, c.Put(writer, record.Record{Name: "pointer"}).Sequence, lookup.ConvertToSequence(c.WallTime().Add(2*time.Second)))
 	}
 }
 
 func TestCorrectClockDecidesTheSequenceIfTheMembersClocksDisagree(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(7)
-	writer := c.addReader(c.startGroup("*", 1, members))
+	c := static.New(t)
+	members := c.AddMembers(7)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
 	for index, p := range members {
 		p.SetClockOffset(time.Duration(index) * time.Hour)
 	}
-	killPeers(members[5:])
-	sequence := c.put(writer, record.Record{Name: "pointer"}).Sequence
-	require.Less(t, sequence, convertToSequence(c.WallTime().Add(4*time.Hour)), "the fastest running clock")
+	static.KillPeers(members[5:])
+	sequence := c.Put(writer, record.Record{Name: "pointer"}).Sequence
+	require.Less(t, sequence, lookup.ConvertToSequence(c.WallTime().Add(4*time.Hour)), "the fastest running clock")
 	knownbug.ExpectFailure(t, "is not less than", func(t require.TestingT) {
-		require.Less(t, sequence, convertToSequence(c.WallTime().Add(time.Second)))
+		require.Less(t, sequence, lookup.ConvertToSequence(c.WallTime().Add(time.Second)))
 	})
 }

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"errors"
@@ -12,8 +12,10 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
@@ -22,10 +24,10 @@ type memorySequenceLog struct {
 	env       env.Env
 	delay     time.Duration
 	err       error
-	sequences map[SentSequence]bool
+	sequences map[lookup.SentSequence]bool
 }
 
-func (l *memorySequenceLog) Add(sequences []SentSequence, onDurable func(error)) {
+func (l *memorySequenceLog) Add(sequences []lookup.SentSequence, onDurable func(error)) {
 	l.env.After(l.delay, func() {
 		for _, sequence := range sequences {
 			l.sequences[sequence] = true
@@ -34,112 +36,112 @@ func (l *memorySequenceLog) Add(sequences []SentSequence, onDurable func(error))
 	})
 }
 
-func (l *memorySequenceLog) Remove(sequence SentSequence) { delete(l.sequences, sequence) }
+func (l *memorySequenceLog) Remove(sequence lookup.SentSequence) { delete(l.sequences, sequence) }
 
 func newMemorySequenceLog() *memorySequenceLog {
-	return &memorySequenceLog{delay: 200 * time.Millisecond, sequences: map[SentSequence]bool{}}
+	return &memorySequenceLog{delay: 200 * time.Millisecond, sequences: map[lookup.SentSequence]bool{}}
 }
 
 // startWriter starts a client on the content of log.
-func (c *cluster) startWriter(proof *ring.Proof, log *memorySequenceLog) *testPeer {
-	writer := c.addReader(proof)
+func startWriter(c *static.Cluster, proof *ring.Proof, log *memorySequenceLog) *static.Peer {
+	writer := c.AddReader(proof)
 	log.env = writer
-	writer.client.UseSequenceLog(log, slices.Collect(maps.Keys(log.sequences)))
+	writer.Client.UseSequenceLog(log, slices.Collect(maps.Keys(log.sequences)))
 	return writer
 }
 
 // failPut returns the record of a put that no member has received.
-func (c *cluster) failPut(writer *testPeer, members []*testPeer, name string) *record.Record {
+func failPut(c *static.Cluster, writer *static.Peer, members []*static.Peer, name string) *record.Record {
 	dropWrites(members, true)
 	defer dropWrites(members, false)
-	failed := c.runPut(writer, record.Record{Name: name}, WriteOptions{Timeout: 500 * time.Millisecond})
-	require.ErrorIs(c.t, failed.err, ErrOutcomeUnknown)
+	failed := runPut(c, writer, record.Record{Name: name}, lookup.WriteOptions{Timeout: 500 * time.Millisecond})
+	require.ErrorIs(c.T, failed.err, lookup.ErrOutcomeUnknown)
 	// The last copies are still in flight.
 	c.RunFor(500 * time.Millisecond)
 	return failed.attempts[0]
 }
 
-func setLoopbackDelay(peers ...*testPeer) {
+func setLoopbackDelay(peers ...*static.Peer) {
 	for _, p := range peers {
-		p.delay = 200 * time.Microsecond
+		p.Delay = 200 * time.Microsecond
 	}
 }
 
 func TestOtherDeviceOutranksAFailedPutAfterABurst(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	laptop, phone := c.addReader(proof), c.addReader(proof)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	laptop, phone := c.AddReader(proof), c.AddReader(proof)
 	setLoopbackDelay(append(members, laptop)...)
 	for index := range 8 {
 		name := fmt.Sprint("pointer", index)
 		for range 100 {
-			require.Less(t, c.put(laptop, record.Record{Name: name}).Sequence, convertToSequence(c.WallTime().Add(time.Second)))
+			require.Less(t, c.Put(laptop, record.Record{Name: name}).Sequence, lookup.ConvertToSequence(c.WallTime().Add(time.Second)))
 		}
-		failed := c.failPut(laptop, members, name)
-		require.Greater(t, c.put(phone, record.Record{Name: name, Kind: record.KindTombstone}).Sequence, failed.Sequence)
+		failed := failPut(c, laptop, members, name)
+		require.Greater(t, c.Put(phone, record.Record{Name: name, Kind: record.KindTombstone}).Sequence, failed.Sequence)
 	}
 }
 
 func TestWrongClocksDoNotReorderAFailedPutAndALaterOne(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
+	c := static.New(t)
+	members := c.AddMembers(4)
 	setLoopbackDelay(members...)
-	proof := c.startGroup("*", 1, members)
+	proof := c.StartGroup("*", 1, members)
 	offsets := []time.Duration{-48 * time.Hour, -4500 * time.Millisecond, 0, 1500 * time.Millisecond, 3500 * time.Millisecond, 48 * time.Hour}
 	for index := range len(offsets) * len(offsets) * 3 {
-		name, earlier, laptop, phone := fmt.Sprint("pointer", index), c.addReader(proof), c.addReader(proof), c.addReader(proof)
+		name, earlier, laptop, phone := fmt.Sprint("pointer", index), c.AddReader(proof), c.AddReader(proof), c.AddReader(proof)
 		earlier.SetClockOffset(72 * time.Hour)
-		c.put(earlier, record.Record{Name: name})
+		c.Put(earlier, record.Record{Name: name})
 		c.RunFor(10 * time.Second)
 		laptopOffset, phoneOffset := offsets[index%len(offsets)], offsets[index/len(offsets)%len(offsets)]
 		laptop.SetClockOffset(laptopOffset)
 		phone.SetClockOffset(phoneOffset)
-		failed := c.failPut(laptop, members, name)
+		failed := failPut(c, laptop, members, name)
 		if c.RunFor(500 * time.Millisecond); laptopOffset != phoneOffset {
 			c.RunFor(9 * time.Second)
 		}
-		require.Greater(t, c.put(phone, record.Record{Name: name}).Sequence, failed.Sequence, "offsets %s and %s", laptopOffset, phoneOffset)
+		require.Greater(t, c.Put(phone, record.Record{Name: name}).Sequence, failed.Sequence, "offsets %s and %s", laptopOffset, phoneOffset)
 	}
 }
 
 func TestPutAfterAPauseOutranksAFailedPutOfAnotherDevice(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	laptop, paused := c.addReader(proof), c.addReader(proof)
-	c.put(paused, record.Record{Name: "pointer"})
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	laptop, paused := c.AddReader(proof), c.AddReader(proof)
+	c.Put(paused, record.Record{Name: "pointer"})
 	paused.SuspendAllClocks()
 	c.RunFor(10 * time.Second)
-	failed := c.failPut(laptop, members, "pointer")
+	failed := failPut(c, laptop, members, "pointer")
 	c.RunFor(10 * time.Second)
 	paused.Resume()
-	require.Greater(t, c.put(paused, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
+	require.Greater(t, c.Put(paused, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
 }
 
 func TestPutIsNotSentOnceItsCallerHasGivenUp(t *testing.T) {
-	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
 	var cancellation error
-	outcome := c.startPut(writer, c.owner, record.Record{Name: "pointer"}, WriteOptions{CheckCancelled: func() error { return cancellation }})
+	outcome := startPut(c, writer, c.Owner, record.Record{Name: "pointer"}, lookup.WriteOptions{CheckCancelled: func() error { return cancellation }})
 	c.RunFor(10 * time.Millisecond)
 	cancellation = errors.New("the caller has gone")
-	c.awaitPuts(outcome)
+	awaitPuts(c, outcome)
 	require.Equal(t, cancellation, outcome.err)
 	require.Empty(t, outcome.attempts)
 }
 
 func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
+	c := static.New(t)
+	members := c.AddMembers(4)
 	setLoopbackDelay(members...)
-	proof := c.startGroup("*", 1, members)
-	laptop, phone := c.addReader(proof), c.addReader(proof)
+	proof := c.StartGroup("*", 1, members)
+	laptop, phone := c.AddReader(proof), c.AddReader(proof)
 	lostCount := 0
 	for index := range 16 {
 		name := fmt.Sprint("pointer", index)
-		c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
-		if failed := c.failPut(laptop, members, name); failed.Sequence >= c.put(phone, record.Record{Name: name}).Sequence {
+		c.StoreRecord(c.SignValue(name, lookup.ConvertToSequence(c.WallTime().Add(time.Hour))), members)
+		if failed := failPut(c, laptop, members, name); failed.Sequence >= c.Put(phone, record.Record{Name: name}).Sequence {
 			lostCount++
 		}
 	}
@@ -147,21 +149,21 @@ func TestOtherDeviceOutranksAFailedPutOfANameThatIsAhead(t *testing.T) {
 }
 
 func TestContendingDevicesChooseDifferentSequences(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
 	setLoopbackDelay(slices.Concat(members, devices)...)
 	failureCount := 0
 	for range 200 {
 		// The name is as far ahead as a burst takes it, where the random steps are narrowest.
 		c.RunFor(10 * time.Millisecond)
-		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead), members)
+		c.StoreRecord(c.SignValue("counter", lookup.ConvertToSequence(c.WallTime())+lookup.MaxSequenceLead), members)
 		outcomes := []*putOutcome{
-			c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{}),
-			c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{}),
+			startPut(c, devices[0], c.Owner, record.Record{Name: "counter", Value: []byte{0}}, lookup.WriteOptions{}),
+			startPut(c, devices[1], c.Owner, record.Record{Name: "counter", Value: []byte{1}}, lookup.WriteOptions{}),
 		}
-		if c.awaitPuts(outcomes...); outcomes[0].attempts[0].Sequence == outcomes[1].attempts[0].Sequence {
+		if awaitPuts(c, outcomes...); outcomes[0].attempts[0].Sequence == outcomes[1].attempts[0].Sequence {
 			failureCount++
 		}
 	}
@@ -176,226 +178,227 @@ func TestOtherDeviceOutranksAFailedPutJustAfterAFastClock(t *testing.T) {
 
 // checkOrderAfterAFastClock gives both later writers the clock offset.
 func checkOrderAfterAFastClock(t *testing.T, offset time.Duration) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	fast, laptop, phone := c.addReader(proof), c.addReader(proof), c.addReader(proof)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	fast, laptop, phone := c.AddReader(proof), c.AddReader(proof), c.AddReader(proof)
 	fast.SetClockOffset(time.Hour)
 	laptop.SetClockOffset(offset)
 	phone.SetClockOffset(offset)
 	for index := range 16 {
 		draft := record.Record{Name: fmt.Sprint("pointer", index)}
-		c.put(fast, draft)
+		c.Put(fast, draft)
 		dropWrites(members, true)
-		failed := c.runPut(laptop, draft, WriteOptions{Timeout: time.Duration(index+1) * 400 * time.Millisecond})
-		require.ErrorIs(t, failed.err, ErrUnavailable)
+		failed := runPut(c, laptop, draft, lookup.WriteOptions{Timeout: time.Duration(index+1) * 400 * time.Millisecond})
+		require.ErrorIs(t, failed.err, lookup.ErrUnavailable)
 		c.RunFor(time.Second)
 		dropWrites(members, false)
-		if later := c.put(phone, draft); len(failed.attempts) > 0 {
+		if later := c.Put(phone, draft); len(failed.attempts) > 0 {
 			require.Greater(t, later.Sequence, failed.attempts[0].Sequence, "case %d", index)
 		}
 	}
 }
 
-func (c *cluster) reserveSequence(p *testPeer, key keyspace.Key) uint64 {
-	return await(c, func(onDone func(uint64)) {
-		p.client.ReserveSequence(key, time.Minute, func(sequence uint64, err error) {
-			require.NoError(c.t, err)
+func reserveSequence(c *static.Cluster, p *static.Peer, key keyspace.Key) uint64 {
+	return static.Await(c, func(onDone func(uint64)) {
+		p.Client.ReserveSequence(key, time.Minute, func(sequence uint64, err error) {
+			require.NoError(c.T, err)
 			onDone(sequence)
 		})
 	})
 }
 
 func TestSlowClocksKeepTheirOrderAfterAWaitForTheClock(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	correct, first, second := c.addReader(proof), c.addReader(proof), c.addReader(proof)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	correct, first, second := c.AddReader(proof), c.AddReader(proof), c.AddReader(proof)
 	setLoopbackDelay(append(members, first, second)...)
 	first.SetClockOffset(-time.Hour)
 	second.SetClockOffset(-time.Hour)
 	for index := range 100 {
-		key := c.put(correct, record.Record{Name: fmt.Sprint("pointer", index)}).Key()
+		key := c.Put(correct, record.Record{Name: fmt.Sprint("pointer", index)}).Key()
 		c.RunFor(time.Duration(index) * 10 * time.Millisecond)
-		earlier := c.reserveSequence(first, key)
+		earlier := reserveSequence(c, first, key)
 		c.RunFor(time.Second)
-		require.Greater(t, c.reserveSequence(second, key), earlier, "case %d", index)
+		require.Greater(t, reserveSequence(c, second, key), earlier, "case %d", index)
 	}
 }
 
 func TestClockStepDuringAPutDoesNotTakeItsSequenceAhead(t *testing.T) {
-	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
-	c.put(writer, record.Record{Name: "pointer"})
-	outcome := c.startPut(writer, c.owner, record.Record{Name: "pointer"}, WriteOptions{})
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
+	c.Put(writer, record.Record{Name: "pointer"})
+	outcome := startPut(c, writer, c.Owner, record.Record{Name: "pointer"}, lookup.WriteOptions{})
 	c.RunFor(10 * time.Millisecond)
 	writer.SetClockOffset(time.Hour)
-	c.awaitPuts(outcome)
-	require.Less(t, outcome.attempts[0].Sequence, convertToSequence(c.WallTime().Add(maxClockError+time.Second)))
+	awaitPuts(c, outcome)
+	require.Less(t, outcome.attempts[0].Sequence, lookup.ConvertToSequence(c.WallTime().Add(lookup.MaxClockError+time.Second)))
 }
 
 func TestOverlappingPutsOfNewClientsOnAHotNameBothSucceed(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	devices := []*testPeer{c.addReader(proof), c.addReader(proof)}
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
 	setLoopbackDelay(slices.Concat(members, devices)...)
 	var errs []error
 	for range 20 {
 		// One pair of clients in 128 has equal residues.
-		devices[0].client.residueSalt, devices[1].client.residueSalt = 1, 1
+		devices[0].Client.SetResidueSalt(1)
+		devices[1].Client.SetResidueSalt(1)
 		c.RunFor(10 * time.Millisecond)
-		c.storeRecord(c.signValue("counter", convertToSequence(c.WallTime())+maxSequenceLead), members)
-		first := c.startPut(devices[0], c.owner, record.Record{Name: "counter", Value: []byte{0}}, WriteOptions{})
-		second := c.startPut(devices[1], c.owner, record.Record{Name: "counter", Value: []byte{1}}, WriteOptions{})
-		c.awaitPuts(first, second)
+		c.StoreRecord(c.SignValue("counter", lookup.ConvertToSequence(c.WallTime())+lookup.MaxSequenceLead), members)
+		first := startPut(c, devices[0], c.Owner, record.Record{Name: "counter", Value: []byte{0}}, lookup.WriteOptions{})
+		second := startPut(c, devices[1], c.Owner, record.Record{Name: "counter", Value: []byte{1}}, lookup.WriteOptions{})
+		awaitPuts(c, first, second)
 		errs = append(errs, first.err, second.err)
 	}
 	require.NoError(t, errors.Join(errs...))
 }
 
 func TestSustainedPutsOfManyDevicesAllSucceed(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
 	setLoopbackDelay(members...)
 	var outcomes []*putOutcome
 	for range 8 {
-		device := c.addReader(proof)
+		device := c.AddReader(proof)
 		setLoopbackDelay(device)
 		for index := range 100 {
 			c.After(time.Duration(index)*50*time.Millisecond, func() {
-				outcomes = append(outcomes, c.startPut(device, c.owner, record.Record{Name: "counter"}, WriteOptions{}))
+				outcomes = append(outcomes, startPut(c, device, c.Owner, record.Record{Name: "counter"}, lookup.WriteOptions{}))
 			})
 		}
 	}
 	c.RunFor(5 * time.Second)
-	c.awaitPuts(outcomes...)
+	awaitPuts(c, outcomes...)
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
 	}
 }
 
 func TestPutSucceedsIfAnotherDeviceHasDrawnItsSequence(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	outcome := c.startPut(writer, c.owner, record.Record{Name: "counter"}, WriteOptions{})
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	outcome := startPut(c, writer, c.Owner, record.Record{Name: "counter"}, lookup.WriteOptions{})
 	require.True(t, c.RunUntil(time.Second, func() bool { return len(outcome.attempts) > 0 }))
-	c.storeRecord(c.signValue("counter", outcome.attempts[0].Sequence), members)
-	c.awaitPuts(outcome)
+	c.StoreRecord(c.SignValue("counter", outcome.attempts[0].Sequence), members)
+	awaitPuts(c, outcome)
 	knownbug.ExpectFailure(t, "has another version with sequence", func(t require.TestingT) { require.NoError(t, outcome.err) })
 }
 
 func TestPutAfterACrashOutranksTheInterruptedOne(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
 	for index := range 12 {
 		name, log := fmt.Sprint("pointer", index), newMemorySequenceLog()
-		writer := c.startWriter(proof, log)
+		writer := startWriter(c, proof, log)
 		if index%2 == 0 {
 			writer.SetClockOffset(time.Hour)
 		} else {
-			c.storeRecord(c.signValue(name, convertToSequence(c.WallTime().Add(time.Hour))), members)
+			c.StoreRecord(c.SignValue(name, lookup.ConvertToSequence(c.WallTime().Add(time.Hour))), members)
 		}
 		dropWrites(members, true)
-		interrupted := c.startPut(writer, c.owner, record.Record{Name: name}, WriteOptions{})
+		interrupted := startPut(c, writer, c.Owner, record.Record{Name: name}, lookup.WriteOptions{})
 		require.True(t, c.RunUntil(time.Second, func() bool { return len(interrupted.attempts) > 0 }))
 		writer.Kill()
 		c.RunFor(time.Second)
 		dropWrites(members, false)
-		tombstone := c.put(c.startWriter(proof, log), record.Record{Name: name, Kind: record.KindTombstone})
+		tombstone := c.Put(startWriter(c, proof, log), record.Record{Name: name, Kind: record.KindTombstone})
 		require.Greater(t, tombstone.Sequence, interrupted.attempts[0].Sequence, "case %d", index)
 		require.Empty(t, log.sequences)
 	}
 }
 
 func TestReservationAfterARestartIsHigher(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
 	for index := range 16 {
-		log, stored := newMemorySequenceLog(), c.signValue(fmt.Sprint("pointer", index), convertToSequence(c.WallTime().Add(time.Hour)))
+		log, stored := newMemorySequenceLog(), c.SignValue(fmt.Sprint("pointer", index), lookup.ConvertToSequence(c.WallTime().Add(time.Hour)))
 		log.delay = time.Millisecond
-		first, isAhead := c.startWriter(proof, log), index%2 == 0
+		first, isAhead := startWriter(c, proof, log), index%2 == 0
 		if isAhead {
-			c.storeRecord(stored, members)
+			c.StoreRecord(stored, members)
 		}
 		first.SetClockOffset(time.Hour)
-		before := c.reserveSequence(first, stored.Key())
+		before := reserveSequence(c, first, stored.Key())
 		if isAhead {
 			c.RunFor(time.Minute)
 		}
 		first.Kill()
-		require.Greater(t, c.reserveSequence(c.startWriter(proof, log), stored.Key()), before, "case %d", index)
+		require.Greater(t, reserveSequence(c, startWriter(c, proof, log), stored.Key()), before, "case %d", index)
 	}
 }
 
 func TestSequenceLogForgetsAnUnusedReservationButNoFailedWrite(t *testing.T) {
-	c := newCluster(t)
-	members, log := c.addMembers(4), newMemorySequenceLog()
-	writer, key := c.startWriter(c.startGroup("*", 1, members), log), record.DeriveKey(c.owner.ID(), "pointer")
-	failed := c.signValue("pointer", c.reserveSequence(writer, key))
-	c.reserveSequence(writer, key)
+	c := static.New(t)
+	members, log := c.AddMembers(4), newMemorySequenceLog()
+	writer, key := startWriter(c, c.StartGroup("*", 1, members), log), record.DeriveKey(c.Owner.ID(), "pointer")
+	failed := c.SignValue("pointer", reserveSequence(c, writer, key))
+	reserveSequence(c, writer, key)
 	dropWrites(members, true)
-	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
-	require.Equal(t, map[SentSequence]bool{{key, failed.Sequence}: true}, log.sequences)
+	require.ErrorIs(t, c.Write(writer, failed), lookup.ErrOutcomeUnknown)
+	require.Equal(t, map[lookup.SentSequence]bool{{key, failed.Sequence}: true}, log.sequences)
 }
 
 func TestSequenceLogKeepsOneEntryForRepeatedFailures(t *testing.T) {
-	c := newCluster(t)
-	members, log := c.addMembers(4), newMemorySequenceLog()
+	c := static.New(t)
+	members, log := c.AddMembers(4), newMemorySequenceLog()
 	log.delay = 0
-	writer := c.startWriter(c.startGroup("*", 1, members), log)
+	writer := startWriter(c, c.StartGroup("*", 1, members), log)
 	for range 3 {
-		failed := c.failPut(writer, members, "pointer")
-		require.Equal(t, map[SentSequence]bool{{failed.Key(), failed.Sequence}: true}, log.sequences)
+		failed := failPut(c, writer, members, "pointer")
+		require.Equal(t, map[lookup.SentSequence]bool{{failed.Key(), failed.Sequence}: true}, log.sequences)
 	}
 }
 
 func TestWriteIsNotSentUnlessItsSequenceIsDurable(t *testing.T) {
-	c := newCluster(t)
-	proof := c.startGroup("*", 1, c.addMembers(4))
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(4))
 	failing, hung := newMemorySequenceLog(), newMemorySequenceLog()
 	failing.err, hung.delay = errors.New("no space left on device"), time.Minute
 	for _, log := range []*memorySequenceLog{failing, hung} {
-		writer, signed := c.startWriter(proof, log), c.signValue("pointer", 1)
-		for _, err := range []error{c.runPut(writer, record.Record{Name: signed.Name}, WriteOptions{}).err, c.write(writer, signed)} {
-			require.ErrorIs(t, err, ErrUnavailable)
+		writer, signed := startWriter(c, proof, log), c.SignValue("pointer", 1)
+		for _, err := range []error{runPut(c, writer, record.Record{Name: signed.Name}, lookup.WriteOptions{}).err, c.Write(writer, signed)} {
+			require.ErrorIs(t, err, lookup.ErrUnavailable)
 			require.ErrorContains(t, err, "cache directory")
-			require.NotErrorIs(t, err, ErrOutcomeUnknown)
+			require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 		}
 		c.RunFor(2 * time.Minute)
-		require.Equal(t, GetResult{}, c.get(writer, signed.Key()))
+		require.Equal(t, lookup.GetResult{}, c.Get(writer, signed.Key()))
 	}
 }
 
 func TestRefusedFutureEraDoesNotHideAFailedPut(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	failed := c.signValue("pointer", maxClockSequence)
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	failed := c.SignValue("pointer", lookup.MaxClockSequence)
 	dropWrites(members, true)
-	require.ErrorIs(t, c.write(writer, failed), ErrOutcomeUnknown)
+	require.ErrorIs(t, c.Write(writer, failed), lookup.ErrOutcomeUnknown)
 	c.RunFor(time.Second)
 	dropWrites(members, false)
-	require.ErrorIs(t, c.write(writer, c.signValue("pointer", 1<<60)), record.ErrInvalid)
-	require.Greater(t, c.put(writer, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
+	require.ErrorIs(t, c.Write(writer, c.SignValue("pointer", 1<<60)), record.ErrInvalid)
+	require.Greater(t, c.Put(writer, record.Record{Name: "pointer"}).Sequence, failed.Sequence)
 }
 
 func TestBurstOfADeviceWithAWrongClockWaitsForNoClock(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
 	setLoopbackDelay(append(members, writer)...)
 	writer.SetClockOffset(time.Minute)
 	var outcomes []*putOutcome
 	for range 1600 {
-		outcomes = append(outcomes, c.startPut(writer, c.owner, record.Record{Name: "counter"}, WriteOptions{}))
+		outcomes = append(outcomes, startPut(c, writer, c.Owner, record.Record{Name: "counter"}, lookup.WriteOptions{}))
 		c.RunFor(25 * time.Millisecond)
 	}
-	c.RunFor(DefaultTimeout)
+	c.RunFor(lookup.DefaultTimeout)
 	for _, outcome := range outcomes {
 		require.True(t, outcome.isDone)
 		require.NoError(t, outcome.err)

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"errors"
@@ -8,18 +8,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // startUpload writes blobCount full blobs like PutLargeValue, two at a time, and appends their errors to results.
-func (c *cluster) startUpload(writer *testPeer, label, blobCount int, results *[]error) {
+func startUpload(c *static.Cluster, writer *static.Peer, label, blobCount int, results *[]error) {
 	var putNext func()
 	putNext = func() {
 		if blobCount--; blobCount < 0 {
 			return
 		}
 		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2048d%2048d", label, blobCount)}
-		writer.client.Put(c.owner, blob, WriteOptions{}, func(_ *record.Record, err error) {
+		writer.Client.Put(c.Owner, blob, lookup.WriteOptions{}, func(_ *record.Record, err error) {
 			*results = append(*results, err)
 			putNext()
 		})
@@ -31,22 +33,22 @@ func (c *cluster) startUpload(writer *testPeer, label, blobCount int, results *[
 func TestLargeValuesDoNotFailSmallPuts(t *testing.T) {
 	const uploadCount, blobCount = 3, 36
 	for _, isLoopback := range []bool{true, false} {
-		c := newCluster(t)
-		members := c.addMembers(64)
-		writer := c.addReader(c.startGroup("*", 1, members))
+		c := static.New(t)
+		members := c.AddMembers(64)
+		writer := c.AddReader(c.StartGroup("*", 1, members))
 		if isLoopback {
 			setLoopbackDelay(append(members, writer)...)
 		}
 		var results []error
 		for label := range uploadCount {
-			c.startUpload(writer, label, blobCount, &results)
+			startUpload(c, writer, label, blobCount, &results)
 		}
 		var puts []*putOutcome
 		for len(results) < uploadCount*blobCount {
 			c.RunFor(2 * time.Second)
-			puts = append(puts, c.startPut(writer, c.owner, record.Record{Name: fmt.Sprint(len(puts))}, WriteOptions{}))
+			puts = append(puts, startPut(c, writer, c.Owner, record.Record{Name: fmt.Sprint(len(puts))}, lookup.WriteOptions{}))
 		}
-		c.awaitPuts(puts...)
+		awaitPuts(c, puts...)
 		for _, put := range puts {
 			results = append(results, put.err)
 		}
@@ -55,16 +57,16 @@ func TestLargeValuesDoNotFailSmallPuts(t *testing.T) {
 }
 
 func TestConcurrentBlobsWithALifetimeTakeOneRoundTripEach(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(4)
-	writer := c.addReader(c.startGroup("*", 1, members))
-	writer.delay = 120 * time.Millisecond
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	writer.Delay = 120 * time.Millisecond
 	var outcomes []*putOutcome
 	for index := range 20 {
 		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4096d", index)}
-		outcomes = append(outcomes, c.startPut(writer, c.owner, blob, WriteOptions{Lifetime: time.Hour}))
+		outcomes = append(outcomes, startPut(c, writer, c.Owner, blob, lookup.WriteOptions{Lifetime: time.Hour}))
 	}
-	c.awaitPuts(outcomes...)
+	awaitPuts(c, outcomes...)
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
 	}

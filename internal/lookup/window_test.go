@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -7,22 +7,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 	const readCount, busyDuration = 200, 4 * time.Second
-	c, members, proof, _ := startHomeGroup(t)
-	reader, refusalCount, successCount := c.addReader(proof), 0, 0
+	c, members, proof, _ := static.StartHomeGroup(t)
+	reader, refusalCount, successCount := c.AddReader(proof), 0, 0
 	// Even a window of one read meets a refusal in each round trip.
-	c.setDelays(30 * time.Millisecond)
+	setDelays(c, 30*time.Millisecond)
 	busyUntil := c.Now() + busyDuration
 	for _, member := range members {
-		member.intercept = func(request *rpc.Request) bool {
+		member.Intercept = func(request *rpc.Request) bool {
 			if _, isRead := request.Message.(*message.Read); !isRead || c.Now() >= busyUntil {
 				return false
 			}
@@ -34,13 +36,13 @@ func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 		}
 	}
 	for index := range readCount {
-		reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), GetOptions{}, func(result GetResult) {
+		reader.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), lookup.GetOptions{}, func(result lookup.GetResult) {
 			if result.Err == nil {
 				successCount++
 			}
 		})
 	}
-	c.RunFor(DefaultTimeout)
+	c.RunFor(lookup.DefaultTimeout)
 	t.Log("refusals in the second half of the overload:", refusalCount)
 	require.Less(t, refusalCount, readwindow.MaxRangeReads*collection.MaxRefusals/2)
 	require.Equal(t, readCount, successCount)

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -7,18 +7,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // Hashes take no virtual time, so the duration of the writes is that of the delays between their slices.
 func TestConcurrentProofsOfWorkLeaveTheEventLoopTimeBetweenAllSlices(t *testing.T) {
 	const demandedBits = 17
-	c := newCluster(t)
-	members := c.addMembers(4)
-	proof := c.startGroup("*", 1, members)
-	writer, solutions := c.addReader(proof), map[string]uint64{}
-	corrupt(members, func(query message.Query) (message.Vote, *record.Record) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	writer, solutions := c.AddReader(proof), map[string]uint64{}
+	static.Corrupt(members, func(query message.Query) (message.Vote, *record.Record) {
 		write := query.(*message.Write)
 		if write.Work == 0 {
 			return message.Vote{Status: message.VoteNeedsWork, Ref: proof.Config().Ref, WorkBits: demandedBits}, nil
@@ -29,15 +31,15 @@ func TestConcurrentProofsOfWorkLeaveTheEventLoopTimeBetweenAllSlices(t *testing.
 	setLoopbackDelay(append(members, writer)...)
 	startedAt, pendingCount := c.Now(), 16
 	for index := range pendingCount {
-		writer.client.Write([]*record.Record{c.signValue(fmt.Sprint("file", index), 1)}, WriteOptions{}, func(err error) {
+		writer.Client.Write([]*record.Record{c.SignValue(fmt.Sprint("file", index), 1)}, lookup.WriteOptions{}, func(err error) {
 			require.NoError(t, err)
 			pendingCount--
 		})
 	}
-	require.True(t, c.RunUntil(DefaultTimeout, func() bool { return pendingCount == 0 }))
+	require.True(t, c.RunUntil(lookup.DefaultTimeout, func() bool { return pendingCount == 0 }))
 	var delaySum time.Duration
 	for _, hashCount := range solutions {
-		delaySum += time.Duration(hashCount/workSliceSize) * workSliceDelay
+		delaySum += time.Duration(hashCount/lookup.WorkSliceSize) * lookup.WorkSliceDelay
 	}
 	require.GreaterOrEqual(t, c.Now()-startedAt, delaySum)
 }

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -7,30 +7,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // A write that fails after some members have stored it lengthens the next handoff.
 func TestOverloadedGroupFinishesTheWritesThatItBegins(t *testing.T) {
 	t.Parallel()
 	const duration, writeRate = 20 * time.Second, 40
-	c := newCluster(t)
-	members := c.addMembers(64)
-	putBehindNAT(members[:44]...)
-	proof := c.startGroup("*", 1, members)
+	c := static.New(t)
+	members := c.AddMembers(64)
+	static.PutBehindNAT(members[:44]...)
+	proof := c.StartGroup("*", 1, members)
 	for _, member := range members {
 		// The 20 forwarders can pass on about 8 writes a second.
-		member.endpoint.SetUploadLimit(32_000)
+		member.Endpoint.SetUploadLimit(32_000)
 	}
-	var writers []*testPeer
+	var writers []*static.Peer
 	for range 250 {
-		writers = append(writers, c.addIdleReader(proof, 0))
+		writers = append(writers, c.AddIdleReader(proof, 0))
 	}
 	var failed []*record.Record
 	savedCount, partialCount := 0, 0
 	for index := range writeRate * int(duration/time.Second) {
-		r := c.sign(record.Record{Name: fmt.Sprint("key", index), Sequence: 1, Value: make([]byte, 900)})
-		writers[index%len(writers)].client.Write([]*record.Record{r}, WriteOptions{Timeout: 10 * time.Second}, func(err error) {
+		r := c.Sign(record.Record{Name: fmt.Sprint("key", index), Sequence: 1, Value: make([]byte, 900)})
+		writers[index%len(writers)].Client.Write([]*record.Record{r}, lookup.WriteOptions{Timeout: 10 * time.Second}, func(err error) {
 			if err == nil {
 				savedCount++
 			} else {
@@ -42,7 +44,7 @@ func TestOverloadedGroupFinishesTheWritesThatItBegins(t *testing.T) {
 	c.RunFor(duration)
 	for _, r := range failed {
 		for _, member := range members {
-			if _, exists := member.store.Lookup(r.Key()); exists {
+			if _, exists := member.Store.Lookup(r.Key()); exists {
 				partialCount++
 				break
 			}

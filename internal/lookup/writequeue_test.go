@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func buildLargeDraft(index int) record.Record {
@@ -19,14 +21,14 @@ func buildLargeDraft(index int) record.Record {
 
 func TestWriteGoodputSurvivesOverload(t *testing.T) {
 	countSavedWrites := func(writesPerSecond int) (savedCount int) {
-		c := newCluster(t)
-		writer := c.addReader(c.startGroup("*", 1, c.addMembers(10)))
+		c := static.New(t)
+		writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(10)))
 		var outcomes []*putOutcome
 		for index := range 25 * writesPerSecond {
-			outcomes = append(outcomes, c.startPut(writer, c.owner, buildLargeDraft(index), WriteOptions{}))
+			outcomes = append(outcomes, startPut(c, writer, c.Owner, buildLargeDraft(index), lookup.WriteOptions{}))
 			c.RunFor(time.Second / time.Duration(writesPerSecond))
 		}
-		c.awaitPuts(outcomes...)
+		awaitPuts(c, outcomes...)
 		for _, outcome := range outcomes[10*writesPerSecond : 20*writesPerSecond] {
 			if outcome.err == nil {
 				savedCount++
@@ -39,58 +41,58 @@ func TestWriteGoodputSurvivesOverload(t *testing.T) {
 }
 
 func TestBulkWritesDelayNeitherOtherOwnersNorLaterWrites(t *testing.T) {
-	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(4)))
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
 	var bulk []*putOutcome
 	for index := range 900 {
 		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4096d", index)}
-		bulk = append(bulk, c.startPut(writer, c.owner, blob, WriteOptions{}), c.startPut(writer, makeKey(7000), buildLargeDraft(index), WriteOptions{}))
+		bulk = append(bulk, startPut(c, writer, c.Owner, blob, lookup.WriteOptions{}), startPut(c, writer, static.MakeKey(7000), buildLargeDraft(index), lookup.WriteOptions{}))
 	}
 	c.RunFor(2 * time.Second)
-	during := c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{})
-	c.awaitPuts(bulk...)
-	for _, outcome := range []*putOutcome{during, c.runPut(writer, record.Record{Name: "presence"}, WriteOptions{})} {
+	during := runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{})
+	awaitPuts(c, bulk...)
+	for _, outcome := range []*putOutcome{during, runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{})} {
 		require.NoError(t, outcome.err)
 		require.Less(t, outcome.doneAt, 2*time.Second)
 	}
 }
 
 func TestPutsThatWaitOutAnOutageAreSaved(t *testing.T) {
-	c := newCluster(t)
-	writer := c.addReader(c.startGroup("*", 1, c.addMembers(10)))
-	c.lossShare = 1
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(10)))
+	c.LossShare = 1
 	var outcomes []*putOutcome
 	for index := range 100 {
-		outcomes = append(outcomes, c.startPut(writer, c.owner, record.Record{Name: fmt.Sprint(index), Value: make([]byte, 1000)}, WriteOptions{Timeout: 2 * time.Minute}))
+		outcomes = append(outcomes, startPut(c, writer, c.Owner, record.Record{Name: fmt.Sprint(index), Value: make([]byte, 1000)}, lookup.WriteOptions{Timeout: 2 * time.Minute}))
 	}
 	c.RunFor(55 * time.Second)
-	c.lossShare = 0
-	c.awaitPuts(outcomes...)
+	c.LossShare = 0
+	awaitPuts(c, outcomes...)
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
 	}
 }
 
 func TestWritesOfAnUnavailableRangeCostNoRouteLookupForEachOtherWrite(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(8)
-	lower, upper := c.startGroup("0", 1, members[:4]), c.startGroup("1", 1, members[4:])
-	killPeers(members[:4])
-	writer, lookupCount := c.addReader(lower, upper), 0
-	writer.client.writes = writequeue.New(writer, writer.endpoint, func(key keyspace.Key) *ring.Proof {
+	c := static.New(t)
+	members := c.AddMembers(8)
+	lower, upper := c.StartGroup("0", 1, members[:4]), c.StartGroup("1", 1, members[4:])
+	static.KillPeers(members[:4])
+	writer, lookupCount := c.AddReader(lower, upper), 0
+	writer.Client.SetWriteQueue(writequeue.New(writer, writer.Endpoint, func(key keyspace.Key) *ring.Proof {
 		lookupCount++
-		return writer.router.Find(key)
-	})
+		return writer.Router.Find(key)
+	}))
 	const putCount = 1200
 	var healthy []*putOutcome
 	for index := range putCount {
 		draft := record.Record{Name: fmt.Sprint(index), Value: make([]byte, 1000)}
-		if outcome := c.startPut(writer, c.owner, draft, WriteOptions{Timeout: time.Minute}); upper.Config().Prefix.Contains(record.DeriveKey(c.owner.ID(), draft.Name)) {
+		if outcome := startPut(c, writer, c.Owner, draft, lookup.WriteOptions{Timeout: time.Minute}); upper.Config().Prefix.Contains(record.DeriveKey(c.Owner.ID(), draft.Name)) {
 			healthy = append(healthy, outcome)
 		}
 	}
 	startedAt := c.Now()
-	c.awaitPuts(healthy...)
+	awaitPuts(c, healthy...)
 	for _, outcome := range healthy {
 		require.NoError(t, outcome.err)
 	}
@@ -98,18 +100,18 @@ func TestWritesOfAnUnavailableRangeCostNoRouteLookupForEachOtherWrite(t *testing
 }
 
 func TestUnavailableRangeDoesNotBlockWritesToOthers(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(8)
-	lower, upper := c.startGroup("0", 1, members[:4]), c.startGroup("1", 1, members[4:])
-	killPeers(members[:4])
-	writer := c.addReader(lower, upper)
+	c := static.New(t)
+	members := c.AddMembers(8)
+	lower, upper := c.StartGroup("0", 1, members[:4]), c.StartGroup("1", 1, members[4:])
+	static.KillPeers(members[:4])
+	writer := c.AddReader(lower, upper)
 	var healthy record.Record
 	for index := range 400 {
-		if draft := buildLargeDraft(index); lower.Config().Prefix.Contains(record.DeriveKey(c.owner.ID(), draft.Name)) {
-			c.startPut(writer, c.owner, draft, WriteOptions{})
+		if draft := buildLargeDraft(index); lower.Config().Prefix.Contains(record.DeriveKey(c.Owner.ID(), draft.Name)) {
+			startPut(c, writer, c.Owner, draft, lookup.WriteOptions{})
 		} else {
 			healthy = draft
 		}
 	}
-	require.NoError(t, c.runPut(writer, healthy, WriteOptions{Timeout: 3 * time.Second}).err)
+	require.NoError(t, runPut(c, writer, healthy, lookup.WriteOptions{Timeout: 3 * time.Second}).err)
 }

@@ -1,4 +1,4 @@
-package lookup
+package lookup_test
 
 import (
 	"fmt"
@@ -7,20 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestWriteWithAnExpiryDoesNotWaitBehindQueuedReads(t *testing.T) {
-	c := newCluster(t)
-	writer, readCount := c.addReader(c.startGroup("*", 1, c.addMembers(4))), 0
+	c := static.New(t)
+	writer, readCount := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4))), 0
 	const batchSize = 1000
 	for index := range batchSize {
-		writer.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(index)), GetOptions{Timeout: time.Minute}, func(GetResult) { readCount++ })
+		writer.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), lookup.GetOptions{Timeout: time.Minute}, func(lookup.GetResult) { readCount++ })
 	}
 	c.RunFor(time.Millisecond)
 	isSaved := false
-	expiring := c.sign(record.Record{Name: "expiring", Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() + 3600)})
-	writer.client.Write([]*record.Record{expiring}, WriteOptions{}, func(err error) { isSaved = err == nil })
+	expiring := c.Sign(record.Record{Name: "expiring", Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() + 3600)})
+	writer.Client.Write([]*record.Record{expiring}, lookup.WriteOptions{}, func(err error) { isSaved = err == nil })
 	require.True(t, c.RunUntil(time.Minute, func() bool { return isSaved }))
 	require.Less(t, readCount, batchSize/2)
 }

@@ -1,4 +1,4 @@
-package lookup
+package aggregation_test
 
 import (
 	"testing"
@@ -7,25 +7,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // No key is hot, and no member has named the peer as an aggregator.
 func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
-	h, saved := newHotRing(t, signPresence)
-	client, aggregator := h.addReader(), h.aggregators[0]
+	h, saved := static.NewHotRing(t, signPresence)
+	client, aggregator := h.AddReader(), h.Aggregators[0]
 	const requestCount = 80
 	for index := range requestCount {
 		key := saved.Key()
 		key[len(key)-1] = byte(index)
-		client.endpoint.Call(h.proofs[1].Config().Contact(0), &message.AttestRequest{Key: key}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		client.Endpoint.Call(h.Proofs[1].Config().Contact(0), &message.AttestRequest{Key: key}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
 		h.RunFor(150 * time.Millisecond)
 	}
-	h.RunFor(DefaultTimeout)
-	sentCount := countSent([]*testPeer{aggregator}, "sign_request")
+	h.RunFor(lookup.DefaultTimeout)
+	sentCount := static.CountSent([]*static.Peer{aggregator}, "sign_request")
 	t.Log("sign requests:", sentCount)
 	knownbug.ExpectFailure(t, "sign requests", func(t require.TestingT) {
 		require.LessOrEqual(t, sentCount, uint64(3*requestCount), "sign requests")
@@ -34,20 +36,20 @@ func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
 
 func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
 	for _, isKeyRepeated := range []bool{false, true} {
-		h, saved := newHotRing(t, signPresence)
-		root, flooder, coldKey := h.proofs[1].Config().Contact(0), h.addReader(), saved.Key()
+		h, saved := static.NewHotRing(t, signPresence)
+		root, flooder, coldKey := h.Proofs[1].Config().Contact(0), h.AddReader(), saved.Key()
 		coldKey[len(coldKey)-2]++
 		env.Repeat(flooder, 10*time.Millisecond, func() {
 			if !isKeyRepeated {
 				coldKey[len(coldKey)-1]++
 			}
-			flooder.endpoint.Call(root, &message.AttestRequest{Key: coldKey}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+			flooder.Endpoint.Call(root, &message.AttestRequest{Key: coldKey}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
 		})
 		const readerCount = 20
 		acceptedCount := 0
 		for range readerCount {
 			h.RunFor(time.Second)
-			h.addReader().endpoint.Call(root, &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(reply message.Message, _ error) {
+			h.AddReader().Endpoint.Call(root, &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(reply message.Message, _ error) {
 				if _, isAccepted := reply.(*message.AttestAck); isAccepted {
 					acceptedCount++
 				}
@@ -61,21 +63,21 @@ func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
 // Each address sends one request a second to each member.
 func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
 	const addressCount, readCount = 300, 10
-	c := newCluster(t)
-	members, saved := c.addMembers(4), signPresence(c)
-	large := c.sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
-	proof := c.startGroup("*", 1, members)
-	c.storeRecord(saved, members)
-	c.storeRecord(large, members)
+	c := static.New(t)
+	members, saved := c.AddMembers(4), signPresence(c)
+	large := c.Sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
+	proof := c.StartGroup("*", 1, members)
+	c.StoreRecord(saved, members)
+	c.StoreRecord(large, members)
 	for range addressCount {
-		c.addFlooder(proof, time.Second, &message.Read{Key: large.Key(), NeedsValue: true})
+		c.AddFlooder(proof, time.Second, &message.Read{Key: large.Key(), NeedsValue: true})
 		c.RunFor(time.Second / addressCount)
 	}
 	c.RunFor(5 * time.Second)
 	failureCount := 0
 	for range readCount {
-		if result := c.get(c.addReader(proof), saved.Key()); result.Err != nil {
-			require.ErrorIs(t, result.Err, ErrUnavailable)
+		if result := c.Get(c.AddReader(proof), saved.Key()); result.Err != nil {
+			require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
 			failureCount++
 		}
 	}

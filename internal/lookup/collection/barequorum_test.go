@@ -1,4 +1,4 @@
-package lookup
+package collection_test
 
 import (
 	"fmt"
@@ -7,14 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // addJitteryReader starts a client whose link loses lossShare of the datagrams in each direction, and delays those to it by up to 200 ms.
-func addJitteryReader(c *cluster, members []*testPeer, lossShare float64) *testPeer {
-	reader := c.addReader(c.startGroup("*", 1, members))
+func addJitteryReader(c *static.Cluster, members []*static.Peer, lossShare float64) *static.Peer {
+	reader := c.AddReader(c.StartGroup("*", 1, members))
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
 		delay := virtual.DefaultDelay
 		if packet.To == reader.Address() {
@@ -28,34 +30,34 @@ func addJitteryReader(c *cluster, members []*testPeer, lossShare float64) *testP
 }
 
 // countFailedReads starts two reads a second for duration, and returns how many of them fail.
-func countFailedReads(c *cluster, reader *testPeer, duration time.Duration) (failureCount int) {
+func countFailedReads(c *static.Cluster, reader *static.Peer, duration time.Duration) (failureCount int) {
 	for deadline := c.Now() + duration; c.Now() < deadline; c.RunFor(time.Second / 2) {
-		reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(result GetResult) {
+		reader.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(c.Now())), lookup.GetOptions{}, func(result lookup.GetResult) {
 			if result.Err != nil {
 				failureCount++
 			}
 		})
 	}
-	c.RunFor(DefaultTimeout)
+	c.RunFor(lookup.DefaultTimeout)
 	return failureCount
 }
 
 func TestClientWithALossyLinkReadsFromABareQuorum(t *testing.T) {
 	for _, lossShare := range []float64{0.01, 0.03} {
 		t.Run(fmt.Sprint(lossShare), func(t *testing.T) {
-			c := newCluster(t)
-			members := c.addMembers(64)
+			c := static.New(t)
+			members := c.AddMembers(64)
 			reader := addJitteryReader(c, members, lossShare)
 			require.Zero(t, countFailedReads(c, reader, 10*time.Second))
-			killPeers(members[:21])
+			static.KillPeers(members[:21])
 			require.Zero(t, countFailedReads(c, reader, 2*time.Minute))
 		})
 	}
 }
 
 func TestClientWithAJitteryLinkResumesAtOnceAfterAnOutage(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(16)
+	c := static.New(t)
+	members := c.AddMembers(16)
 	reader := addJitteryReader(c, members, 0)
 	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
 	for outage := range 8 {
@@ -63,25 +65,25 @@ func TestClientWithAJitteryLinkResumesAtOnceAfterAnOutage(t *testing.T) {
 			member.Suspend()
 		}
 		for range 24 {
-			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(GetResult) {})
+			reader.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(c.Now())), lookup.GetOptions{}, func(lookup.GetResult) {})
 			c.RunFor(time.Second / 2)
 		}
 		for _, member := range members[:10] {
 			member.Resume()
 		}
-		saved := c.signValue(fmt.Sprint("presence", outage), 1)
-		c.storeRecord(saved, members)
-		require.Less(t, c.measureLatency(reader, saved), 3*time.Second)
+		saved := c.SignValue(fmt.Sprint("presence", outage), 1)
+		c.StoreRecord(saved, members)
+		require.Less(t, c.MeasureLatency(reader, saved), 3*time.Second)
 		c.RunFor(5 * time.Second)
 	}
 }
 
 // countFailedReadsAfterStalls stalls the running members of a bare quorum eight times for duration.
 func countFailedReadsAfterStalls(t *testing.T, duration time.Duration) (failureCount int) {
-	c := newCluster(t)
-	members := c.addMembers(16)
+	c := static.New(t)
+	members := c.AddMembers(16)
 	reader := addJitteryReader(c, members, 0.03)
-	killPeers(members[:5])
+	static.KillPeers(members[:5])
 	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
 	for range 8 {
 		for _, member := range members[5:] {
@@ -92,7 +94,7 @@ func countFailedReadsAfterStalls(t *testing.T, duration time.Duration) (failureC
 		}
 		// The reads of the stall and the next 4 s may time out behind each other.
 		for range 2*duration/time.Second + 8 {
-			reader.client.Get(record.DeriveKey(c.owner.ID(), fmt.Sprint(c.Now())), GetOptions{}, func(GetResult) {})
+			reader.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(c.Now())), lookup.GetOptions{}, func(lookup.GetResult) {})
 			c.RunFor(time.Second / 2)
 		}
 		failureCount += countFailedReads(c, reader, 30*time.Second)

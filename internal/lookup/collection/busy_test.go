@@ -1,4 +1,4 @@
-package lookup
+package collection_test
 
 import (
 	"testing"
@@ -8,32 +8,33 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestWriteSucceedsAfterItsQueriesAndHedgesWereRefused(t *testing.T) {
-	c := newCluster(t)
-	members := c.addMembers(10)
-	proof, busyUntil := c.startGroup("*", 1, members), c.Now()+time.Second
+	c := static.New(t)
+	members := c.AddMembers(10)
+	proof, busyUntil := c.StartGroup("*", 1, members), c.Now()+time.Second
 	for _, member := range members {
-		member.intercept = func(request *rpc.Request) bool {
+		member.Intercept = func(request *rpc.Request) bool {
 			if c.Now() < busyUntil {
 				request.Reply(&message.Busy{})
 			}
 			return c.Now() < busyUntil
 		}
 	}
-	require.NoError(t, c.write(c.addReader(proof), c.signValue("presence", 1)))
+	require.NoError(t, c.Write(c.AddReader(proof), c.SignValue("presence", 1)))
 }
 
 func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 	const busyCount = 4
-	c := newCluster(t)
-	members := c.addMembers(64)
-	putBehindNAT(members[:44]...)
-	proof := c.startGroup("*", 1, members)
-	refusalCounts, probeCount := map[*testPeer]int{}, 0
+	c := static.New(t)
+	members := c.AddMembers(64)
+	static.PutBehindNAT(members[:44]...)
+	proof := c.StartGroup("*", 1, members)
+	refusalCounts, probeCount := map[*static.Peer]int{}, 0
 	for _, monitor := range members[44:] {
-		monitor.intercept = func(request *rpc.Request) bool {
+		monitor.Intercept = func(request *rpc.Request) bool {
 			write, isWrite := request.Message.(*message.Write)
 			if !isWrite || write.IsForwarded() {
 				return false
@@ -49,7 +50,7 @@ func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 			return isBusy
 		}
 	}
-	require.NoError(t, c.write(c.addReader(proof), c.signValue("presence", 1)))
+	require.NoError(t, c.Write(c.AddReader(proof), c.SignValue("presence", 1)))
 	require.Zero(t, probeCount, "a later round starts with probes")
 	for _, refusalCount := range refusalCounts {
 		require.Equal(t, 1, refusalCount)

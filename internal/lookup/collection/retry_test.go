@@ -1,4 +1,4 @@
-package lookup
+package collection_test
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 // The read keeps the old votes of its first round, which are no quorum, and every later vote is newer.
@@ -13,23 +14,23 @@ func TestRetryFetchesVersionWrittenAfterFirstRound(t *testing.T) {
 	const runningCount = 46
 	for _, oldVoteCount := range []int{9, 20, 30, 39, 42} {
 		t.Run(fmt.Sprint(oldVoteCount, " old votes"), func(t *testing.T) {
-			c := newCluster(t)
-			members := c.addMembers(64)
-			reader := c.addReader(c.startGroup("*", 1, members))
-			older, newer := c.signValue("name", 1), c.signValue("name", 2)
-			c.storeRecord(older, members)
-			killPeers(members[runningCount:])
+			c := static.New(t)
+			members := c.AddMembers(64)
+			reader := c.AddReader(c.StartGroup("*", 1, members))
+			older, newer := c.SignValue("name", 1), c.SignValue("name", 2)
+			c.StoreRecord(older, members)
+			static.KillPeers(members[runningCount:])
 			late := members[oldVoteCount:runningCount]
 			for _, p := range late {
-				p.intercept = func(*rpc.Request) bool { return true }
+				p.Intercept = func(*rpc.Request) bool { return true }
 			}
 			reader.After(2*time.Second, func() {
-				c.storeRecord(newer, members[:runningCount])
+				c.StoreRecord(newer, members[:runningCount])
 				for _, p := range late {
-					p.intercept = nil
+					p.Intercept = nil
 				}
 			})
-			c.requireRecord(reader, newer)
+			c.RequireRecord(reader, newer)
 		})
 	}
 }

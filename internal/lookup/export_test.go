@@ -1,0 +1,59 @@
+package lookup
+
+import (
+	"pollen.example/pollen/internal/aggregation"
+	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup/writequeue"
+	"pollen.example/pollen/internal/record"
+)
+
+// The fixture imports this package, so its tests are external. This file gives them the internals that they inspect.
+
+const (
+	MaxBallotStep         = maxBallotStep
+	MinContendedStep      = minContendedStep
+	ClockWaitMargin       = clockWaitMargin
+	ClockShift            = clockShift
+	CachedRecordOverhead  = cachedRecordOverhead
+	MaxCachedBlobs        = maxCachedBlobs
+	MaxConfirmedBytes     = maxConfirmedBytes
+	MaxRunningTimeQueries = maxRunningTimeQueries
+	WorkSliceDelay        = workSliceDelay
+	WorkSliceSize         = workSliceSize
+	LateVoteTimeout       = lateVoteTimeout
+	MaxClockError         = maxClockError
+	MaxClockSequence      = maxClockSequence
+	MaxOwnSequences       = maxOwnSequences
+	MaxSequenceLead       = maxSequenceLead
+)
+
+var (
+	ComputeMaxVoteAge = computeMaxVoteAge
+	GetVersion        = getVersion
+	ConvertToSequence = convertToSequence
+	DeriveBallotName  = deriveBallotName
+)
+
+func (c *Client) Remember(r *record.Record, isConfirmed bool) {
+	c.cache.remember(observation{GetResult: GetResult{Record: r}, isConfirmed: isConfirmed})
+}
+
+func (c *Client) ClearCache()                                   { c.cache = newVersionCache() }
+func (c *Client) CountConfirmed() int                           { return c.cache.confirmed.Len() }
+func (c *Client) CountLatestReads() int                         { return len(c.latestReads) }
+func (c *Client) CountReads() int                               { return c.collector.CountReads() }
+func (c *Client) CountWrites() int                              { return c.writes.Count() }
+func (c *Client) CountReservations() int                        { return c.reservations.Len() }
+func (c *Client) GetRanker() *fanout.Ranker                     { return c.ranker }
+func (c *Client) GetHotRead(key keyspace.Key) *aggregation.Read { return c.latestReads[key].hot }
+func (c *Client) SetResidueSalt(salt uint64)                    { c.residueSalt = salt }
+func (c *Client) SetWriteQueue(queue *writequeue.Queue)         { c.writes = queue }
+
+func (c *Client) CountOperations() int {
+	return c.CountReads() + c.CountWrites() + len(c.puts) + c.watches.Count()
+}
+
+func (c *Client) HasTimeQueries() bool {
+	return len(c.expiryTimeQueries.waiters)+len(c.expiryTimeQueries.running) > 0
+}

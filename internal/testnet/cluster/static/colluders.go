@@ -1,0 +1,107 @@
+package static
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+// Corrupt makes members the fastest peers, and has them answer every query with the result of
+// lie. They forward nothing.
+func Corrupt(members []*Peer, lie func(message.Query) (message.Vote, *record.Record)) {
+	for _, p := range members {
+		p.Delay = time.Millisecond
+		p.Intercept = func(request *rpc.Request) bool {
+			query, isQuery := request.Message.(message.Query)
+			if !isQuery {
+				return false
+			}
+			vote, attachment := lie(query)
+			voteReply := message.VoteReply{Vote: vote}
+			if header := query.Header(); header.IsForwarded() {
+				voteKey, _ := p.Endpoint.DeriveVoteKey(header.Client)
+				voteReply.MAC = new(vote.ComputeMAC(voteKey, p.Endpoint.Self(), header.Nonce, query.Digest()))
+			}
+			request.Reply(message.PackVoteReply(voteReply, attachment))
+			return true
+		}
+	}
+}
+
+// WithholdBatches makes p vote correctly, and return no votes of other members.
+func WithholdBatches(p *Peer) {
+	p.Intercept = func(request *rpc.Request) bool {
+		if query, isQuery := request.Message.(message.Query); isQuery && query.Header().Forward != 0 {
+			header := query.Header()
+			header.Forward = 0
+			if read, isRead := query.(*message.Read); isRead {
+				read.QueryHeader = header
+			} else {
+				request.Message = query.CopyWithHeader(header)
+			}
+		}
+		return false
+	}
+}
+
+// ClaimRecord returns the lie that r, which may be nil, is the stored record.
+func ClaimRecord(r *record.Record) func(message.Query) (message.Vote, *record.Record) {
+	return func(query message.Query) (message.Vote, *record.Record) {
+		vote := message.Vote{Status: message.VoteVersion, Ref: query.Header().Ref}
+		if r != nil {
+			vote.Version, vote.Expired = r.Version(), r.Pruned
+		}
+		return vote, r
+	}
+}
+
+// PickColluders returns 21 of 64 members, half of the monitors among them, and the others.
+func PickColluders(members []*Peer) (colluders, honest []*Peer) {
+	return slices.Concat(members[:10], members[53:]), members[10:53]
+}
+
+// ServeRoute makes peers answer every RouteRequest with proof.
+func ServeRoute(peers []*Peer, proof *ring.Proof) {
+	for _, p := range peers {
+		previous := p.Intercept
+		p.Intercept = func(request *rpc.Request) bool {
+			if m, isRouteRequest := request.Message.(*message.RouteRequest); isRouteRequest {
+				request.Reply(m.BuildReply(proof))
+				return true
+			}
+			return previous != nil && previous(request)
+		}
+	}
+}
+
+// ServeReferral makes peers the fastest, and answer every ReferralRequest with the result of buildReferral.
+func ServeReferral(peers []*Peer, buildReferral func(target keyspace.Prefix) *message.Referral) {
+	for _, p := range peers {
+		previous := p.Intercept
+		p.Delay = time.Millisecond
+		p.Intercept = func(request *rpc.Request) bool {
+			if m, isRequest := request.Message.(*message.ReferralRequest); isRequest {
+				request.Reply(buildReferral(m.Target))
+				return true
+			}
+			return previous != nil && previous(request)
+		}
+	}
+}
+
+// AddFlooder makes a new client send query to each monitor of proof in every interval.
+func (c *Cluster) AddFlooder(proof *ring.Proof, interval time.Duration, query message.Query) {
+	flooder := c.AddReader()
+	flooder.Endpoint.SetUploadLimit(10_000_000)
+	env.Repeat(flooder, interval, func() {
+		for slot := range proof.Config().Monitors().All() {
+			flooder.Endpoint.Call(proof.Config().Contact(slot), query, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}, func(message.Message, error) {})
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package static
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/replica"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/transport"
+)
+
+// Peer is a member or a client. It implements replica.Authority.
+type Peer struct {
+	*virtual.Host
+	Endpoint *transport.Endpoint
+	Mux      *rpc.Mux
+	Router   *routing.Router
+	Client   *lookup.Client
+	Store    *store.Store
+	Disk     *store.MemoryDisk
+	Voter    *replica.Replica
+
+	Memberships []replica.Membership
+	Configs     []*ring.Config
+	// Intercept, if set, sees each request first, and returns true to consume it.
+	Intercept func(*rpc.Request) bool
+	// Delay is this peer's share of the one-way delay.
+	Delay time.Duration
+	// NATMappings is nil for a reachable peer.
+	NATMappings map[netip.AddrPort]bool
+}
+
+// handleRequest lets Intercept see each read of a batch by itself.
+func (p *Peer) handleRequest(request *rpc.Request) {
+	if batch, isBatch := request.Message.(*message.ReadBatch); isBatch && p.Intercept != nil {
+		replica.SplitBatch(request, batch, func(single *rpc.Request, _ *message.Read) { p.handleRequest(single) })
+	} else if p.Intercept == nil || !p.Intercept(request) {
+		p.Mux.Dispatch(request)
+	}
+}
+
+// SelectMembership implements replica.Authority.
+func (p *Peer) SelectMembership(key keyspace.Key, preferred ring.Ref) (best replica.Membership, found bool) {
+	for _, membership := range p.Memberships {
+		switch {
+		case !membership.Config.Prefix.Contains(key):
+		case membership.Config.Ref == preferred:
+			return membership, true
+		case !found || membership.Config.Compare(best.Config.Ref) > 0:
+			best, found = membership, true
+		}
+	}
+	return best, found
+}
+
+// FindConfig implements replica.Authority.
+func (p *Peer) FindConfig(ref ring.Ref) *ring.Config {
+	if index := slices.IndexFunc(p.Configs, func(config *ring.Config) bool { return config.Ref == ref }); index >= 0 {
+		return p.Configs[index]
+	}
+	return nil
+}
+
+// PutBehindNAT makes peers receive only from addresses to which they have sent.
+func PutBehindNAT(peers ...*Peer) {
+	for _, p := range peers {
+		p.NATMappings = map[netip.AddrPort]bool{}
+	}
+}
+
+// KillPeers stops peers permanently.
+func KillPeers(peers []*Peer) {
+	for _, p := range peers {
+		p.Kill()
+	}
+}
+
+// CountHolders returns how many of members store the version of r.
+func CountHolders(members []*Peer, r *record.Record) (count int) {
+	for _, p := range members {
+		if entry, _ := p.Store.Lookup(r.Key()); entry.Version == r.Version() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountSent returns how many datagrams peers have sent for the message type with name.
+func CountSent(peers []*Peer, name string) (datagramCount uint64) {
+	for _, p := range peers {
+		datagramCount += p.Endpoint.Stats().Sent[name].Datagrams
+	}
+	return datagramCount
+}
+
+// CountDatagrams returns how many datagrams all peers have sent, except heartbeats.
+func CountDatagrams(c *Cluster) (count uint64) {
+	for _, p := range c.Peers {
+		stats := p.Endpoint.Stats()
+		count += stats.TotalSent().Datagrams - stats.Sent["heartbeat"].Datagrams
+	}
+	return count
+}
