@@ -1,0 +1,82 @@
+// Package lifecycle decides, from what has happened to a membership, which votes the member may give. It is pure: it
+// has no clock, no I/O and no reference to a configuration.
+package lifecycle
+
+// State is the set of the events that have happened to a membership. It only grows within one process, and the order
+// of the events does not matter, so a member that is late needs no special case.
+type State uint16
+
+// The events. Each is also the State that holds only itself.
+const (
+	// Joined means that no earlier process of the peer can have voted in the configuration.
+	Joined State = 1 << iota
+	// TookOver means that the store has once held every write of the predecessors. It is durable.
+	TookOver
+	// CaughtUp means that this process knows its store to hold every saved write, and so not to be from an old disk.
+	CaughtUp
+	// Activated means that the predecessors have retired.
+	Activated
+	// Frozen means that a successor is decided. It is durable.
+	Frozen
+	// Promised means that the member has given the configuration up for a recovery. It is durable.
+	Promised
+	// Retired means that the member signs its retirement. It is durable.
+	Retired
+	// Replaced means that the successors are active, with or without that retirement.
+	Replaced
+	// Sealed means that a reset has invalidated the configuration.
+	Sealed
+	// Dropped means that the peer has forgotten the membership.
+	Dropped
+)
+
+// Add records events.
+func (s *State) Add(events State) { *s |= events }
+
+// Has reports whether any of events has happened.
+func (s State) Has(events State) bool { return s&events != 0 }
+
+// Stage summarizes a State. No event lowers it.
+type Stage uint8
+
+// The stages.
+const (
+	// StageCatchingUp gives partial votes at most.
+	StageCatchingUp Stage = iota
+	// StageReady answers reads, and waits for the predecessors to retire.
+	StageReady
+	// StageActive also acknowledges writes and votes on a successor.
+	StageActive
+	// StageFrozen answers reads once it has caught up.
+	StageFrozen
+	// StagePromised is only a source for its recovery.
+	StagePromised
+	// StageRetired is only a source for its successors.
+	StageRetired
+	// StageSealed is only a source for an export.
+	StageSealed
+)
+
+// GetStage returns the stage of s.
+func (s State) GetStage() Stage {
+	switch {
+	case s.Has(Sealed):
+		return StageSealed
+	case s.Has(Retired | Replaced | Dropped):
+		return StageRetired
+	case s.Has(Promised):
+		return StagePromised
+	case s.Has(Frozen):
+		return StageFrozen
+	case !s.Has(CaughtUp):
+		return StageCatchingUp
+	case s.Has(Activated):
+		return StageActive
+	default:
+		return StageReady
+	}
+}
+
+func (s Stage) String() string {
+	return [...]string{"catching_up", "ready", "active", "frozen", "promised", "retired", "sealed"}[s]
+}
