@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
 )
 
 // interfaceListLifetime is how long a list of the local addresses is reused.
 const interfaceListLifetime = 5 * time.Second
-
-// sharedAddressSpace holds the addresses behind carrier-grade NAT (RFC 6598).
-var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
 // interfaceList caches the addresses of the host's network interfaces. It belongs to the event loop.
 type interfaceList struct {
@@ -51,15 +49,13 @@ func (l *interfaceList) needsMapping(destination netip.Addr) bool {
 // getIPv6Address returns a public IPv6 address at which socketAddress receives, or zero.
 func (l *interfaceList) getIPv6Address(socketAddress netip.AddrPort) netip.AddrPort {
 	for _, address := range l.listAddresses() {
-		if socketAddress.Addr().IsUnspecified() && address.Is6() && isPublic(address) {
+		if socketAddress.Addr().IsUnspecified() && address.Is6() && ring.IsPublicAddress(address) {
 			return netip.AddrPortFrom(address, socketAddress.Port())
 		}
 	}
 	return netip.AddrPort{}
 }
 
-func isPublic(address netip.Addr) bool {
-	return address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddressSpace.Contains(address)
+func isPublicIPv4(address netip.Addr) bool {
+	return address.Unmap().Is4() && ring.IsPublicAddress(address.Unmap())
 }
-
-func isPublicIPv4(address netip.Addr) bool { return address.Unmap().Is4() && isPublic(address.Unmap()) }

@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/portmap"
+	"pollen.example/pollen/internal/ring"
 )
 
 // maintainPortMapping keeps the port forwarded until ctx ends.
@@ -23,5 +24,5 @@ func (d *Daemon) maintainPortMapping(ctx context.Context) {
 // isMappingUseful is false in every local network, so that none of them contacts a real router.
 // bound is zero if the caller supplied the socket.
 func isMappingUseful(bound, supervisor netip.AddrPort) bool {
-	return isPublic(supervisor.Addr()) && bound.IsValid() && !bound.Addr().IsLoopback()
+	return ring.IsPublicAddress(supervisor.Addr()) && bound.IsValid() && !bound.Addr().IsLoopback()
 }

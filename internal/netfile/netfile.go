@@ -26,6 +26,7 @@ type File struct {
 	GroupSize    int        `toml:"group_size" comment:"Genesis parameters. They must be the same in every copy."`
 	GenesisPeers int        `toml:"genesis_peers"`
 	GenesisDepth int        `toml:"genesis_depth"`
+	MinGroupSize *int       `toml:"min_group_size,omitempty"`
 	Bootstrap    []string   `toml:"bootstrap,multiline" comment:"Peers that a new client asks first, as \"host:port\" or \"id@host:port\"."`
 	Supervisor   Supervisor `toml:"supervisor"`
 	Timing       Timing     `toml:"timing"`
@@ -76,6 +77,9 @@ func Describe(network *ring.Network) *File {
 		GroupSize: network.GroupSize, GenesisPeers: network.GenesisPeers, GenesisDepth: int(network.GenesisDepth),
 		Supervisor: Supervisor{Address: network.Supervisor.Address.String(), Key: network.Supervisor.ID.String()},
 		Timing:     describeTiming(network.Timing),
+	}
+	if network.MinGroupSize != 0 {
+		file.MinGroupSize = new(network.MinGroupSize)
 	}
 	for _, key := range network.PreviousSupervisorKeys {
 		file.Supervisor.PreviousKeys = append(file.Supervisor.PreviousKeys, key.String())
@@ -136,6 +140,10 @@ func (f *File) convert() (*ring.Network, Endpoints, error) {
 	network := &ring.Network{
 		ID: parseField(&v, "id", f.ID, parseNetworkID), Timing: f.Timing.convert(&v),
 		GroupSize: f.GroupSize, GenesisPeers: f.GenesisPeers, GenesisDepth: uint8(f.GenesisDepth),
+	}
+	if f.MinGroupSize != nil {
+		network.MinGroupSize = *f.MinGroupSize
+		v.checkRange("min_group_size", network.MinGroupSize, 1, f.GroupSize)
 	}
 	for _, key := range f.Supervisor.PreviousKeys {
 		network.PreviousSupervisorKeys = append(network.PreviousSupervisorKeys, parseField(&v, "supervisor.previous_keys", key, identity.ParseID))

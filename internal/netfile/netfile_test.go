@@ -43,7 +43,8 @@ func TestResolveKeepsIDsAndAppliesDefaults(t *testing.T) {
 	require.Equal(t, "1m0s", network.Timing.Lease.String())
 
 	path := filepath.Join(t.TempDir(), "network.toml")
-	network.PreviousSupervisorKeys = []identity.ID{{1}}
+	require.Zero(t, network.MinGroupSize)
+	network.PreviousSupervisorKeys, network.MinGroupSize = []identity.ID{{1}}, 40
 	require.NoError(t, netfile.Save(path, network))
 	saved, err := netfile.Read(path)
 	require.NoError(t, err)
@@ -71,6 +72,8 @@ func TestParseNamesTheMistake(t *testing.T) {
 		{"version = 1", "version = 3\nnew_key = 1", "version is 3, but this program reads version 2"},
 		{"version = 1", "", "expected version = 1"},
 		{"= 64", "= 65", "group_size is 65, expected 1 to 64"},
+		{"= 64", "= 7\nmin_group_size = 8", "min_group_size is 8, expected 1 to 7"},
+		{"= 64", "= 64\nmin_group_size = 0", "min_group_size is 0, expected 1 to 64"},
 		{"= 64", `= "64"`, `line 3 (group_size = "64")`},
 		{`"1m"`, `"60"`, `timing.lease: "60" is not a duration`},
 		{`"0101`, `"`, "id: "},

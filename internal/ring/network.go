@@ -44,6 +44,9 @@ type Network struct {
 	OnOutdated func()
 	// GroupSize is the number of slots in a full group, at most MaxGroupSize.
 	GroupSize int
+	// MinGroupSize is the size below which no group shrinks once it has reached it. Zero selects GroupSize
+	// if the supervisor or a bootstrap peer has a public address, and otherwise 1.
+	MinGroupSize int
 	// GenesisPeers is the number of registered peers at which the supervisor creates the ring.
 	GenesisPeers int
 	// GenesisDepth is the prefix length of the first groups.
