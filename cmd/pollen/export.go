@@ -36,11 +36,11 @@ type exportCommand struct {
 	Range       []keyspace.Prefix `env:"-" default:"*" placeholder:"PREFIX" help:"The ranges to export, such as 01* (default: the whole ring)."`
 }
 
+// Validate is a kong hook.
+func (c *exportCommand) Validate() error { return checkDepths(c.Range) }
+
 func (c *exportCommand) Run(ctx context.Context) error {
 	network, err := c.loadNetwork()
-	if err == nil {
-		err = checkDepths(c.Range)
-	}
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func getParameters(network *pollen.Network) *ring.Network {
 func checkDepths(prefixes []keyspace.Prefix) error {
 	for _, prefix := range prefixes {
 		if prefix.Length > ring.MaxDepth {
-			return newUsageError(fmt.Errorf("prefix %s has %d bits, limit is %d", prefix, prefix.Length, ring.MaxDepth))
+			return fmt.Errorf("prefix %s has %d bits, limit is %d", prefix, prefix.Length, ring.MaxDepth)
 		}
 	}
 	return nil
@@ -138,7 +138,7 @@ func (c *exportCommand) printReport(ranges []archive.Range) error {
 			state = "incomplete"
 			incompleteCount++
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", r.Prefix, formatMemberCount(r), r.RecordCount, state))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", r.Prefix, formatMemberCount(r.MemberCount, r.GroupSize), r.RecordCount, state))
 	}
 	summary := fmt.Sprintf("Wrote %d entries (%.1f MB) to %s.\n", recordCount, float64(byteCount)/1e6, c.File)
 	text := formatReport(summary, "PREFIX\tMEMBERS\tENTRIES\tSTATE", rows)
@@ -150,9 +150,9 @@ func (c *exportCommand) printReport(ranges []archive.Range) error {
 	return &commandError{err, exitUnavailable, "keep the archive until an export with more members has succeeded"}
 }
 
-func formatMemberCount(r archive.Range) string {
-	if r.GroupSize == 0 {
+func formatMemberCount(memberCount, groupSize uint8) string {
+	if groupSize == 0 {
 		return "no group"
 	}
-	return fmt.Sprintf("%d of %d", r.MemberCount, r.GroupSize)
+	return fmt.Sprintf("%d of %d", memberCount, groupSize)
 }

@@ -43,6 +43,7 @@ type commandLine struct {
 	Set        setCommand        `cmd:"" group:"Daemons" help:"Change the role or the upload limit of a running peer, until it stops."`
 
 	Network networkCommand `cmd:"" group:"Operators" help:"Create a network or replace its supervisor key."`
+	Export  exportCommand  `cmd:"" group:"Operators" help:"Write the records of a running network, or of stopped peers, to an archive."`
 	Ring    ringCommand    `cmd:"" group:"Operators" help:"Inspect and repair the ring through the running supervisor."`
 
 	Completion completionCommand `cmd:"" help:"Print a completion script for a shell."`

@@ -14,15 +14,16 @@ const progressLineInterval = 250 * time.Millisecond
 
 // progressLine shows a text and the elapsed time in the last line of standard error, if that is a terminal.
 type progressLine struct {
+	isShown bool
 	text    atomic.Value
 	stopped chan struct{}
 	drawing sync.WaitGroup
 }
 
 func startProgressLine(text string) *progressLine {
-	p := &progressLine{stopped: make(chan struct{})}
+	p := &progressLine{isShown: term.IsTerminal(int(os.Stderr.Fd())), stopped: make(chan struct{})}
 	p.setText(text)
-	if term.IsTerminal(int(os.Stderr.Fd())) {
+	if p.isShown {
 		p.drawing.Go(p.drawUntilStopped)
 	}
 	return p
