@@ -8,7 +8,7 @@ import (
 )
 
 // An anchor is a genuine configuration that is not in the table: the parent of a split until both halves
-// are known, or a reopening that may have been sent. Like the table, it lets the supervisor recognize
+// are known, or one that a reset has invalidated until its range is open. Like the table, it lets the supervisor recognize
 // successors whose proofs have the signature of a revoked key.
 
 // addAnchor saves config as the anchor of its prefix.
@@ -28,10 +28,11 @@ func (s *Supervisor) removeAnchors(condition func(*ring.Config) bool) {
 	})
 }
 
-// isCovered reports whether the table has config or a newer configuration for every key of its range.
-func (t table) isCovered(config *ring.Config) bool {
-	overlapping, _ := t.findOverlapping(config.Prefix)
-	return !slices.ContainsFunc(overlapping, func(g *group) bool { return g.ref.Compare(config.Ref) < 0 }) && len(t.listGaps(config.Prefix)) == 0
+// isCovered reports whether the table has ref or a newer configuration, which is not loading, for every key of its range.
+func (t table) isCovered(ref ring.Ref) bool {
+	overlapping, _ := t.findOverlapping(ref.Prefix)
+	isBehind := func(g *group) bool { return g.ref.Compare(ref) < 0 || g.config().IsLoading() }
+	return !slices.ContainsFunc(overlapping, isBehind) && len(t.listGaps(ref.Prefix)) == 0
 }
 
 // listKnownConfigs returns the configurations of the table and the anchors that share a key with prefix.

@@ -28,6 +28,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/netupdate"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
@@ -101,6 +102,8 @@ type Supervisor struct {
 	// reopenings holds the ranges for which Reopen runs.
 	reopenings map[keyspace.Prefix]bool
 	dismissals ratelimit.Bucket
+	// sampledResets holds the ranges for which sampleFirstConfig runs.
+	sampledResets map[keyspace.Prefix]bool
 	// confirming holds, by sender, the configurations for which confirmByMembers runs.
 	confirming map[identity.ID]ring.Hash
 	genesis    genesis
@@ -134,11 +137,14 @@ func New(options Options) (*Supervisor, error) {
 	if options.Key.ID() != network.Supervisor.ID {
 		return nil, fmt.Errorf("supervisor key is %s, but the network file names %s", options.Key.ID(), network.Supervisor.ID)
 	}
+	if err := netupdate.LoadResets(options.Store, network, e.Logger()); err != nil {
+		return nil, err
+	}
 	s := &Supervisor{
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
 		offload: options.Offload, verifying: map[netip.AddrPort]bool{},
-		reopenings: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
+		reopenings: map[keyspace.Prefix]bool{}, sampledResets: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
 	}
 	if s.offload == nil {
 		s.offload = env.RunInline
@@ -156,6 +162,7 @@ func New(options Options) (*Supervisor, error) {
 	if err := s.restore(); err != nil {
 		return nil, err
 	}
+	s.applyResets()
 	nat.ServeDialBacks(e, s.Transport, mux)
 	if options.OnNetworkUpdate != nil {
 		s.spreadNetworkUpdates(mux, options.OnNetworkUpdate)
@@ -170,6 +177,7 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleAnnouncement)
 	rpc.Handle(mux, s.handleOrderRequest)
 	rpc.Handle(mux, s.handleAddressRequest)
+	rpc.Handle(mux, s.handleResetRequest)
 	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
 	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)

@@ -82,6 +82,8 @@ func diagnoseGroup(p, previous *healthProbe) Diagnosis {
 	switch {
 	case p.hasUnknownSuccessor():
 		return Diagnosis{HealthUnknown, "The members are in a configuration that the supervisor has not learned.", "Wait for the next probe."}
+	case config.IsLoading():
+		return diagnoseLoading(p)
 	case p.answerCount < config.Quorum():
 		return Diagnosis{HealthUnavailable, describeCount(p.answerCount, "answer"), suggestRepair(p)}
 	case p.readerCount < config.Quorum() && p.hasReadQuorum():

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -34,22 +35,34 @@ func (s *Supervisor) learn(proof *ring.Proof) {
 
 // isLearnable reports whether config is new. A yield is a decision of the upper half, but never a configuration that serves.
 func (s *Supervisor) isLearnable(config *ring.Config) bool {
-	return config.Origin != ring.OriginMergeRelease && s.groups.isNew(config.Ref)
+	return config.Origin != ring.OriginMergeRelease && s.isMissing(config.Ref)
+}
+
+// isMissing reports whether ref is the newest configuration of its range, or the newest one that a reset has invalidated.
+func (s *Supervisor) isMissing(ref ring.Ref) bool {
+	if s.network.Resets.IsReplaced(ref) {
+		return s.lacksSealed(ref)
+	}
+	return s.groups.isNew(ref)
 }
 
 func (s *Supervisor) learnConfig(config *ring.Config) {
 	if !s.isLearnable(config) {
 		return
 	}
+	if s.network.Resets.IsReplaced(config.Ref) {
+		s.learnSealed(config)
+		return
+	}
 	s.forbidGenesis()
 	g, displaced := s.adopt(config)
-	if config.Origin == ring.OriginSplit && s.groups.isNew(config.OtherHalf().Ref) {
+	if config.Origin == ring.OriginSplit && s.groups.isNew(config.OtherHalf().Ref) && !s.network.Resets.IsReplaced(config.OtherHalf().Ref) {
 		sibling, _ := s.adopt(config.OtherHalf())
 		sibling.inheritLoad(displaced)
 	}
 	g.inheritLoad(displaced)
-	if config.Origin == ring.OriginReopening {
-		// The supervisor may have stopped before it had told all members.
+	if config.Origin == ring.OriginReset {
+		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
 		s.syncGroup(g, func() {
 			if g.config() == config {
 				s.deliverToAll(g)
@@ -72,7 +85,7 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
 		s.addAnchor(old.config())
 	}
-	s.removeAnchors(s.groups.isCovered)
+	s.removeAnchors(func(anchor *ring.Config) bool { return s.groups.isCovered(anchor.Ref) })
 	s.counters.Countersignatures++
 	s.syncGroup(g, func() { s.publishProof(g, proof) })
 	return g, displaced
@@ -86,7 +99,8 @@ func (s *Supervisor) learnFromPeer(request *rpc.Request, proof *ring.Proof) {
 // verifyAndLearn learns proof, unless it is invalid, has nothing new or the supervisor is overloaded. It then runs onDone.
 func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, proof *ring.Proof, onDone func()) {
 	config, sender := proof.Config(), request.Address
-	if !s.isLearnable(config) || s.verifying[sender] || s.isPenalized(sender) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
+	isUnknownReset := errors.Is(s.network.CheckValidity(config.Ref), ring.ErrUnknownReset)
+	if isUnknownReset || !s.isLearnable(config) || s.verifying[sender] || s.isPenalized(sender) || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		onDone()
 		return
 	}
@@ -95,7 +109,7 @@ func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, p
 	var err error
 	var certified *ring.Config
 	verify := func() {
-		if err = cmp.Or(trimmed, proof).Verify(&network); err != nil && trimmed != nil {
+		if err = cmp.Or(trimmed, proof).VerifySignatures(&network); err != nil && trimmed != nil {
 			certified = trimmed.FindLastCertified(&network)
 		}
 	}

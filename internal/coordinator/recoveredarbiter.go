@@ -18,7 +18,7 @@ type reservedOrder struct {
 	request  ring.RecoveryRequest
 	isStrict bool
 	// generation is that of the arbiter's latest configuration that has reserved it.
-	generation uint32
+	generation uint64
 }
 
 // Code implements wire.Value.

@@ -19,7 +19,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if puzzleRequest.NeedsSeedPeers {
 		reply.SeedPeers = s.registry.SampleSeedPeers(message.MaxSeedPeers, s.env.Random(), s.env.Now())
 	}
-	if index := slices.IndexFunc(puzzleRequest.Known, s.groups.isNew); index >= 0 {
+	if index := slices.IndexFunc(puzzleRequest.Known, s.isMissing); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
 	reply.MayBeReplaced = s.mayBeReplaced(puzzleRequest.Known)

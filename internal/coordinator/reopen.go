@@ -278,7 +278,7 @@ func (r *reopening) draftReopening(drawn sample) error {
 		return fmt.Errorf("era is %d, limit is %d", era-1, maxEra)
 	}
 	r.draft = r.draftConfig(lost.Prefix, drawn.entries)
-	r.draft.Origin, r.draft.Era = ring.OriginReopening, era
+	r.draft.Origin, r.draft.Era = ring.OriginReset, era
 	r.draft.Generation, r.draft.Epoch = generation, lost.Epoch+1
 	r.draft.SplitEpochs, r.draft.Order = lost.SplitEpochs, lost.Order
 	return nil
@@ -287,7 +287,7 @@ func (r *reopening) draftReopening(drawn sample) error {
 // chooseGenerationAndEra outranks the known configurations of the range. A restored supervisor can lack earlier
 // reopenings, so the generation is at least the clock in seconds. Eras are scarce, and follow the clock only
 // if the supervisor has not seen the range serve, or a restore may have undone one. A clock that is far ahead leaves half of both unused.
-func (r *reopening) chooseGenerationAndEra() (generation uint32, era uint16) {
+func (r *reopening) chooseGenerationAndEra() (generation uint64, era uint16) {
 	for _, known := range append(r.listKnownConfigs(r.prefix), r.lost) {
 		generation, era = max(generation, known.ReservedGeneration()), max(era, known.Era)
 	}

@@ -153,7 +153,7 @@ func (s *Supervisor) restoreGroup(name string) error {
 	g, _ := s.storeProof(ring.Countersign(s.key, config))
 	g.isRestored = true
 	s.publishProof(g, g.proof)
-	if len(config.Predecessors) == 0 {
+	if len(config.Predecessors) == 0 && !s.network.Resets.IsReplaced(config.Ref) {
 		s.deliverToAll(g)
 	}
 	return nil

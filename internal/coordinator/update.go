@@ -10,8 +10,13 @@ import (
 // reach a supervisor with a new key or address. It also learns the updates that a restored file lacks.
 func (s *Supervisor) spreadNetworkUpdates(mux *rpc.Mux, onUpdate func()) {
 	updates := netupdate.New(s.env, s.Transport, mux, s.network, netupdate.Options{
-		SampleContacts: s.router.SampleContacts, Store: s.store, OnUpdate: onUpdate,
+		SampleContacts: s.router.SampleContacts, Store: s.store,
+		OnUpdate: func() {
+			s.applyResets()
+			onUpdate()
+		},
 	})
+	s.Transport.SetResetCounter(updates)
 	offer := func() {
 		updates.CheckRandomPeers()
 		// All known members may be gone.

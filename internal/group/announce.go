@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -75,6 +76,10 @@ func (m *membership) announce() {
 }
 
 func (g *Manager) handleAssignment(request *rpc.Request, assignment *message.Assignment) {
+	if errors.Is(g.network.CheckValidity(assignment.Proof.Config().Ref), ring.ErrUnknownReset) {
+		// The supervisor repeats it, and the peer fetches the reset meanwhile.
+		return
+	}
 	g.acceptCountersigned(assignment.Proof)
 	if request.From != g.network.Supervisor.ID || !g.deferList(assignment.List) {
 		g.acceptList(assignment.List)

@@ -52,7 +52,7 @@ func TestFormat1Config(t *testing.T) {
 	decodeVector(t, "proof/countersigned", &proof)
 	expected := &ring.Config{
 		Ref:       ring.Ref{Prefix: keyspace.Prefix{Bits: 5 << 61, Length: 3}, Generation: 2, Epoch: 300},
-		NetworkID: vectorNetwork.ID, Origin: ring.OriginReopening, Era: 4, Predecessors: []ring.Hash{{8}, {9}},
+		NetworkID: vectorNetwork.ID, Origin: ring.OriginReset, Era: 4, Predecessors: []ring.Hash{{8}, {9}},
 		ListNumber: 1800000000000, ReserveCursor: 10, ReplacementCount: 11, RotationCursor: 1, MergePrepared: true,
 		SplitEpochs: []uint64{12, 13},
 		Order:       &ring.Order{Successor: ring.Ref{Generation: 14, Epoch: 15}, SuccessorHash: ring.Hash{16}, Newest: ring.Ref{Epoch: 17}, Strict: true},
@@ -68,7 +68,7 @@ func TestFormat1Config(t *testing.T) {
 
 func TestFormat1Proofs(t *testing.T) {
 	for name, origin := range map[string]ring.Origin{
-		"countersigned": ring.OriginReopening, "precommit": ring.OriginChange, "ready": ring.OriginChange,
+		"countersigned": ring.OriginReset, "precommit": ring.OriginChange, "ready": ring.OriginChange,
 		"split": ring.OriginSplit, "merge_release": ring.OriginMergeRelease, "merge": ring.OriginMerge,
 		"arbiter_recovery": ring.OriginRecovery, "operator_recovery": ring.OriginRecovery,
 	} {
@@ -95,7 +95,7 @@ func TestFormat1Membership(t *testing.T) {
 	require.Equal(t, nextHash, saved.agreement.Lock.Config.Hash())
 	require.NoError(t, saved.agreement.Lock.Prevotes.Verify(own, ring.ClaimPrevote, nextHash, own.Quorum()))
 
-	require.Equal(t, []uint32{1, 2}, []uint32{saved.promised.Config.Generation, saved.ordered.Config.Generation})
+	require.Equal(t, []uint64{1, 2}, []uint64{saved.promised.Config.Generation, saved.ordered.Config.Generation})
 	require.NoError(t, saved.promised.Order.Verify(vectorNetwork, saved.promised.Config))
 	require.NoError(t, saved.ordered.Order.Verify(vectorNetwork, saved.ordered.Config))
 	require.Len(t, saved.recoveryPlans, 2)

@@ -109,9 +109,9 @@ func (m *membership) updateCheckpointOffer() {
 
 // mayDiscardUnsavedRecord reports whether the store does not hold key on behalf of a later configuration,
 // in which a record that this one never saved may have been saved. After a restart, the member
-// no longer knows its joint acknowledgements.
+// no longer knows its joint acknowledgements. The key of a sealed membership may await its export.
 func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
-	return m.joint != nil && !m.joint.Keys[key] && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
+	return m.joint != nil && !m.joint.Keys[key] && !m.manager.isSealedKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
 		return other.config.Supersedes(m.config.Ref) && (other.ready || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
 }

@@ -33,7 +33,7 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 func (g *Manager) handleHealthRequest(request *rpc.Request, healthRequest *message.HealthRequest) {
 	m := g.findMembership(healthRequest.Tag)
 	request.Reply(&message.HealthReply{
-		IsServing:     m != nil && m.isOpen() && !m.stalled && !m.hasManySuspects(),
+		IsServing:     m != nil && m.isOpen() && !m.config.IsLoading() && !m.stalled && !m.hasManySuspects(),
 		CannotPromise: g.disk.hasFailed,
 	})
 }

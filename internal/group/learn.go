@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
@@ -24,10 +23,10 @@ const (
 func (g *Manager) Learn(proof *ring.Proof) {
 	config := proof.Config()
 	isAffected := func(m *membership) bool { return config.Supersedes(m.config.Ref) || config.Ref == m.config.Ref }
-	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) {
+	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) || g.network.Resets.IsReplaced(config.Ref) {
 		return
 	}
-	if v := g.applyDescription(&message.Description{Succession: ring.Succession{Config: config}, Proof: proof}); !v.isComplete() {
+	if v := g.applyDescription(message.DescribeProof(proof)); !v.isComplete() {
 		g.completeView(v)
 	}
 }
@@ -147,7 +146,7 @@ func (s *services) publishRoute(v *view) {
 // join returns the local membership in v, and creates it if the peer holds a slot and has
 // never held it before. Otherwise it returns nil.
 func (g *Manager) join(v *view) *membership {
-	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isDropped(v.config.Ref) {
+	if v.member != nil || v.config.FindSlot(g.key.ID()) < 0 || g.isDropped(v.config.Ref) || g.network.Resets.IsReplaced(v.config.Ref) {
 		return v.member
 	}
 	if v.proof != nil && g.FindConfig(v.config.Ref) != nil {
@@ -228,26 +227,11 @@ func (g *Manager) mayDescribe(tag message.Tag, from identity.ID) bool {
 	return pendingCount < maxDescribesPerPeer
 }
 
-// verifyDescription removes an invalid order beside a proof: a countersigned recovery outlives the key of its order.
 func (g *Manager) verifyDescription(description *message.Description) error {
-	if description.Order != nil {
-		if err := description.Order.Verify(g.network, description.Config); err != nil {
-			if description.Proof == nil {
-				return err
-			}
-			description.Order = nil
-		}
+	if err := g.network.CheckValidity(description.Config.Ref); err != nil {
+		return err
 	}
-	if description.Proof == nil {
-		if description.Order == nil || !description.IsComplete() {
-			return errors.New("description has neither a proof nor a complete order")
-		}
-		return nil
-	}
-	if description.Proof.Config().Hash() != description.Config.Hash() {
-		return errors.New("description has the proof of another configuration")
-	}
-	return description.Proof.Verify(g.network)
+	return description.VerifySignatures(g.network)
 }
 
 // buildSenderContact returns the contact of the sender of request, for a call back.
@@ -261,6 +245,8 @@ func buildSenderContact(request *rpc.Request) ring.Contact {
 func (g *Manager) handleDescribe(request *rpc.Request, m *message.Describe) {
 	if v := g.views[m.Tag]; v != nil && (v.proof != nil || v.order != nil) {
 		request.Reply(v.describe())
+	} else if sealed := g.findSealedDescription(m.Tag); sealed != nil {
+		request.Reply(sealed)
 	} else {
 		request.Reply(&message.Ack{})
 	}

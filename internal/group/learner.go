@@ -76,7 +76,7 @@ func (g *Manager) countEarlyInvitations(v *view) {
 
 func (g *Manager) countInvitation(v *view, from inviter) *learner {
 	slot := v.config.FindSlot(from.id)
-	if slot < 0 {
+	if slot < 0 || g.network.Resets.IsReplaced(v.config.Ref) {
 		return nil
 	}
 	l := g.findLearner(v)
@@ -166,10 +166,7 @@ func (l *learner) tick() {
 	})
 	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
 		l.log("learner stopped", "has_joined", hasJoined)
-		l.cancelTick()
-		l.cancelCopy.Stop()
-		l.repairer.Stop()
-		l.manager.learners = slices.DeleteFunc(l.manager.learners, func(other *learner) bool { return other == l })
+		l.stop()
 		return
 	}
 	if l.isInvited {
@@ -178,6 +175,13 @@ func (l *learner) tick() {
 	if l.copied {
 		l.runRepair(&l.repairer, l.source, nil)
 	}
+}
+
+func (l *learner) stop() {
+	l.cancelTick()
+	l.cancelCopy.Stop()
+	l.repairer.Stop()
+	l.manager.learners = slices.DeleteFunc(l.manager.learners, func(other *learner) bool { return other == l })
 }
 
 // holdsCopy reports whether the store is nearly current for prefix.

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/detector"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/gossip"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/recovery"
@@ -37,6 +38,8 @@ type membership struct {
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	dropped   bool
+	// openSignature is nil until the loader has permitted the loading group to open.
+	openSignature *identity.Signature
 	// relays replace those of the configuration while it lacks monitors.
 	relays         []ring.Contact
 	relaysPingedAt time.Duration
@@ -67,20 +70,25 @@ func (g *Manager) addMembership(v *view) *membership {
 	return m
 }
 
-// drop forgets the membership permanently, because a later configuration holds replaced.
-func (m *membership) drop(replaced keyspace.Prefix) {
+// stop ends all activity of the membership, and leaves its saved state.
+func (m *membership) stop() {
 	m.dropped, m.member = true, nil
 	m.cancelTick.Stop()
 	m.channel.Close()
 	m.stopTransfers()
 	m.manager.memberships = slices.DeleteFunc(m.manager.memberships, func(other *membership) bool { return other == m })
+}
+
+// drop forgets the membership permanently, because a later configuration holds replaced.
+func (m *membership) drop(replaced keyspace.Prefix) {
+	m.stop()
 	// A void order may outrank the configurations that serve the rest of its range.
 	dropped := m.config.Ref
 	if m.proof == nil && dropped.Prefix.Covers(replaced) {
 		dropped.Prefix = replaced
 	}
 	m.manager.markDropped(dropped)
-	m.store.SetState(m.buildStateName(), nil)
+	m.store.SetState(buildMembershipStateName(m.hash), nil)
 	if len(m.votedOrders) > 0 {
 		m.store.SetState(m.buildOrderVotesStateName(), nil)
 	}

@@ -165,7 +165,7 @@ func (m *membership) buildMemberProposal() *message.Proposal {
 // BuildProposal returns what the member proposes when no value is locked.
 func (m *membership) BuildProposal() *message.Proposal {
 	if transition := m.chooseTransition(); transition != message.TransitionMembers {
-		return &message.Proposal{Transition: transition}
+		return &message.Proposal{Transition: transition, OpenSignature: m.openSignature}
 	}
 	proposal := m.buildMemberProposal()
 	if proposal.Vacant.Count() > m.config.FaultLimit() && !m.hasKeptMembers() {
@@ -184,7 +184,7 @@ func (m *membership) hasKeptMembers() bool {
 
 // chooseTransition returns the transition that precedes member changes, if there is one.
 func (m *membership) chooseTransition() message.Transition {
-	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge}
+	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge, message.TransitionOpen}
 	// A resize fails its round while many members lack the order or the sibling's records.
 	// Replacements do not wait for them.
 	maxVacantCount := m.config.Size() / 8
@@ -217,6 +217,9 @@ func (m *membership) allowsTransition(transition message.Transition) bool {
 	if transition == message.TransitionMergeRelease && m.hasManySuspects() && m.agreement.GetState().Lock == nil {
 		return false
 	}
+	if transition == message.TransitionOpen {
+		return m.openSignature != nil
+	}
 	return m.allowsResize(transition)
 }
 
@@ -233,6 +236,8 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 		return DeriveMembers(m.config, list, proposal)
 	case message.TransitionOrder, message.TransitionStrictOrder:
 		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
+	case message.TransitionOpen:
+		return m.deriveOpen(proposal)
 	default:
 		return m.deriveResize(proposal.Transition)
 	}
@@ -241,6 +246,9 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 // IsJustified reports whether the signed reports, the list and the other local evidence
 // support every part of proposal.
 func (m *membership) IsJustified(proposal *message.Proposal) bool {
+	if proposal.Transition == message.TransitionOpen {
+		return m.isOpenSignature(proposal.OpenSignature)
+	}
 	if proposal.Transition != message.TransitionMembers {
 		return m.allowsTransition(proposal.Transition)
 	}

@@ -89,9 +89,14 @@ func (m *membership) promise(successor *view) {
 }
 
 // buildPromiseClaim returns a claim whose round follows the rank of successor, so that a later promise
-// replaces an earlier one in every pool.
+// replaces an earlier one in every pool. One bit stands for the reset number, which rises in a recovery only if
+// that includes a merge with a range that was reset.
 func buildPromiseClaim(successor *view) ring.Claim {
-	round := uint64(successor.config.Generation)<<32 | successor.config.Epoch
+	round := successor.config.Generation<<32 | successor.config.Epoch
+	hasEarlierReset := func(v *view) bool { return v.config.ResetNumber() < successor.config.ResetNumber() }
+	if slices.ContainsFunc(successor.predecessors, hasEarlierReset) {
+		round |= 1 << 63
+	}
 	return ring.Claim{Kind: ring.ClaimPromise, Round: round, Subject: successor.hash}
 }
 

@@ -143,6 +143,7 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	for _, v := range chain {
 		next.Predecessors = append(next.Predecessors, v.hash)
 		next.ListNumber = max(next.ListNumber, v.config.ListNumber)
+		next.SetLoading(next.IsLoading() && v.config.IsLoading())
 		if v.config.Prefix.Covers(next.Prefix) {
 			next.Prefix, next.MergePrepared, next.SplitEpochs = v.config.Prefix, v.config.MergePrepared, v.config.SplitEpochs
 		}

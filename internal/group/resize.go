@@ -28,15 +28,16 @@ type resizing struct {
 	siblingProbedAt, siblingServedAt time.Duration
 }
 
-// isOrdered reports whether the current list orders resize for exactly this group.
+// isOrdered reports whether the current list orders resize for exactly this group, which is not loading.
 func (m *membership) isOrdered(resize ring.Resize) bool {
 	list := m.findList()
-	return list != nil && list.Prefix == m.config.Prefix && list.Resize == resize
+	return list != nil && list.Prefix == m.config.Prefix && list.Resize == resize && !m.config.IsLoading()
 }
 
 // isSibling reports whether config is the other half of the split that created this group.
 func (m *membership) isSibling(config *ring.Config) bool {
-	return config.Prefix == m.config.Prefix.Sibling() && config.Era == m.config.Era && slices.Equal(config.SplitEpochs, m.config.SplitEpochs)
+	return config.Prefix == m.config.Prefix.Sibling() && config.Era == m.config.Era && !config.IsLoading() &&
+		slices.Equal(config.SplitEpochs, m.config.SplitEpochs) && !m.network.Resets.IsReplaced(config.Ref)
 }
 
 // awaitsMerge reports whether the group has yielded and knows no merged successor yet.
@@ -115,7 +116,7 @@ func (m *membership) acceptMergeRelease(v *view) {
 }
 
 // getSiblingGeneration returns the highest known generation of the other half.
-func (m *membership) getSiblingGeneration() (generation uint32) {
+func (m *membership) getSiblingGeneration() (generation uint64) {
 	if m.sibling != nil {
 		generation = m.sibling.Generation
 	}

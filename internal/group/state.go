@@ -15,6 +15,7 @@ import (
 // Names of the state entries in the store.
 const (
 	membershipStatePrefix   = "group/membership/"
+	commitStatePrefix       = "group/commit/"
 	listStatePrefix         = "group/list/"
 	droppedConfigsStateName = "group/floors"
 
@@ -57,13 +58,15 @@ func (g *Manager) readState(name string, value wire.Value) error {
 	return g.store.DecodeState(name, stateFormatVersion, value)
 }
 
-func (m *membership) buildStateName() string {
-	return membershipStatePrefix + hex.EncodeToString(m.hash[:])
+func buildMembershipStateName(hash ring.Hash) string {
+	return membershipStatePrefix + hex.EncodeToString(hash[:])
 }
 
 // save writes the membership. It is durable after the next Store.Sync.
-func (m *membership) save() {
-	saved := savedMembership{
+func (m *membership) save() { m.writeState(buildMembershipStateName(m.hash), m.buildSaved()) }
+
+func (m *membership) buildSaved() *savedMembership {
+	saved := &savedMembership{
 		own: m.describe(), activation: m.activation, ready: m.ready, retired: m.retired,
 		agreement: m.agreement.GetState(), recoveryPlans: m.recoveryPlans,
 	}
@@ -76,7 +79,7 @@ func (m *membership) save() {
 	if m.promised != nil {
 		saved.promised = m.promised.describe()
 	}
-	m.writeState(m.buildStateName(), &saved)
+	return saved
 }
 
 // restore loads the floors, lists, memberships and reservations.
@@ -100,7 +103,14 @@ func (g *Manager) restore() error {
 		if saved.own.Config.NetworkID != g.network.ID || saved.own.Config.FindSlot(g.key.ID()) < 0 {
 			return fmt.Errorf("state %q belongs to another network or member key: use a new data directory", name)
 		}
-		g.restoreMembership(&saved)
+		if g.network.Resets.IsReplaced(saved.own.Config.Ref) {
+			g.sealed = append(g.sealed, &sealedMembership{savedMembership: &saved})
+		} else {
+			g.restoreMembership(&saved)
+		}
+	}
+	if err := g.restoreCommits(); err != nil {
+		return err
 	}
 	return g.restoreReservations()
 }

@@ -22,7 +22,7 @@ type Counters struct {
 
 func (c *Counters) count(origin ring.Origin) {
 	switch origin {
-	case ring.OriginGenesis, ring.OriginReopening:
+	case ring.OriginGenesis, ring.OriginReset:
 		return
 	case ring.OriginRecovery:
 		c.Recoveries++

@@ -148,19 +148,7 @@ func (v *view) updateActivation() {
 
 // acceptActivation activates v if certificates are valid.
 func (v *view) acceptActivation(certificates []*ring.Certificate) {
-	if v.isActive() || !v.isComplete() || v.proof == nil || len(certificates) == 0 {
-		return
-	}
-	if v.config.Origin == ring.OriginRecovery {
-		if certificates[0].Verify(v.config, ring.ClaimReady, v.hash, v.config.Quorum()) == nil {
-			v.markActive(certificates[:1])
-		}
-		return
-	}
-	isRetired := func(certificate *ring.Certificate, predecessor *view) bool {
-		return certificate.Verify(predecessor.config, ring.ClaimRetire, ring.Hash{}, predecessor.config.Quorum()) == nil
-	}
-	if slices.EqualFunc(certificates, v.predecessors, isRetired) {
+	if !v.isActive() && v.proof != nil && len(certificates) > 0 && v.describe().IsActivatedBy(certificates) {
 		v.markActive(certificates)
 	}
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"errors"
 	"net/netip"
 
 	"pollen.example/pollen/internal/identity"
@@ -94,6 +95,8 @@ const (
 	TransitionMerge
 	TransitionOrder
 	TransitionStrictOrder
+	// TransitionOpen ends the loading of a range that was reset.
+	TransitionOpen
 )
 
 // Proposal holds the inputs from which every member derives the same next configuration.
@@ -106,6 +109,8 @@ type Proposal struct {
 	// Skipped are the indexes of candidates that a majority reports as failed.
 	Skipped []uint16
 	Moves   []Move
+	// OpenSignature is the result of ring.SignOpen in a TransitionOpen.
+	OpenSignature *identity.Signature
 }
 
 // Move is a new address that a member reported for itself.
@@ -125,6 +130,9 @@ func (m *Proposal) Code(c *wire.Codec) {
 		wire.Uint(c, &move.Slot)
 		c.FlaggedAddress(&move.Address, &move.IsTranslated)
 	})
+	if m.Transition == TransitionOpen {
+		wire.Ref(c, &m.OpenSignature)
+	}
 }
 
 // Lock is a next configuration with a quorum of prevotes from one round.
@@ -195,6 +203,34 @@ type Description struct {
 	ring.Succession
 	Proof *ring.Proof
 	Order *ring.OrderProof
+}
+
+// DescribeProof returns the description of the configuration of proof, without its predecessors.
+func DescribeProof(proof *ring.Proof) *Description {
+	return &Description{Succession: ring.Succession{Config: proof.Config()}, Proof: proof}
+}
+
+// VerifySignatures checks that m.Config was decided or ordered, even if a reset has replaced it since. It removes an
+// invalid order beside a proof: a countersigned recovery outlives the key of its order.
+func (m *Description) VerifySignatures(network *ring.Network) error {
+	if m.Order != nil {
+		if err := m.Order.Verify(network, m.Config); err != nil {
+			if m.Proof == nil {
+				return err
+			}
+			m.Order = nil
+		}
+	}
+	if m.Proof == nil {
+		if m.Order == nil || !m.IsComplete() {
+			return errors.New("description has neither a proof nor a complete order")
+		}
+		return nil
+	}
+	if m.Proof.Config().Hash() != m.Config.Hash() {
+		return errors.New("description has the proof of another configuration")
+	}
+	return m.Proof.VerifySignatures(network)
 }
 
 // Code implements wire.Value.

@@ -8,8 +8,8 @@
 //
 // A client passes no update on. It is in no backup, so its update may name a key that a restored network lacks.
 //
-// The list of resets travels in the same messages, also from clients. A process with a store keeps it there, so that
-// whatever it does because of a reset is durable no earlier than the list.
+// The list of resets travels in the same messages, also from clients, and any message of the transport prompts its fetch.
+// A process with a store keeps it there, so that whatever it does because of a reset is durable no earlier.
 package netupdate
 
 import (
@@ -19,8 +19,10 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
@@ -71,13 +73,16 @@ type Service struct {
 	// bootstrapCursor selects the bootstrap peer to ask at nextBootstrapCheckAt.
 	bootstrapCursor      int
 	nextBootstrapCheckAt time.Duration
+	// claimants holds when each sender of a higher reset count was last asked, and fetches limits those requests.
+	claimants *lru.Cache[identity.ID, time.Duration]
+	fetches   ratelimit.Bucket
 	// conflict is the latest list of resets that conflicts with that of the network, or nil.
 	conflict *ring.ResetList
 }
 
 // New registers a Service in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Service {
-	s := &Service{Transport: t, env: e, network: network, options: options}
+	s := &Service{Transport: t, env: e, network: network, options: options, claimants: lru.New[identity.ID, time.Duration](maxClaimants)}
 	s.bootstrapCursor = int(t.Self()[0])
 	network.OnOutdated = func() { s.mayBeOutdated.Store(true) }
 	rpc.Handle(mux, s.handleRevision)

@@ -3,7 +3,10 @@ package netupdate
 import (
 	"errors"
 	"log/slog"
+	"time"
 
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 )
@@ -11,7 +14,27 @@ import (
 const (
 	resetsStateName    = "network/resets"
 	stateFormatVersion = 1
+	maxClaimants       = 256
 )
+
+// fetchRate limits the requests that claims of a higher reset count cause. A group's colluders cannot use up a burst.
+var fetchRate = ratelimit.Rate{Interval: 250 * time.Millisecond, Burst: ring.MaxGroupSize / 2}
+
+// GetResetCount implements transport.ResetCounter.
+func (s *Service) GetResetCount() int { return len(s.network.Resets.GetResets()) }
+
+// NoteResetCount implements transport.ResetCounter. It asks a sender that is ahead for its list, once per heartbeat.
+func (s *Service) NoteResetCount(sender ring.Contact, count int) {
+	if count <= s.GetResetCount() {
+		return
+	}
+	now := s.env.Now()
+	askedAt, _ := s.claimants.Peek(sender.ID)
+	if !env.IsRecent(askedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
+		s.claimants.Add(sender.ID, max(now, 1))
+		s.sendRevision(sender, func() {})
+	}
+}
 
 // LoadResets gives network the list of resets in s, unless its own includes that one. The store prevails in a
 // conflict, because the process has acted on its list. It must run before any configuration is restored.

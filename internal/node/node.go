@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/nat"
+	"pollen.example/pollen/internal/netupdate"
 	"pollen.example/pollen/internal/pruning"
 	"pollen.example/pollen/internal/registration"
 	"pollen.example/pollen/internal/replica"
@@ -95,6 +96,11 @@ type Status struct {
 
 // New starts a Node.
 func New(options Options) (*Node, error) {
+	if options.Store != nil {
+		if err := netupdate.LoadResets(options.Store, options.Network, options.Env.Logger()); err != nil {
+			return nil, fmt.Errorf("start peer: %w", err)
+		}
+	}
 	n := &Node{store: options.Store, isClientOnly: true}
 	n.startTransport(options)
 	var messenger rpc.Transport = n.Transport
@@ -201,7 +207,7 @@ func (n *Node) getContact() (ring.Contact, bool) {
 
 // listKnownProofs returns the proofs from which a restored supervisor relearns the ring.
 func (n *Node) listKnownProofs() []*ring.Proof {
-	if proofs := n.Groups.Proofs(); len(proofs) > 0 {
+	if proofs := append(n.Groups.Proofs(), n.Groups.ListSealedProofs()...); len(proofs) > 0 {
 		return proofs
 	}
 	routes := n.Router.Routes()

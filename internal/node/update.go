@@ -16,6 +16,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 	updateOptions := netupdate.Options{Store: options.Store, OnUpdate: func() {
 		n.Router.DropRevokedRoutes()
 		if n.Groups != nil {
+			n.Groups.ApplyResets()
 			n.Groups.DropRevokedLists()
 			n.enrollment.RetryRecentFailure()
 		}
@@ -33,6 +34,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 		}
 	}
 	updates := netupdate.New(options.Env, messenger, mux, options.Network, updateOptions)
+	n.Transport.SetResetCounter(updates)
 	n.checkNetworkUpdates = updates.SearchForSupervisor
 	return updates
 }

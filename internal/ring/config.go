@@ -34,7 +34,7 @@ func (h *Hash) Code(c *wire.Codec) { c.Fixed(h[:]) }
 type Ref struct {
 	Prefix keyspace.Prefix
 	// Generation increases with each recovery. Its upper half is the ResetNumber.
-	Generation uint32
+	Generation uint64
 	// Epoch increases with each configuration.
 	Epoch uint64
 }
@@ -77,7 +77,8 @@ const (
 	OriginMergeRelease
 	OriginMerge
 	OriginRecovery
-	OriginReopening
+	// OriginReset is the first configuration of a range after a Reset.
+	OriginReset
 )
 
 // Member is the holder of a slot.
@@ -265,7 +266,7 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	c.Ref.Code(codec)
 	codec.Fixed(c.NetworkID[:])
 	wire.Uint(codec, &c.Origin)
-	codec.Require(c.Origin <= OriginReopening, "unknown configuration origin")
+	codec.Require(c.Origin <= OriginReset, "unknown configuration origin")
 	wire.Uint(codec, &c.Era)
 	wire.Slice(codec, &c.Predecessors, MaxPredecessors)
 	wire.Uint(codec, &c.ListNumber)

@@ -15,8 +15,8 @@ var ClockStart = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // ChooseClockGeneration returns a generation above known that also outranks the unknown configurations
 // before wallTime: the clock in seconds. A clock that is far ahead leaves half of the generations unused.
-func ChooseClockGeneration(known uint32, wallTime time.Time) uint32 {
-	if seconds := uint32(min(max(0, wallTime.Sub(ClockStart))/time.Second, math.MaxInt32)); seconds > max(known, clockGenerationStep) {
+func ChooseClockGeneration(known uint64, wallTime time.Time) uint64 {
+	if seconds := uint64(min(max(0, wallTime.Sub(ClockStart))/time.Second, math.MaxInt32)); seconds > max(known, clockGenerationStep) {
 		return seconds
 	}
 	return known + clockGenerationStep

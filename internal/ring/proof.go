@@ -116,6 +116,8 @@ func (s *Step) verify(network *Network, previous *Config) error {
 	switch {
 	case s.Config.NetworkID != network.ID || !s.Config.Supersedes(previous.Ref):
 		return fmt.Errorf("%w: %s does not supersede %s", ErrUnproven, s.Config.Ref, previous.Ref)
+	case network.Resets.separates(previous.Ref, s.Config.Ref):
+		return fmt.Errorf("%w: a reset lies between %s and %s", ErrUnproven, previous.Ref, s.Config.Ref)
 	case s.Recovery != nil:
 		return s.Recovery.verify(network, previous, s.Config)
 	case s.Certificate != nil && s.Certificate.Kind == ClaimReady:

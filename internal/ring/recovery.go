@@ -18,13 +18,13 @@ const (
 
 // ReservedGeneration returns the highest generation of a merge that c may take part in. A recovery
 // of c takes a higher one, and so outranks everything that c can have decided.
-func (c *Config) ReservedGeneration() (generation uint32) {
+func (c *Config) ReservedGeneration() (generation uint64) {
 	c.Extensions.Get(reservedGenerationTag, wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &generation) }))
 	return max(generation, c.Generation)
 }
 
 // SetReservedGeneration sets the ReservedGeneration of a draft.
-func (c *Config) SetReservedGeneration(generation uint32) {
+func (c *Config) SetReservedGeneration(generation uint64) {
 	var value wire.Value
 	if generation > c.Generation {
 		value = wire.Func(func(codec *wire.Codec) { wire.Uint(codec, &generation) })
@@ -64,6 +64,20 @@ type Succession struct {
 // IsComplete reports whether s holds exactly the predecessors that s.Config names.
 func (s *Succession) IsComplete() bool {
 	return slices.EqualFunc(s.Predecessors, s.Config.Predecessors, func(c *Config, hash Hash) bool { return c.Hash() == hash })
+}
+
+// IsActivatedBy reports whether certificates show that s.Config may accept writes: a quorum of each predecessor has
+// retired, or a quorum of a recovery is ready.
+func (s *Succession) IsActivatedBy(certificates []*Certificate) bool {
+	if len(certificates) == 0 || !s.IsComplete() {
+		return false
+	}
+	if s.Config.Origin == OriginRecovery {
+		return len(certificates) == 1 && certificates[0].Verify(s.Config, ClaimReady, s.Config.Hash(), s.Config.Quorum()) == nil
+	}
+	return slices.EqualFunc(certificates, s.Predecessors, func(certificate *Certificate, predecessor *Config) bool {
+		return certificate.Verify(predecessor, ClaimRetire, Hash{}, predecessor.Quorum()) == nil
+	})
 }
 
 // Newest returns the reference of the newest predecessor.

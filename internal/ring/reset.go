@@ -94,7 +94,7 @@ func (r *Reset) Code(c *wire.Codec) {
 }
 
 // ResetNumber returns the number of the latest reset in the history of the configuration, or 0.
-func (r Ref) ResetNumber() uint32 { return uint32(uint64(r.Generation) >> resetNumberShift) }
+func (r Ref) ResetNumber() uint32 { return uint32(r.Generation >> resetNumberShift) }
 
 // ResetList is every reset of a network, signed by the root key. It only grows, and is immutable once
 // signed. Nil is the list of a network without resets. See spec/reset_history.pml.
@@ -144,6 +144,17 @@ func (l *ResetList) IsLoader(id identity.ID, prefix keyspace.Prefix) bool {
 	return latest != nil && latest.LoaderKey == id
 }
 
+// HasLoader reports whether id is the loader key of any reset.
+func (l *ResetList) HasLoader(id identity.ID) bool {
+	return slices.ContainsFunc(l.GetResets(), func(r Reset) bool { return r.LoaderKey == id })
+}
+
+// IsReplaced reports whether Check returns ErrReset for ref.
+func (l *ResetList) IsReplaced(ref Ref) bool {
+	latest := l.FindLatest(ref.Prefix)
+	return latest != nil && latest.Number > ref.ResetNumber()
+}
+
 // GetEra returns the highest era that a reset has given to a key of prefix.
 func (l *ResetList) GetEra(prefix keyspace.Prefix) (era uint16) {
 	for _, r := range l.GetResets() {
@@ -158,13 +169,21 @@ func (l *ResetList) GetEra(prefix keyspace.Prefix) (era uint16) {
 
 // Check returns nil if the configuration ref may serve: its reset is listed, and no later one shares a key with it.
 func (l *ResetList) Check(ref Ref) error {
-	if latest := l.FindLatest(ref.Prefix); latest != nil && latest.Number > ref.ResetNumber() {
-		return fmt.Errorf("%w: %s precedes reset %d", ErrReset, ref, latest.Number)
+	if l.IsReplaced(ref) {
+		return fmt.Errorf("%w: %s precedes reset %d", ErrReset, ref, l.FindLatest(ref.Prefix).Number)
 	}
 	if !l.Contains(ref.ResetNumber()) {
 		return fmt.Errorf("%w: %s", ErrUnknownReset, ref)
 	}
 	return nil
+}
+
+// separates reports whether a reset that next knows has replaced previous. A merge raises the reset number of a
+// configuration, but the members of a replaced one must not make themselves valid again that way.
+func (l *ResetList) separates(previous, next Ref) bool {
+	return slices.ContainsFunc(l.GetResets(), func(r Reset) bool {
+		return previous.ResetNumber() < r.Number && r.Number <= next.ResetNumber() && r.overlaps(previous.Prefix)
+	})
 }
 
 // listMissing returns the resets of other that l lacks.

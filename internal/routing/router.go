@@ -117,7 +117,7 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *Route {
 		known.confirmedAt = max(known.confirmedAt, confirmedAt)
 		return known
 	}
-	if config.Origin == ring.OriginMergeRelease || r.table.isSuperseded(config.Ref) {
+	if config.Origin == ring.OriginMergeRelease || r.table.isSuperseded(config.Ref) || r.network.Resets.IsReplaced(config.Ref) {
 		return nil
 	}
 	added := newRoute(proof)

@@ -54,7 +54,7 @@ func (t *Endpoint) reportMissing(peer *link, via path, parts *assembly) {
 }
 
 func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
-	m, err := message.Decode(payload)
+	m, resetCount, err := decodePayload(payload)
 	if err != nil {
 		t.stats.Drops[dropMalformed]++
 		return
@@ -75,12 +75,13 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		s.request.Reply = s.sendReply
 	}
 	t.runHandler(&s.request)
+	t.noteResetCount(s.request.GetSender(), resetCount)
 }
 
 // deliverLocally passes a message from the local peer to the handler, after the current callback.
 func (t *Endpoint) deliverLocally(payload []byte, reply func(message.Message)) {
 	t.env.After(0, func() {
-		if m, err := message.Decode(payload); err == nil {
+		if m, _, err := decodePayload(payload); err == nil {
 			t.runHandler(&rpc.Request{From: t.self, IsLocal: true, Message: m, Reply: reply})
 		}
 	})

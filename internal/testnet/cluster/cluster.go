@@ -51,7 +51,7 @@ type Cluster struct {
 	// Saved holds the latest value that Put has saved for each name.
 	Saved map[string]string
 
-	peerCount, writeCount int
+	peerCount, writeCount, loaderCount int
 }
 
 // Options describe a new network.

@@ -99,7 +99,7 @@ func (c *Cluster) HasMembership(matches func(group.Status) bool) bool {
 }
 
 // FindMaxGeneration returns the highest generation in which any peer has a membership.
-func (c *Cluster) FindMaxGeneration() (generation uint32) {
+func (c *Cluster) FindMaxGeneration() (generation uint64) {
 	for _, peer := range c.Peers {
 		for _, status := range peer.Groups.Statuses() {
 			generation = max(generation, status.Config.Generation)

@@ -99,7 +99,7 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 // checkAssumptions checks the fault limit of config and, for a recovery, of its predecessors.
 // A recovery may complete with a bare majority of survivors, so that is the number assumed.
 func (m *Monitor) checkAssumptions(config *observedConfig) {
-	if config.Origin == ring.OriginReopening {
+	if config.Origin == ring.OriginReset {
 		m.ReportBrokenAssumption(config.Prefix, "%s was reopened", config.Ref)
 	}
 	for _, hash := range config.Predecessors {

@@ -128,7 +128,7 @@ func TestCountErrorGroupsCausesThatDifferInDetails(t *testing.T) {
 
 func TestRingCountsTransitions(t *testing.T) {
 	var r Ring
-	observe := func(prefixText string, generation uint32, epoch uint64) Health {
+	observe := func(prefixText string, generation uint64, epoch uint64) Health {
 		prefix, err := keyspace.ParsePrefix(prefixText)
 		require.NoError(t, err)
 		return r.Observe(Poll{Slots: []Slot{{Ref: ring.Ref{Prefix: prefix, Generation: generation, Epoch: epoch}, GroupSize: 1, IsActive: true}}})

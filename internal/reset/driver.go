@@ -1,0 +1,165 @@
+// Package reset holds the steps with which the loader of a reset addresses the network. Each makes one bounded
+// attempt and is idempotent, so the caller may repeat any of them, also in a later process with the same key.
+//
+// The order is: Publish, Seal, an export from the sealed members, SampleGroup, StartGroup, Load, Commit and Open. The
+// caller saves each draft before it starts that group. docs/membership.md explains why no write is lost.
+package reset
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	callTimeout = 5 * time.Second
+	// sampleTimeout covers all rounds of the supervisor's challenges.
+	sampleTimeout = 30 * time.Second
+	// certificateSize is about that of a reply with a certificate or a configuration, in bytes.
+	certificateSize = 3500
+)
+
+// ErrRefused says that the supervisor has declined a step.
+var ErrRefused = errors.New("the supervisor refuses")
+
+// Driver sends the requests of one loader.
+type Driver struct {
+	env       env.Env
+	transport rpc.Transport
+	network   *ring.Network
+	key       *identity.Key
+	// conflict is the latest error of a list of resets that another process has sent, or nil.
+	conflict error
+}
+
+// NewDriver returns the Driver of the reset in network.Resets that has loaderKey, which is also the key of transport.
+// It adds to network the later resets of which it hears.
+func NewDriver(e env.Env, transport rpc.Transport, network *ring.Network, loaderKey *identity.Key) *Driver {
+	return &Driver{env: e, transport: transport, network: network, key: loaderKey}
+}
+
+// CheckCurrent returns an error that wraps ring.ErrReset if a later reset shares a key with prefix.
+func (d *Driver) CheckCurrent(prefix keyspace.Prefix) error {
+	if !d.network.Resets.IsLoader(d.key.ID(), prefix) {
+		return fmt.Errorf("%w: reset %d is the last of %s", ring.ErrReset, d.network.Resets.GetLastNumber(), prefix)
+	}
+	return nil
+}
+
+// callInformed sends the resets to peer, and then request.
+func callInformed[R message.Message](d *Driver, peer ring.Contact, request message.Message, timeout time.Duration, onReply func(R, error)) {
+	offer := &message.NetworkRevision{
+		Revision: d.network.Revision, Update: d.network.Update, LastReset: d.network.Resets.GetLastNumber(), Resets: d.network.Resets,
+	}
+	rpc.Call(d.transport, peer, offer, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.NetworkRevision, err error) {
+		if err != nil {
+			var none R
+			onReply(none, err)
+			return
+		}
+		if _, err := d.network.ApplyResets(reply.Resets); errors.Is(err, ring.ErrResetConflict) {
+			d.conflict = err
+		}
+		rpc.Call(d.transport, peer, request, rpc.CallOptions{Timeout: timeout, ReplySize: certificateSize}, onReply)
+	})
+}
+
+func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
+	timeout := callTimeout
+	if request.Step == message.ResetSample {
+		timeout = sampleTimeout
+	}
+	callInformed(d, d.network.Supervisor, request, timeout, func(reply *message.ResetReply, err error) {
+		if err == nil && reply.Refusal != "" {
+			err = errors.Join(fmt.Errorf("%w: %s", ErrRefused, reply.Refusal), d.CheckCurrent(request.Prefix), d.conflict)
+		} else if err != nil {
+			err = fmt.Errorf("call the supervisor at %s: %w", d.network.Supervisor.Address, err)
+		}
+		onReply(reply, err)
+	})
+}
+
+// Publish has the supervisor store the resets. onDone receives the invalidated configurations of prefix that it knows.
+func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proof, err error)) {
+	d.callSupervisor(&message.ResetRequest{Step: message.ResetListSealed, Prefix: prefix}, func(reply *message.ResetReply, err error) {
+		switch {
+		case err != nil:
+			onDone(nil, err)
+		case !reply.HasMore || prefix.Length >= ring.MaxDepth:
+			onDone(reply.Proofs, nil)
+		default:
+			d.Publish(prefix.Extend(0, 1), func(lower []*ring.Proof, lowerErr error) {
+				d.Publish(prefix.Extend(1, 1), func(upper []*ring.Proof, upperErr error) {
+					onDone(slices.Concat(lower, upper), errors.Join(lowerErr, upperErr))
+				})
+			})
+		}
+	})
+}
+
+// SampleGroup has the supervisor draft a first configuration of prefix, which has no effect.
+func (d *Driver) SampleGroup(prefix keyspace.Prefix, onDone func(draft *ring.Config, err error)) {
+	d.callSupervisor(&message.ResetRequest{Step: message.ResetSample, Prefix: prefix}, func(reply *message.ResetReply, err error) {
+		if err == nil && (reply.Draft == nil || reply.Draft.Prefix != prefix) {
+			err = rpc.ErrUnexpectedReply
+		}
+		if err != nil {
+			onDone(nil, err)
+			return
+		}
+		onDone(reply.Draft, nil)
+	})
+}
+
+// StartGroup has the supervisor countersign draft and tell its members. No key may be in two drafts that one reset starts.
+func (d *Driver) StartGroup(draft *ring.Config, onDone func(*ring.Proof, error)) {
+	request := &message.ResetRequest{Step: message.ResetStart, Prefix: draft.Prefix, Draft: draft}
+	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
+		if err == nil && (len(reply.Proofs) != 1 || reply.Proofs[0].Config().Hash() != draft.Hash()) {
+			err = rpc.ErrUnexpectedReply
+		}
+		if err != nil {
+			onDone(nil, err)
+			return
+		}
+		onDone(reply.Proofs[0], nil)
+	})
+}
+
+// Load sends up to message.MaxBatchRecords records to each member of the loading configuration config. onDone runs as
+// soon as a quorum has stored them, which saves them, or cannot do so any more. The other calls continue.
+func (d *Driver) Load(config *ring.Config, records []*record.Record, onDone func(stored ring.Slots)) {
+	var stored, failed ring.Slots
+	isDone, request := false, &message.Load{Ref: config.Ref, Records: records}
+	for slot := range config.Members {
+		rpc.Call(d.transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.LoadReply, err error) {
+			if err == nil && reply.IsStored {
+				stored = stored.With(slot)
+			} else {
+				failed = failed.With(slot)
+			}
+			if !isDone && (stored.Count() >= config.Quorum() || failed.Count() > config.FaultLimit()) {
+				isDone = true
+				onDone(stored)
+			}
+		})
+	}
+}
+
+// Open permits the members of the loading configuration config to decide a successor that serves. The caller has
+// loaded and committed the range, and repeats Open with each new route until that is not loading.
+func (d *Driver) Open(config *ring.Config) {
+	request := &message.Open{Signature: ring.SignOpen(d.key, config)}
+	for slot := range config.Members {
+		d.transport.Call(config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout}, func(message.Message, error) {})
+	}
+}
