@@ -47,9 +47,7 @@ type assignment struct {
 func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := fillVacancies(current, list, proposal, replacementLimit)
 	if list != nil {
-		if a.next.ListNumber != current.ListNumber {
-			a.rotate(proposal.Vacant, replacementLimit)
-		}
+		a.rotate(proposal.Vacant, countEndingTerms(current, list), replacementLimit)
 		a.resize(current, replacementLimit)
 	}
 	return a
@@ -74,20 +72,33 @@ func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *mes
 			a.excluded[list.Candidates[index].ID] = true
 		}
 	}
-	// The list of a predecessor ends no term: both halves of a split would take the same candidates.
-	if list.Number > current.ListNumber && list.Prefix == current.Prefix {
+	endingTermCount := countEndingTerms(current, list)
+	if endingTermCount > 0 {
 		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
 	}
-	a.replaceVacant(proposal.Vacant, replacementLimit)
+	a.replaceVacant(proposal.Vacant, endingTermCount, replacementLimit)
 	return a
 }
 
-func (a *assignment) replaceVacant(vacant ring.Slots, replacementLimit int) {
+// countEndingTerms returns the number of terms that list ends, which is zero unless it is new to current. The list of a
+// predecessor ends none: both halves of a split would take the same candidates.
+func countEndingTerms(current *ring.Config, list *ring.CandidateList) int {
+	if list.Number <= current.ListNumber || list.Prefix != current.Prefix {
+		return 0
+	}
+	termCount := max(1, current.Size()/ring.ListsPerTerm)
+	if list.Resize == ring.ResizePrepare {
+		return 2 * termCount
+	}
+	return termCount
+}
+
+func (a *assignment) replaceVacant(vacant ring.Slots, endingTermCount, replacementLimit int) {
 	for slot := range vacant.All() {
 		if len(a.chosen) >= replacementLimit {
 			return
 		}
-		if member, found := a.takeCandidate(slot); found {
+		if member, found := a.takeReplacement(slot, endingTermCount); found {
 			a.next.Members[slot], a.replaced = member, a.replaced.With(slot)
 			a.next.ReplacementCount++
 		} else {
@@ -106,12 +117,8 @@ func (a *assignment) findReplacement(slot int) []uint16 {
 
 // rotate ends the term of the slots at the rotation cursor. A term belongs to its slot, so a
 // replacement inherits what is left of it.
-func (a *assignment) rotate(vacant ring.Slots, replacementLimit int) {
+func (a *assignment) rotate(vacant ring.Slots, termCount, replacementLimit int) {
 	size := a.next.Size()
-	termCount := max(1, size/ring.ListsPerTerm)
-	if a.list.Resize == ring.ResizePrepare {
-		termCount *= 2
-	}
 	for range termCount {
 		slot := int(a.next.RotationCursor) % size
 		if !vacant.Has(slot) {
@@ -168,12 +175,24 @@ func (a *assignment) removeUnfilled(minSize int) {
 
 // takeCandidate returns the first available candidate of slot, or else of the reserve.
 func (a *assignment) takeCandidate(slot int) (ring.Member, bool) {
-	reserveStart := a.list.ReserveStart()
-	for index := slot * ring.CandidatesPerSlot; index < min((slot+1)*ring.CandidatesPerSlot, reserveStart); index++ {
+	if member, found := a.takeFromSlot(slot); found {
+		return member, true
+	}
+	return a.takeFromReserve()
+}
+
+func (a *assignment) takeFromSlot(slot int) (ring.Member, bool) {
+	end := min((slot+1)*ring.CandidatesPerSlot, a.list.ReserveStart())
+	for index := slot * ring.CandidatesPerSlot; index < end; index++ {
 		if member, taken := a.take(index); taken {
 			return member, true
 		}
 	}
+	return ring.Member{}, false
+}
+
+func (a *assignment) takeFromReserve() (ring.Member, bool) {
+	reserveStart := a.list.ReserveStart()
 	reserveSize := len(a.list.Candidates) - reserveStart
 	for offset := range reserveSize {
 		cursor := (int(a.next.ReserveCursor) + offset) % reserveSize

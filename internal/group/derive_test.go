@@ -29,15 +29,6 @@ func buildList(number uint64, size, reserveSize int) *ring.CandidateList {
 	return list
 }
 
-func TestVacantSlotTakesItsOwnCandidatesBeforeTheReserve(t *testing.T) {
-	proposal := &message.Proposal{Vacant: ring.Slots(0).With(3).With(5).With(6), Skipped: []uint16{10, 12, 13, 128}}
-	filled := assignSlots(buildGroup(64), buildList(10, 64, 8), proposal, 21)
-	require.Equal(t, []uint16{6, 11, 129}, filled.chosen)
-	require.Equal(t, buildCandidateID(129), filled.next.Members[6].ID)
-	require.EqualValues(t, 2, filled.next.ReserveCursor)
-	require.EqualValues(t, 3, filled.next.ReplacementCount)
-}
-
 func TestEverySlotRotatesWithinSixteenLists(t *testing.T) {
 	config := buildGroup(64)
 	for number := range uint64(ring.ListsPerTerm) {

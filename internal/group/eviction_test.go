@@ -9,14 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// The attacker has 5% of the peers. It cuts off an honest member until that is replaced, if the first candidate of its slot
-// colludes. That looks like a crash, and skips no candidate.
-func TestKnownBugAttackerThatCutsOffChosenMembersCapturesTheirGroup(t *testing.T) {
+// The attacker has 5% of the peers. It cuts off an honest member until that is replaced, if a colluder would get its
+// slot. That looks like a crash, and skips no candidate.
+func TestAttackerThatCutsOffChosenMembersDoesNotCaptureTheirGroup(t *testing.T) {
 	n := startNetwork(t, 400, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -25,11 +26,11 @@ func TestKnownBugAttackerThatCutsOffChosenMembersCapturesTheirGroup(t *testing.T
 	for listCount := 0; listCount < 16*ring.ListsPerTerm && cluster.CountMembers(config, colluders) <= config.FaultLimit(); listCount++ {
 		candidates, previous := slices.Clone(n.Peers), config
 		random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-		n.SendList(config, ring.ResizeNone, candidates[:112])
+		list := n.SendList(config, ring.ResizeNone, candidates[:112])
 		config = n.WaitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })[0]
 		for _, member := range n.ListMembers(config) {
-			next := candidates[config.FindSlot(member.Key.ID())*ring.CandidatesPerSlot]
-			if !slices.Contains(colluders, member) && slices.Contains(colluders, next) && config.FindSlot(next.Key.ID()) < 0 {
+			next := group.DeriveMembers(config, list, &message.Proposal{Vacant: ring.Slots(0).With(config.FindSlot(member.Key.ID()))})
+			if cluster.CountMembers(next, colluders) > cluster.CountMembers(config, colluders) {
 				n.DropPackets(func(from, to netip.AddrPort) bool {
 					return from == member.Host.Address() || to == member.Host.Address()
 				})
@@ -38,7 +39,5 @@ func TestKnownBugAttackerThatCutsOffChosenMembersCapturesTheirGroup(t *testing.T
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, "colluders in", func(t require.TestingT) {
-		require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.FaultLimit(), "colluders in %s", config.Ref)
-	})
+	require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.FaultLimit(), "colluders in %s", config.Ref)
 }

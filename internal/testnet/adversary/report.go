@@ -2,7 +2,10 @@ package adversary
 
 import (
 	"math"
+	"slices"
 
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -78,7 +81,7 @@ func reportFutureList(c *Colluder) bool {
 	})
 }
 
-// resignForColluder announces an exit while another colluder heads the candidates of the slot,
+// resignForColluder announces an exit while another colluder would get the slot,
 // so that the slot stays with the colluders. It repeats, because each probe refutes it.
 func resignForColluder(c *Colluder) bool {
 	return c.forEachOpenMembership(func(s *membership) bool {
@@ -86,11 +89,16 @@ func resignForColluder(c *Colluder) bool {
 		if list == nil || s.slot >= int(list.Size) {
 			return false
 		}
-		candidate := list.Candidates[s.slot*ring.CandidatesPerSlot]
-		if !c.recognize(candidate) || s.config.FindSlot(candidate.ID) >= 0 {
+		next := group.DeriveMembers(s.config, list, &message.Proposal{Vacant: ring.Slots(0).With(s.slot)})
+		if s.slot >= next.Size() || s.config.FindSlot(next.Members[s.slot].ID) >= 0 || !c.recognize(findCandidate(list, next.Members[s.slot].ID)) {
 			return false
 		}
 		c.sendToMembers(s, &message.Departure{})
 		return true
 	})
+}
+
+// findCandidate returns the entry of id, which is in list.
+func findCandidate(list *ring.CandidateList, id identity.ID) ring.Contact {
+	return list.Candidates[slices.IndexFunc(list.Candidates, func(candidate ring.Contact) bool { return candidate.ID == id })]
 }

@@ -20,7 +20,7 @@ func (c *Cluster) SendToRange(key keyspace.Key, m message.Message) {
 }
 
 // SendList gives the members of config a new list, which repeats candidates.
-func (c *Cluster) SendList(config *ring.Config, resize ring.Resize, candidates []*Peer) {
+func (c *Cluster) SendList(config *ring.Config, resize ring.Resize, candidates []*Peer) *ring.CandidateList {
 	list := &ring.CandidateList{Prefix: config.Prefix, Number: uint64(c.WallTime().UnixMilli()), Size: uint8(config.Size()), Resize: resize}
 	for index := range list.ReserveStart() + len(candidates) {
 		peer := candidates[index%len(candidates)]
@@ -28,6 +28,7 @@ func (c *Cluster) SendList(config *ring.Config, resize ring.Resize, candidates [
 	}
 	list.Sign(c.Parameters.ID, c.SupervisorKey)
 	c.SendToRange(config.Prefix.FirstKey(), &message.Assignment{Proof: ring.Countersign(c.SupervisorKey, config), List: list})
+	return list
 }
 
 // OrderMerges sends each group a list that orders a merge.
