@@ -77,7 +77,7 @@ type (
 
 func (*confirmNewCommand) Run() error {
 	return newUsageError(errors.New("confirm-new was removed: start the supervisor and the peers, and run " +
-		`"pollen ring reset '*' --members-gone --discard-records"`))
+		`"pollen ring reset '*' --new-ring"`))
 }
 
 func (*acceptBackupCommand) Run() error {

@@ -21,7 +21,7 @@ const SupervisorKeyFileName = "supervisor.key"
 
 // BlockedGenesisAdvice explains coordinator.Supervisor.IsGenesisBlocked to the operator.
 const BlockedGenesisAdvice = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
-	"If the network has never had a ring, run: pollen ring reset '*' --members-gone --discard-records"
+	"If the network has never had a ring, run: pollen ring reset '*' --new-ring"
 
 // verifierThreadCount leaves two of four cores to the event loop and its socket.
 const verifierThreadCount = 2
