@@ -34,6 +34,8 @@ type Options struct {
 	Routes []*ring.Proof
 	// ClientOnly selects a node without a store. ClientRole keeps the store, so that the node can become a peer later.
 	ClientOnly, ClientRole bool
+	// ClientKey, if set, replaces the random key of a node with ClientOnly.
+	ClientKey *identity.Key
 	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
 	Socket eventloop.Socket
 	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
@@ -146,7 +148,7 @@ func (d *Daemon) start(options Options) (err error) {
 func (d *Daemon) openResources(options Options) (*identity.Key, error) {
 	address := cmp.Or(options.ListenAddress, selectBindAddress(netip.AddrPortFrom(d.network.Supervisor.Address.Addr(), 0)))
 	if options.ClientOnly {
-		return keyfile.Generate(), d.openLoop(options.Socket, address, "", options.Clock)
+		return cmp.Or(options.ClientKey, keyfile.Generate()), d.openLoop(options.Socket, address, "", options.Clock)
 	}
 	if options.DataDirectory == "" {
 		return nil, errors.New("a peer needs a data directory")
