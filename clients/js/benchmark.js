@@ -1,22 +1,46 @@
-// Times the client for scripts/measure-apis. It reads one JSON case from standard input and prints the durations in nanoseconds.
+// Runs a workload of scripts/measure-apis, whose JSON it reads from standard input, and prints the samples.
 import { readFileSync } from "node:fs";
 
-import { PollenClient } from "./dist/index.js";
+import { OwnerKey, PollenClient, PollenError } from "./dist/index.js";
 
-const { url, token, operation, addresses, valueSize, repeatCount } = JSON.parse(readFileSync(0, "utf8"));
-const client = await PollenClient.connect({ url, token });
-const value = Buffer.alloc(valueSize, "x");
+const [dataDirectory, keyFile] = process.argv.slice(2);
+const { operation, name, addresses, valueSize, repeatCount } = JSON.parse(readFileSync(0, "utf8"));
+const client = await PollenClient.connect({ dataDirectory });
+const key = keyFile ? await OwnerKey.load(keyFile) : undefined;
+const preloaded = Buffer.alloc(valueSize, "x");
+let [previousHash, baseSequence] = ["", 0];
 
 async function readBatch() {
   for (const { address, outcome, record } of await client.getBatch(addresses, { timeoutMs: 60_000 })) {
-    if (!record?.value.equals(value)) throw new Error(`${address}: outcome is ${outcome}, expected the preloaded value`);
+    if (!record?.value.equals(preloaded)) throw new Error(`${address}: outcome is ${outcome}, expected the preloaded value`);
+  }
+  return { outcome: "ok" };
+}
+
+/** @type {import("./dist/index.js").Change} */
+function increment(current) {
+  baseSequence = Number(current?.sequence ?? 0);
+  return String(Number(current?.value ?? 0) + 1).padEnd(valueSize);
+}
+
+async function write() {
+  try {
+    const options = operation === "conditional put" && previousHash ? { key, ifVersion: previousHash } : { key };
+    const receipt = await (operation === "update"
+      ? client.update(name, increment, options)
+      : client.put(name, "0".padEnd(valueSize), options));
+    previousHash = receipt.hash;
+    return { outcome: "ok", sequence: Number(receipt.sequence), baseSequence };
+  } catch (error) {
+    if (!(error instanceof PollenError) || (!error.outcomeUnknown && error.code !== "unavailable")) throw error;
+    return { outcome: error.outcomeUnknown ? "unknown" : "unavailable" };
   }
 }
 
-const durations = [];
+const samples = [];
 for (let index = 0; index < repeatCount; index++) {
   const start = process.hrtime.bigint();
-  await (operation === "put" ? client.put("written", value) : readBatch());
-  durations.push(Number(process.hrtime.bigint() - start));
+  const result = await (operation === "get" ? readBatch() : write());
+  samples.push({ ...result, duration: Number(process.hrtime.bigint() - start) });
 }
-console.log(JSON.stringify(durations));
+console.log(JSON.stringify(samples));

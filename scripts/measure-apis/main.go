@@ -1,4 +1,4 @@
-// Command measure-apis times get and put through Go, HTTP, JavaScript and the command line, and
+// Command measure-apis times reads and writes through Go, HTTP, JavaScript and the command line, and
 // prints a Markdown table. It runs from the repository root, against a network that
 // "pollen-testnet up" started. reports/api-latency.md gives the commands.
 package main
@@ -12,8 +12,12 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/peer"
@@ -21,122 +25,188 @@ import (
 
 const (
 	totalTimeout = 20 * time.Minute
-	// roundCount is how often the interfaces take turns in each workload.
+	// roundCount is how often the interfaces take turns in each row.
 	roundCount = 3
-	// recordsPerTurn and minRepeatCount set the operations of one turn, after one for warm-up.
-	recordsPerTurn = 100
-	minRepeatCount = 1
+	// contenderCount is the number of devices of a contended row.
+	contenderCount = 4
 )
 
-// workload is one row of the table.
-type workload struct {
-	operation string
-	value     []byte
-	// addresses hold value, for a get.
-	addresses []pollen.Address
+// row is one line of the table.
+type row struct {
+	operation                         string
+	valueSize, batchSize, deviceCount int
 }
 
-// bench holds one peer, whose client serves Go, HTTP and JavaScript alike.
-type bench struct {
+func (r row) String() string {
+	return fmt.Sprintf("%s | %d | %d | %d", r.operation, r.valueSize, r.batchSize, r.deviceCount)
+}
+
+func listRows() []row {
+	rows := []row{
+		{"get", 0, 1, 1}, {"get", 1024, 1, 1}, {"get", 4096, 1, 1},
+		{"get", 1024, 10, 1}, {"get", 1024, 100, 1}, {"get", 0, 500, 1}, {"get", 1024, 500, 1}, {"get", 4096, 500, 1},
+	}
+	for _, deviceCount := range []int{1, contenderCount} {
+		for _, operation := range []string{"put", "conditional put", "update"} {
+			// Under contention, a conditional put on its own result would only fail.
+			if deviceCount == 1 || operation != "conditional put" {
+				rows = append(rows, row{operation, 16, 1, deviceCount}, row{operation, 4096, 1, deviceCount})
+			}
+		}
+	}
+	return rows
+}
+
+func main() {
+	networkFile := flag.String("network", "network.toml", "the network file")
+	uploadLimit := flag.Int("upload-limit", 0, "bytes per second of the measuring peers; 0 for the default")
+	recordCount := flag.Int("records", 100, "records that one turn reads or writes, after one call for warm-up")
+	pattern := flag.String("cells", "", `regular expression for the cells to measure, such as "update . 16 . 1 . 4 . HTTP"`)
+	flag.Parse()
+	if err := run(*networkFile, *uploadLimit, *recordCount, regexp.MustCompile(*pattern)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(networkFile string, uploadLimit, recordCount int, cells *regexp.Regexp) error {
+	// A deadline would replace the default timeout of each call.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	time.AfterFunc(totalTimeout, cancel)
+	key := pollen.GenerateKey()
+	var devices []*device
+	for range contenderCount {
+		d, err := startDevice(networkFile, key, uploadLimit)
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		devices = append(devices, d)
+	}
+	header := "| Operation | Value bytes | Batch | Devices |"
+	for _, api := range apis {
+		header += " " + api.name + " |"
+	}
+	fmt.Println(header + "\n|" + strings.Repeat("---|", strings.Count(header, "|")-1))
+	for _, r := range listRows() {
+		if err := printRow(ctx, devices[:r.deviceCount], r, recordCount, cells); err != nil {
+			return fmt.Errorf("%s: %w", r, err)
+		}
+	}
+	return nil
+}
+
+// device is a peer without slots, whose client serves Go, HTTP and JavaScript alike.
+type device struct {
 	peer                   *peer.Peer
 	key                    *pollen.Key
 	network                *pollen.Network
 	networkFile, directory string
 }
 
-func main() {
-	networkFile := flag.String("network", "network.toml", "the network file")
-	uploadLimit := flag.Int("upload-limit", 0, "bytes per second of the measuring peer; 0 for the default")
-	flag.Parse()
-	if err := run(*networkFile, *uploadLimit); err != nil {
-		log.Fatal(err)
+func startDevice(networkFile string, key *pollen.Key, uploadLimit int) (d *device, err error) {
+	d = &device{key: key, networkFile: networkFile}
+	if d.directory, err = os.MkdirTemp("", "measure-apis-"); err != nil {
+		return nil, err
+	}
+	d.network, err = pollen.LoadNetwork(networkFile)
+	if err = errors.Join(err, key.Save(filepath.Join(d.directory, "owner.key"))); err != nil {
+		return nil, err
+	}
+	options := peer.Options{DataDirectory: d.directory, APIAddress: "127.0.0.1:0", UploadLimit: uploadLimit, ClientOnly: true}
+	d.peer, err = peer.Start(d.network, options)
+	return d, err
+}
+
+func (d *device) close() {
+	if err := errors.Join(d.peer.Close(), os.RemoveAll(d.directory)); err != nil {
+		log.Print(err)
 	}
 }
 
-func run(networkFile string, uploadLimit int) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), totalTimeout)
-	defer cancel()
-	b := &bench{key: pollen.GenerateKey(), networkFile: networkFile}
-	if b.directory, err = os.MkdirTemp("", "measure-apis-"); err != nil {
-		return err
-	}
-	defer os.RemoveAll(b.directory)
-	b.network, err = pollen.LoadNetwork(networkFile)
-	if err = errors.Join(err, b.key.Save(filepath.Join(b.directory, "owner.key"))); err != nil {
-		return err
-	}
-	if b.peer, err = peer.Start(b.network, peer.Options{DataDirectory: b.directory, APIAddress: "127.0.0.1:0", UploadLimit: uploadLimit}); err != nil {
-		return err
-	}
-	defer b.peer.Close()
-
-	fmt.Println("| Operation | Value bytes | Batch | Samples | Go | HTTP | JavaScript | Command line |\n|---|---|---|---|---|---|---|---|")
-	for _, row := range []struct {
-		operation            string
-		valueSize, batchSize int
-	}{
-		{"get", 0, 1}, {"get", 1024, 1}, {"get", 4096, 1}, {"put", 0, 1}, {"put", 1024, 1}, {"put", 4096, 1},
-		{"get", 1024, 10}, {"get", 1024, 100}, {"get", 0, 500}, {"get", 1024, 500}, {"get", 4096, 500},
-	} {
-		w := workload{operation: row.operation, value: bytes.Repeat([]byte("x"), row.valueSize)}
-		if w.addresses, err = b.preload(ctx, w.value, row.batchSize); err != nil {
-			return err
-		}
-		if err := b.printRow(ctx, w); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *bench) preload(ctx context.Context, value []byte, count int) (addresses []pollen.Address, err error) {
-	records := make([]*pollen.Record, count)
+func (d *device) preload(ctx context.Context, r row) (addresses []pollen.Address, err error) {
+	records := make([]*pollen.Record, r.batchSize)
 	for index := range records {
-		draft := pollen.Record{Name: fmt.Sprintf("%d-%d", len(value), index), Sequence: 1, Value: value}
-		if records[index], err = b.key.Sign(b.network, draft); err != nil {
+		draft := pollen.Record{Name: fmt.Sprint(r, index), Sequence: 1, Value: bytes.Repeat([]byte("x"), r.valueSize)}
+		if records[index], err = d.key.Sign(d.network, draft); err != nil {
 			return nil, err
 		}
 		addresses = append(addresses, records[index].Address())
 	}
-	return addresses, b.peer.Publish(ctx, records...)
+	return addresses, d.peer.Publish(ctx, records...)
 }
 
-// timer returns the durations of repeatCount operations, one after the other, and checks each answer.
-type timer func(ctx context.Context, w workload, repeatCount int) ([]time.Duration, error)
-
-func (b *bench) printRow(ctx context.Context, w workload) error {
-	timers := []timer{newTimer(b.callGo), newTimer(b.callHTTP), b.timeJavaScript, newTimer(b.callCommandLine)}
-	if len(w.addresses) > 1 {
-		timers = timers[:3] // The command line has no batch.
+func printRow(ctx context.Context, devices []*device, r row, recordCount int, cells *regexp.Regexp) (err error) {
+	isSkipped := func(a api) bool {
+		// The command line has no batch, and a read has no signer.
+		isUnsupported := a.name == commandLineName && r.batchSize > 1 || a.name == ownKeyName && r.operation == "get"
+		return isUnsupported || !cells.MatchString(r.String()+" | "+a.name)
 	}
-	samples := make([][]time.Duration, 4)
-	for range roundCount {
-		for index, measure := range timers {
-			durations, err := measure(ctx, w, 1+max(recordsPerTurn/len(w.addresses), minRepeatCount))
-			if err != nil {
-				return err
+	if !slices.ContainsFunc(apis, func(a api) bool { return !isSkipped(a) }) {
+		return nil
+	}
+	w := workload{Operation: r.operation, ValueSize: r.valueSize, RepeatCount: 1 + max(recordCount/r.batchSize/r.deviceCount, 1)}
+	if r.operation == "get" {
+		if w.Addresses, err = devices[0].preload(ctx, r); err != nil {
+			return err
+		}
+	}
+	samples := make([][]sample, len(apis))
+	for round := range roundCount {
+		for index, a := range apis {
+			if isSkipped(a) {
+				continue
 			}
-			samples[index] = append(samples[index], durations[1:]...)
+			w.Name = fmt.Sprint(r, a.name, round)
+			turn, err := runTurn(ctx, devices, a, w)
+			if err != nil {
+				return fmt.Errorf("%s: %w", a.name, err)
+			}
+			samples[index] = append(samples[index], turn...)
 		}
 	}
-	fmt.Printf("| %s | %d | %d | %d |", w.operation, len(w.value), len(w.addresses), len(samples[0]))
-	for _, durations := range samples {
-		if slices.Sort(durations); len(durations) > 0 {
-			fmt.Printf(" %.1f / %.1f", 1000*durations[len(durations)/2].Seconds(), 1000*durations[len(durations)*99/100].Seconds())
-		}
-		fmt.Print(" |")
+	line := fmt.Sprintf("| %s |", r)
+	for _, cell := range samples {
+		line += formatCell(cell) + " |"
 	}
-	fmt.Println()
+	fmt.Println(line)
 	return nil
 }
 
-func newTimer(call func(context.Context, workload) error) timer {
-	return func(ctx context.Context, w workload, repeatCount int) (durations []time.Duration, err error) {
-		for len(durations) < repeatCount && err == nil {
-			start := time.Now()
-			err = call(ctx, w)
-			durations = append(durations, time.Since(start))
-		}
-		return durations, err
+// runTurn runs w on all devices at once, and returns the samples after the warm-up.
+func runTurn(ctx context.Context, devices []*device, a api, w workload) (measured []sample, err error) {
+	results := make([][]sample, len(devices))
+	var runs errgroup.Group
+	for index, d := range devices {
+		runs.Go(func() (err error) {
+			results[index], err = a.run(ctx, d, w)
+			return err
+		})
 	}
+	if err := runs.Wait(); err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		measured = append(measured, result[1:]...)
+	}
+	if w.Operation == "update" {
+		err = devices[0].checkCounter(ctx, w.Name, slices.Concat(results...))
+	}
+	return measured, err
+}
+
+// formatCell returns the median and the 99th percentile in milliseconds, and the share of each kind of failure.
+func formatCell(samples []sample) (text string) {
+	if len(samples) == 0 {
+		return ""
+	}
+	slices.SortFunc(samples, func(a, b sample) int { return int(a.Duration - b.Duration) })
+	getPercentile := func(percent int) float64 { return 1000 * samples[len(samples)*percent/100].Duration.Seconds() }
+	text = fmt.Sprintf(" %.1f / %.1f", getPercentile(50), getPercentile(99))
+	for _, outcome := range []string{outcomeUnknown, outcomeUnavailable} {
+		if count := countOutcome(samples, outcome); count > 0 {
+			text += fmt.Sprintf(", %.1f%% %s", 100*float64(count)/float64(len(samples)), outcome)
+		}
+	}
+	return text
 }
