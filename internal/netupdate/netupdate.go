@@ -221,7 +221,8 @@ func (s *Service) buildMessage(remote *message.NetworkRevision) *message.Network
 	if m.Revision > remote.Revision && !s.isClient() {
 		m.Update = s.network.Update
 	}
-	if m.LastReset > remote.LastReset {
+	// The sender of a conflicting list gets this one, so that both sides report the conflict.
+	if m.LastReset > remote.LastReset || remote.Resets != nil && !remote.Resets.Includes(s.network.Resets) {
 		m.Resets = s.network.Resets
 	}
 	return m

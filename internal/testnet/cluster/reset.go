@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // RootKey signs the resets of a network whose Options name it.
@@ -22,6 +23,7 @@ var RootKey = identity.NewKey(identity.Seed{5})
 type Loader struct {
 	*Cluster
 	Driver *reset.Driver
+	Host   *virtual.Host
 	Node   *node.Node
 	// Resets end with the loader's own.
 	Resets *ring.ResetList
@@ -36,13 +38,18 @@ type Loader struct {
 
 // SignReset returns the loader of a reset that follows those in previous. No other process knows it yet.
 func (c *Cluster) SignReset(previous *ring.ResetList, prefix keyspace.Prefix, era uint16) *Loader {
+	return c.SignResetAt(c.WallTime(), previous, prefix, era)
+}
+
+// SignResetAt is SignReset with a clock that shows now.
+func (c *Cluster) SignResetAt(now time.Time, previous *ring.ResetList, prefix keyspace.Prefix, era uint16) *Loader {
 	c.loaderCount++
 	host := c.AddHost("loader", c.MakeAddress(20000+c.loaderCount))
 	key, network := identity.GenerateKey(host.Random()), c.loadParameters()
-	resets, err := previous.Append(network.ID, RootKey, key.ID(), []ring.ResetRange{{Prefix: prefix, Era: era}}, host.WallTime())
+	resets, err := previous.Append(network.ID, RootKey, key.ID(), []ring.ResetRange{{Prefix: prefix, Era: era}}, now)
 	require.NoError(c.T, err)
 	network.Resets = resets
-	l := &Loader{Cluster: c, Resets: resets, Prefix: prefix, Starts: c.Supervisor.Proofs()}
+	l := &Loader{Cluster: c, Host: host, Resets: resets, Prefix: prefix, Starts: c.Supervisor.Proofs()}
 	l.Node = c.StartNode(host, node.Options{Key: key, Network: network})
 	l.Driver = reset.NewDriver(host, l.Node.Transport, network, key)
 	return l
