@@ -254,10 +254,11 @@ func TestResetHalfMergesWithItsSiblingLater(t *testing.T) {
 	c.RunFor(time.Minute)
 	l := c.Reset(nil, upperHalf, 0)
 	c.RunFor(time.Minute)
+	c.RequireAllSaved()
 	c.SupervisorHost.Kill()
-	c.Parameters.Resets = l.Resets
 	c.OrderMerges(c.WaitUntilHealthy(time.Minute))
 	merged := c.WaitUntilHealthy(10*time.Minute, cluster.HasGroupCount(1))[0]
 	require.Equal(t, l.Resets.GetLastNumber(), merged.ResetNumber())
+	c.RestartSupervisor()
 	c.ServeFor(time.Second)
 }
