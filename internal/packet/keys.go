@@ -55,14 +55,14 @@ func NewSealer(key *identity.Key) *Sealer {
 
 // DeriveKeys fails if peer is not a curve point or has low order.
 func (d *KeyDeriver) DeriveKeys(peer identity.ID) (Keys, error) {
-	shared, err := d.computeSharedSecret(peer)
-	if err != nil {
-		return Keys{}, err
-	}
 	lower, higher := d.self, peer
 	isHigher := bytes.Compare(d.self[:], peer[:]) > 0
 	if isHigher {
 		lower, higher = higher, lower
+	}
+	shared, err := d.loadSharedSecret(peer, [2]identity.ID{lower, higher})
+	if err != nil {
+		return Keys{}, err
 	}
 	info := keyDomain + string(lower[:]) + string(higher[:])
 	material, err := hkdf.Key(sha256.New, shared, d.networkID[:], info, 3*keySize+len(LinkID{}))

@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -74,6 +75,7 @@ type Options struct {
 // New returns a network in which only the supervisor runs.
 func New(t *testing.T, options Options) *Cluster {
 	t.Helper()
+	memo.Enable()
 	if options.MakeAddress == nil {
 		options.MakeAddress = virtual.MakeAddress
 	}

@@ -13,10 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/report"
-	"pollen.example/pollen/internal/testnet/simulate"
 )
 
 // Options select the seeds of a campaign.
@@ -43,7 +42,7 @@ type Summary struct {
 
 // Run runs the seeds in parallel. It starts no further seed after ctx has ended.
 func Run(ctx context.Context, options Options) *Summary {
-	identity.SetVerifyCacheSize(simulate.VerifyCacheSize)
+	memo.Enable()
 	summary := &Summary{ConfigCounts: map[ring.Origin]int{}, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex

@@ -11,19 +11,17 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/invariant"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 const (
-	// VerifyCacheSize is the number of valid signatures that all simulated peers share.
-	VerifyCacheSize = 1 << 18
-	sweepInterval   = time.Second
+	sweepInterval = time.Second
 )
 
 // Options configure a Backend.
@@ -87,7 +85,7 @@ func (b *Backend) Name() string { return "simulation" }
 
 // Run implements driver.Backend. A broken invariant does not end the run; see Findings.
 func (b *Backend) Run(ctx context.Context, setup *driver.Setup, listener driver.Listener) error {
-	identity.SetVerifyCacheSize(VerifyCacheSize)
+	memo.Enable()
 	b.setup, b.listener, b.topology = setup, listener, setup.NewTopology()
 	b.createLanes()
 	b.createCores()

@@ -19,6 +19,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
@@ -37,7 +38,11 @@ type Cluster struct {
 
 // New returns a cluster without peers.
 func New(t testing.TB) *Cluster {
-	c := &Cluster{Network: virtual.New(testseed.Get(t, 1)), T: t, Supervisor: MakeKey(1 << 40), Owner: MakeKey(1 << 41), Peers: map[netip.AddrPort]*Peer{}}
+	memo.Enable()
+	c := &Cluster{
+		Network: virtual.New(testseed.Get(t, 1)), T: t,
+		Supervisor: MakeKey(1 << 40), Owner: MakeKey(1 << 41), Peers: map[netip.AddrPort]*Peer{},
+	}
 	c.Parameters = &ring.Network{ID: [32]byte{1}, Supervisor: ring.Contact{ID: c.Supervisor.ID(), Address: virtual.MakeAddress(1 << 20)}}
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
 		from, to := c.Peers[sender.Address()], c.Peers[packet.To]
