@@ -29,6 +29,9 @@ var (
 	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
 	// after it had lost its records. Reads succeed again once the owner has written.
 	ErrReopened = lookup.ErrReopened
+	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
+	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.
+	ErrVersionLost = lookup.ErrVersionLost
 	// ErrSuperseded means that the network holds a newer version than the record to publish, or
 	// with ErrOutcomeUnknown, one that competes with it.
 	ErrSuperseded = lookup.ErrSuperseded

@@ -3,6 +3,7 @@ package lookup_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +76,19 @@ func TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost(t *testing.T) {
 	saved := c.Put(reader, record.Record{Name: "presence"})
 	require.Greater(t, saved.Sequence, unsynced.Sequence)
 	c.RequireRecord(reader, saved)
+}
+
+func TestReadAndWatchSayThatTheirVersionWasLost(t *testing.T) {
+	c := static.New(t)
+	reader, unsynced := loseVersionAfterRead(c, func(reader *static.Peer, _ []*static.Peer) { fillRecordCache(c, reader) })
+	var latest lookup.GetResult
+	reader.Client.Watch(unsynced.Key(), func(result lookup.GetResult) { latest = result })
+	c.RunFor(time.Minute)
+	for _, err := range []error{latest.Err, c.Get(reader, unsynced.Key()).Err} {
+		require.ErrorIs(t, err, lookup.ErrVersionLost)
+		require.ErrorIs(t, err, lookup.ErrUnavailable)
+	}
+	saved := c.Put(reader, record.Record{Name: "presence"})
+	c.RunFor(time.Minute)
+	require.Equal(t, saved, latest.Record)
 }

@@ -61,7 +61,7 @@ func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Ca
 	r.call.Deadline = max(r.call.Deadline, r.client.env.Now()+timeout)
 	w.cancelTimeout = r.client.env.After(timeout, func() {
 		r.removeWaiter(w)
-		onDone(observation{GetResult: GetResult{Err: r.call.BuildTimeoutError()}})
+		onDone(observation{GetResult: GetResult{Err: r.buildTimeoutError()}})
 	})
 	r.waiters = append(r.waiters, w)
 	return func() { r.removeWaiter(w) }
