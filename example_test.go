@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"slices"
+	"strings"
 	"time"
 
 	"pollen.example/pollen"
@@ -106,6 +108,45 @@ func ExampleClient_Publish() {
 	}
 	fmt.Println(client.Publish(ctx, signed))
 	// Output: <nil>
+}
+
+// A put with a precondition cannot overwrite a version that its device has not seen.
+func ExampleIfVersion() {
+	ctx, client, key := context.Background(), sharedNetwork().NewClient(), pollen.GenerateKey()
+	first, err := client.Put(ctx, key, "profile", []byte("first"), pollen.IfAbsent())
+	if err != nil {
+		log.Panic(err)
+	}
+	for _, value := range []string{"second", "third"} {
+		_, err = client.Put(ctx, key, "profile", []byte(value), pollen.IfVersion(first.Hash()))
+		fmt.Println(value, errors.Is(err, pollen.ErrPreconditionFailed))
+	}
+	// Output:
+	// second false
+	// third true
+}
+
+// Adding to a set does no harm twice, so Update may continue after an unknown outcome.
+func ExampleClient_Update() {
+	ctx, key := context.Background(), pollen.GenerateKey()
+	for _, device := range []string{"laptop", "phone"} {
+		addDevice := func(current *pollen.Record) ([]byte, error) {
+			devices := []string{device}
+			if current != nil {
+				devices = append(devices, strings.Fields(string(current.Value))...)
+			}
+			slices.Sort(devices)
+			return []byte(strings.Join(slices.Compact(devices), " ")), nil
+		}
+		saved, err := sharedNetwork().NewClient().Update(ctx, key, "devices", addDevice, pollen.Idempotent())
+		if err != nil {
+			log.Panic(err)
+		}
+		fmt.Println(string(saved.Value))
+	}
+	// Output:
+	// laptop
+	// laptop phone
 }
 
 // Each device writes only its own name, so concurrent updates of the list cannot overwrite each other.
