@@ -190,7 +190,8 @@ func TestDaemonsFormANetworkWithDefaults(t *testing.T) {
 	require.Contains(t, s.run(exitError, "peer").stderr, "in use by another daemon")
 	require.Contains(t, s.run(exitError, "ring", "recover", "*").stderr, "too few members")
 	require.Contains(t, s.run(exitError, "ring", "recover", "*", "--promises=64").stderr, "invalid number of promises: 64")
-	require.Contains(t, s.run(exitError, "ring", "reopen", "*", "--discard-records").stderr, "majority of the group answers")
+	require.Contains(t, s.run(exitUsage, "ring", "reopen", "*", "--discard-records").stderr, "pollen ring reset")
+	require.Contains(t, s.run(0, "ring", "reset", "*", "--members-gone", "--discard-records").stdout, "no saved write is lost")
 	require.Contains(t, s.run(0, "network", "replace-key", "prepare").stdout, "activate")
 	if runtime.GOOS != "windows" {
 		require.NoError(t, first.Process.Signal(os.Interrupt))
@@ -203,7 +204,8 @@ func TestUsageErrors(t *testing.T) {
 	for _, arguments := range [][]string{
 		{}, {"unknown"}, {"get"}, {"get", "no-slash"}, {"get", sampleAddress + "\xff"}, {"get", "--timeout=0s", sampleAddress},
 		{"put", ""}, {"put", "\xff"}, {"put", "--expires-in=-1s", "a"}, {"blob", "get", sampleAddress},
-		{"peer", "--public-address=nowhere"}, {"peer", "--upload-limit=-1"}, {"ring", "recover", "2"}, {"ring", "reopen", "*"},
+		{"peer", "--public-address=nowhere"}, {"peer", "--upload-limit=-1"}, {"ring", "recover", "2"}, {"ring", "reset"},
+		{"ring", "reset", "*", "--discard-records"}, {"ring", "reset", "*", "--accept-rollback"}, {"ring", "reset", "0*", "--new-ring"},
 		{"network", "init", "--group-size=0"}, {"network", "init", "--group-size=65"}, {"network", "init", "--address=nowhere"},
 	} {
 		result := s.run(exitUsage, arguments...)
@@ -251,6 +253,6 @@ func TestCompletion(t *testing.T) {
 	s := newShell(t)
 	require.Contains(t, s.run(0, "completion", "bash").stdout, "complete -o default")
 	require.Subset(t, strings.Fields(s.run(0, "complete", "pollen").stdout), []string{"get", "network", "--help"})
-	require.Subset(t, strings.Fields(s.run(0, "complete", "pollen", "ring", "reopen", "--json").stdout), []string{"--discard-records"})
+	require.Subset(t, strings.Fields(s.run(0, "complete", "pollen", "ring", "reset", "--json").stdout), []string{"--discard-records"})
 	require.Equal(t, "text\njson\n", s.run(0, "complete", "pollen", "peer", "--log-format").stdout)
 }

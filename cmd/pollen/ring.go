@@ -21,7 +21,8 @@ type ringCommand struct {
 	Status  ringStatusCommand  `cmd:"" help:"List the groups and their health."`
 	Page    ringPageCommand    `cmd:"" help:"Print the URL of the status page, with its token."`
 	Recover ringRecoverCommand `cmd:"" help:"Order the recovery that a stalled group requests."`
-	Reopen  ringReopenCommand  `cmd:"" help:"Restart a range that cannot be recovered, without its records."`
+	Reset   ringResetCommand   `cmd:"" help:"Move ranges to new groups, with the records of their members or of an archive. Needs the root key."`
+	Reopen  ringReopenCommand  `cmd:"" hidden:"" passthrough:""`
 }
 
 type ringFlags struct {
@@ -53,25 +54,16 @@ func (c *ringPageCommand) Run() error {
 	return err
 }
 
-type rangeFlags struct {
+type ringRecoverCommand struct {
 	ringFlags
 
-	Prefix keyspace.Prefix `arg:"" help:"The range as \"pollen ring status\" lists it, such as 01* or *."`
-}
-
-type ringRecoverCommand struct {
-	rangeFlags
-
-	Promises uint `env:"-" placeholder:"N" help:"Recover from N members in place of a majority. In a group of 64, N is at least 22, and more than N - 22 colluders can hide a write."`
+	Prefix   keyspace.Prefix `arg:"" help:"The range as \"pollen ring status\" lists it, such as 01* or *."`
+	Promises uint            `env:"-" placeholder:"N" help:"Recover from N members in place of a majority. In a group of 64, N is at least 22, and more than N - 22 colluders can hide a write."`
 }
 
 func (c *ringRecoverCommand) Run(ctx context.Context) error {
-	return c.runAction(ctx, fmt.Sprint("recover?promises=", c.Promises))
-}
-
-func (c *rangeFlags) runAction(ctx context.Context, action string) error {
 	var ordered supervisor.Configuration
-	path := "/v1/ranges/" + c.Prefix.String() + "/" + action
+	path := fmt.Sprintf("/v1/ranges/%s/recover?promises=%d", c.Prefix, c.Promises)
 	if err := requestDaemon(ctx, c.directoryFlags, ringTimeout, supervisorRole, http.MethodPost, path, &ordered); err != nil {
 		if _, isRefusal := errors.AsType[*httpapi.ProblemError](err); isRefusal {
 			return &commandError{err, exitError, `check the range with "pollen ring status"; a group needs a minute or two to report a stall`}
@@ -82,15 +74,11 @@ func (c *rangeFlags) runAction(ctx context.Context, action string) error {
 	return c.printResult(ordered, fmt.Sprintf(text, ordered.Generation, ordered.Prefix))
 }
 
+// ringReopenCommand only names its replacement.
 type ringReopenCommand struct {
-	rangeFlags
-
-	DiscardRecords bool `env:"-" help:"Confirm that each record of the range is lost until its owner writes it again."`
+	Arguments []string `arg:"" optional:""`
 }
 
-func (c *ringReopenCommand) Run(ctx context.Context) error {
-	if !c.DiscardRecords {
-		return newUsageError(fmt.Errorf("reopening range %s needs --discard-records", c.Prefix))
-	}
-	return c.runAction(ctx, "reopen")
+func (*ringReopenCommand) Run() error {
+	return newUsageError(errors.New(`reopen was removed: run "pollen ring reset PREFIX --members-gone --discard-records"`))
 }

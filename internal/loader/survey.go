@@ -1,0 +1,225 @@
+package loader
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	pollTimeout = 5 * time.Second
+	// surveyWorkerCount is the number of groups that are polled at a time.
+	surveyWorkerCount = 32
+	// sampledPeerCount is the number of members that are asked for their list of resets.
+	sampledPeerCount = 8
+)
+
+// surveyed is what the members of one range have answered before the reset.
+type surveyed struct {
+	prefix keyspace.Prefix
+	// route is nil if none was found.
+	route *ring.Proof
+	// answerCount members run, and servingCount of them vote on reads without requesting a recovery.
+	answerCount, servingCount int
+}
+
+// fetchResets loads the plan, and merges its list of resets with those of the supervisor, the bootstrap peers and some
+// members. It ends the run unless the supervisor answers, since no new group starts without it.
+func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []keyspace.Prefix)) {
+	_, err := readState(l.Workspace, planName, &l.plan)
+	if err != nil {
+		l.finish(err)
+		return
+	}
+	// The search supplies members, and its calls bring a replaced key of the supervisor.
+	l.Node.Router.Resolve(l.Prefixes[0].NextKey(), false, func(*ring.Proof, error) {
+		contacts := slices.Concat([]ring.Contact{l.Network.Supervisor}, l.Network.Bootstrap, l.Node.Router.SampleContacts(sampledPeerCount))
+		lists, remainingCount := []*ring.ResetList{l.plan.resets}, len(contacts)
+		var supervisorErr error
+		for index, contact := range contacts {
+			l.fetchList(contact, func(list *ring.ResetList, err error) {
+				lists, remainingCount = append(lists, list), remainingCount-1
+				if index == 0 {
+					supervisorErr = err
+				}
+				switch {
+				case remainingCount > 0:
+				case supervisorErr != nil:
+					l.finish(fmt.Errorf("%w: the supervisor at %s: %w", ErrUnavailable, l.Network.Supervisor.Address, supervisorErr))
+				default:
+					onDone(mergeLists(append(lists, l.Network.Resets)))
+				}
+			})
+		}
+	})
+}
+
+// fetchList passes the verified list of contact, or nil, to onDone.
+func (l *loader) fetchList(contact ring.Contact, onDone func(*ring.ResetList, error)) {
+	l.Node.Transport.Discover(contact.Address, pollTimeout, func(id identity.ID, err error) {
+		if err != nil {
+			onDone(nil, err)
+			return
+		}
+		contact.ID = cmp.Or(contact.ID, id)
+		request, options := &message.NetworkRevision{Revision: l.Network.Revision}, rpc.CallOptions{Timeout: pollTimeout}
+		rpc.Call(l.Node.Transport, contact, request, options, func(reply *message.NetworkRevision, err error) {
+			if err != nil || reply.Resets == nil || reply.Resets.Verify(l.Network) != nil {
+				onDone(nil, err)
+				return
+			}
+			onDone(reply.Resets, nil)
+		})
+	})
+}
+
+// mergeLists takes the longest first, so that two lists whose conflict a third has ended cause none.
+func mergeLists(lists []*ring.ResetList) (union *ring.ResetList, conflicting []keyspace.Prefix) {
+	slices.SortStableFunc(lists, func(a, b *ring.ResetList) int { return len(b.GetResets()) - len(a.GetResets()) })
+	for _, list := range lists {
+		var added []keyspace.Prefix
+		union, added = union.Merge(list)
+		conflicting = append(conflicting, added...)
+	}
+	return union, conflicting
+}
+
+// surveyRanges passes the ranges of the first round to onDone, if each has a permitted source: the whole groups of
+// the requested and the conflicting prefixes, and the stalled ranges before them.
+func (l *loader) surveyRanges(known *ring.ResetList, conflicting []keyspace.Prefix, onDone func([]plannedRange)) {
+	l.pollGroups(slices.Concat(l.Prefixes, conflicting), func(polled []surveyed) {
+		var ranges []plannedRange
+		var errs []error
+		for _, s := range polled {
+			planned, err := l.planRanges(known, s)
+			ranges, errs = append(ranges, planned...), append(errs, err)
+		}
+		err := errors.Join(errs...)
+		if err != nil {
+			l.finish(err)
+			return
+		}
+		l.addStalledRanges(known, removeCoveredRanges(ranges), onDone)
+	})
+}
+
+// pollGroups asks the members of each group that overlaps prefixes.
+func (l *loader) pollGroups(prefixes []keyspace.Prefix, onDone func([]surveyed)) {
+	var polled []surveyed
+	l.client.Walk(keyspace.Union(prefixes), surveyWorkerCount, func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
+		s := surveyed{prefix: prefix, route: route}
+		finish := func() {
+			polled = append(polled, s)
+			onVisited(nil)
+		}
+		if route == nil {
+			return l.Env.After(0, finish)
+		}
+		config := route.Config()
+		s.prefix = config.Prefix
+		l.plan.addProofs([]*ring.Proof{route})
+		remainingCount, probe := config.Size(), &message.VoteProbe{Ref: config.Ref}
+		for slot := range config.Members {
+			rpc.Call(l.Node.Transport, config.Contact(slot), probe, rpc.CallOptions{Timeout: pollTimeout}, func(reply *message.VoteProbeReply, err error) {
+				if err == nil {
+					s.answerCount++
+				}
+				if err == nil && (reply.CanRead || reply.VotesPartially) && !reply.IsStalled {
+					s.servingCount++
+				}
+				remainingCount--
+				if remainingCount == 0 {
+					finish()
+				}
+			})
+		}
+		return func() {}
+	}, func() { onDone(polled) })
+}
+
+// planRanges cuts s where its era changes, and checks that each part has a permitted source.
+func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []plannedRange, err error) {
+	var borders []keyspace.Prefix
+	if s.route == nil {
+		borders = l.listDefaultPrefixes(s.prefix)
+		for _, earlier := range known.GetResets() {
+			for _, listed := range earlier.Ranges {
+				borders = append(borders, listed.Prefix)
+			}
+		}
+	}
+	for _, prefix := range keyspace.Partition(s.prefix, borders) {
+		r, found := plannedRange{prefix: prefix, era: known.GetEra(prefix)}, supply{}
+		for _, archived := range l.listArchivedRanges(prefix) {
+			r.era = max(r.era, archived.Era)
+		}
+		// The sealed members of an unfinished reset are found only after the next one, which interrupts nothing.
+		isUnfinished := known.FindLatest(prefix) != nil
+		if s.route != nil {
+			config := s.route.Config()
+			r.era = max(r.era, config.Era)
+			found, isUnfinished = gradeGroup(config, s.answerCount, r.era), config.IsLoading()
+		}
+		ranges = append(ranges, r)
+		if !isUnfinished {
+			_, outcomeErr := l.chooseOutcome(r, found)
+			err = cmp.Or(err, outcomeErr)
+		}
+	}
+	return ranges, err
+}
+
+// addStalledRanges adds each stalled range whose arbiter is among ranges, since nobody could order its recovery after
+// the reset. It only reports one that would lose writes.
+func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, onDone func([]plannedRange)) {
+	var prefixes, preceding []keyspace.Prefix
+	for _, r := range ranges {
+		prefixes = append(prefixes, r.prefix)
+	}
+	for _, result := range l.results {
+		prefixes = append(prefixes, result.Prefix)
+	}
+	prefixes = keyspace.Union(prefixes)
+	for _, r := range ranges {
+		previous := keyspace.Prefix{Bits: r.prefix.Bits - 1, Length: keyspace.MaxPrefixLength}.Truncate(ring.MaxDepth)
+		if !previous.IsCoveredBy(prefixes) {
+			preceding = append(preceding, previous)
+		}
+	}
+	if len(preceding) == 0 {
+		onDone(ranges)
+		return
+	}
+	l.pollGroups(preceding, func(polled []surveyed) {
+		extended := slices.Clone(ranges)
+		for _, s := range polled {
+			if s.route == nil || s.route.Config().IsLoading() || s.servingCount >= s.route.Config().Quorum() {
+				continue
+			}
+			planned, err := l.planRanges(known, s)
+			if err == nil {
+				extended = append(extended, planned...)
+				continue
+			}
+			config := s.route.Config()
+			l.results = append(l.results, Result{
+				Prefix: s.prefix, Era: config.Era, Outcome: OutcomeStalled,
+				MemberCount: uint8(s.answerCount), GroupSize: uint8(config.Size()),
+			})
+		}
+		if len(extended) == len(ranges) {
+			onDone(ranges)
+			return
+		}
+		l.addStalledRanges(known, removeCoveredRanges(extended), onDone)
+	})
+}
