@@ -60,6 +60,22 @@ func TestLoadingGroupThatIsLostBeforeItsCommitDoesNotCount(t *testing.T) {
 	c.RequireAllSaved()
 }
 
+func TestCommittedGroupCountsAfterAllItsFirstMembersHaveLeft(t *testing.T) {
+	c := startRing(t, 60, 0)
+	abandoned := loadWithoutCommit(c)
+	abandoned.Commit()
+	first, old := abandoned.First.Config(), abandoned.Sources.Groups[0].Config
+	c.SendDecision(first, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(first, old)[:groupSize]) })
+	c.WaitUntil(time.Minute, func() bool { return c.Supervisor.Proofs()[0].Config().Epoch > first.Epoch })
+	c.SendDecision(c.FindHealthyGroup(wholeRing))
+	c.RunFor(10 * time.Minute)
+
+	l := c.SignReset(abandoned.Resets, wholeRing, 0)
+	l.Publish()
+	require.Equal(t, groupSize, l.Seal())
+	require.Len(t, l.Sources.Groups, 2)
+}
+
 // loadWithoutCommit returns a loader that has only the commit and the opening left.
 func loadWithoutCommit(c *cluster.Cluster) *cluster.Loader {
 	l := c.SignReset(nil, wholeRing, 0)

@@ -40,6 +40,7 @@ type candidate struct {
 type search struct {
 	*Driver
 	prefix     keyspace.Prefix
+	starts     []*ring.Proof
 	candidates []*candidate
 	onDone     func(Sources)
 }
@@ -49,12 +50,22 @@ type search struct {
 func (d *Driver) Seal(prefix keyspace.Prefix, starts []*ring.Proof, onDone func(Sources)) {
 	s := &search{Driver: d, prefix: prefix, onDone: onDone}
 	for _, start := range starts {
-		// A loading group counts only if the members before it name it, because it opens only after they have stored it.
-		if config := start.Config(); !config.IsLoading() && start.VerifySignatures(d.network) == nil {
-			s.addCandidate(message.DescribeProof(start))
+		if start.Config().Prefix.Overlaps(prefix) && start.VerifySignatures(d.network) == nil {
+			s.starts = append(s.starts, start)
 		}
 	}
 	d.env.After(0, s.pollNext)
+}
+
+// addStarts adds the starts that count. A loading group opens only after the members before it have stored its first
+// configuration, so it counts once they have named that. All members of that one may have left since.
+func (s *search) addStarts() {
+	for _, start := range s.starts {
+		isSameReset := func(c *candidate) bool { return c.Config.ResetNumber() == start.Config().ResetNumber() }
+		if !start.Config().IsLoading() || slices.ContainsFunc(s.candidates, isSameReset) {
+			s.addCandidate(message.DescribeProof(start))
+		}
+	}
 }
 
 // addCandidate merges a verified description into the candidates, unless it is of another range or of the loader's own groups.
@@ -109,6 +120,7 @@ func (s *search) isReplaced(c *candidate) bool {
 
 // pollNext polls the newest candidate that is left, whose activation may spare the older ones.
 func (s *search) pollNext() {
+	s.addStarts()
 	var next *candidate
 	for _, c := range s.candidates {
 		if !c.isPolled && !s.isReplaced(c) && (next == nil || c.Config.Compare(next.Config.Ref) > 0) {

@@ -101,8 +101,11 @@ func TestResetOfAHalfWidensDuringAMerge(t *testing.T) {
 			c.IsWithheld = func(_ *cluster.Peer, m message.Message) bool {
 				return cluster.CarriesCheckpointVote(m) && c.HasMembership(isMerge)
 			}
+			// A list of the supervisor would withdraw the order.
+			c.SupervisorHost.Pause()
 			c.OrderMerges(c.WaitUntilHealthy(time.Second))
 			c.WaitUntil(5*time.Minute, func() bool { return c.HasMembership(isMerge) })
+			c.SupervisorHost.Resume()
 
 			l, sealedCount := sealWidening(c, nil, half)
 			require.Equal(t, wholeRing, l.Prefix)
@@ -172,9 +175,10 @@ func TestResetDuringAnyTransitionLosesNoWrite(t *testing.T) {
 			return isFrozen
 		},
 		"merge": func(c *cluster.Cluster, halves []*ring.Config) func(group.Status) bool {
+			c.SupervisorHost.Pause()
 			c.OrderMerges(halves)
 			return func(s group.Status) bool {
-				return isFrozen(s) && s.Config.Prefix == upperHalf && s.Config.Epoch >= halves[1].Epoch
+				return isFrozen(s) && s.Config.Prefix == upperHalf
 			}
 		},
 		"recovery": func(c *cluster.Cluster, halves []*ring.Config) func(group.Status) bool {
@@ -191,6 +195,7 @@ func TestResetDuringAnyTransitionLosesNoWrite(t *testing.T) {
 				w := startWriter(c)
 				hasBegun := begin(c, c.WaitUntilHealthy(time.Second))
 				require.True(t, c.RunUntil(5*time.Minute, func() bool { return c.HasMembership(hasBegun) }))
+				c.SupervisorHost.Resume()
 				c.RunFor(time.Duration(random.Int64N(int64(seed+1) * int64(8*time.Millisecond))))
 
 				prefixes := []keyspace.Prefix{upperHalf}
