@@ -94,11 +94,10 @@ type Supervisor struct {
 	// formerCandidates are the peers of recent samples, the latest first.
 	formerCandidates []*ring.Contact
 
+	ordering
 	groups table
 	// anchors have distinct prefixes.
 	anchors []*ring.Config
-	// reservedOrders is indexed by the first key of the arbiter.
-	reservedOrders map[keyspace.Key]*reservedOrder
 	// reopenings holds the ranges for which Reopen runs.
 	reopenings map[keyspace.Prefix]bool
 	dismissals ratelimit.Bucket
@@ -195,7 +194,7 @@ func (s *Supervisor) reviewGroups() {
 	s.reviewGenesis()
 	s.reviewRelearning()
 	s.refreshSummaries()
-	s.renewReservations()
+	s.offerStore()
 	if !s.refill.isActive {
 		s.reviewResizes()
 		s.reviewLists()

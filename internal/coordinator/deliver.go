@@ -75,7 +75,7 @@ func (s *Supervisor) deliverList(g *group) {
 	proof, list := g.proof, g.list
 	s.syncGroup(g, func() {
 		if g.list == list {
-			s.pushList(g, s.getSendableProof(g, proof))
+			s.pushList(g, proof)
 		}
 	})
 }

@@ -90,11 +90,7 @@ func (s *Supervisor) sendReplacement(peer ring.Contact, ref ring.Ref, onDone fun
 			return
 		}
 		proof := g.proof
-		if s.withholdsCountersignature(g) {
-			// The router has the group's own proof, or an earlier one.
-			proof = s.router.Find(g.prefix().FirstKey())
-		}
-		if proof == nil || proof.Config().Generation <= ref.Generation {
+		if proof.Config().Generation <= ref.Generation {
 			onDone(false)
 			return
 		}

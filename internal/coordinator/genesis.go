@@ -81,6 +81,7 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 // draftConfig returns a configuration of entries without predecessors.
 func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.Entry) *ring.Config {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix}, NetworkID: s.network.ID, ListNumber: s.allocateListNumber()}
+	config.SetOrderer(s.chooseOrderer(prefix))
 	for _, entry := range entries {
 		config.Members = append(config.Members, entry.Contact.ToMember())
 	}

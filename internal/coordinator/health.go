@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/ring"
 )
 
 // The values of Diagnosis.Health.
@@ -119,15 +121,6 @@ func suggestRepair(p *healthProbe) string {
 	}
 }
 
-// suggestRepairAfterRestore is suggestRepair for a group whose earlier orders the supervisor may have lost.
-func suggestRepairAfterRestore(p *healthProbe) string {
-	const warning = "The supervisor was restored, and may have ordered a recovery of this group before. "
-	if p.answerCount < p.config.Majority() {
-		return warning + suggestRepair(p)
-	}
-	return fmt.Sprintf(warning+"It orders none by itself. Restart the missing peers, or rule out that and a partition and run: pollen ring recover '%s'", p.config.Prefix)
-}
-
 func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
 	cause := fmt.Sprintf("%d of %d sampled members vote, and too many ranges are failing to ask all members.", p.readerCount, p.askedCount)
 	return Diagnosis{HealthUnknown, cause, "Check the supervisor's connectivity, and look for a network-wide outage."}
@@ -159,8 +152,12 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 	if isRequestDeclined && p.isFull() && diagnosis.Health == HealthOK {
 		diagnosis = Diagnosis{Health: HealthDegraded, Cause: "The range serves, but its group cannot complete a handoff."}
 	}
-	if (needsRecovery && !s.knowsEveryOrder(p.config) || isRequestDeclined) && p.isFull() && diagnosis.Health != HealthUnknown {
-		diagnosis.NextStep = suggestRepairAfterRestore(p)
+	if (needsRecovery || isRequestDeclined) && p.isFull() && diagnosis.Health != HealthUnknown {
+		orderers := ring.FindOrderers(p.config.Prefix, p.config)
+		if isRequestDeclined {
+			orderers = g.declinedOrderers
+		}
+		diagnosis.NextStep = cmp.Or(s.adviseOnOrderers(g, p, orderers), diagnosis.NextStep)
 	}
 	switch {
 	case diagnosis.isOutage() && !h.isInOutage():

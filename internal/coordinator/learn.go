@@ -27,9 +27,6 @@ const (
 
 // learn countersigns the configuration of a verified proof, if it is the newest of its range.
 func (s *Supervisor) learn(proof *ring.Proof) {
-	if s.hasUnsignedRecovery(proof) {
-		s.markForgottenOrder(proof.Config().Prefix)
-	}
 	s.learnConfig(proof.Config())
 }
 
@@ -87,7 +84,7 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	}
 	s.removeAnchors(func(anchor *ring.Config) bool { return s.groups.isCovered(anchor.Ref) })
 	s.counters.Countersignatures++
-	s.syncGroup(g, func() { s.publishProof(g, proof) })
+	s.syncGroup(g, func() { s.router.Add(proof) })
 	return g, displaced
 }
 
@@ -177,12 +174,11 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 		return
 	}
 	g := overlapping[index]
-	assignment := &message.Assignment{Proof: s.getSendableProof(g, g.proof)}
+	assignment := &message.Assignment{Proof: g.proof}
 	if slot := g.config().FindSlot(request.From); slot >= 0 {
 		if g.config().Ref == announced.Ref {
 			g.announcedAt = s.env.Now()
 			g.recordUsage(slot, usage{announcement.RecordCount, announcement.ByteCount})
-			s.publishAnnouncedProof(request, g, announcement.Proof)
 		}
 		if g.list != nil && g.list.Number > announcement.ListNumber {
 			assignment.List = g.expandList()

@@ -172,9 +172,7 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	size := min(s.network.GroupSize, len(entries))
 	number := g.firstListNumber
 	if number == 0 || number != g.config().ListNumber {
-		if number = s.allocateListNumber(); s.getHistoryStart() == pendingHistoryStart {
-			s.setHistoryStart(number)
-		}
+		number = s.allocateListNumber()
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
 	g.candidates = admission.ArrangeCandidates(entries, size)

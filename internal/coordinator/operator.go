@@ -22,7 +22,7 @@ var (
 // awaitsListAdvice explains why a group that has no list from this process may not request a recovery.
 const awaitsListAdvice = "a recovery may need a new candidate list, which the supervisor signs once the registry has refilled"
 
-// Recover orders the recovery that the stalled group at prefix requests, without the checks for a
+// Recover gets the recovery that the stalled group at prefix requests ordered by its orderer, without the checks for a
 // partition. It needs promiseCount promises, or a majority if that is zero. onDone runs once, with
 // the ordered successor after it has been sent.
 func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone func(ring.Ref, error)) {
@@ -42,29 +42,9 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			}
 		}
 		lacksSigners := request == nil || request.Reports.Signers.Count() < min(threshold, stalled.Majority())
-		earlier, earlierThreshold, readErr := s.findOrderOfAnotherKey(config)
-		finish := func(successor ring.Ref, err error) {
-			if err != nil {
-				fail(err)
-				return
-			}
-			onDone(successor, nil)
-		}
 		switch {
-		case readErr != nil:
-			fail(readErr)
 		case threshold < stalled.MinPromises() || threshold > stalled.Quorum():
 			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
-		case lacksSigners && earlier != nil && stalled.Ref == config.Ref && answerCount >= threshold && answerCount < config.Quorum():
-			_ = ErrNotStalled
-			// Only a request lets the arbiter check a lower threshold.
-			s.sendOrder(g, config, earlier, max(threshold, earlierThreshold), func(successor ring.Ref, err error) {
-				if err == nil && threshold < earlierThreshold {
-					err = fmt.Errorf("the order for %d promises was signed again with the present key; repeat the command in %s: %w",
-						earlierThreshold, requestHeartbeats*s.network.Timing.Heartbeat, ErrNotStalled)
-				}
-				finish(successor, err)
-			})
 		case request == nil:
 			noteAttempt()
 			err := ErrNotStalled
@@ -77,15 +57,14 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 			fail(fmt.Errorf("%w: %d have signed, and the order would need %d promises; if the other members are gone, read the risk in docs/operations.md and pass --promises %d",
 				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
-			// The operator can repair a range whose arbiter is down. A majority of promises also excludes a rival by itself, unless members collude.
-			isTolerated := func(err error) bool {
-				return errors.Is(err, errNotReserved) || errors.Is(err, ErrRivalOrder) && threshold >= stalled.Majority()
-			}
-			s.orderRecovery(g, request, threshold, isTolerated, func(successor ring.Ref, err error) {
-				if !errors.Is(err, errSlowDisk) && !errors.Is(err, errReplaced) {
+			s.orderRecovery(g, request, threshold, func(successor ring.Ref, err error) {
+				if !errors.Is(err, errSlowDisk) {
 					noteAttempt()
 				}
-				finish(successor, err)
+				if err != nil {
+					err = fmt.Errorf("recover %s: %w", prefix, err)
+				}
+				onDone(successor, err)
 			})
 		}
 	})

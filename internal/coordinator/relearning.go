@@ -31,7 +31,6 @@ func (s *Supervisor) reviewRelearning() {
 	case r.reachedAt != 0 && now-r.reachedAt >= s.network.Timing.Lease/2:
 		s.relearning, s.ringLearnedAt = nil, now
 		s.store.SetState(relearningStateName, nil)
-		s.store.MarkOriginal()
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -33,12 +34,9 @@ func (s *Supervisor) pollStalledHandoff(g *group, p *healthProbe) {
 		}
 		// The command takes the prefix of the successor, and the counts of the predecessor.
 		stalled.Prefix = p.config.Prefix
-		suggest := suggestRepair
-		if !s.knowsEveryOrder(&stalled) {
-			suggest = suggestRepairAfterRestore
-		}
+		signers := &healthProbe{config: &stalled, answerCount: request.Reports.Signers.Count()}
 		g.stalledHandoff.successor = p.config.Ref
-		g.stalledHandoff.nextStep = suggest(&healthProbe{config: &stalled, answerCount: request.Reports.Signers.Count()})
+		g.stalledHandoff.nextStep = cmp.Or(s.adviseOnOrderers(g, signers, request.Orderers()), suggestRepair(signers))
 	})
 }
 

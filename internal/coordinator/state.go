@@ -10,20 +10,23 @@ import (
 
 // Names of the state entries in the store. The registry and the lists are not stored.
 const (
-	genesisStateName         = "supervisor/allow-genesis"
-	relearningStateName      = "supervisor/relearning"
-	listNumberStateName      = "supervisor/list-number"
-	groupStatePrefix         = "supervisor/group/"
-	orderStatePrefix         = "supervisor/order/"
-	reservedOrderStatePrefix = "supervisor/reserved-order/"
-	dismissalStatePrefix     = "supervisor/dismissal/"
-	anchorStatePrefix        = "supervisor/anchor/"
+	genesisStateName     = "supervisor/allow-genesis"
+	relearningStateName  = "supervisor/relearning"
+	listNumberStateName  = "supervisor/list-number"
+	groupStatePrefix     = "supervisor/group/"
+	orderStatePrefix     = "supervisor/order/"
+	sentOrderStatePrefix = "supervisor/sent-order/"
+	dismissalStatePrefix = "supervisor/dismissal/"
+	anchorStatePrefix    = "supervisor/anchor/"
 
 	stateFormatVersion = 1
 )
 
 // obsoleteStatePrefixes name the entries of disk format 2 that nothing reads.
-var obsoleteStatePrefixes = []string{"supervisor/watermark/", "supervisor/adoption/"}
+var obsoleteStatePrefixes = []string{
+	"supervisor/watermark/", "supervisor/adoption/", "supervisor/reserved-order/", "supervisor/forgotten-order/",
+	"supervisor/order-signing/", "supervisor/history-start",
+}
 
 // maxWaitingReplies limits the replies that wait for the state of one group, which lasts as long as the disk fails.
 const maxWaitingReplies = 4
@@ -83,9 +86,7 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 	learningTime := s.network.Timing.Lease / 2
 	if hasHistory {
 		learningTime = min(learningTime, s.network.Timing.Heartbeat*3/2)
-		s.env.After(learningTime, s.store.MarkOriginal)
 	} else {
-		s.setHistoryStart(pendingHistoryStart)
 		s.relearning = new(relearning)
 		// A restart repeats the wait, even after the first list.
 		s.store.SetState(relearningStateName, []byte{stateFormatVersion})
@@ -94,10 +95,10 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 }
 
 func (s *Supervisor) restore() error {
-	s.store.DeleteStates(obsoleteStatePrefixes...)
-	if err := s.restoreReservedOrders(); err != nil {
+	if err := s.loadStoreID(); err != nil {
 		return err
 	}
+	s.store.DeleteStates(obsoleteStatePrefixes...)
 	names := s.store.StateNames(groupStatePrefix)
 	if s.genesis.isAllowed = s.store.State(genesisStateName) != nil; s.genesis.isAllowed {
 		// Configurations beside the mark come from an interrupted genesis and were never sent.
@@ -110,12 +111,10 @@ func (s *Supervisor) restore() error {
 		return nil
 	}
 	s.startRefill("restart")
-	// A restored supervisor that stopped before its first list has learned only part of the ring.
 	wasRelearning := s.store.State(relearningStateName) != nil
-	s.startLearning(len(names) > 0 && !s.store.IsRestored() && !wasRelearning && s.getHistoryStart() != pendingHistoryStart)
-	if s.relearning != nil {
-		s.store.MarkRestored()
-	}
+	s.startLearning(len(names) > 0 && !s.store.IsRestored() && !wasRelearning)
+	// The new store ID and the state of the relearning now stand for a restore.
+	s.store.MarkOriginal()
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}
@@ -152,7 +151,7 @@ func (s *Supervisor) restoreGroup(name string) error {
 	}
 	g, _ := s.storeProof(ring.Countersign(s.key, config))
 	g.isRestored = true
-	s.publishProof(g, g.proof)
+	s.router.Add(g.proof)
 	if len(config.Predecessors) == 0 && !s.network.Resets.IsReplaced(config.Ref) {
 		s.deliverToAll(g)
 	}

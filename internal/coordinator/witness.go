@@ -63,12 +63,7 @@ func (s *Supervisor) confirmByMembers(sender identity.ID, config, certified *rin
 func (s *Supervisor) listHolders(group *ring.Config, hash ring.Hash, onDone func(ring.Slots)) {
 	s.filterMembers(group, &message.Describe{Tag: message.NewTag(hash)}, func(reply message.Message) bool {
 		description, isDescription := reply.(*message.Description)
-		isHolder := isDescription && description.Proof != nil && description.Config.Hash() == hash
-		// The rejected proof may be a colluder's, which hides a recovery.
-		if isHolder && s.hasUnsignedRecovery(description.Proof) && description.Proof.Verify(s.network) == nil {
-			s.learn(description.Proof)
-		}
-		return isHolder
+		return isDescription && description.Proof != nil && description.Config.Hash() == hash
 	}, onDone)
 }
 

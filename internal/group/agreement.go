@@ -28,9 +28,6 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 		m.startRoundTimer(effects.TimerRound)
 	}
 	for _, claim := range effects.Claims {
-		if claim.Kind == ring.ClaimPrevote {
-			m.recordOrderVote(claim)
-		}
 		m.publish(claim)
 	}
 }

@@ -2,11 +2,15 @@ package group
 
 import (
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/recovery"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
+
+// This file orders the recoveries of the range before the member's own. recovery.Arbiter holds the request and decides
+// whether it deserves an order; the group then decides that order as part of its next configuration.
 
 func (m *membership) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.ArbiterOptions{
@@ -16,18 +20,24 @@ func (m *membership) newArbiter() *recovery.Arbiter {
 	})
 }
 
+// isArbiterOf reports whether the group holds the key after prefix.
+func (m *membership) isArbiterOf(prefix keyspace.Prefix) bool {
+	return m.proof != nil && !m.isReplaced() && m.config.Prefix.Contains(prefix.NextKey()) && !m.config.Prefix.Overlaps(prefix)
+}
+
+// handleOrderRequest replies with the group's latest order if that answers the request, or excludes it.
 func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message.OrderRequest) {
-	reply, prefix := &message.OrderReply{}, orderRequest.Config.Prefix
+	reply := &message.OrderReply{}
 	for _, m := range g.memberships {
-		if !m.isArbiterOf(prefix) {
+		if !m.isArbiterOf(orderRequest.Config.Prefix) {
 			continue
 		}
-		if orderRequest.CanFollow(m.config.Order) {
+		if recovery.NeedsNewOrder(orderRequest, m.config.Order) {
 			if m.isOpen() {
-				m.arbiter.AcceptRequest(&orderRequest.RecoveryRequest)
+				m.arbiter.AcceptRequest(orderRequest)
 			}
 		} else if ready := m.certifyReady(); ready != nil {
-			reply.Order = &ring.OrderProof{Arbiter: m.proof, Ready: ready}
+			reply.Order = &ring.OrderProof{Arbiter: m.proof, Certificate: ready}
 		}
 	}
 	request.Reply(reply)
@@ -35,23 +45,12 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 
 // allowsOrder reports whether the member may vote for the result of deriveOrder.
 func (m *membership) allowsOrder(isStrict bool) bool {
-	if reservation := m.findBindingReservation(); reservation != nil {
-		return isStrict == reservation.Strict
-	}
-	if m.proof.Base.Generation < m.config.Generation {
-		// A recovery may have lost a reservation. The supervisor renews that before it countersigns (spec/recovered_arbiter.pml).
-		return false
-	}
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
-	return !env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch) && m.arbiter.AllowsOrder(isStrict)
+	return m.arbiter.AllowsOrder(isStrict, env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch))
 }
 
 func (m *membership) deriveOrder(isStrict bool) *ring.Config {
 	order := m.arbiter.BuildOrder(isStrict)
-	if reservation := m.findBindingReservation(); reservation != nil {
-		order = reservation.BuildOrder()
-		order.Strict = isStrict
-	}
 	if order == nil {
 		return nil
 	}

@@ -96,8 +96,8 @@ func TestFormat1Membership(t *testing.T) {
 	require.NoError(t, saved.agreement.Lock.Prevotes.Verify(own, ring.ClaimPrevote, nextHash, own.Quorum()))
 
 	require.Equal(t, []uint64{1, 2}, []uint64{saved.promised.Config.Generation, saved.ordered.Config.Generation})
-	require.NoError(t, saved.promised.Order.Verify(vectorNetwork, saved.promised.Config))
-	require.NoError(t, saved.ordered.Order.Verify(vectorNetwork, saved.ordered.Config))
+	require.NoError(t, saved.promised.Order.Verify(vectorNetwork, &saved.promised.Succession))
+	require.NoError(t, saved.ordered.Order.Verify(vectorNetwork, &saved.ordered.Succession))
 	require.Len(t, saved.recoveryPlans, 2)
 	for index, plan := range saved.recoveryPlans {
 		require.True(t, plan.IsComplete())

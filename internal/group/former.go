@@ -106,7 +106,7 @@ func RetireRestoredIdentity(s *store.Store) {
 	if isCopy(s) {
 		retireIdentity(s, "")
 	}
-	s.DeleteStates(acceptanceStateName, "group/last-restore/")
+	s.DeleteStates(acceptanceStateName, "group/last-restore/", "group/reservation/", "group/order_votes/")
 	s.MarkOriginal()
 }
 

@@ -29,8 +29,8 @@ type membership struct {
 	continuity
 	planning
 	recoveryState
-	arbitration
 
+	offer     ordererOffer
 	arbiter   *recovery.Arbiter
 	agreement *agreement.Machine
 	channel   *gossip.Channel
@@ -89,9 +89,6 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 	}
 	m.manager.markDropped(dropped)
 	m.store.SetState(buildMembershipStateName(m.hash), nil)
-	if len(m.votedOrders) > 0 {
-		m.store.SetState(m.buildOrderVotesStateName(), nil)
-	}
 	m.log("membership dropped")
 }
 
@@ -153,7 +150,6 @@ func (m *membership) runPeriodicChecks() {
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
-	m.shareReservation()
 	m.announceOldSignature()
 	if !m.isActive() {
 		return

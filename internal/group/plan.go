@@ -51,8 +51,7 @@ func (m *membership) reviewPlan() {
 		return
 	}
 	transition := m.chooseTransition()
-	isDeferred := isOrder(transition) && m.defersReservation()
-	hasTransition := transition != message.TransitionMembers && !isDeferred
+	hasTransition := transition != message.TransitionMembers
 	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
@@ -185,6 +184,10 @@ func (m *membership) hasKeptMembers() bool {
 // chooseTransition returns the transition that precedes member changes, if there is one.
 func (m *membership) chooseTransition() message.Transition {
 	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge, message.TransitionOpen}
+	// The change of the orderer fails its rounds while many members lack the offer or the reset.
+	if m.agreement.GetState().Round <= maxResizeRound {
+		transitions = append(transitions, message.TransitionOrderer)
+	}
 	// A resize fails its round while many members lack the order or the sibling's records.
 	// Replacements do not wait for them.
 	maxVacantCount := m.config.Size() / 8
@@ -194,10 +197,8 @@ func (m *membership) chooseTransition() message.Transition {
 	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
 		transitions = append(transitions, message.TransitionMergeRelease, message.TransitionAbsorb, message.TransitionSplit)
 	}
-	// So does a reserved order while many members lack the reservation.
-	isReservationLate := m.findReservation() != nil && !m.arbiter.HasPendingRequest() && m.agreement.GetState().Round > maxResizeRound
 	for _, transition := range transitions {
-		if m.allowsTransition(transition) && (!isOrder(transition) || !isReservationLate) {
+		if m.allowsTransition(transition) {
 			return transition
 		}
 	}
@@ -220,6 +221,9 @@ func (m *membership) allowsTransition(transition message.Transition) bool {
 	if transition == message.TransitionOpen {
 		return m.openSignature != nil
 	}
+	if transition == message.TransitionOrderer {
+		return m.deriveOrdererChange() != nil
+	}
 	return m.allowsResize(transition)
 }
 
@@ -238,6 +242,8 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
 	case message.TransitionOpen:
 		return m.deriveOpen(proposal)
+	case message.TransitionOrderer:
+		return m.deriveOrdererChange()
 	default:
 		return m.deriveResize(proposal.Transition)
 	}

@@ -33,8 +33,8 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 }
 
-// isOrderObsolete reports whether m.ordered outranks successor and must stay. The supervisor and the arbiter
-// can order rivals, of any rank. The next plan must cover both, or those who have promised to one cannot
+// isOrderObsolete reports whether m.ordered outranks successor and must stay. A lower half has two orderers, its
+// arbiter and that of both halves, whose orders can be rivals of any rank. The next plan must cover both, or those who have promised to one cannot
 // promise to it. So a rival takes the place of an order that m.promised still holds.
 func (m *membership) isOrderObsolete(successor *view) bool {
 	if m.promised != nil && m.promised.config.Excludes(successor.hash) {
@@ -117,8 +117,8 @@ func (m *membership) advanceRecovery() {
 				Succession: successor.describe().Succession,
 				Proof:      m.proof.Extend(ring.Step{Config: successor.config, Recovery: recoveryProof}),
 			}
-			if len(m.proof.Steps) > 0 && !isDecodable(description) {
-				// The recovery waits for a countersignature of this configuration.
+			if !isDecodable(description) {
+				// The recovery waits for a countersignature of this configuration, or of the arbiter.
 				continue
 			}
 			m.manager.applyDescription(description)
@@ -129,7 +129,9 @@ func (m *membership) advanceRecovery() {
 
 // isDecodable reports whether other peers, and this one after a restart, can decode description.
 func isDecodable(description *message.Description) bool {
-	return len(description.Proof.Steps) <= ring.MaxProofSteps && len(wire.Encode(description)) < rpc.MaxMessageSize
+	proof := description.Proof
+	return len(proof.Steps) <= ring.MaxProofSteps && proof.CountNesting() <= ring.MaxProofNesting &&
+		len(wire.Encode(description)) < rpc.MaxMessageSize
 }
 
 // buildRecoveryProof returns nil while a predecessor of successor lacks promises.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -105,7 +104,7 @@ func (m *membership) coversKnownSuccessors(plan *ring.Succession) bool {
 }
 
 // findRepeatablePlan returns the order that the member has promised to, if it lacks promises and no
-// other plan could do with fewer. The supervisor can lower its threshold. A plan that replaced it would
+// other plan could do with fewer. The operator can lower its threshold. A plan that replaced it would
 // need the same promises and more, unless the arbiter then drops a strict threshold.
 func (m *membership) findRepeatablePlan() *ring.Succession {
 	if m.promised == nil || m.promised.proof != nil || m.isVoid(m.promised) {
@@ -159,7 +158,8 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
 		widenToParent(next)
 	}
-	next.Order = findInheritedOrder(next.Prefix, chain)
+	next.Order = findSource(chain, func(v *view) bool { return v.config.Prefix.Contains(next.Prefix.FirstKey()) }).Order
+	next.InheritOrderer(findSource(chain, func(v *view) bool { return v.config.Prefix.NextKey() == next.Prefix.NextKey() }))
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
 }
 
@@ -191,20 +191,21 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 	return filled
 }
 
-// findInheritedOrder returns the Order of the newest configuration in chain, which is in ascending order, that is the
-// arbiter of the range before prefix. A recovery of predecessors in chain has only copied theirs, possibly before one
-// of them decided another.
-func findInheritedOrder(prefix keyspace.Prefix, chain []*view) (order *ring.Order) {
+// findSource returns the newest configuration in chain, which is in ascending order, for which holdsKey is true. A recovery
+// inherits its Order and its Orderer from such a one. A recovery of predecessors in chain has only copied theirs, possibly
+// before one of them decided others. Without any, the result is an empty configuration.
+func findSource(chain []*view, holdsKey func(*view) bool) *ring.Config {
 	isUnknown := func(hash ring.Hash) bool {
 		return !slices.ContainsFunc(chain, func(v *view) bool { return v.hash == hash })
 	}
+	source := new(ring.Config)
 	for _, v := range chain {
 		isCopy := v.config.Origin == ring.OriginRecovery && !slices.ContainsFunc(v.config.Predecessors, isUnknown)
-		if v.config.Prefix.Contains(prefix.FirstKey()) && !isCopy {
-			order = v.config.Order
+		if holdsKey(v) && !isCopy {
+			source = v.config
 		}
 	}
-	return order
+	return source
 }
 
 // inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may

@@ -188,6 +188,7 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 		widenToParent(next)
 		next.Generation, next.Epoch = max(next.Generation, upper.Generation), max(next.Epoch, upper.Epoch+1)
 		next.Predecessors = append(next.Predecessors, upper.Predecessors[0])
+		next.InheritOrderer(upper)
 		next.ListNumber = max(next.ListNumber, upper.ListNumber)
 		next.SetReservedGeneration(0)
 	}

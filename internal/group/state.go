@@ -82,7 +82,7 @@ func (m *membership) buildSaved() *savedMembership {
 	return saved
 }
 
-// restore loads the floors, lists, memberships and reservations.
+// restore loads the floors, lists and memberships.
 func (g *Manager) restore() error {
 	if err := g.readState(droppedConfigsStateName, wire.Func(g.codeDroppedConfigs)); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (g *Manager) restore() error {
 	if err := g.restoreCommits(); err != nil {
 		return err
 	}
-	return g.restoreReservations()
+	return nil
 }
 
 func (g *Manager) restoreMembership(saved *savedMembership) {

@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
 )
 
 // view holds the facts about one configuration: a membership of the local peer, or a
@@ -55,11 +56,27 @@ func (g *Manager) internDescription(description *message.Description) *view {
 			v.predecessors = append(v.predecessors, g.internView(predecessor))
 		}
 	}
-	// The supervisor lowers the threshold of an order that lacks promises.
-	if v.order == nil || description.Order != nil && v.sumThresholds(description.Order) < v.sumThresholds(v.order) {
+	if description.Order != nil && v.isBetterOrder(description.Order, g.network) {
 		v.order = description.Order
 	}
 	return v
+}
+
+// isBetterOrder reports whether the valid order of the recovery v needs fewer promises than the present one, as after the
+// operator's command. While v is unproven, it is also better if it is shorter, or if the present one is revoked.
+func (v *view) isBetterOrder(order *ring.OrderProof, network *ring.Network) bool {
+	if v.order == nil {
+		return true
+	}
+	if difference := v.sumThresholds(order) - v.sumThresholds(v.order); difference != 0 || v.proof != nil {
+		return difference < 0 || v.hasRevokedOrder(network)
+	}
+	return len(wire.Encode(order)) < len(wire.Encode(v.order)) || v.hasRevokedOrder(network)
+}
+
+// hasRevokedOrder reports whether the recovery v is unproven, and its order is no longer valid.
+func (v *view) hasRevokedOrder(network *ring.Network) bool {
+	return v.proof == nil && v.order.Verify(network, &v.describe().Succession) != nil
 }
 
 // sumThresholds ranks the orders of the recovery v. Two can differ only in a predecessor, if that is larger than v.

@@ -154,7 +154,7 @@ func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(
 		for _, arbiter := range peer.Groups.Proofs() {
 			if config := arbiter.Config(); config.Order != nil {
 				ready := cluster.BuildCertificate(n.SignAsMembers(config, ring.Claim{Kind: ring.ClaimReady, Subject: config.Hash()}))
-				n.SendToRange(upper.Prefix.FirstKey(), &message.Description{Succession: plan, Order: &ring.OrderProof{Arbiter: arbiter, Ready: ready}})
+				n.SendToRange(upper.Prefix.FirstKey(), &message.Description{Succession: plan, Order: &ring.OrderProof{Arbiter: arbiter, Certificate: ready}})
 			}
 		}
 	}

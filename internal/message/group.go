@@ -95,6 +95,7 @@ const (
 	TransitionMerge
 	TransitionOrder
 	TransitionStrictOrder
+	TransitionOrderer
 	// TransitionOpen ends the loading of a range that was reset.
 	TransitionOpen
 )
@@ -214,7 +215,7 @@ func DescribeProof(proof *ring.Proof) *Description {
 // invalid order beside a proof: a countersigned recovery outlives the key of its order.
 func (m *Description) VerifySignatures(network *ring.Network) error {
 	if m.Order != nil {
-		if err := m.Order.Verify(network, m.Config); err != nil {
+		if err := m.Order.Verify(network, &m.Succession); err != nil {
 			if m.Proof == nil {
 				return err
 			}

@@ -18,8 +18,7 @@ func init() {
 	register[AddressReply](88, "address_reply", PriorityMembership)
 	register[HealthRequest](89, "health_request", PriorityMembership)
 	register[HealthReply](90, "health_reply", PriorityMembership)
-	register[ReservationRequest](94, "reservation_request", PriorityMembership)
-	register[ReservationReply](95, "reservation_reply", PriorityMembership)
+	register[OrdererOffer](94, "orderer_offer", PriorityMembership)
 }
 
 // FailureNotice tells the other members of a configuration, one-way, that many may have failed at once.
@@ -41,12 +40,28 @@ type CaughtUp struct{ Tag Tag }
 // Code implements wire.Value.
 func (m *CaughtUp) Code(c *wire.Codec) { m.Tag.Code(c) }
 
-// OrderRequest delivers a recovery request to a member of the arbiter, or to the supervisor.
+// OrderRequest delivers a recovery request to its orderer: a member of the arbiter, or the supervisor.
 type OrderRequest struct {
 	ring.RecoveryRequest
+	// Permit is nil in a request of the stalled group itself.
+	Permit *ring.Permit
 }
 
-// OrderReply answers OrderRequest with the arbiter's latest order for that range, or nil. A lower
+// Verify checks the request and its permit.
+func (m *OrderRequest) Verify(network *ring.Network) error {
+	if err := m.RecoveryRequest.Verify(network); err != nil || m.Permit == nil {
+		return err
+	}
+	return m.Permit.Verify(network, m.Config)
+}
+
+// Code implements wire.Value.
+func (m *OrderRequest) Code(c *wire.Codec) {
+	m.RecoveryRequest.Code(c)
+	wire.Optional(c, &m.Permit)
+}
+
+// OrderReply answers OrderRequest with the orderer's latest order for that range, or nil. A lower
 // half passes it on, one-way, to an upper half that has yielded.
 type OrderReply struct {
 	Order *ring.OrderProof
@@ -55,28 +70,17 @@ type OrderReply struct {
 // Code implements wire.Value.
 func (m *OrderReply) Code(c *wire.Codec) { wire.Optional(c, &m.Order) }
 
-// ReservationRequest delivers the supervisor's reservation to a member of the arbiter Tag. Members pass it on, one-way.
-type ReservationRequest struct {
-	Tag         Tag
-	Reservation *ring.Reservation
+// OrdererOffer asks a member of the configuration Tag to name the supervisor's Store as its orderer. The reply is Ack.
+type OrdererOffer struct {
+	Tag   Tag
+	Store ring.StoreID
 }
 
 // Code implements wire.Value.
-func (m *ReservationRequest) Code(c *wire.Codec) {
+func (m *OrdererOffer) Code(c *wire.Codec) {
 	m.Tag.Code(c)
-	wire.Ref(c, &m.Reservation)
+	m.Store.Code(c)
 }
-
-// ReservationReply answers ReservationRequest.
-type ReservationReply struct {
-	// IsReserved promises that the member has voted for no rival order, and will not.
-	IsReserved bool
-	// HasRival says that it has voted for one, or that its group has decided one.
-	HasRival bool
-}
-
-// Code implements wire.Value.
-func (m *ReservationReply) Code(c *wire.Codec) { c.Flags(&m.IsReserved, &m.HasRival) }
 
 // RecoveryStatusRequest asks a member, for the operator, whether its group is stalled.
 type RecoveryStatusRequest struct{ Prefix keyspace.Prefix }

@@ -175,7 +175,7 @@ func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
 	outsider := c.startProcess(c.published, true)
 	description, isDescription := c.callPeer(outsider, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
 	require.True(t, isDescription)
-	require.Error(t, description.Order.Verify(outsider.Parameters, recovered))
+	require.Error(t, description.Order.Verify(outsider.Parameters, &description.Succession))
 	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: outsider.Key.ID(), Address: outsider.Host.Address()}, description), "the description was rejected")
 }
 

@@ -15,13 +15,15 @@ import (
 )
 
 // stallResizingHandoff stalls the handoff of a single group of size to a successor of successorSize, and crashes all but the first
-// survivorCount of its members. The supervisor knows the successor, and orders nothing by itself because it was restored.
+// survivorCount of its members. The supervisor knows the successor, and orders nothing by itself because the group names no orderer.
 func stallResizingHandoff(t *testing.T, size, successorSize, survivorCount int) *testNetwork {
 	n := startNetwork(t, 24, size, 0, cluster.DisableResizes, shortenLeases)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]
 	members := n.ListMembers(config)
 	n.SupervisorHost.Kill()
+	config = n.SendDecision(config, removeOrderer)
+	n.RunFor(10 * time.Second)
 	n.withholdStatements(ring.ClaimRetire)
 	next := n.SendDecision(config, func(next *ring.Config) {
 		next.Members = cluster.ToMembers(slices.Concat(members, n.ListSparePeers(config))[:successorSize])

@@ -213,12 +213,9 @@ func (r *recorder) exerciseMembership() {
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RivalNotice{})
 	// Only a member with a slow disk sends this.
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
-	// The arbiter may have ordered the recovery before the operator could reserve it.
-	arbiter, request := r.WaitUntilHealthy(time.Minute)[2], r.SignRequest(stalled, cluster.BuildRecovery(stalled))
-	reservation := ring.SignReservation(cluster.SupervisorKey, &request.RecoveryRequest, 1, false)
-	for slot := range arbiter.Members {
-		returning.Transport.Send(arbiter.Contact(slot), &message.ReservationRequest{Tag: message.NewTag(arbiter.Hash()), Reservation: reservation})
-	}
+	// Only a restored supervisor sends this, and only to the last range.
+	offer := &message.OrdererOffer{Tag: message.NewTag(stalled.Hash()), Store: ring.StoreID{1}}
+	r.Supervisor.Transport.Send(returning.Status().Contact, offer)
 	returning.Leave()
 	r.RunFor(virtual.DefaultDelay / 2)
 	r.restartPeer(returning)

@@ -31,5 +31,5 @@ func TestRestoredSupervisorNamesTheRepairOfAStalledHandoff(t *testing.T) {
 	n.RunFor(15 * time.Minute)
 	group := n.Supervisor.Status().Groups[0]
 	require.Equal(t, coordinator.HealthReadOnly, group.Health)
-	require.Contains(t, group.NextStep, "pollen ring recover")
+	require.Contains(t, group.NextStep, "pollen ring reset")
 }

@@ -54,11 +54,13 @@ func TestHalfOfTheSurvivorsOfAMinorityRecoveryVouchForNoCopy(t *testing.T) {
 }
 
 // Of three newcomers, one crashes and two never announce that they are ready. So the successor serves, but never becomes active.
-func TestRestoredSupervisorAsksTheOperatorToReplaceARecoveryThatServesButNeverEnds(t *testing.T) {
+func TestOperatorIsAskedToReplaceARecoveryWithoutAnOrdererThatServesButNeverEnds(t *testing.T) {
 	n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
-	stalled := n.WaitUntilHealthy(time.Second)[0]
+	n.SupervisorHost.Kill()
+	stalled := n.SendDecision(n.WaitUntilHealthy(time.Second)[0], removeOrderer)
 	members := n.ListMembers(stalled)
+	n.RunFor(10 * time.Second)
 	n.restoreSupervisorFromKey()
 	cluster.CrashPeers(members[:3])
 	n.RunFor(2 * time.Minute)

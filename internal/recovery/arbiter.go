@@ -1,13 +1,15 @@
 // Package recovery holds both sides of a request for a recovery order: the plans that a member of a
 // stalled group has signed, and the request that a member of its arbiter has received.
 //
-// The arbiter needs a request from a majority, or from a strict majority if its probes of other
-// groups suggest a partition. It decides the order as part of its own next configuration, so that its
-// successors inherit the order. docs/membership.md explains recovery.
+// The arbiter needs a request from a majority, or from a strict majority if its probes of other groups
+// suggest a partition, or else the supervisor's permit. It decides the order as part of its own next
+// configuration, so that its successors inherit the order. docs/membership.md explains recovery.
 package recovery
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"time"
 
@@ -55,9 +57,9 @@ type ArbiterOptions struct {
 type Arbiter struct {
 	options ArbiterOptions
 	// request is the best valid request that the group has not ordered.
-	request    *ring.RecoveryRequest
+	request    *message.OrderRequest
 	receivedAt time.Duration
-	// isConnected is set if the latest sample found at most a third of the peers missing.
+	// isConnected is set if the latest sample shows no partition.
 	isConnected bool
 	sampledAt   time.Duration
 }
@@ -70,15 +72,37 @@ func (a *Arbiter) HasPendingRequest() bool {
 	return a.request != nil && a.options.Env.Now()-a.receivedAt < a.options.RequestLifetime
 }
 
-// HasRequestAfter reports whether a request is pending that can follow order.
-func (a *Arbiter) HasRequestAfter(order *ring.Order) bool {
-	return a.HasPendingRequest() && a.request.CanFollow(order)
+// NeedsNewOrder reports whether an arbiter whose latest order is latest may decide another for request.
+func NeedsNewOrder(request *message.OrderRequest, latest *ring.Order) bool {
+	if request.CanFollow(latest) {
+		return true
+	}
+	// A permit can lower the threshold of the same successor.
+	return request.Permit != nil && !request.IsRivalOf(latest) && !latest.Satisfies(request.Permit)
+}
+
+// compareRequests ranks a request with a permit first, and then one that needs fewer promises.
+func compareRequests(a, b *message.OrderRequest) int {
+	rank := func(request *message.OrderRequest) int {
+		if request.Permit == nil {
+			return math.MinInt
+		}
+		return -int(request.Permit.ThresholdOffset)
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), a.Compare(&b.RecoveryRequest))
+}
+
+// MayOrder reports whether the valid request is one for the arbiter that follows the resets of network.
+func MayOrder(request *message.OrderRequest, network *ring.Network) bool {
+	orderers := request.Orderers()
+	isAutomatic := request.HasMajority() && !orderers.IncludesSupervisor()
+	return orderers.IncludesArbiter() && !orderers.IncludesOtherArbiter(network) && (isAutomatic || request.Permit != nil)
 }
 
 // AcceptRequest keeps request and passes it on, if it is valid and better than the pending one.
-func (a *Arbiter) AcceptRequest(request *ring.RecoveryRequest) {
+func (a *Arbiter) AcceptRequest(request *message.OrderRequest) {
 	o := a.options
-	if !request.HasMajority() || a.HasPendingRequest() && request.Compare(a.request) <= 0 {
+	if !MayOrder(request, o.Network) || a.HasPendingRequest() && compareRequests(request, a.request) <= 0 {
 		return
 	}
 	// A replayed request for a configuration that has since been replaced needs no order.
@@ -88,7 +112,7 @@ func (a *Arbiter) AcceptRequest(request *ring.RecoveryRequest) {
 	}
 	a.request, a.receivedAt = request, o.Env.Now()
 	for range requestFanout {
-		o.Transport.Send(o.Config.Contact(o.PickSlot(o.Config.AllSlots())), &message.OrderRequest{RecoveryRequest: *request})
+		o.Transport.Send(o.Config.Contact(o.PickSlot(o.Config.AllSlots())), request)
 	}
 	a.SampleConnectivity()
 	o.OnChange()
@@ -100,7 +124,7 @@ type connectivitySample struct {
 	pendingGroupCount, answerCount int
 }
 
-// SampleConnectivity probes members of random groups while a request is pending. If more than a third
+// SampleConnectivity probes members of random groups while a request is pending. If too many
 // are missing, the rest of the stalled group may be alive behind a partition. Stale routes look the
 // same, so a repeated sample takes the same groups and refreshes their routes first.
 func (a *Arbiter) SampleConnectivity() {
@@ -144,21 +168,28 @@ func (a *Arbiter) probeGroup(sample *connectivitySample, config, stalled *ring.C
 }
 
 func (a *Arbiter) evaluateSample(sample *connectivitySample) {
-	if sample.pendingGroupCount == 0 && 3*sample.answerCount >= 2*len(sample.probed) {
+	groupCount := 1 << a.options.Config.Prefix.Length
+	if sample.pendingGroupCount == 0 && ClassifyProbes(sample.answerCount, len(sample.probed), groupCount) == Connected {
 		a.isConnected = true
 		a.options.OnChange()
 	}
 }
 
-// AllowsOrder reports whether the member may vote for an order. Only a strict one is safe in a partition.
-func (a *Arbiter) AllowsOrder(isStrict bool) bool {
-	if !a.HasPendingRequest() || a.options.Config.IsListExhausted() {
+// AllowsOrder reports whether the member may vote for an order. Only a strict one is safe in a partition. After one of
+// its own, which wasPartitioned reports, the member waits for a permit.
+func (a *Arbiter) AllowsOrder(isStrict, wasPartitioned bool) bool {
+	switch {
+	case !a.HasPendingRequest():
 		return false
-	}
-	if isStrict {
+	case a.request.Permit != nil:
+		return !isStrict
+	case wasPartitioned || a.options.Config.IsListExhausted():
+		return false
+	case isStrict:
 		return a.request.Reports.Signers.Count() >= a.request.Stalled.Config().StrictMajority() && !a.isConnected
+	default:
+		return a.isConnected
 	}
-	return a.isConnected
 }
 
 // BuildOrder returns the order for the latest request, or nil if there was none.
@@ -168,5 +199,8 @@ func (a *Arbiter) BuildOrder(isStrict bool) *ring.Order {
 	}
 	order := a.request.BuildOrder()
 	order.Strict = isStrict
+	if permit := a.request.Permit; permit != nil {
+		order.ThresholdOffset = permit.ThresholdOffset
+	}
 	return order
 }

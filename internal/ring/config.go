@@ -96,26 +96,6 @@ func (m *Member) Code(c *wire.Codec) {
 	c.FlaggedAddress(&m.Address, &m.IsTranslated)
 }
 
-// Order is the latest recovery that a group ordered as the arbiter of the range before it.
-type Order struct {
-	// Successor names the ordered configuration, and SuccessorHash is its hash.
-	Successor     Ref
-	SuccessorHash Hash
-	// Newest is the newest configuration that Successor replaces.
-	Newest Ref
-	// Strict makes the recovery need a StrictMajority of each predecessor. The arbiter sets it
-	// when the network looks partitioned.
-	Strict bool
-}
-
-// Code implements wire.Value.
-func (o *Order) Code(c *wire.Codec) {
-	o.Successor.Code(c)
-	o.SuccessorHash.Code(c)
-	o.Newest.Code(c)
-	c.Flags(&o.Strict)
-}
-
 // Config is the membership of one group in one epoch. It is immutable once shared.
 type Config struct {
 	Ref

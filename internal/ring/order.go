@@ -4,22 +4,71 @@ import (
 	"fmt"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/wire"
 )
 
 const supervisorOrderDomain = "pollen operator order v1\x00"
 
-// OrderProof shows that the arbiter, or else the supervisor, ordered a recovery.
+// Order is the latest recovery that a group ordered as the arbiter of the range before it.
+type Order struct {
+	// Successor names the ordered configuration, and SuccessorHash is its hash.
+	Successor     Ref
+	SuccessorHash Hash
+	// Newest is the newest configuration that Successor replaces.
+	Newest Ref
+	// Strict makes the recovery need a StrictMajority of each predecessor. The arbiter sets it
+	// when the network looks partitioned.
+	Strict bool
+	// ThresholdOffset is added to a majority to get the number of promises. Only a Permit sets it.
+	ThresholdOffset int8
+}
+
+// Satisfies reports whether o needs at most the promises that permit states.
+func (o *Order) Satisfies(permit *Permit) bool {
+	return !o.Strict && o.ThresholdOffset <= permit.ThresholdOffset
+}
+
+// Code implements wire.Value.
+func (o *Order) Code(c *wire.Codec) {
+	o.Successor.Code(c)
+	o.SuccessorHash.Code(c)
+	o.Newest.Code(c)
+	hasOffset := o.ThresholdOffset != 0
+	c.Flags(&o.Strict, &hasOffset)
+	if hasOffset {
+		CodeThresholdOffset(c, &o.ThresholdOffset)
+	}
+}
+
+// CodeThresholdOffset codes offset as an unsigned byte.
+func CodeThresholdOffset(c *wire.Codec, offset *int8) {
+	unsigned := uint8(*offset)
+	wire.Uint(c, &unsigned)
+	if c.IsDecoding() {
+		*offset = int8(unsigned)
+	}
+}
+
+// OrderProof shows that the orderer of a recovery, which is its arbiter or the supervisor, has ordered it.
 type OrderProof struct {
 	// Arbiter proves a configuration whose Order names the successor. It is nil for an order of the
 	// supervisor.
 	Arbiter *Proof
-	// Ready holds a quorum of ClaimReady statements of that configuration. It guarantees that
+	// Certificate holds a quorum of ClaimReady statements of that configuration. It guarantees that
 	// a recovery of the arbiter itself inherits the order.
-	Ready *Certificate
+	Certificate *Certificate
 	// ThresholdOffset is what the supervisor adds to a majority to get the number of promises.
 	ThresholdOffset     int8
 	SupervisorSignature identity.Signature
+}
+
+// GetArbiterOrder returns the order that o claims for the arbiter. It is nil if o is nil or from the supervisor.
+func (o *OrderProof) GetArbiterOrder() *Order {
+	if o == nil || o.Arbiter == nil {
+		return nil
+	}
+	return o.Arbiter.Config().Order
 }
 
 // MinPromises returns the fewest promises from which a recovery can be safe: 22 of 64. Each further
@@ -32,7 +81,7 @@ func (c *Config) MinRecoverySize(survivorCount int) int {
 	return max(c.MinPromises(), 3*min(c.FaultLimit(), survivorCount-c.MinPromises())+1)
 }
 
-// SignOrder orders the recovery successor in place of an arbiter.
+// SignOrder orders the recovery successor, whose predecessors name the supervisor.
 func SignOrder(supervisorKey *identity.Key, successor *Config, thresholdOffset int) *OrderProof {
 	order := &OrderProof{ThresholdOffset: int8(thresholdOffset)}
 	order.SupervisorSignature = signHash(supervisorKey, order.buildDomain(), successor.Hash())
@@ -50,35 +99,49 @@ func (o *OrderProof) buildDomain() string {
 // Threshold returns the number of members of predecessor that must promise to the recovery, and
 // whose state the successor merges. It is a majority if o is nil.
 func (o *OrderProof) Threshold(predecessor *Config) int {
-	switch {
-	case o != nil && o.Arbiter == nil:
-		return min(max(predecessor.Majority()+int(o.ThresholdOffset), predecessor.MinPromises()), predecessor.Quorum())
-	case o != nil && o.Arbiter.Config().Order != nil && o.Arbiter.Config().Order.Strict:
+	var offset int8
+	switch order := o.GetArbiterOrder(); {
+	case order != nil && order.Strict:
 		return predecessor.StrictMajority()
-	default:
-		return predecessor.Majority()
+	case order != nil:
+		offset = order.ThresholdOffset
+	case o != nil:
+		offset = o.ThresholdOffset
 	}
+	return min(max(predecessor.Majority()+int(offset), predecessor.MinPromises()), predecessor.Quorum())
 }
 
-// Verify checks that o orders the recovery successor.
-func (o *OrderProof) Verify(network *Network, successor *Config) error {
-	if successor.Origin != OriginRecovery {
+// Verify checks that o orders the recovery plan, and comes from the party that the predecessors of plan name. If those
+// name nobody, an earlier release may have stored an order of either party.
+func (o *OrderProof) Verify(network *Network, plan *Succession) error {
+	successor, orderers, order := plan.Config, plan.Orderers(), o.GetArbiterOrder()
+	switch {
+	case successor.Origin != OriginRecovery:
 		return fmt.Errorf("%w: %s is not a recovery", ErrUnproven, successor.Ref)
-	}
-	if o.Arbiter == nil {
+	case len(orderers.named) > 0 && orderers.IncludesArbiter() != (o.Arbiter != nil):
+		return fmt.Errorf("%w: the predecessors of %s name another orderer", ErrUnproven, successor.Ref)
+	case o.Arbiter == nil:
 		if !network.verifySupervisor(o.buildDomain(), successor.Hash(), o.SupervisorSignature) {
 			return fmt.Errorf("%w: invalid supervisor signature on the order for %s", ErrUnproven, successor.Ref)
 		}
 		return nil
+	case order == nil || order.SuccessorHash != successor.Hash():
+		return fmt.Errorf("%w: %s did not order %s", ErrUnproven, o.Arbiter.Config().Ref, successor.Ref)
+	default:
+		return o.VerifyArbiter(network, successor.Prefix)
 	}
+}
+
+// VerifyArbiter checks that the arbiter of prefix has given the result of GetArbiterOrder, which is not nil.
+func (o *OrderProof) VerifyArbiter(network *Network, prefix keyspace.Prefix) error {
 	arbiter := o.Arbiter.Config()
-	if arbiter.Order == nil || arbiter.Order.SuccessorHash != successor.Hash() || !arbiter.Prefix.Contains(successor.Prefix.NextKey()) {
-		return fmt.Errorf("%w: %s did not order %s", ErrUnproven, arbiter.Ref, successor.Ref)
+	if !arbiter.Prefix.Contains(prefix.NextKey()) {
+		return fmt.Errorf("%w: %s is not the arbiter of %s", ErrUnproven, arbiter.Ref, prefix)
 	}
 	if err := o.Arbiter.VerifySignatures(network); err != nil {
 		return err
 	}
-	return o.Ready.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())
+	return o.Certificate.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())
 }
 
 // Code implements wire.Value.
@@ -86,13 +149,11 @@ func (o *OrderProof) Code(c *wire.Codec) {
 	hasArbiter, hasOffset := o.Arbiter != nil, o.ThresholdOffset != 0
 	if c.Flags(&hasArbiter, &hasOffset); hasArbiter {
 		wire.Ref(c, &o.Arbiter)
-		wire.Ref(c, &o.Ready)
+		wire.Ref(c, &o.Certificate)
 		return
 	}
-	if offset := uint8(o.ThresholdOffset); hasOffset {
-		if wire.Uint(c, &offset); c.IsDecoding() {
-			o.ThresholdOffset = int8(offset)
-		}
+	if hasOffset {
+		CodeThresholdOffset(c, &o.ThresholdOffset)
 	}
 	o.SupervisorSignature.Code(c)
 }

@@ -14,6 +14,8 @@ const (
 	// MaxProofSize is the encoded size at which a proof takes no further step. Such a group waits
 	// for a countersignature, because a longer proof would not fit a message.
 	MaxProofSize = 56 << 10
+	// MaxProofNesting limits Proof.CountNesting, so that each message and state that holds a proof can be decoded.
+	MaxProofNesting = 12
 
 	countersignDomain = "pollen countersignature v1\x00"
 )
@@ -60,6 +62,16 @@ func (p *Proof) Config() *Config {
 		return p.Base
 	}
 	return p.Steps[len(p.Steps)-1].Config
+}
+
+// CountNesting returns the depth to which the recoveries in p hold the proofs of their arbiters.
+func (p *Proof) CountNesting() (depth int) {
+	for _, step := range p.Steps {
+		if step.Recovery != nil && step.Recovery.Order.Arbiter != nil {
+			depth = max(depth, 1+step.Recovery.Order.Arbiter.CountNesting())
+		}
+	}
+	return depth
 }
 
 // Truncate returns the proof made of the first stepCount steps of p.
@@ -131,7 +143,9 @@ func (r *RecoveryProof) verify(network *Network, previous, successor *Config) er
 	if len(r.Promises) != len(successor.Predecessors) || !slices.Contains(successor.Predecessors, previous.Hash()) {
 		return fmt.Errorf("%w: recovery %s does not match its predecessors", ErrUnproven, successor.Ref)
 	}
+	plan := &Succession{Config: successor}
 	for index, promises := range r.Promises {
+		plan.Predecessors = append(plan.Predecessors, promises.Config)
 		if promises.Config.Hash() != successor.Predecessors[index] {
 			return fmt.Errorf("%w: %s is not a predecessor of %s", ErrUnproven, promises.Config.Ref, successor.Ref)
 		}
@@ -140,7 +154,7 @@ func (r *RecoveryProof) verify(network *Network, previous, successor *Config) er
 			return err
 		}
 	}
-	return r.Order.Verify(network, successor)
+	return r.Order.Verify(network, plan)
 }
 
 // Code implements wire.Value.

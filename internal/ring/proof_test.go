@@ -103,7 +103,7 @@ func TestRecoveryNeedsTheOrderAndThePromises(t *testing.T) {
 	buildOrder := func(prefix keyspace.Prefix, strict bool, readyCount int) *ring.OrderProof {
 		arbiter := buildConfig(prefix, 5, ring.OriginChange)
 		arbiter.Order = &ring.Order{Successor: successor.Ref, SuccessorHash: successor.Hash(), Strict: strict}
-		return &ring.OrderProof{Arbiter: ring.Countersign(supervisorKey, arbiter), Ready: certifyClaim(arbiter, ring.ClaimReady, arbiter.Hash(), readyCount)}
+		return &ring.OrderProof{Arbiter: ring.Countersign(supervisorKey, arbiter), Certificate: certifyClaim(arbiter, ring.ClaimReady, arbiter.Hash(), readyCount)}
 	}
 	verify := func(order *ring.OrderProof, promiseCount int) error {
 		promises := []ring.Promises{{Config: stalled, Certificate: certifyClaim(stalled, ring.ClaimPromise, successor.Hash(), promiseCount)}}

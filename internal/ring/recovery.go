@@ -106,7 +106,7 @@ func codeConfigDelta(c *wire.Codec, config **Config, base []Member) {
 	(*config).CodeDelta(c, base)
 }
 
-// RecoveryRequest asks an arbiter or the supervisor to order the recovery in Succession.
+// RecoveryRequest asks the orderer to order the recovery in Succession.
 type RecoveryRequest struct {
 	Succession
 	// Stalled proves the active configuration that cannot form a quorum.
@@ -120,6 +120,12 @@ func (r *RecoveryRequest) Verify(network *Network) error {
 	stalled := r.Stalled.Config()
 	if r.Config.Origin != OriginRecovery || !r.IsComplete() || !slices.Contains(r.Config.Predecessors, stalled.Hash()) {
 		return fmt.Errorf("%w: %s is not a recovery of %s", ErrUnproven, r.Config.Ref, stalled.Ref)
+	}
+	for _, predecessor := range r.Predecessors {
+		// An upper half is the arbiter of the lower half, and the orderer of both does not know its orders.
+		if !predecessor.Prefix.Contains(r.Config.Prefix.FirstKey()) && !r.CanFollow(predecessor.Order) {
+			return fmt.Errorf("%w: %s leaves out the order of %s", ErrUnproven, r.Config.Ref, predecessor.Ref)
+		}
 	}
 	if err := r.Stalled.Verify(network); err != nil {
 		return err
@@ -175,6 +181,11 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 		return true
 	}
 	return r.Config.Compare(previous.Successor) > 0 && (active.Compare(previous.Newest) > 0 || r.Config.Excludes(previous.SuccessorHash))
+}
+
+// IsRivalOf reports whether the successors of r and of order, which may be nil, could both survive.
+func (r *RecoveryRequest) IsRivalOf(order *Order) bool {
+	return !r.CanFollow(order) && order.SuccessorHash != r.Config.Hash()
 }
 
 // Code implements wire.Value.

@@ -88,9 +88,23 @@ func (c *Cluster) SignRequest(stalled *ring.Config, plan ring.Succession) *messa
 	return &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: ring.Countersign(c.SupervisorKey, stalled), Reports: reports}}
 }
 
-// SendOrder sends the supervisor's order for plan to the members of its range.
+// SendOrder sends an order for plan, from the party that its predecessors name, to the members of its range.
 func (c *Cluster) SendOrder(plan ring.Succession) {
-	c.SendToRange(plan.Config.Prefix.FirstKey(), &message.Description{Succession: plan, Order: ring.SignOrder(c.SupervisorKey, plan.Config, 0)})
+	order := ring.SignOrder(c.SupervisorKey, plan.Config, 0)
+	if plan.Orderers().IncludesArbiter() {
+		order = c.ForgeArbiterOrder(plan)
+	}
+	c.SendToRange(plan.Config.Prefix.FirstKey(), &message.Description{Succession: plan, Order: order})
+}
+
+// ForgeArbiterOrder returns the order for plan of an arbiter that the supervisor has countersigned, and that does not run.
+func (c *Cluster) ForgeArbiterOrder(plan ring.Succession) *ring.OrderProof {
+	arbiter := &ring.Config{
+		Ref: ring.Ref{Prefix: plan.Config.Prefix.NextKey().Prefix(ring.MaxDepth)}, NetworkID: c.Parameters.ID,
+		Order: plan.BuildOrder(), Members: ToMembers(c.Peers[:1]),
+	}
+	ready := c.SignAsMembers(arbiter, ring.Claim{Kind: ring.ClaimReady, Subject: arbiter.Hash()})
+	return &ring.OrderProof{Arbiter: ring.Countersign(c.SupervisorKey, arbiter), Certificate: BuildCertificate(ready)}
 }
 
 // SeparateGroups kills the supervisor, gives each group its own peers, and returns the new configurations.

@@ -1,13 +1,11 @@
 package faultinjection
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -16,10 +14,6 @@ import (
 )
 
 const (
-	// operatorInterval is the time between two looks of the operator at the status.
-	operatorInterval = 10 * heartbeat
-	// operatorDelay is the time after the faults for which the operator waits for an automatic recovery, as the status advises.
-	operatorDelay = 3 * time.Minute
 	// registrationDelay is the time that a peer needs to register and pass its probation.
 	registrationDelay = 2 * heartbeat
 )
@@ -31,8 +25,11 @@ type productSupervisor struct {
 	disk *store.MemoryDisk
 	// oldImage is a copy of the disk from after the creation of the ring, or nil.
 	oldImage *store.Snapshot
-	// restoredListNumber is above the numbers of the lists from before the latest restore. It is zero without one.
-	restoredListNumber uint64
+	// abandoned is the directory that the latest restore has replaced, or nil.
+	abandoned   *store.Snapshot
+	wasRestored bool
+	// store is that of the running process.
+	store *store.Store
 }
 
 // createProductRing starts the product's supervisor, and runs without faults until the ring exists.
@@ -57,24 +54,14 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}
 	r.supervisorHost.SetReceiver(started.Receive)
-	env.Repeat(r.supervisorHost, operatorInterval, func() { r.recoverAfterRestore(started) })
+	r.product.store = opened
 }
 
-// recoverAfterRestore is the operator's part in a recovery that a restored supervisor does not order by itself. It leaves
-// out the groups that have taken a list since the restore, whatever the status says. It also acts beside an arbiter without a majority.
-func (r *run) recoverAfterRestore(supervisor *coordinator.Supervisor) {
-	for _, group := range supervisor.Status().Groups {
-		predatesRestore := func(config *ring.Config) bool {
-			return config.Prefix.Overlaps(group.Ref.Prefix) && config.ListNumber < r.product.restoredListNumber
-		}
-		isLeftByRestore := strings.Contains(group.NextStep, "The supervisor was restored") && slices.ContainsFunc(r.monitor.ListCurrent(), predatesRestore)
-		lacksArbiter := r.network.Now() > faultDuration+operatorDelay && strings.Contains(group.NextStep, "ring recover") && r.lacksMajority(group.Ref.Prefix.NextKey())
-		if isLeftByRestore || lacksArbiter {
-			supervisor.Recover(group.Ref.Prefix, 0, func(successor ring.Ref, err error) {
-				r.log("operator ran ring recover", "successor", successor, "error", err)
-			})
-		}
-	}
+// namesLostStore reports whether config names a store of the supervisor that a restore has replaced.
+func (r *run) namesLostStore(config *ring.Config) bool {
+	orderer, _ := config.Orderer()
+	return r.product != nil && r.product.wasRestored && !orderer.IsArbiter() &&
+		!bytes.HasSuffix(r.product.store.State("supervisor/store-id"), orderer.Store[:])
 }
 
 // recordListSize notes the group size that the faults explain for a short list of the product's supervisor. A group may
@@ -105,24 +92,29 @@ func (r *run) recordDownMachines() {
 func (r *run) crashSupervisor() bool {
 	return r.restartSupervisor(func(disk *store.MemoryDisk) {
 		if r.random.IntN(4) == 0 {
+			r.product.abandon()
 			disk.Restore(store.Snapshot{})
-			r.recordRestore()
 		}
 	})
 }
 
-// restoreSupervisor restarts the product's supervisor from an earlier copy of its directory.
+// restoreSupervisor restarts the product's supervisor from an earlier copy of its directory, or returns it to the directory
+// that it has left.
 func (r *run) restoreSupervisor() bool {
 	return r.product != nil && r.product.oldImage != nil && r.restartSupervisor(func(disk *store.MemoryDisk) {
-		disk.RestoreFiles(*r.product.oldImage)
-		r.recordRestore()
+		original := r.product.abandoned
+		r.product.abandon()
+		if original != nil && r.random.IntN(2) == 0 {
+			r.result.FaultCounts["supervisor_return"]++
+			disk.Restore(*original)
+		} else {
+			disk.RestoreFiles(*r.product.oldImage)
+		}
 	})
 }
 
-// recordRestore relies on list numbers that follow the clock in milliseconds. Lists of the same moment can be a little ahead.
-func (r *run) recordRestore() {
-	r.product.restoredListNumber = uint64(r.network.WallTime().Add(time.Second).UnixMilli())
-}
+// abandon keeps the present directory for a later return.
+func (p *productSupervisor) abandon() { p.abandoned, p.wasRestored = new(p.disk.Snapshot()), true }
 
 func (r *run) restartSupervisor(changeDisk func(*store.MemoryDisk)) bool {
 	if r.product == nil || !r.supervisorHost.IsRunning() {

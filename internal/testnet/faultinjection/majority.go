@@ -16,11 +16,24 @@ func (r *run) listNeededConfigs() (needed []*ring.Config) {
 	return needed
 }
 
-// lacksMajority reports whether a configuration that the range of key needs has no majority of honest members left.
-func (r *run) lacksMajority(key keyspace.Key) bool {
-	return slices.ContainsFunc(r.listNeededConfigs(), func(config *ring.Config) bool {
-		return config.Prefix.Contains(key) && r.countSurvivors(config) < config.Majority()
-	})
+// findMissingOrderer returns the configuration for whose reset the failed range prefix waits, or nil. That is its own or
+// one of the failed ranges directly after it, each of which is the orderer of the one before.
+func (r *run) findMissingOrderer(prefix keyspace.Prefix, failed []keyspace.Prefix) *ring.Config {
+	for key, needed := prefix.FirstKey(), r.listNeededConfigs(); ; {
+		index := slices.IndexFunc(failed, func(other keyspace.Prefix) bool { return other.Contains(key) })
+		if index < 0 {
+			return nil
+		}
+		for _, config := range needed {
+			isLostArbiter := !config.Prefix.Overlaps(prefix) && r.countSurvivors(config) < config.Majority()
+			if config.Prefix.Contains(key) && (isLostArbiter || r.namesLostStore(config)) {
+				return config
+			}
+		}
+		if key = failed[index].NextKey(); key == (keyspace.Key{}) {
+			return nil
+		}
+	}
 }
 
 // listDependentConfigs returns the needed configurations that have no majority without the member id.
@@ -43,7 +56,7 @@ func (r *run) eraseIdentity(id identity.ID) {
 }
 
 // reportUnavailability reports a liveness failure in each of the failed ranges. It is an open bug if the product
-// has decided or ordered a successor that lacked an honest majority from the start.
+// has decided or ordered a successor that lacked an honest majority from the start, or if the range has no orderer.
 func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
 	if len(failed) == 0 || r.monitor.Findings().IsFailure() {
 		return
@@ -59,6 +72,8 @@ func (r *run) reportUnavailability(reason string, failed []keyspace.Prefix) {
 	for _, prefix := range failed {
 		if index := slices.IndexFunc(blocking, func(config *ring.Config) bool { return config.Prefix.Overlaps(prefix) }); index >= 0 {
 			r.monitor.ReportOpenBug(prefix, "%s in %v: the successor %s has no majority of honest members", reason, prefix, blocking[index].Ref)
+		} else if missing := r.findMissingOrderer(prefix, failed); missing != nil {
+			r.monitor.ReportOpenBug(prefix, "%s in %v: its orderer is missing until the reset of %s", reason, prefix, missing.Ref)
 		} else {
 			r.monitor.ReportUnavailability(prefix, "%s in %v: the current and ordered configurations are %v", reason, prefix, refs)
 		}

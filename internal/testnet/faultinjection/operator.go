@@ -8,24 +8,27 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// operator orders a recovery when no arbiter can: when every group, or the only one, is stalled, or the arbiter lacks a majority.
-// In odd seeds it orders any requested recovery, as a real operator can, and so races with the arbiter.
+// operator orders the recoveries of the last range. In odd seeds it also permits any other requested recovery, as a real
+// operator can, and so races with the requests of the members.
 type operator struct {
 	// requests holds the valid recovery requests from the latest poll, by the polled group.
 	requests map[keyspace.Prefix]*ring.RecoveryRequest
 	orders   []*ring.Succession
 }
 
-// reviewStalls acts on the previous poll, or else starts the next.
+// reviewStalls acts on the previous poll, and starts the next.
 func (s *supervisor) reviewStalls() {
 	routes := s.router.Routes()
-	request, areAllStalled := s.requests[pickRandom(s.host.Random(), routes...).Config().Prefix], len(s.requests) >= len(routes)
-	clear(s.requests)
-	if request != nil && (areAllStalled || s.run.result.Seed%2 == 1 || s.run.lacksMajority(request.Config.Prefix.NextKey())) {
-		// A poll now would miss that the recovered group can act as an arbiter again.
-		s.orderRecovery(request)
-		return
+	for _, proof := range routes {
+		switch request := s.requests[proof.Config().Prefix]; {
+		case request == nil:
+		case request.Orderers().IncludesSupervisor():
+			s.orderRecovery(request)
+		case s.run.result.Seed%2 == 1:
+			s.permitRecovery(request)
+		}
 	}
+	clear(s.requests)
 	for _, proof := range routes {
 		config := proof.Config()
 		s.callMembers(config, config.AllSlots(), &message.RecoveryStatusRequest{Prefix: config.Prefix}, func(reply message.Message) {
@@ -50,4 +53,12 @@ func (s *supervisor) orderRecovery(request *ring.RecoveryRequest) {
 	s.host.Logger().Info("operator ordered a recovery", "successor", succession.Config.Ref)
 	order := &message.Description{Succession: *succession, Order: ring.SignOrder(s.key, succession.Config, 0)}
 	s.callMembers(stalled, stalled.AllSlots(), order, nil)
+}
+
+// permitRecovery sends request to its arbiter, with a permit for a majority.
+func (s *supervisor) permitRecovery(request *ring.RecoveryRequest) {
+	s.host.Logger().Info("operator permitted a recovery", "successor", request.Config.Ref)
+	arbiter := s.router.Find(request.Config.Prefix.NextKey()).Config()
+	permitted := &message.OrderRequest{RecoveryRequest: *request, Permit: ring.SignPermit(s.key, request.Config, 0)}
+	s.callMembers(arbiter, arbiter.AllSlots(), permitted, nil)
 }

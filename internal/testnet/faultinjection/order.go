@@ -15,7 +15,7 @@ func (r *run) recordOrders(m message.Message) {
 	}
 	for _, config := range append([]*ring.Config{description.Config}, description.Predecessors...) {
 		isKnown := slices.ContainsFunc(r.orderedConfigs, func(known *ring.Config) bool { return known.Hash() == config.Hash() })
-		if config.Origin == ring.OriginRecovery && !isKnown && description.Order.Verify(r.ring, description.Config) == nil {
+		if config.Origin == ring.OriginRecovery && !isKnown && description.Order.Verify(r.ring, &description.Succession) == nil {
 			r.orderedConfigs = append(r.orderedConfigs, config)
 		}
 	}

@@ -61,6 +61,7 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 
 func (s *supervisor) createGroup(prefix keyspace.Prefix) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 1}, NetworkID: s.run.ring.ID}
+	config.SetOrderer(ring.Orderer{Store: ring.StoreID{1}})
 	colluders, honest := s.shuffleRunning(config)
 	for _, contact := range slices.Concat(colluders[:s.run.colluderSlots], honest)[:s.run.groupSize] {
 		config.Members = append(config.Members, contact.ToMember())
