@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
@@ -200,7 +201,7 @@ func TestRestoredSupervisorIsNamedWithinSecondsAndThenRecovers(t *testing.T) {
 	}
 }
 
-func TestRestoredSupervisorAdvisesAResetForAGroupThatStalledBeforeNamingIt(t *testing.T) {
+func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *testing.T) {
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
@@ -213,7 +214,8 @@ func TestRestoredSupervisorAdvisesAResetForAGroupThatStalledBeforeNamingIt(t *te
 			n.RestartSupervisor()
 			n.requireNoRecovery(8*time.Minute, n.Peers, stalled)
 			require.Contains(t, n.Supervisor.Status().Groups[0].NextStep, "pollen ring reset '*' --members-gone")
-			require.ErrorIs(t, n.recoverRange(stalled.Prefix, 0), coordinator.ErrNoOrderer)
+			err := n.recoverRange(stalled.Prefix, 0)
+			knownbug.ExpectFailure(t, coordinator.ErrNoOrderer.Error(), func(t require.TestingT) { require.NoError(t, err) })
 
 			n.RestartPeers(missing[:1])
 			n.WaitUntilHealthy(10 * time.Minute)
@@ -418,13 +420,15 @@ func TestRecoveredArbiterRecoversItsNeighbourWithoutTheSupervisor(t *testing.T) 
 	n.ServeFor(time.Second)
 }
 
-func TestLastRangeOfASmallRingWaitsForTheSupervisor(t *testing.T) {
+func TestKnownBugLastRangeOfASmallRingWaitsForTheSupervisor(t *testing.T) {
 	n := startNetwork(t, 60, 7, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
 	configs := n.WaitUntilHealthy(time.Second)
 	n.crashDownTo(configs[1], 4, configs)
-	n.requireNoRecovery(5*time.Minute, n.Peers, configs[1])
+	n.RunFor(5 * time.Minute)
+	isRecovered := hasRecovered(n.Peers, configs[1])
+	knownbug.ExpectFailure(t, "was not recovered", func(t require.TestingT) { require.True(t, isRecovered, "the range was not recovered") })
 	n.RestartSupervisor()
 	n.WaitUntilHealthy(time.Minute)
 	n.ServeFor(time.Second)
