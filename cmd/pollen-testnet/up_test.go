@@ -114,3 +114,14 @@ func TestDownIgnoresAReusedProcessID(t *testing.T) {
 	assert.Contains(t, runAndExpect(t, 0, testnetPath, "down", "--dir", directory), "Stopped 0 processes")
 	assert.True(t, isRunning(unrelated.Process.Pid))
 }
+
+func TestLocalNetworkIsResetWithTheRootKeyInItsSupervisorDirectory(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	processes, networkFile := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4"), filepath.Join(directory, localnet.NetworkFileName)
+	address := saveGreeting(t, processes[1])
+	output := runAndExpect(t, 0, pollenPath, "ring", "reset", "*", "--network", networkFile, "--data-dir", processes[0].DataDirectory)
+	assert.Contains(t, output, "no saved write is lost")
+	body, _ := callAPI(t, processes[2], http.MethodGet, "/v1/records/"+address, "")
+	assert.Equal(t, "hello", body)
+}

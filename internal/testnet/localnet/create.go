@@ -8,44 +8,36 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/supervisor"
 )
 
 const maxBootstrapCount = 32
 
-// createNetwork writes the network file and the data directories. ports holds portsPerProcess
-// ports for the supervisor and then for each peer.
+// createNetwork writes the network file and the data directories, with the root key in the supervisor's.
+// ports holds portsPerProcess ports for the supervisor and then for each peer.
 func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
-	key := keyfile.Generate()
-	network := &ring.Network{
-		Supervisor: ring.Contact{ID: key.ID(), Address: ports[0].address},
-		GroupSize:  options.GroupSize, GenesisPeers: options.PeerCount, Timing: netfile.LocalTiming(),
+	genesis := supervisor.Genesis{
+		Address: ports[0].address.String(), GroupSize: options.GroupSize, GenesisPeers: options.PeerCount, LocalTiming: true,
 		// This depth gives a peer about one slot.
-		GenesisDepth: uint8(max(0, math.Round(math.Log2(float64(options.PeerCount)/float64(options.GroupSize))))),
+		GenesisDepth: int(max(0, math.Round(math.Log2(float64(options.PeerCount)/float64(options.GroupSize))))),
 	}
-	_, _ = rand.Read(network.ID[:]) // It never returns an error.
 	processes := []Process{describeProcess(options, RoleSupervisor, RoleSupervisor, ports)}
 	for index := range options.PeerCount {
 		peerPorts := ports[(1+index)*portsPerProcess:]
 		processes = append(processes, describeProcess(options, RolePeer, fmt.Sprintf("peer-%d", index), peerPorts))
 		if index < maxBootstrapCount {
-			network.Bootstrap = append(network.Bootstrap, ring.Contact{Address: peerPorts[0].address})
+			genesis.Bootstrap = append(genesis.Bootstrap, peerPorts[0].address.String())
 		}
-	}
-	if err := daemon.InitNetwork(processes[0].DataDirectory, network.ID, key); err != nil {
-		return nil, err
 	}
 	for _, p := range processes {
 		if err := writeToken(p); err != nil {
 			return nil, err
 		}
 	}
-	return processes, netfile.Save(filepath.Join(options.Directory, NetworkFileName), network)
+	_, err := supervisor.CreateNetwork(processes[0].DataDirectory, filepath.Join(options.Directory, NetworkFileName), genesis)
+	return processes, err
 }
 
 // describeProcess returns a process that listens on the first of ports, and serves its HTTP API on
