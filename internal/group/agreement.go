@@ -14,12 +14,16 @@ func (m *membership) isAgreeing() bool {
 	return len(m.successors) == 0 && (m.dueSince != 0 || m.agreement.IsRunning())
 }
 
+// mayVote reports whether the member takes part in the agreement.
+func (m *membership) mayVote() bool { return m.isOpen() || m.mayOrderEarly() }
+
 // advanceAgreement runs the agreement on the event in input, if any, and carries out the effects.
 func (m *membership) advanceAgreement(input agreement.Input) {
 	if m.dropped || m.proof == nil || len(m.successors) > 0 {
 		return
 	}
-	input.Statements, input.Values, input.MayVote, input.IsDue = &m.pool, m, m.isOpen(), m.dueSince != 0
+	input.Statements, input.Values = &m.pool, m
+	input.MayVote, input.IsDue = m.mayVote(), m.dueSince != 0 || m.isEarlyOrderDue()
 	effects := m.agreement.Step(input)
 	if effects.Decision != nil {
 		m.applyDecision(*effects.Decision)
@@ -28,7 +32,12 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 		m.startRoundTimer(effects.TimerRound)
 	}
 	for _, claim := range effects.Claims {
-		m.publish(claim)
+		if claim.Kind != ring.ClaimPrecommit {
+			m.publish(claim)
+		}
+	}
+	if input.MayVote && effects.Decision == nil {
+		m.publishPrecommit()
 	}
 }
 

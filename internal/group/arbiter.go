@@ -32,8 +32,10 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 		if !m.isArbiterOf(orderRequest.Config.Prefix) {
 			continue
 		}
-		if recovery.NeedsNewOrder(orderRequest, m.config.Order) {
-			if m.isOpen() {
+		if early := m.findEarlyOrder(); early != nil && !recovery.NeedsNewOrder(orderRequest, early.EarlyOrder) {
+			reply.Order = early
+		} else if recovery.NeedsNewOrder(orderRequest, m.config.Order) {
+			if m.mayVote() {
 				m.arbiter.AcceptRequest(orderRequest)
 			}
 		} else if ready := m.certifyReady(); ready != nil {

@@ -72,9 +72,9 @@ func (m *membership) LacksSupport(own *ring.Statement) bool {
 	case ring.ClaimReport:
 		return m.stalled && m.request == nil || len(m.successors) == 0 && m.promised == nil && m.isReportOpen(own.Report)
 	case ring.ClaimRound:
-		return m.isOpen() && m.isAgreeing() && m.pool.ListSigners(own.Claim).Count() < m.config.Quorum()
+		return m.mayVote() && m.isAgreeing() && m.pool.ListSigners(own.Claim).Count() < m.config.Quorum()
 	default:
-		return m.isOpen() && own.Round == m.agreement.GetState().Round
+		return m.mayVote() && own.Round == m.agreement.GetState().Round
 	}
 }
 

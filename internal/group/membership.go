@@ -152,6 +152,7 @@ func (m *membership) runPeriodicChecks() {
 	m.checkForNewerConfiguration()
 	m.announceOldSignature()
 	if !m.isActive() {
+		m.reviewEarlyOrder()
 		return
 	}
 	if m.shortenProof() {

@@ -205,10 +205,6 @@ func (m *membership) chooseTransition() message.Transition {
 	return message.TransitionMembers
 }
 
-func isOrder(transition message.Transition) bool {
-	return transition == message.TransitionOrder || transition == message.TransitionStrictOrder
-}
-
 func (m *membership) allowsTransition(transition message.Transition) bool {
 	if isOrder(transition) {
 		return m.allowsOrder(transition == message.TransitionStrictOrder)
@@ -252,6 +248,9 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 // IsJustified reports whether the signed reports, the list and the other local evidence
 // support every part of proposal.
 func (m *membership) IsJustified(proposal *message.Proposal) bool {
+	if !m.isActive() && !isOrder(proposal.Transition) {
+		return false
+	}
 	if proposal.Transition == message.TransitionOpen {
 		return m.isOpenSignature(proposal.OpenSignature)
 	}

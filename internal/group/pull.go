@@ -31,6 +31,9 @@ func (m *membership) pullFacts() {
 	if m.isAgreeing() {
 		kinds = append(kinds, ring.ClaimPrevote, ring.ClaimPrecommit)
 	}
+	if m.findLockedOrder() != nil {
+		kinds = append(kinds, ring.ClaimOrder)
+	}
 	m.manager.pull(m.view, kinds...)
 	m.pullHandoffFacts()
 	m.pullRecoveryFacts()
@@ -69,7 +72,8 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 		NeedsActivation:       !v.isActive() && v.isComplete(),
 		NeedsCountersignature: v.proof != nil && len(v.proof.Steps) > 0,
 	}
-	if m := v.member; m != nil && m.isAgreeing() {
+	// The plans for a recovered group depend on its lock.
+	if m := v.member; m != nil && (m.isAgreeing() || m.config.Origin == ring.OriginRecovery && len(m.successors) == 0) {
 		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.agreement.GetState().GetLockRound(), m.agreement.GetProposal() == nil
 	}
 	for _, kind := range kinds {

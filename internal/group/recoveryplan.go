@@ -110,6 +110,9 @@ func (m *membership) findRepeatablePlan() *ring.Succession {
 	if m.promised == nil || m.promised.proof != nil || m.isVoid(m.promised) {
 		return nil
 	}
+	if slices.ContainsFunc(m.promised.predecessors, func(v *view) bool { return v.member != nil && v.member.refusesForOrder(m.promised) }) {
+		return nil
+	}
 	isFirstStrictOrder := len(m.promised.predecessors) == 1 && m.promised.order.Threshold(m.config) > m.config.Majority()
 	if isFirstStrictOrder || !slices.Equal(m.listRecoveryPredecessors(), append(slices.Clone(m.promised.predecessors), m.promised)) {
 		return nil
@@ -158,8 +161,8 @@ func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
 		widenToParent(next)
 	}
-	next.Order = findSource(chain, func(v *view) bool { return v.config.Prefix.Contains(next.Prefix.FirstKey()) }).Order
-	next.InheritOrderer(findSource(chain, func(v *view) bool { return v.config.Prefix.NextKey() == next.Prefix.NextKey() }))
+	next.Order = findSource(chain, func(v *view) bool { return v.config.Prefix.Contains(next.Prefix.FirstKey()) }).findLatestOrder()
+	next.InheritOrderer(findSource(chain, func(v *view) bool { return v.config.Prefix.NextKey() == next.Prefix.NextKey() }).config)
 	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
 }
 
@@ -192,17 +195,17 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 }
 
 // findSource returns the newest configuration in chain, which is in ascending order, for which holdsKey is true. A recovery
-// inherits its Order and its Orderer from such a one. A recovery of predecessors in chain has only copied theirs, possibly
-// before one of them decided others. Without any, the result is an empty configuration.
-func findSource(chain []*view, holdsKey func(*view) bool) *ring.Config {
+// inherits its Order and its Orderer from such a one. An unproven recovery of predecessors in chain has only copied theirs,
+// possibly before one of them decided others. Without any, the result is an empty configuration.
+func findSource(chain []*view, holdsKey func(*view) bool) *view {
 	isUnknown := func(hash ring.Hash) bool {
 		return !slices.ContainsFunc(chain, func(v *view) bool { return v.hash == hash })
 	}
-	source := new(ring.Config)
+	source := &view{config: new(ring.Config)}
 	for _, v := range chain {
-		isCopy := v.config.Origin == ring.OriginRecovery && !slices.ContainsFunc(v.config.Predecessors, isUnknown)
+		isCopy := v.config.Origin == ring.OriginRecovery && v.proof == nil && !slices.ContainsFunc(v.config.Predecessors, isUnknown)
 		if holdsKey(v) && !isCopy {
-			source = v.config
+			source = v
 		}
 	}
 	return source

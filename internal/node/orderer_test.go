@@ -47,7 +47,8 @@ func (r *rivalRequests) signRequests() {
 // requestOrder repeats request to the supervisor and to the next group for duration. It returns the successors for which
 // any of them has replied with an order.
 func (r *rivalRequests) requestOrder(request *message.OrderRequest, duration time.Duration) (ordered []ring.Hash) {
-	requester := r.ListMembers(r.stalled)[0]
+	members := r.ListMembers(r.stalled)
+	requester := members[slices.IndexFunc(members, func(peer *testPeer) bool { return peer.Host.IsRunning() })]
 	recordReply := func(reply message.Message, _ error) {
 		orderReply, isOrderReply := reply.(*message.OrderReply)
 		for _, plan := range []*message.OrderRequest{r.first, r.second} {

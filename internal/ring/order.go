@@ -1,6 +1,8 @@
 package ring
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 
 	"pollen.example/pollen/internal/identity"
@@ -23,6 +25,14 @@ type Order struct {
 	// ThresholdOffset is added to a majority to get the number of promises. Only a Permit sets it.
 	ThresholdOffset int8
 }
+
+// Equal reports whether o and other, which may be nil, are the same order.
+func (o *Order) Equal(other *Order) bool {
+	return o == other || o != nil && other != nil && *o == *other
+}
+
+// Hash returns the subject of a ClaimOrder.
+func (o *Order) Hash() Hash { return sha256.Sum256(wire.Encode(o)) }
 
 // Satisfies reports whether o needs at most the promises that permit states.
 func (o *Order) Satisfies(permit *Permit) bool {
@@ -52,11 +62,12 @@ func CodeThresholdOffset(c *wire.Codec, offset *int8) {
 
 // OrderProof shows that the orderer of a recovery, which is its arbiter or the supervisor, has ordered it.
 type OrderProof struct {
-	// Arbiter proves a configuration whose Order names the successor. It is nil for an order of the
-	// supervisor.
+	// Arbiter proves the configuration that has given the order. It is nil for an order of the supervisor.
 	Arbiter *Proof
-	// Certificate holds a quorum of ClaimReady statements of that configuration. It guarantees that
-	// a recovery of the arbiter itself inherits the order.
+	// EarlyOrder is nil if the order is the Order of that configuration. Otherwise it will be that of its successor.
+	EarlyOrder *Order
+	// Certificate holds a quorum of that configuration: ClaimReady statements, or ClaimOrder statements for EarlyOrder.
+	// It guarantees that a recovery of the arbiter itself inherits the order.
 	Certificate *Certificate
 	// ThresholdOffset is what the supervisor adds to a majority to get the number of promises.
 	ThresholdOffset     int8
@@ -68,7 +79,7 @@ func (o *OrderProof) GetArbiterOrder() *Order {
 	if o == nil || o.Arbiter == nil {
 		return nil
 	}
-	return o.Arbiter.Config().Order
+	return cmp.Or(o.EarlyOrder, o.Arbiter.Config().Order)
 }
 
 // MinPromises returns the fewest promises from which a recovery can be safe: 22 of 64. Each further
@@ -141,13 +152,20 @@ func (o *OrderProof) VerifyArbiter(network *Network, prefix keyspace.Prefix) err
 	if err := o.Arbiter.VerifySignatures(network); err != nil {
 		return err
 	}
+	if o.EarlyOrder != nil {
+		return o.Certificate.Verify(arbiter, ClaimOrder, o.EarlyOrder.Hash(), arbiter.Quorum())
+	}
 	return o.Certificate.Verify(arbiter, ClaimReady, arbiter.Hash(), arbiter.Quorum())
 }
 
 // Code implements wire.Value.
 func (o *OrderProof) Code(c *wire.Codec) {
-	hasArbiter, hasOffset := o.Arbiter != nil, o.ThresholdOffset != 0
-	if c.Flags(&hasArbiter, &hasOffset); hasArbiter {
+	hasArbiter, hasOffset, isEarly := o.Arbiter != nil, o.ThresholdOffset != 0, o.EarlyOrder != nil
+	c.Flags(&hasArbiter, &hasOffset, &isEarly)
+	if isEarly {
+		wire.Ref(c, &o.EarlyOrder)
+	}
+	if hasArbiter {
 		wire.Ref(c, &o.Arbiter)
 		wire.Ref(c, &o.Certificate)
 		return

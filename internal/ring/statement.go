@@ -42,6 +42,9 @@ const (
 	// ClaimCheckpoint announces that the member is frozen for a successor, and that a Merkle root covers
 	// its state. Subject is the hash of both.
 	ClaimCheckpoint
+	// ClaimOrder stands for a precommit for the successor that holds the Order with the hash Subject. A member of a recovered
+	// group signs it before that is active.
+	ClaimOrder
 	// ClaimKindCount is the number of kinds.
 	ClaimKindCount
 )
