@@ -31,6 +31,7 @@ type commandLine struct {
 	Keygen keygenCommand `cmd:"" group:"Records" help:"Create an owner key and print the owner id."`
 	Put    putCommand    `cmd:"" group:"Records" help:"Save a value from a file or standard input."`
 	Get    getCommand    `cmd:"" group:"Records" help:"Write a value to standard output, byte for byte."`
+	Update updateCommand `cmd:"" group:"Records" help:"Change a value with a program, without losing the write of another device."`
 	Delete deleteCommand `cmd:"" group:"Records" help:"Replace a record with a tombstone."`
 	Revoke revokeCommand `cmd:"" group:"Records" help:"Delete a record permanently, so that a thief of the key cannot write it."`
 	Watch  watchCommand  `cmd:"" group:"Records" help:"Print records and then each new version."`

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -37,6 +38,31 @@ func TestConditionalCommands(t *testing.T) {
 	s.run(exitNotFound, "get", "--hash-file=hash", address)
 	require.Empty(t, s.readHashFile())
 	s.run(0, "put", "--if-absent", "a")
+}
+
+func TestUpdateCommand(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("needs sh")
+	}
+	s := newShell(t)
+	network := pollentest.New(t, pollentest.Options{PeerCount: 1})
+	s.environment = append(s.environment, "POLLEN_NETWORK="+network.File, "PATH="+os.Getenv("PATH"))
+	address := strings.TrimSpace(s.run(0, "keygen").stdout) + "/a"
+	require.Equal(t, address+"\n", s.run(0, "update", "a", "--", "sh", "-c", "cat; echo $POLLEN_CURRENT_SEQUENCE").stdout)
+	require.Equal(t, "0\n", s.run(0, "get", address).stdout)
+	// In its first run, the program acts as another device.
+	const racing = `read count; if [ $count = 0 ]; then echo 10 | "$0" put a; fi; echo $((count + 1))`
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	s.run(0, "update", "a", "--", "sh", "-c", racing, executable)
+
+	require.Contains(t, s.run(exitError, "update", "a", "--", "sh", "-c", "echo 1; echo cause >&2; exit 5").stderr, "cause")
+	require.Contains(t, s.run(exitError, "update", "a", "yes").stderr, "exceeds 4096 bytes")
+	s.run(exitError, "update", "a", "absent-program")
+	s.run(exitUnavailable, "update", "--timeout=300ms", "a", "sleep", "60")
+	s.run(exitUsage, "update", "a")
+	s.run(0, "update", "a", "--", "sh", "-c", `cat; printf %s "$0"`, "x,y \xff")
+	require.Equal(t, "11\nx,y \xff", s.run(0, "get", address).stdout)
 }
 
 func TestMalformedPreconditionIsAUsageError(t *testing.T) {

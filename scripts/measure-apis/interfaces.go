@@ -9,9 +9,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"time"
 
 	"pollen.example/pollen"
@@ -21,7 +21,7 @@ const (
 	ownKeyName      = "JavaScript, own key"
 	commandLineName = "Command line"
 	// readTimeout allows for the largest batch. Writes have the default timeout.
-	readTimeout = time.Minute
+	readTimeout, updateTimeout = time.Minute, 10 * time.Second
 )
 
 // api is one column of the table.
@@ -66,73 +66,48 @@ func callGo(ctx context.Context, d *device, w workload, previous pollen.Hash) (r
 	return result, err
 }
 
-// externalAPI is an interface that has conditional writes, but no update of its own.
-type externalAPI struct {
-	// read returns the value, the sequence and the hash, or ErrNotFound.
-	read func() ([]byte, sample, error)
-	// write has no precondition if base is nil, and requires absence if base is zero.
-	write func(value []byte, base *pollen.Hash) (receipt []byte, err error)
-}
-
-func (e externalAPI) runWrite(w workload, previous pollen.Hash) (result sample, err error) {
-	var body []byte
-	switch {
-	case w.Operation == "update":
-		body, result.BaseSequence, err = e.update(w)
-	case w.Operation == "put" || previous == pollen.Hash{}:
-		body, err = e.write(w.encodeCounter(0), nil)
-	default:
-		body, err = e.write(w.encodeCounter(0), &previous)
-	}
-	var receipt pollen.Receipt
+// decodeReceipt returns the sample of a write that has returned receipt or err.
+func decodeReceipt(receipt []byte, baseSequence uint64, err error) (sample, error) {
+	var decoded pollen.Receipt
 	if err == nil {
-		err = json.Unmarshal(body, &receipt)
+		err = json.Unmarshal(receipt, &decoded)
 	}
-	result.Sequence, result.Hash = receipt.Sequence, receipt.Hash
-	return result, err
-}
-
-func (e externalAPI) update(w workload) (receipt []byte, baseSequence uint64, err error) {
-	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
-		value, base, err := e.read()
-		if err == nil || errors.Is(err, pollen.ErrNotFound) {
-			value, err = w.increment(value)
-		}
-		if err == nil {
-			receipt, err = e.write(value, &base.Hash)
-		}
-		if !errors.Is(err, pollen.ErrPreconditionFailed) {
-			return receipt, base.Sequence, err
-		}
-	}
-	return nil, 0, pollen.ErrUnavailable
+	return sample{Sequence: decoded.Sequence, BaseSequence: baseSequence, Hash: decoded.Hash}, err
 }
 
 func callHTTP(ctx context.Context, d *device, w workload, previous pollen.Hash) (sample, error) {
-	if w.Operation == "get" {
+	path, header := "/v1/records/self/"+url.PathEscape(w.Name), http.Header{}
+	switch {
+	case w.Operation == "get":
 		return sample{}, d.getByHTTP(ctx, w)
+	case w.Operation == "update":
+		return d.updateByHTTP(ctx, w, path)
+	case w.Operation == "conditional put" && previous != pollen.Hash{}:
+		header.Set("If-Match", strconv.Quote(previous.String()))
 	}
-	path := "/v1/records/self/" + url.PathEscape(w.Name)
-	read := func() ([]byte, sample, error) {
-		value, header, err := d.sendRequest(ctx, http.MethodGet, path, nil, http.Header{})
-		if err != nil {
-			return nil, sample{}, err
+	receipt, _, err := d.sendRequest(ctx, http.MethodPut, path, w.encodeCounter(0), header)
+	return decodeReceipt(receipt, 0, err)
+}
+
+// updateByHTTP is the loop that an application has to write for HTTP.
+func (d *device) updateByHTTP(ctx context.Context, w workload, path string) (sample, error) {
+	for deadline := time.Now().Add(updateTimeout); time.Now().Before(deadline); {
+		value, found, err := d.sendRequest(ctx, http.MethodGet, path, nil, http.Header{})
+		precondition := http.Header{"If-Match": {found.Get("ETag")}}
+		if errors.Is(err, pollen.ErrNotFound) {
+			precondition, err = http.Header{"If-None-Match": {"*"}}, nil
 		}
-		sequence, sequenceErr := strconv.ParseUint(header.Get("Pollen-Sequence"), 10, 64)
-		hash, err := pollen.ParseHash(strings.Trim(header.Get("ETag"), `"`))
-		return value, sample{Sequence: sequence, Hash: hash}, errors.Join(sequenceErr, err)
-	}
-	write := func(value []byte, base *pollen.Hash) ([]byte, error) {
-		header := http.Header{}
-		if base != nil && *base == (pollen.Hash{}) {
-			header.Set("If-None-Match", "*")
-		} else if base != nil {
-			header.Set("If-Match", strconv.Quote(base.String()))
+		baseSequence, sequenceErr := strconv.ParseUint("0"+found.Get("Pollen-Sequence"), 10, 64)
+		value, valueErr := w.increment(value)
+		if err := errors.Join(err, sequenceErr, valueErr); err != nil {
+			return sample{}, err
 		}
-		receipt, _, err := d.sendRequest(ctx, http.MethodPut, path, value, header)
-		return receipt, err
+		receipt, _, err := d.sendRequest(ctx, http.MethodPut, path, value, precondition)
+		if !errors.Is(err, pollen.ErrPreconditionFailed) {
+			return decodeReceipt(receipt, baseSequence, err)
+		}
 	}
-	return externalAPI{read, write}.runWrite(w, previous)
+	return sample{}, pollen.ErrUnavailable
 }
 
 func (d *device) getByHTTP(ctx context.Context, w workload) error {
@@ -152,10 +127,7 @@ func (d *device) getByHTTP(ctx context.Context, w workload) error {
 	return errors.Join(err, w.checkResults(response.Results))
 }
 
-var (
-	errorsByStatus   = map[int]error{404: pollen.ErrNotFound, 412: pollen.ErrPreconditionFailed, 503: pollen.ErrUnavailable}
-	errorsByExitCode = map[int]error{3: pollen.ErrNotFound, 5: pollen.ErrPreconditionFailed, 4: pollen.ErrUnavailable}
-)
+var errorsByStatus = map[int]error{404: pollen.ErrNotFound, 412: pollen.ErrPreconditionFailed, 503: pollen.ErrUnavailable}
 
 func (d *device) sendRequest(ctx context.Context, method, path string, body []byte, header http.Header) ([]byte, http.Header, error) {
 	baseURL, token := d.peer.API()
@@ -194,32 +166,27 @@ func (d *device) runNode(ctx context.Context, w workload, keyFile string) (sampl
 }
 
 func callCommandLine(ctx context.Context, d *device, w workload, previous pollen.Hash) (sample, error) {
-	runCommand := func(input []byte, arguments ...string) ([]byte, error) {
-		return runProgram(ctx, input, "bin/pollen", append(arguments, "--network", d.networkFile, "--cache-dir", d.directory+"/cache")...)
+	runCommand := func(input []byte, name string, arguments ...string) ([]byte, error) {
+		flags := []string{name, "--network", d.networkFile, "--cache-dir", d.directory + "/cache"}
+		return runProgram(ctx, input, "bin/pollen", append(flags, arguments...)...)
 	}
-	if w.Operation == "get" {
+	arguments := []string{"--json", "--key", d.directory + "/owner.key", w.Name}
+	switch {
+	case w.Operation == "get":
 		value, err := runCommand(nil, "get", w.Addresses[0].String())
 		return sample{}, errors.Join(err, w.checkValue(value))
+	case w.Operation == "update":
+		const script = `read count; printf "%-$1s" $((count + 1)); echo $POLLEN_CURRENT_SEQUENCE >"$0"`
+		basePath := d.directory + "/base-" + w.Name
+		receipt, err := runCommand(nil, "update", append(arguments, "--", "sh", "-c", script, basePath, strconv.Itoa(w.ValueSize))...)
+		base, readErr := os.ReadFile(basePath)
+		baseSequence, parseErr := decodeCounter(base)
+		return decodeReceipt(receipt, uint64(baseSequence), errors.Join(err, readErr, parseErr))
+	case w.Operation == "conditional put" && previous != pollen.Hash{}:
+		arguments = append(arguments, "--if-version", previous.String())
 	}
-	read := func() ([]byte, sample, error) {
-		output, err := runCommand(nil, "get", "--json", pollen.Address{Owner: d.key.Owner(), Name: w.Name}.String())
-		var result struct{ Record pollen.Record }
-		if err != nil {
-			return nil, sample{}, err
-		}
-		err = json.Unmarshal(output, &result)
-		return result.Record.Value, sample{Sequence: result.Record.Sequence, Hash: result.Record.Hash()}, err
-	}
-	write := func(value []byte, base *pollen.Hash) ([]byte, error) {
-		arguments := []string{"put", "--json", "--key", d.directory + "/owner.key", w.Name}
-		if base != nil && *base == (pollen.Hash{}) {
-			arguments = append(arguments, "--if-absent")
-		} else if base != nil {
-			arguments = append(arguments, "--if-version", base.String())
-		}
-		return runCommand(value, arguments...)
-	}
-	return externalAPI{read, write}.runWrite(w, previous)
+	receipt, err := runCommand(w.encodeCounter(0), "put", arguments...)
+	return decodeReceipt(receipt, 0, err)
 }
 
 func runProgram(ctx context.Context, input []byte, program string, arguments ...string) ([]byte, error) {
@@ -232,6 +199,8 @@ func runProgram(ctx context.Context, input []byte, program string, arguments ...
 		return output, err
 	case bytes.Contains(failure.Stderr, []byte(pollen.ErrOutcomeUnknown.Error())):
 		return nil, pollen.ErrOutcomeUnknown
+	case failure.ExitCode() == 4:
+		return nil, pollen.ErrUnavailable
 	}
-	return nil, errors.Join(fmt.Errorf("%s: %w: %s", program, err, failure.Stderr), errorsByExitCode[failure.ExitCode()])
+	return nil, fmt.Errorf("%s: %w: %s", program, err, failure.Stderr)
 }
