@@ -116,6 +116,8 @@ type Supervisor struct {
 	ringLearnedAt time.Duration
 	// relearning is nil unless the supervisor lacks part of its history, and still waits for the peers.
 	relearning *relearning
+	// hasResetWholeRing is set once a loader has published a reset of all keys, which replaces any that the store lacks.
+	hasResetWholeRing bool
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
 	lastListNumber uint64
 	buildCount     int
@@ -170,6 +172,7 @@ func New(options Options) (*Supervisor, error) {
 		s.startEntryChecker(options.OpenProbeSocket)
 	}
 	rpc.Handle(mux, s.handlePuzzleRequest)
+	rpc.Handle(mux, s.handleWriteLeaseRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)
 	rpc.Handle(mux, s.sampler.handleTokenRequest)

@@ -6,7 +6,6 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -22,16 +21,9 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if index := slices.IndexFunc(puzzleRequest.Known, s.isMissing); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
-	reply.MayBeReplaced = s.mayBeReplaced(puzzleRequest.Known)
+	reply.WriteLease = s.grantWriteLease()
 	request.Reply(reply)
 	s.dismissRegistrant(request, puzzleRequest.Known)
-}
-
-// mayBeReplaced reports whether the members of a configuration in known must not resume their writes.
-func (s *Supervisor) mayBeReplaced(known []ring.Ref) bool {
-	return slices.ContainsFunc(known, func(ref ring.Ref) bool {
-		return s.relearning != nil || s.genesis.isAllowed || s.findReplacement(ref) != nil
-	})
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
 )
 
 // relearning is the state of a supervisor that lacks part of its history, until every peer has named its configurations.
@@ -12,6 +14,17 @@ type relearning struct {
 	// reachedAt is zero until a group has reached the supervisor since its start or its latest pause.
 	reachedAt time.Duration
 	pauses    env.PauseDetector
+}
+
+// grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it, because each
+// message carries its sender's number of resets. A store without a ring may have been left for a copy that has one.
+func (s *Supervisor) grantWriteLease() message.WriteLeaseReply {
+	knowsResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
+	return message.WriteLeaseReply{IsGranted: knowsResets, LastReset: s.network.Resets.GetLastNumber()}
+}
+
+func (s *Supervisor) handleWriteLeaseRequest(request *rpc.Request, _ *message.WriteLeaseRequest) {
+	request.Reply(new(s.grantWriteLease()))
 }
 
 // reviewRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few peers

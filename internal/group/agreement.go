@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/agreement"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -19,7 +20,7 @@ func (m *membership) mayVote() bool { return m.isOpen() || m.mayOrderEarly() }
 
 // advanceAgreement runs the agreement on the event in input, if any, and carries out the effects.
 func (m *membership) advanceAgreement(input agreement.Input) {
-	if m.dropped || m.proof == nil || len(m.successors) > 0 {
+	if m.state.Has(lifecycle.Stopped) || m.proof == nil || len(m.successors) > 0 {
 		return
 	}
 	input.Statements, input.Values = &m.pool, m

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -64,7 +65,7 @@ func (m *membership) announce() {
 	announcement.RecordCount, announcement.ByteCount = m.store.Usage(m.config.Prefix)
 	options := rpc.CallOptions{Timeout: 2 * time.Second}
 	rpc.Call(m.transport, m.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
-		if err != nil || m.dropped {
+		if err != nil || m.state.Has(lifecycle.Stopped) {
 			return
 		}
 		wasNeeded := m.needsCountersignature(m.network)

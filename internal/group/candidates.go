@@ -141,7 +141,7 @@ func (m *membership) invite(index uint16, defersCopy bool) {
 	state.pending, state.defersCopy = true, defersCopy
 	m.scheduleTick(m.timing.overdue + m.timing.debounce)
 	candidate, options := m.candidates.list.Candidates[index], rpc.CallOptions{Timeout: overload.ExtendTimeout(m.transport, m.timing.probe, overload.Fallback)}
-	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag, DefersCopy: defersCopy, IsInterrupted: m.isInterrupted()}, options, func(status *message.LearnerStatus, err error) {
+	rpc.Call(m.transport, candidate, &message.Invitation{Tag: m.tag, DefersCopy: defersCopy}, options, func(status *message.LearnerStatus, err error) {
 		if state.pending = false; errors.Is(err, rpc.ErrOverloaded) {
 			return
 		}

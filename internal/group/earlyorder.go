@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -16,8 +17,8 @@ import (
 
 // mayOrderEarly reports whether the member may vote on an order although its recovered group is not active.
 func (m *membership) mayOrderEarly() bool {
-	isCopying := m.config.Origin == ring.OriginRecovery && !m.isActive() && m.state <= stateReady
-	return isCopying && (m.answersReads() || m.votesPartially()) && m.findEarlyOrder() == nil
+	isCopying := m.config.Origin == ring.OriginRecovery && !m.isActive() && m.state.GetStage() <= lifecycle.StageReady
+	return isCopying && m.getCoverage() != lifecycle.ReadNone && m.findEarlyOrder() == nil
 }
 
 // isEarlyOrderDue reports whether the member asks for an agreement on an early order.

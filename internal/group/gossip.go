@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"pollen.example/pollen/internal/gossip"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
@@ -19,7 +20,7 @@ func (m *membership) publish(claim ring.Claim) {
 	startedAt := m.env.Now()
 	m.store.Sync(func() {
 		m.recordSyncDelay(m.env.Now() - startedAt)
-		if !m.dropped {
+		if !m.state.Has(lifecycle.Stopped) {
 			m.push(ring.SignStatement(m.key, m.hash, m.slot, claim))
 			m.manager.advance()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/replica"
@@ -18,16 +19,11 @@ const maxInFlightCount = 8
 
 // handoff is a member's state in taking a range over and in passing it on.
 type handoff struct {
-	// ready, retired and successors are durable. A member with a successor is frozen.
-	ready, retired bool
-	successors     []*view
+	// successors are decided, and durable.
+	successors []*view
 
-	// caughtUp is set once this process knows that its store is not from an old disk.
-	caughtUp bool
 	// hasTakenOver is set if the member became ready in this process.
 	hasTakenOver bool
-	// isFirstProcess is set if no earlier process of the peer can have voted in the configuration.
-	isFirstProcess bool
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool
@@ -93,7 +89,7 @@ func (m *membership) startServing() {
 
 // updateCheckpointOffer takes part in the checkpoint from the durable freeze until the successor is active.
 func (m *membership) updateCheckpointOffer() {
-	if m.dropped || m.promised != nil || m.replacedAt != 0 {
+	if m.state.Has(lifecycle.Stopped) || m.promised != nil || m.replacedAt != 0 {
 		m.cancelOffer.Stop()
 		m.repairer.Stop()
 		return
@@ -112,7 +108,7 @@ func (m *membership) updateCheckpointOffer() {
 // no longer knows its joint acknowledgements. The key of a sealed membership may await its export.
 func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
 	return m.joint != nil && !m.joint.Keys[key] && !m.manager.isSealedKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
-		return other.config.Supersedes(m.config.Ref) && (other.ready || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
+		return other.config.Supersedes(m.config.Ref) && (other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
 }
 
@@ -165,10 +161,10 @@ func (m *membership) advanceHandoff() {
 }
 
 func (m *membership) retireIfSuccessorsAreReady() {
-	if !m.retired && m.areAllReplacements(func(v *view) bool { return v.isActive() || v.certifyReady() != nil }) {
-		m.markRetired()
+	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(func(v *view) bool { return v.isActive() || v.certifyReady() != nil }) {
+		m.state.Add(lifecycle.Retired)
 	}
-	if m.retired {
+	if m.state.Has(lifecycle.Retired) {
 		m.publish(ring.Claim{Kind: ring.ClaimRetire})
 	}
 }
@@ -180,10 +176,10 @@ func (m *membership) pullHandoffFacts() {
 	}
 	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
 		for _, predecessor := range m.predecessors {
-			if predecessor.member == nil || predecessor.member.retired {
+			if predecessor.member == nil || predecessor.member.state.Has(lifecycle.Retired) {
 				m.manager.pull(predecessor, ring.ClaimRetire)
 			}
-			if predecessor.member == nil && !m.ready {
+			if predecessor.member == nil && !m.state.Has(lifecycle.TookOver) {
 				// A predecessor signs no checkpoint until it knows its successor.
 				m.notifyOne(predecessor.config, predecessor.config.AllSlots(), m.view)
 			}
@@ -216,7 +212,7 @@ func (m *membership) repair() {
 // handoff must transfer whatever still differs at the freeze. It also does while the member lacks many
 // records, for which it can sign no state.
 func (m *membership) startRepairSession() {
-	if m.dropped || !m.caughtUp || m.promised != nil || m.retired {
+	if m.state.Has(lifecycle.Stopped) || !m.state.Has(lifecycle.CaughtUp) || m.promised != nil || m.state.Has(lifecycle.Retired) {
 		return
 	}
 	m.runRepair(&m.repairer, m.view, func(newerCount int) {

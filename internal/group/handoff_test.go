@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
@@ -12,14 +13,14 @@ import (
 
 func TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore(t *testing.T) {
 	manager, lower := new(Manager), keyspace.Prefix{Length: 1}
-	addMembership := func(prefix keyspace.Prefix, epoch uint64, isReady bool) *membership {
+	addMembership := func(prefix keyspace.Prefix, epoch uint64, state lifecycle.State) *membership {
 		m := &membership{manager: manager, view: &view{config: &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: epoch}}}}
-		m.ready, manager.memberships = isReady, append(manager.memberships, m)
+		m.state, manager.memberships = state, append(manager.memberships, m)
 		return m
 	}
-	addMembership(lower, 1, true)
-	addMembership(lower.Sibling(), 9, true)
-	frozen, successor := addMembership(lower, 2, true), addMembership(lower.Extend(0, 1), 3, false)
+	addMembership(lower, 1, lifecycle.TookOver)
+	addMembership(lower.Sibling(), 9, lifecycle.TookOver)
+	frozen, successor := addMembership(lower, 2, lifecycle.TookOver), addMembership(lower.Extend(0, 1), 3, 0)
 	frozen.successors = []*view{successor.view}
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "an earlier process may have acknowledged the key jointly")
 
@@ -27,10 +28,10 @@ func TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore(t *testing.T) 
 	require.True(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}))
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{1}))
 
-	successor.ready = true
+	successor.state = lifecycle.TookOver
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "the member may have acknowledged the key in the successor")
 
-	successor.ready = false
-	addMembership(lower.Extend(1, 1), 4, false)
+	successor.state = 0
+	addMembership(lower.Extend(1, 1), 4, 0)
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "a later takeover may have counted the key as stored")
 }

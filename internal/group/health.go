@@ -14,11 +14,9 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli())), IsResigning: g.IsResigning()}
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
-		if request.From == g.network.Supervisor.ID {
-			m.queryReplacement()
-		}
-		if m.config.Ref == probe.Ref && m.isActive() && !m.isReplaced() && !m.isInterrupted() {
-			reply.IsContinuous = true
+		if request.From == g.network.Supervisor.ID && m.isFenced() {
+			// The probe itself grants nothing, because it can be of any age.
+			g.requestSupervisorLease()
 		}
 		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed

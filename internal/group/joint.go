@@ -3,7 +3,7 @@ package group
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/replica"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -25,14 +25,8 @@ func listJointSlots(config, successor *ring.Config) ring.Slots {
 	return 0
 }
 
-// findJoint returns nil unless the member may give joint acknowledgements now. It must neither have
-// promised in a successor nor be frozen there, or else the next takeover could miss the write.
-func (m *membership) findJoint() *replica.Joint {
-	if m.state != stateFrozen || m.joint == nil || !m.joint.Continuing.Has(m.slot) || m.pausedAt != 0 || m.isInterrupted() {
-		return nil
-	}
-	if slices.ContainsFunc(m.successors, func(v *view) bool { return v.member == nil || v.member.state >= stateFrozen }) {
-		return nil
-	}
-	return m.joint
+// isContinuing is lifecycle.Conditions.IsContinuing.
+func (m *membership) isContinuing() bool {
+	hasMovedOn := func(v *view) bool { return v.member == nil || v.member.state.GetStage() >= lifecycle.StageFrozen }
+	return m.joint != nil && m.joint.Continuing.Has(m.slot) && !slices.ContainsFunc(m.successors, hasMovedOn)
 }

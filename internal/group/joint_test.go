@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
@@ -41,17 +42,18 @@ func TestJointSlotsAreAQuorumOfBothConfigurations(t *testing.T) {
 
 func TestJointAcknowledgementsEndWhenEitherMembershipMovesOn(t *testing.T) {
 	for name, test := range map[string]struct {
-		state, successorState lifecycleState
+		state, successorState lifecycle.State
 		isJoint               bool
 	}{
-		"taking over":               {stateFrozen, stateCatchingUp, true},
-		"ready":                     {stateFrozen, stateReady, true},
-		"promised":                  {statePromised, stateReady, false},
-		"frozen in the successor":   {stateFrozen, stateFrozen, false},
-		"promised in the successor": {stateFrozen, statePromised, false},
+		"taking over":               {lifecycle.Frozen, 0, true},
+		"ready":                     {lifecycle.Frozen, lifecycle.CaughtUp, true},
+		"promised":                  {lifecycle.Promised, lifecycle.CaughtUp, false},
+		"frozen in the successor":   {lifecycle.Frozen, lifecycle.Frozen, false},
+		"promised in the successor": {lifecycle.Frozen, lifecycle.Promised, false},
 	} {
-		m := &membership{services: new(services), state: test.state}
+		m := &membership{services: new(services), state: test.state | lifecycle.CaughtUp}
 		m.joint, m.successors = &replica.Joint{Continuing: 1}, []*view{{member: &membership{state: test.successorState}}}
-		require.Equal(t, test.isJoint, m.findJoint() != nil, name)
+		permission := m.state.GetVotePermission(lifecycle.Conditions{IsContinuing: m.isContinuing()})
+		require.Equal(t, test.isJoint, permission.Write == lifecycle.WriteJoint, name)
 	}
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -159,8 +160,9 @@ func (g *Manager) join(v *view) *membership {
 		}
 	}
 	m := g.addMembership(v)
-	m.isFirstProcess = g.precedesConfig(v)
-	m.inheritInterruption()
+	if g.precedesConfig(v) {
+		m.state.Add(lifecycle.Joined)
+	}
 	m.log("membership started")
 	for _, other := range g.memberships {
 		if other.proof != nil && other.succeeds(v) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -23,10 +24,6 @@ type learner struct {
 	source  *view
 	// copyRequesters are the inviters whose latest invitation asks for the copy.
 	inviters, copyRequesters ring.Slots
-	// writers are the inviters whose latest invitation lacks IsInterrupted.
-	writers   ring.Slots
-	pauses    env.PauseDetector
-	hasPaused bool
 	// renewedAt is the time of the latest invitation.
 	renewedAt         time.Duration
 	isInvited, copied bool
@@ -35,16 +32,16 @@ type learner struct {
 	cancelTick        env.Cancel
 }
 
-// inviter is the sender of an Invitation, with its flags.
+// inviter is the sender of an Invitation, with its flag.
 type inviter struct {
-	id                        identity.ID
-	defersCopy, isInterrupted bool
+	id         identity.ID
+	defersCopy bool
 }
 
 // handleInvitation answers at once, because the answer shows that the candidate is alive. The
 // copy starts only when more than FaultLimit members ask, so colluders cannot cause transfers.
 func (g *Manager) handleInvitation(request *rpc.Request, invitation *message.Invitation) {
-	status, from := &message.LearnerStatus{Tag: invitation.Tag}, inviter{request.From, invitation.DefersCopy, invitation.IsInterrupted}
+	status, from := &message.LearnerStatus{Tag: invitation.Tag}, inviter{request.From, invitation.DefersCopy}
 	if !g.isFullyKnown(invitation.Tag) {
 		g.requestDescription(invitation.Tag, buildSenderContact(request))
 		g.rememberInvitation(invitation.Tag, from)
@@ -83,11 +80,6 @@ func (g *Manager) countInvitation(v *view, from inviter) *learner {
 	if l == nil || l.source != v {
 		return nil
 	}
-	if !from.isInterrupted {
-		l.writers = l.writers.With(slot)
-	} else {
-		l.writers = l.writers.Without(slot)
-	}
 	if l.copyRequesters = l.copyRequesters.With(slot); from.defersCopy {
 		l.copyRequesters = l.copyRequesters.Without(slot)
 	}
@@ -103,7 +95,7 @@ func (g *Manager) findLearner(v *view) *learner {
 	for _, l := range g.learners {
 		if l.source.config.Prefix == v.config.Prefix {
 			if v.config.Supersedes(l.source.config.Ref) {
-				l.source, l.inviters, l.copyRequesters, l.writers = v, 0, 0, 0
+				l.source, l.inviters, l.copyRequesters = v, 0, 0
 			}
 			return l
 		}
@@ -112,7 +104,6 @@ func (g *Manager) findLearner(v *view) *learner {
 		return nil
 	}
 	l := &learner{services: &g.services, manager: g, source: v, renewedAt: g.env.Now()}
-	l.pauses.Mark(g.env)
 	l.cancelTick = env.Repeat(g.env, g.timing.tick, l.tick)
 	g.learners = append(g.learners, l)
 	return l
@@ -159,10 +150,9 @@ func (l *learner) buildSource() (*ring.Config, statesync.Scope) {
 }
 
 func (l *learner) tick() {
-	l.checkPaused()
 	prefix := l.source.config.Prefix
 	hasJoined := slices.ContainsFunc(l.manager.memberships, func(m *membership) bool {
-		return m.caughtUp && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
+		return m.state.Has(lifecycle.CaughtUp) && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
 	})
 	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
 		l.log("learner stopped", "has_joined", hasJoined)
@@ -186,6 +176,8 @@ func (l *learner) stop() {
 
 // holdsCopy reports whether the store is nearly current for prefix.
 func (g *Manager) holdsCopy(prefix keyspace.Prefix) bool {
-	return slices.ContainsFunc(g.memberships, func(m *membership) bool { return (m.caughtUp || m.hasTakenOver) && m.config.Prefix.Covers(prefix) }) ||
+	return slices.ContainsFunc(g.memberships, func(m *membership) bool {
+		return (m.state.Has(lifecycle.CaughtUp) || m.hasTakenOver) && m.config.Prefix.Covers(prefix)
+	}) ||
 		slices.ContainsFunc(g.learners, func(l *learner) bool { return l.copied && l.source.config.Prefix.Covers(prefix) })
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -26,7 +27,8 @@ func (g *Manager) handleLoad(request *rpc.Request, load *message.Load) {
 // storeLoaded reports whether the member has stored all of records, and may acknowledge them.
 func (m *membership) storeLoaded(records []*record.Record) bool {
 	isForeign := func(r *record.Record) bool { return !m.config.Prefix.Contains(r.Key()) || r.Era() > m.config.Era }
-	if !m.config.IsLoading() || !m.isOpen() || slices.ContainsFunc(records, isForeign) || record.VerifyAll(records, m.network.ID) != nil {
+	mayLoad := m.getVotePermission().Write == lifecycle.WriteLoad
+	if !mayLoad || slices.ContainsFunc(records, isForeign) || record.VerifyAll(records, m.network.ID) != nil {
 		return false
 	}
 	for _, r := range records {

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/detector"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/gossip"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
@@ -21,12 +22,12 @@ type membership struct {
 	*view
 	manager *Manager
 	slot    int
-	state   lifecycleState
+	state   lifecycle.State
 
 	handoff
 	lingering
 	resumption
-	continuity
+	leaseRenewal
 	planning
 	recoveryState
 
@@ -37,7 +38,6 @@ type membership struct {
 	watcher   *detector.Watcher
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
-	dropped   bool
 	// openSignature is nil until the loader has permitted the loading group to open.
 	openSignature *identity.Signature
 	// relays replace those of the configuration while it lacks monitors.
@@ -56,7 +56,7 @@ type membership struct {
 // addMembership starts the local peer's membership in v.
 func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
-	m := &membership{services: &g.services, manager: g, view: v, state: stateCatchingUp, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
+	m := &membership{services: &g.services, manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
 	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
@@ -65,14 +65,19 @@ func (g *Manager) addMembership(v *view) *membership {
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
 	m.arbiter = m.newArbiter()
+	if v.isActive() {
+		m.state.Add(lifecycle.Activated)
+	}
 	g.memberships = append(g.memberships, m)
+	g.env.After(0, m.renewWriteLease)
 	m.scheduleTick(fastTick)
 	return m
 }
 
 // stop ends all activity of the membership, and leaves its saved state.
 func (m *membership) stop() {
-	m.dropped, m.member = true, nil
+	m.state.Add(lifecycle.Stopped)
+	m.member = nil
 	m.cancelTick.Stop()
 	m.channel.Close()
 	m.stopTransfers()
@@ -107,7 +112,7 @@ func (m *membership) advance() {
 	m.advanceHandoff()
 	m.advanceRecovery()
 	m.advanceAgreement(agreement.Input{})
-	if m.busySince == 0 && !m.dropped && m.isBusy() {
+	if m.busySince == 0 && !m.state.Has(lifecycle.Stopped) && m.isBusy() {
 		m.busySince = m.env.Now()
 		m.delayPulls()
 		m.scheduleTick(fastTick)
@@ -117,7 +122,7 @@ func (m *membership) advance() {
 // scheduleTick runs tick within delay.
 func (m *membership) scheduleTick(delay time.Duration) {
 	at := m.env.Now() + delay
-	if m.dropped || m.nextTickAt != 0 && m.nextTickAt <= at {
+	if m.state.Has(lifecycle.Stopped) || m.nextTickAt != 0 && m.nextTickAt <= at {
 		return
 	}
 	m.cancelTick.Stop()
@@ -127,10 +132,11 @@ func (m *membership) scheduleTick(delay time.Duration) {
 // tick does the periodic work. A transition ticks fast at first and slows down as it lasts.
 func (m *membership) tick() {
 	m.nextTickAt = 0
-	if m.dropIfUnneeded(); m.dropped {
+	m.dropIfUnneeded()
+	if m.state.Has(lifecycle.Stopped) {
 		return
 	}
-	m.reviewContinuity()
+	m.renewWriteLease()
 	if m.proof != nil && !m.isReplaced() {
 		m.runPeriodicChecks()
 	}
@@ -178,7 +184,7 @@ func (s *services) tryStartInterval(last *time.Duration, interval time.Duration)
 func (m *membership) checkForNewerConfiguration() {
 	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
 	isIsolated := m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
-	if (isSlow || isIsolated || m.ready && !m.caughtUp) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
+	if (isSlow || isIsolated || m.state.Has(lifecycle.TookOver) && !m.state.Has(lifecycle.CaughtUp)) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
 		m.manager.learnCurrentConfig(m.config.Prefix)
 	}
 }

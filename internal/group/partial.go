@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -12,19 +13,11 @@ import (
 // certificates still need a quorum of ready members. A member that is late in an ordinary handoff does the same
 // once the predecessor has retired, or else each slow copy would cost a vote. spec/partial.pml checks that.
 
-// votesPartially reports whether the member may give partial votes now.
-func (m *membership) votesPartially() bool {
-	return m.state == stateCatchingUp && m.allowsPartialVotes() && m.isFirstProcess
-}
+func (m *membership) getCoverage() lifecycle.Read { return m.state.GetCoverage(m.allowsPartialVotes()) }
 
 // allowsPartialVotes reports whether v is a proven recovery, or an ordinary successor whose predecessor has retired.
 func (v *view) allowsPartialVotes() bool {
 	return v.proof != nil && (v.config.Origin == ring.OriginRecovery || v.config.Origin == ring.OriginChange && v.isActive())
-}
-
-// acceptsWrites reports whether a member that votes may give ordinary acknowledgements.
-func (m *membership) acceptsWrites() bool {
-	return (m.isOpen() || m.state < stateActive && m.allowsPartialVotes()) && m.pausedAt == 0 && !m.isInterrupted() && !m.config.IsListExhausted()
 }
 
 // precedesConfig reports whether this process, which now joins v, started before v could save a write.
@@ -32,6 +25,8 @@ func (m *membership) acceptsWrites() bool {
 // Invitations are no proof: they can come from members that have missed the recovery. An old image then counts against f.
 func (g *Manager) precedesConfig(v *view) bool {
 	return g.store.IsNew() ||
-		slices.ContainsFunc(g.memberships, func(m *membership) bool { return v.succeeds(m.view) && (m.caughtUp || m.isFirstProcess) }) ||
+		slices.ContainsFunc(g.memberships, func(m *membership) bool {
+			return v.succeeds(m.view) && (m.state.Has(lifecycle.CaughtUp) || m.state.Has(lifecycle.Joined))
+		}) ||
 		slices.ContainsFunc(g.learners, func(l *learner) bool { return v.succeeds(l.source) && l.isInvited })
 }

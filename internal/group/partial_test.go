@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -13,14 +14,14 @@ func TestConditionsOfPartialVotes(t *testing.T) {
 		"ordinary handoff": func(m *membership) { m.config.Origin, m.config.Predecessors = ring.OriginChange, make([]ring.Hash, 1) },
 		"active merge":     func(m *membership) { m.config.Origin, m.activation = ring.OriginMerge, make([]*ring.Certificate, 1) },
 		"unproven order":   func(m *membership) { m.proof = nil },
-		"frozen":           func(m *membership) { m.state = stateFrozen },
-		"promised":         func(m *membership) { m.state = statePromised },
-		"restarted":        func(m *membership) { m.isFirstProcess = false },
+		"frozen":           func(m *membership) { m.state.Add(lifecycle.Frozen) },
+		"promised":         func(m *membership) { m.state.Add(lifecycle.Promised) },
+		"restarted":        func(m *membership) { m.state = 0 },
 	} {
 		m := &membership{services: new(services), view: &view{config: &ring.Config{Origin: ring.OriginRecovery}, proof: new(ring.Proof)}}
-		m.isFirstProcess = true
-		require.True(t, m.votesPartially())
+		m.state = lifecycle.Joined
+		require.True(t, m.getCoverage() == lifecycle.ReadPartial)
 		disqualify(m)
-		require.False(t, m.votesPartially(), name)
+		require.False(t, m.getCoverage() == lifecycle.ReadPartial, name)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -48,7 +49,7 @@ func (g *Manager) recordTransfer(key keyspace.Key) {
 // One that takes the usual few round trips sends nothing.
 func (m *membership) announceProgress() {
 	previousAt := m.advanceCheckedAt
-	if m.ready || m.isActive() || !m.tryStartInterval(&m.advanceCheckedAt, m.timing.tick/2) {
+	if m.state.Has(lifecycle.TookOver) || m.isActive() || !m.tryStartInterval(&m.advanceCheckedAt, m.timing.tick/2) {
 		return
 	}
 	if previousAt == 0 || m.advancedAt <= previousAt {

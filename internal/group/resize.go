@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/retention"
 	"pollen.example/pollen/internal/ring"
@@ -92,7 +93,7 @@ func buildMergeReleaseClaim(yield *view) ring.Claim {
 // confirmMergeRelease tells the lower half that the member does not support a recovery of the upper half
 // alone. It has signed none, and signs one only if the merge is overdue.
 func (m *membership) confirmMergeRelease() {
-	if m.awaitsMerge() && m.caughtUp && m.ordered == nil && len(m.recoveryPlans) == 0 {
+	if m.awaitsMerge() && m.state.Has(lifecycle.CaughtUp) && m.ordered == nil && len(m.recoveryPlans) == 0 {
 		m.publish(buildMergeReleaseClaim(m.successors[0]))
 	}
 }

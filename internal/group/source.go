@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -36,18 +37,18 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 		return statesync.SourceRefused
 	}
 	// A member that catches up is ready, so it needs only the acknowledgements of a quorum.
-	if successor == (message.Tag{}) && m.votesPartially() {
+	if successor == (message.Tag{}) && m.getCoverage() == lifecycle.ReadPartial {
 		return statesync.SourceRunning
 	}
 	if isTakeover(scope) {
 		v := g.views[successor]
-		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || !m.ready && m.standsForOmitted(v) {
+		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || !m.state.Has(lifecycle.TookOver) && m.standsForOmitted(v) {
 			return statesync.SourceRefused
 		}
-	} else if !m.ready || m.retired || m.promised != nil || len(m.successors) > 0 && successor != source {
+	} else if !m.state.Has(lifecycle.TookOver) || m.state.Has(lifecycle.Retired) || m.promised != nil || len(m.successors) > 0 && successor != source {
 		return statesync.SourceRefused
 	}
-	if m.caughtUp {
+	if m.state.Has(lifecycle.CaughtUp) {
 		return statesync.SourceRunning
 	}
 	return statesync.SourceRestarted

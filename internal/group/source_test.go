@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -25,7 +26,10 @@ func TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries(t *testing.T)
 	}
 	isSource := func(source, successor *view, isReady bool) bool {
 		m := &membership{services: &g.services, view: source}
-		source.member, m.ready, m.promised, m.served = m, isReady, successor, []*view{successor}
+		source.member, m.promised, m.served = m, successor, []*view{successor}
+		if isReady {
+			m.state.Add(lifecycle.TookOver)
+		}
 		return g.GetSourceState(nil, statesync.Scope{Source: source.tag, Successor: successor.tag}, keyspace.Prefix{}) != statesync.SourceRefused
 	}
 	stalled := addView(ring.OriginRecovery)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 )
@@ -84,7 +85,7 @@ func (m *membership) detectStall() bool {
 // lacksSources reports whether the member, which holds the range, is not yet ready in its successor.
 // That takes a few round trips if a quorum serves as sources.
 func (m *membership) lacksSources() bool {
-	return m.caughtUp && slices.ContainsFunc(m.successors, func(v *view) bool {
-		return v.config.Origin == ring.OriginChange && v.member != nil && !v.member.ready
+	return m.state.Has(lifecycle.CaughtUp) && slices.ContainsFunc(m.successors, func(v *view) bool {
+		return v.config.Origin == ring.OriginChange && v.member != nil && !v.member.state.Has(lifecycle.TookOver)
 	})
 }

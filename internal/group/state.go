@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/agreement"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/recovery"
 	"pollen.example/pollen/internal/ring"
@@ -67,7 +68,7 @@ func (m *membership) save() { m.writeState(buildMembershipStateName(m.hash), m.b
 
 func (m *membership) buildSaved() *savedMembership {
 	saved := &savedMembership{
-		own: m.describe(), activation: m.activation, ready: m.ready, retired: m.retired,
+		own: m.describe(), activation: m.activation, ready: m.state.Has(lifecycle.TookOver), retired: m.state.Has(lifecycle.Retired),
 		agreement: m.agreement.GetState(), recoveryPlans: m.recoveryPlans,
 	}
 	for _, successor := range m.successors {
@@ -117,13 +118,14 @@ func (g *Manager) restore() error {
 
 func (g *Manager) restoreMembership(saved *savedMembership) {
 	m := g.addMembership(g.internDescription(saved.own))
-	m.ready = saved.ready
-	m.startInterruption()
+	if saved.ready {
+		m.state.Add(lifecycle.TookOver)
+	}
 	if saved.activation != nil {
 		m.markActive(saved.activation)
 	}
 	if saved.retired {
-		m.markRetired()
+		m.state.Add(lifecycle.Retired)
 	}
 	m.agreement = agreement.New(m.config, m.slot, saved.agreement)
 	m.recoveryPlans, m.reportedActive = saved.recoveryPlans, m.isActive()

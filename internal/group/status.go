@@ -1,6 +1,9 @@
 package group
 
-import "pollen.example/pollen/internal/ring"
+import (
+	"pollen.example/pollen/internal/group/lifecycle"
+	"pollen.example/pollen/internal/ring"
+)
 
 // Status describes one membership.
 type Status struct {
@@ -39,9 +42,10 @@ func (g *Manager) Statuses() (statuses []Status) {
 	for _, m := range g.memberships {
 		if m.proof != nil {
 			statuses = append(statuses, Status{
-				Config: m.config, Slot: m.slot, State: m.state.String(),
-				Ready: m.caughtUp, Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
-				Retired: m.state == stateRetired, Stalled: m.stalled, IsJoint: m.findJoint() != nil, Suspects: g.detector.ListSuspects(m.config),
+				Config: m.config, Slot: m.slot, State: m.state.GetStage().String(),
+				Ready: m.state.Has(lifecycle.CaughtUp), Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
+				Retired: m.state.GetStage() == lifecycle.StageRetired, Stalled: m.stalled,
+				IsJoint: m.getVotePermission().Write == lifecycle.WriteJoint, Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}

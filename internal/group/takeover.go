@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
@@ -11,23 +12,23 @@ import (
 
 // acquireState starts the transfers that the member needs before it may vote.
 func (m *membership) acquireState() {
-	if !m.ready && len(m.config.Predecessors) == 0 {
+	if !m.state.Has(lifecycle.TookOver) && len(m.config.Predecessors) == 0 {
 		m.finishTakeover()
 	}
-	if m.ready {
+	if m.state.Has(lifecycle.TookOver) {
 		m.publish(m.buildReadyClaim())
 	}
 	m.resumeWrites()
-	if m.caughtUp || m.retired || m.replacedAt != 0 {
+	if m.state.Has(lifecycle.CaughtUp) || m.state.Has(lifecycle.Retired) || m.replacedAt != 0 {
 		return
 	}
-	if !m.ready && m.cancelTakeover == nil && m.isComplete() {
+	if !m.state.Has(lifecycle.TookOver) && m.cancelTakeover == nil && m.isComplete() {
 		m.startTakeover()
 	}
-	if !m.ready && m.cancelLateTakeover == nil && m.isLate() {
+	if !m.state.Has(lifecycle.TookOver) && m.cancelLateTakeover == nil && m.isLate() {
 		m.startLateTakeover()
 	}
-	if m.ready && m.cancelCatchUp == nil {
+	if m.state.Has(lifecycle.TookOver) && m.cancelCatchUp == nil {
 		m.cancelCatchUp = m.manager.mergeSources(statesync.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(), RefutesKeys: true,
 			OnCompared: func(slot int, difference statesync.Difference) {
@@ -147,17 +148,18 @@ func cancelAll(cancels []env.Cancel) {
 // this configuration that its disk has lost, so it also catches up, unless a predecessor that
 // was current in this process shows that the configuration is new to it.
 func (m *membership) finishTakeover() {
-	m.ready, m.hasTakenOver = true, true
+	m.state.Add(lifecycle.TookOver)
+	m.hasTakenOver = true
 	m.log("ready")
-	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.caughtUp })
+	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.state.Has(lifecycle.CaughtUp) })
 	if m.store.IsNew() || isContinuing {
-		m.markCaughtUp()
+		m.state.Add(lifecycle.CaughtUp)
 	}
 	m.stopTransfers()
 }
 
 func (m *membership) finishCatchUp() {
-	m.markCaughtUp()
+	m.state.Add(lifecycle.CaughtUp)
 	m.log("caught up")
 	m.announceCatchUp()
 	m.stopTransfers()

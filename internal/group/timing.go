@@ -42,6 +42,8 @@ type timing struct {
 	linger time.Duration
 	// pause is the longest silence that a member overlooks: 20 s.
 	pause time.Duration
+	// leaseMargin is the rest of a write lease at which a member renews it without a registration: 80 s.
+	leaseMargin time.Duration
 	// retention is how long records outlive the membership that needed them: 5 min.
 	retention time.Duration
 }
@@ -49,19 +51,20 @@ type timing struct {
 func newTiming(heartbeat time.Duration) timing {
 	probe, overdue := max(heartbeat/4, 2*time.Second), max(heartbeat/16, time.Second)
 	return timing{
-		heartbeat: heartbeat,
-		tick:      heartbeat / 4,
-		debounce:  heartbeat / 40,
-		probe:     probe,
-		overdue:   overdue,
-		repair:    heartbeat / 2,
-		grace:     max(heartbeat/4, time.Second),
-		batch:     3 * heartbeat,
-		outage:    heartbeat * 9 / 4,
-		vacancy:   45 * heartbeat,
-		stall:     max(2*heartbeat, 8*roundTimeout),
-		linger:    heartbeat * 3 / 2,
-		pause:     max(heartbeat, 2*callTimeout),
-		retention: 15 * heartbeat,
+		heartbeat:   heartbeat,
+		tick:        heartbeat / 4,
+		debounce:    heartbeat / 40,
+		probe:       probe,
+		overdue:     overdue,
+		repair:      heartbeat / 2,
+		grace:       max(heartbeat/4, time.Second),
+		batch:       3 * heartbeat,
+		outage:      heartbeat * 9 / 4,
+		vacancy:     45 * heartbeat,
+		stall:       max(2*heartbeat, 8*roundTimeout),
+		linger:      heartbeat * 3 / 2,
+		pause:       max(heartbeat, 2*callTimeout),
+		leaseMargin: max(4*heartbeat, 2*callTimeout),
+		retention:   15 * heartbeat,
 	}
 }

@@ -269,14 +269,12 @@ type Invitation struct {
 	Tag Tag
 	// DefersCopy means that the sender needs no copy now. It revokes the sender's earlier request for one.
 	DefersCopy bool
-	// IsInterrupted means that the sender acknowledges no write, because its configuration may have been replaced.
-	IsInterrupted bool
 }
 
 // Code implements wire.Value.
 func (m *Invitation) Code(c *wire.Codec) {
 	m.Tag.Code(c)
-	c.Flags(&m.DefersCopy, &m.IsInterrupted)
+	c.Flags(&m.DefersCopy)
 }
 
 // LearnerStatus answers Invitation. A learner also sends it one-way when its copy completes.

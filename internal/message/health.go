@@ -34,13 +34,11 @@ type VoteProbeReply struct {
 	VotesPartially bool
 	// IsResigning reports that the peer asks to be replaced, and holds no lease.
 	IsResigning bool
-	// IsContinuous reports that it is a member of Ref, which no successor has replaced, and has no interruption to wait for.
-	IsContinuous bool
 }
 
 // Code implements wire.Value.
 func (m *VoteProbeReply) Code(c *wire.Codec) {
-	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning, &m.IsContinuous)
+	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
 }

@@ -84,8 +84,8 @@ type PuzzleReply struct {
 	SeedPeers []ring.Contact
 	// Missing is an entry of PuzzleRequest.Known that is new to the supervisor, or nil.
 	Missing *ring.Ref
-	// MayBeReplaced reports that a reopening or a restore has ended an entry of Known, or that the supervisor cannot tell yet.
-	MayBeReplaced bool
+	// WriteLease holds for all ranges, so a registered peer needs no WriteLeaseRequest.
+	WriteLease WriteLeaseReply
 }
 
 // Code implements wire.Value.
@@ -93,7 +93,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	m.Puzzle.Code(c)
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
-	c.Flags(&m.MayBeReplaced)
+	m.WriteLease.Code(c)
 }
 
 // Registration starts or renews the sender's lease. The reply is a RegistrationReply.

@@ -176,8 +176,8 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
-		IsProvisional: n.isProvisional,
-		Build:         capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
+		IsProvisional: n.isProvisional, StartLeaseRequest: n.Groups.StartLeaseRequest,
+		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
 	})
 	monitorOptions := nat.Options{
 		PublicAddress:      options.PublicAddress,

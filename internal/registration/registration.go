@@ -60,6 +60,8 @@ type Options struct {
 	Build capabilities.Build
 	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
 	OnUnanswered func()
+	// StartLeaseRequest, if set, runs before each PuzzleRequest. Its result receives PuzzleReply.WriteLease.
+	StartLeaseRequest func() (acceptReply func(*message.WriteLeaseReply))
 }
 
 // Client registers one peer, renews its lease and answers challenges.
@@ -182,8 +184,13 @@ func (c *Client) requestPuzzle() {
 	if request.NeedsSeedPeers {
 		options.ReplySize = puzzleReplySize
 	}
+	acceptLease := func(*message.WriteLeaseReply) {}
+	if c.options.StartLeaseRequest != nil {
+		acceptLease = c.options.StartLeaseRequest()
+	}
 	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
 		if err == nil {
+			acceptLease(&reply.WriteLease)
 			c.unansweredAt = 0
 			c.acceptPuzzle(reply, proofs)
 			return

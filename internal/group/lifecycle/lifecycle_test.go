@@ -44,11 +44,11 @@ func TestVotePermission(t *testing.T) {
 		"promised":                       {active | Frozen | Promised, continuing, none},
 		"retired":                        {active | Frozen | Retired, continuing, none},
 		"replaced without a retirement":  {active | Frozen | Replaced, continuing, none},
-		"sealed":                         {active | Sealed, Conditions{}, none},
+		"sealed":                         {active | Stopped, Conditions{}, none},
 		"loading":                        {active, Conditions{IsLoading: true}, Permission{Write: WriteLoad}},
 		"loading and fenced":             {active, Conditions{IsLoading: true, IsFenced: true}, Permission{Write: WriteLoad}},
 		"loading, frozen and continuing": {active | Frozen, Conditions{IsLoading: true, IsContinuing: true}, none},
-		"loading and sealed":             {active | Sealed, Conditions{IsLoading: true}, none},
+		"loading and sealed":             {active | Stopped, Conditions{IsLoading: true}, none},
 	} {
 		require.Equal(t, test.expected, test.state.GetVotePermission(test.conditions), name)
 	}
@@ -57,7 +57,7 @@ func TestVotePermission(t *testing.T) {
 // listInputs yields every combination of events and conditions.
 func listInputs() iter.Seq2[State, Conditions] {
 	return func(yield func(State, Conditions) bool) {
-		for state := range 2 * Dropped {
+		for state := range 2 * Stopped {
 			for bits := range 1 << 6 {
 				conditions := Conditions{bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0, bits&16 != 0, bits&32 != 0}
 				if !yield(state, conditions) {
@@ -72,7 +72,7 @@ func TestNoCombinationBreaksAnInvariant(t *testing.T) {
 	for s, c := range listInputs() {
 		p := s.GetVotePermission(c)
 		for invariant, isBroken := range map[string]bool{
-			"a member that has left gives no vote":  s.Has(Promised|Retired|Replaced|Sealed|Dropped) && p != Permission{},
+			"a member that has left gives no vote":  s.Has(Promised|Retired|Replaced|Stopped) && p != Permission{},
 			"a fenced member takes no client write": c.IsFenced && p.Write != WriteNone && p.Write != WriteLoad,
 			"a loading group serves only its loader": c.IsLoading && p != Permission{} && p != Permission{Write: WriteLoad} ||
 				!c.IsLoading && p.Write == WriteLoad,
@@ -90,8 +90,8 @@ func TestNoCombinationBreaksAnInvariant(t *testing.T) {
 }
 
 func TestNoEventLowersTheStage(t *testing.T) {
-	for state := range 2 * Dropped {
-		for event := Joined; event <= Dropped; event <<= 1 {
+	for state := range 2 * Stopped {
+		for event := Joined; event <= Stopped; event <<= 1 {
 			require.GreaterOrEqual(t, (state | event).GetStage(), state.GetStage(), "state %010b, event %010b", state, event)
 		}
 	}

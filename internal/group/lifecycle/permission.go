@@ -54,7 +54,7 @@ type Permission struct {
 
 // GetVotePermission is the only rule for votes.
 func (s State) GetVotePermission(c Conditions) Permission {
-	read := s.getRead(c)
+	read := s.GetCoverage(c.AllowsPartialVotes)
 	write := s.getWrite(c, read)
 	switch {
 	case c.IsLoading && write == WriteOrdinary:
@@ -69,11 +69,12 @@ func (s State) GetVotePermission(c Conditions) Permission {
 	}
 }
 
-func (s State) getRead(c Conditions) Read {
+// GetCoverage returns what the member can vouch for, also to other members while its group is loading.
+func (s State) GetCoverage(allowsPartialVotes bool) Read {
 	switch stage := s.GetStage(); {
 	case stage <= StageFrozen && s.Has(CaughtUp):
 		return ReadFull
-	case stage == StageCatchingUp && s.Has(Joined) && c.AllowsPartialVotes:
+	case stage == StageCatchingUp && s.Has(Joined) && allowsPartialVotes:
 		return ReadPartial
 	default:
 		return ReadNone

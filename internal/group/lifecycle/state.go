@@ -24,10 +24,8 @@ const (
 	Retired
 	// Replaced means that the successors are active, with or without that retirement.
 	Replaced
-	// Sealed means that a reset has invalidated the configuration.
-	Sealed
-	// Dropped means that the peer has forgotten the membership.
-	Dropped
+	// Stopped means that the peer has dropped the membership, or that a reset has sealed it.
+	Stopped
 )
 
 // Add records events.
@@ -51,18 +49,14 @@ const (
 	StageFrozen
 	// StagePromised is only a source for its recovery.
 	StagePromised
-	// StageRetired is only a source for its successors.
+	// StageRetired is at most a source for its successors, or for an export.
 	StageRetired
-	// StageSealed is only a source for an export.
-	StageSealed
 )
 
 // GetStage returns the stage of s.
 func (s State) GetStage() Stage {
 	switch {
-	case s.Has(Sealed):
-		return StageSealed
-	case s.Has(Retired | Replaced | Dropped):
+	case s.Has(Retired | Replaced | Stopped):
 		return StageRetired
 	case s.Has(Promised):
 		return StagePromised
@@ -78,5 +72,5 @@ func (s State) GetStage() Stage {
 }
 
 func (s Stage) String() string {
-	return [...]string{"catching_up", "ready", "active", "frozen", "promised", "retired", "sealed"}[s]
+	return [...]string{"catching_up", "ready", "active", "frozen", "promised", "retired"}[s]
 }

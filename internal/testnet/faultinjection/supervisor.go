@@ -44,9 +44,11 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	host.SetReceiver(s.transport.Receive)
 	s.router = routing.New(host, s.transport, mux, r.ring, routing.Options{})
 	rpc.Handle(mux, s.handleAnnouncement)
-	// Members that were interrupted acknowledge no write until they get this reply. The campaign reopens and restores no range.
+	// The campaign resets no range.
+	lease := message.WriteLeaseReply{IsGranted: true}
+	rpc.Handle(mux, func(request *rpc.Request, _ *message.WriteLeaseRequest) { request.Reply(&lease) })
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.PuzzleRequest) {
-		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}})
+		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}, WriteLease: lease})
 	})
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.Registration) {
 		request.Reply(&message.RegistrationReply{Accepted: true, Source: request.Address})

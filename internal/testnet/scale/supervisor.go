@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/transport"
@@ -21,5 +22,8 @@ func (s *study) startSupervisor() {
 	stub.Endpoint = transport.New(stub.env, s.supervisorKey, s.network.ID, transport.Options{UploadLimit: unlimitedUpload})
 	p.host.SetReceiver(stub.Receive)
 	stub.SetHandler(stub.mux.Dispatch)
+	rpc.Handle(&stub.mux, func(request *rpc.Request, _ *message.WriteLeaseRequest) {
+		request.Reply(&message.WriteLeaseReply{IsGranted: true})
+	})
 	s.supervisor = stub
 }

@@ -18,22 +18,35 @@ func (n *testNetwork) requireReadOnly() {
 	n.RunFor(2 * time.Minute)
 	n.Client.Router.Add(ring.Countersign(cluster.SupervisorKey, n.WaitUntilHealthy(5 * time.Minute)[0]))
 	n.RequireAllSaved()
-	require.Error(n.T, n.Put(cluster.BuildName(0)), "the old group has saved a write")
+	n.requireNoWrite()
+}
+
+func TestNewcomersDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	n := startResettableGroup(t, 7)
+	n.resetWithout(6, interruptions["pause"])
+	n.RunFor(time.Minute)
+	for _, peer := range n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[:3] {
+		cluster.CrashPeers([]*testPeer{peer})
+		n.Client.Router.Add(ring.Countersign(cluster.SupervisorKey, n.WaitUntilHealthy(5 * time.Minute)[0]))
+	}
+	n.RunFor(5 * time.Minute)
+	n.RequireAllSaved()
+	n.requireNoWrite()
 }
 
 // Such a newcomer has restarted since its invitation, or its learner has expired.
-func TestNewcomersWithoutAnInvitationDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
-	n.reopenWithout(0, interruptions["pause"])
+func TestNewcomersWithoutAnInvitationDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	n := startResettableGroup(t, 7, cluster.DisableRotation)
+	n.resetWithout(0, interruptions["pause"])
 	n.RunFor(time.Minute)
 	n.AddPeers(3)
 	n.moveSlots(n.WaitUntilHealthy(time.Minute)[0], n.Peers[14:])
 	n.requireReadOnly()
 }
 
-func TestMembersThatMissTwoEpochsDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
-	n.reopenWithout(0, interruptions["pause"])
+func TestMembersThatMissTwoEpochsDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	n := startResettableGroup(t, 7, cluster.DisableRotation)
+	n.resetWithout(0, interruptions["pause"])
 	for _, lateMembers := range [][]*testPeer{n.Peers[:2], n.Peers[2:4]} {
 		n.RunFor(time.Minute)
 		config := n.WaitUntilHealthy(time.Minute)[0]
@@ -47,11 +60,11 @@ func TestMembersThatMissTwoEpochsDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) 
 	n.requireReadOnly()
 }
 
-func TestLearnersThatWereSuspendedDoNotEndTheWaitOfAReplacedQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
+func TestLearnersThatWereSuspendedDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	n := startResettableGroup(t, 7)
 	var learners []*testPeer
 	var config *ring.Config
-	n.reopenWithout(6, func(n *testNetwork, peers []*testPeer) func() {
+	n.resetWithout(6, func(n *testNetwork, peers []*testPeer) func() {
 		config = n.WaitUntilHealthy(time.Minute)[0]
 		learners = n.ListSparePeers(config)[:3]
 		for _, member := range n.ListMembers(config) {
@@ -78,7 +91,7 @@ func TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite(t *testing.T) 
 	n.RunFor(time.Minute)
 	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).VotesPartially))
 	n.RequireAllSaved()
-	require.Error(t, n.Put(cluster.BuildName(0)), "the group has saved a write, although its range may have been reopened")
+	require.Error(t, n.Put(cluster.BuildName(0)), "the group has saved a write, although its range may have been reset")
 	n.RestartSupervisor()
 	n.writeWhenWritable(time.Minute)
 }
