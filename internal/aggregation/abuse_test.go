@@ -28,10 +28,7 @@ func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
 	}
 	h.RunFor(lookup.DefaultTimeout)
 	sentCount := static.CountSent([]*static.Peer{aggregator}, "sign_request")
-	t.Log("sign requests:", sentCount)
-	knownbug.ExpectFailure(t, "sign requests", func(t require.TestingT) {
-		require.LessOrEqual(t, sentCount, uint64(3*requestCount), "sign requests")
-	})
+	knownbug.ExpectMiss(t, "sign requests", sentCount, 3*requestCount, 40*requestCount)
 }
 
 func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
@@ -81,6 +78,5 @@ func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
 			failureCount++
 		}
 	}
-	t.Log("failed reads:", failureCount)
-	knownbug.ExpectFailure(t, "failed reads", func(t require.TestingT) { require.Zero(t, failureCount, "failed reads") })
+	knownbug.ExpectMiss(t, "failed reads", failureCount, 0, readCount/2)
 }

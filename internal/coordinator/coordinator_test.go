@@ -86,7 +86,7 @@ func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
 	for seed := uint64(1); seed <= 100 && duration <= 3*time.Minute; seed++ {
 		_, duration = growRing(t, seed)
 	}
-	knownbug.ExpectFailure(t, "is not less than or equal to", func(t require.TestingT) { require.LessOrEqual(t, duration, 3*time.Minute) })
+	knownbug.ExpectMiss(t, "duration of the growth", duration, 3*time.Minute, 5*time.Minute)
 }
 
 func TestRingFollowsPopulation(t *testing.T) {

@@ -56,9 +56,7 @@ func TestMajorityIsRecoveredWithinAMinuteAfterARevocation(t *testing.T) {
 	isRecovered := func() bool {
 		return slices.ContainsFunc(c.Supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })
 	}
-	isTimely := c.RunUntil(30*time.Second, isRecovered)
+	startedAt := c.Now()
 	c.WaitUntil(5*time.Minute, isRecovered)
-	knownbug.ExpectFailure(t, "the recovery waits for the refill", func(t require.TestingT) {
-		require.True(t, isTimely, "the recovery waits for the refill")
-	})
+	knownbug.ExpectMiss(t, "time until the recovery", c.Now()-startedAt, 30*time.Second, 3*time.Minute)
 }

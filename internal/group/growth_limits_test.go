@@ -29,9 +29,7 @@ func TestKnownBugNewMemberCopiesTombstonesOfAnyAge(t *testing.T) {
 	config := n.WaitUntilHealthy(30*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(leaving.Key.ID()) < 0 })[0]
 	newMember := n.ListSparePeers(previous)[0]
 	require.Contains(t, n.ListMembers(config), newMember)
-	knownbug.ExpectFailure(t, "stored keys", func(t require.TestingT) {
-		require.LessOrEqual(t, newMember.Status().RecordCount, uint64(cluster.RecordCount), "stored keys")
-	})
+	knownbug.ExpectMiss(t, "stored keys", newMember.Status().RecordCount, cluster.RecordCount, cluster.RecordCount+100)
 }
 
 // In a recovery, any one survivor may be the last honest holder of a saved write.
@@ -46,7 +44,5 @@ func TestKnownBugOneSurvivorAddsAnyNumberOfRecordsInARecovery(t *testing.T) {
 	require.EqualValues(t, cluster.RecordCount, honest.Status().RecordCount, "before the recovery")
 	cluster.CrashPeers(members[:3])
 	n.WaitUntilHealthy(5 * time.Minute)
-	knownbug.ExpectFailure(t, "stored keys", func(t require.TestingT) {
-		require.Less(t, honest.Status().RecordCount, uint64(injectedCount), "stored keys")
-	})
+	knownbug.ExpectMiss(t, "stored keys", honest.Status().RecordCount, injectedCount-1, cluster.RecordCount+injectedCount)
 }

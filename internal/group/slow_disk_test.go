@@ -59,8 +59,7 @@ func TestFewSlowDisksBesideDeadMembersNeedNoRecovery(t *testing.T) {
 	cluster.CrashPeers(members[4:7])
 	n.RunFor(10 * time.Minute)
 	n.RequireAllSaved()
-	generation := n.FindMaxGeneration()
-	knownbug.ExpectFailure(t, "number of recoveries", func(t require.TestingT) { require.Zero(t, generation, "number of recoveries") })
+	knownbug.ExpectMiss(t, "number of recoveries", n.FindMaxGeneration(), 0, 2)
 }
 
 // No precommit arrives in the first agreement after the disks have recovered.

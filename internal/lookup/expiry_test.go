@@ -164,5 +164,5 @@ func TestExpiryNeedsNoCheckBesideFaultLimitLiars(t *testing.T) {
 		}
 	}
 	requireTimelyExpiry(c, saved, members[:5], proof)
-	knownbug.ExpectFailure(t, "reads with a deadline", func(t require.TestingT) { require.Zero(t, checkCount, "reads with a deadline") })
+	knownbug.ExpectMiss(t, "reads with a deadline", checkCount, 0, 48)
 }

@@ -119,5 +119,14 @@ func TestMajorityOfWrongClocksDecidesNoExpiry(t *testing.T) {
 	c.StoreRecord(saved, members)
 	falsifyTime(members[:33], clockError)
 	result := c.Get(reader, saved.Key())
-	knownbug.ExpectFailure(t, "a live value is hidden", func(t require.TestingT) { require.False(t, result.Expired, "a live value is hidden") })
+	knownbug.ExpectFailure(t, "a live value is hidden", func(t require.TestingT) {
+		require.False(t, result.Expired, "a live value is hidden")
+	}, func() {
+		// The value returns with the correct time.
+		for _, p := range members {
+			p.SetClockOffset(0)
+			p.Intercept = nil
+		}
+		c.RequireRecord(c.AddReader(reader.Router.Routes()...), saved)
+	})
 }

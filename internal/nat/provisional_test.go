@@ -35,9 +35,12 @@ func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
 	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(time.Minute)
-	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
-	require.True(t, n.becomesReachable(2*maxRelayOutage))
-	require.False(t, n.losesAddress(time.Hour))
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) {
+		require.True(t, isReachable, "no address")
+	}, func() {
+		require.True(t, n.becomesReachable(2*maxRelayOutage))
+		require.False(t, n.losesAddress(time.Hour))
+	})
 }
 
 // The peer sees the same as the server of the previous test.
@@ -46,7 +49,12 @@ func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testi
 	require.False(t, n.becomesReachable(time.Hour))
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(10 * time.Minute)
-	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, isReachable, "false claim") })
+	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) {
+		require.False(t, isReachable, "false claim")
+	}, func() {
+		n.setRelayReply(message.RelayReply{Accepted: true})
+		require.True(t, n.losesAddress(2*maxOfflineInterval))
+	})
 }
 
 func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
@@ -116,7 +124,12 @@ func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(time.Hour)
 	require.Empty(t, n.subject.contact.Relays)
-	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) { require.True(t, isReachable, "no address") })
+	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) {
+		require.True(t, isReachable, "no address")
+	}, func() {
+		n.setRelayReply(message.RelayReply{Accepted: true})
+		require.True(t, n.RunUntil(2*maxOfflineInterval, func() bool { return len(n.subject.contact.Relays) > 0 }))
+	})
 }
 
 // The peer sees the same as a new public peer.
@@ -124,5 +137,10 @@ func TestKnownBugNewPeerClaimsItsAddressBehindAFirewallThatFiltersByHost(t *test
 	n := startFirewallNetwork(Options{}, passServerHosts)
 	n.RunFor(time.Hour)
 	require.True(t, n.subject.determined)
-	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) { require.False(t, n.subject.contact.IsReachable(), "false claim") })
+	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) {
+		require.False(t, n.subject.contact.IsReachable(), "false claim")
+	}, func() {
+		// The claim is stable, so it costs no epochs.
+		require.False(t, n.losesAddress(time.Hour))
+	})
 }

@@ -32,17 +32,14 @@ func (n *testNetwork) measureRead(client *node.Node, timeout time.Duration) (dur
 	return duration
 }
 
-func expectSlowRead(t *testing.T, duration time.Duration) {
-	t.Log("the read took", duration)
-	knownbug.ExpectFailure(t, "duration of the read", func(t require.TestingT) {
-		require.LessOrEqual(t, duration, promisedLatency, "duration of the read")
-	})
+func expectSlowRead(t *testing.T, duration, bound time.Duration) {
+	knownbug.ExpectMiss(t, "duration of the read", duration, promisedLatency, bound)
 }
 
 func TestKnownBugLookupsStopUntilAMajorityIsRecovered(t *testing.T) {
 	n, members := startGroupOf16(t)
 	cluster.CrashPeers(members[:6])
-	expectSlowRead(t, n.measureRead(n.Client, time.Minute))
+	expectSlowRead(t, n.measureRead(n.Client, time.Minute), 45*time.Second)
 	require.Positive(t, n.FindMaxGeneration())
 }
 
@@ -55,7 +52,7 @@ func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
 	require.Less(t, n.measureRead(n.Client, time.Minute), promisedLatency)
 	cluster.CrashPeers(members[3:6])
 	n.RestartPeers(members[3:6])
-	expectSlowRead(t, n.measureRead(n.Client, time.Minute))
+	expectSlowRead(t, n.measureRead(n.Client, time.Minute), 20*time.Second)
 }
 
 // Five colluders take part in the rotation, but answer no client. A read then needs every honest member of the successor.
@@ -90,7 +87,10 @@ func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
 	n.RestartSupervisor()
 	n.RunFor(2 * time.Minute)
 	err := n.Put(cluster.BuildName(0))
-	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) })
-	n.RunFor(5 * time.Minute)
-	require.NoError(t, n.Put(cluster.BuildName(0)))
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) {
+		require.NoError(t, err)
+	}, func() {
+		n.RunFor(5 * time.Minute)
+		require.NoError(t, n.Put(cluster.BuildName(0)))
+	})
 }

@@ -75,5 +75,9 @@ func TestHealthShowsThatFirewallsPassOnlyKnownIPAddresses(t *testing.T) {
 	require.Error(t, n.Get(cluster.BuildName(0)).Err)
 	knownbug.ExpectFailure(t, "health hides the outage", func(t require.TestingT) {
 		require.NotEqual(t, coordinator.HealthOK, n.getFirstHealth(), "health hides the outage")
+	}, func() {
+		// The outage ends when the firewalls open.
+		*filteredCount = 0
+		n.RequireAllSaved()
 	})
 }

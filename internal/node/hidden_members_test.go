@@ -127,10 +127,11 @@ func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *test
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Minute)
 	n.replaceClient(route)
-	n.expectUnreadable()
-	n.RestartSupervisor()
-	n.RunFor(time.Minute)
-	n.RequireAllSaved()
+	n.expectUnreadable(func() {
+		n.RestartSupervisor()
+		n.RunFor(time.Minute)
+		n.RequireAllSaved()
+	})
 }
 
 // There is no bootstrap peer, so only the other group can name the successor.

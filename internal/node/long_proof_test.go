@@ -60,7 +60,11 @@ func orderRecoveryBeyondProofLimit(t *testing.T) (*testNetwork, *ring.Config) {
 
 func TestKnownBugRecoveryWithAFullProofNeedsTheSupervisor(t *testing.T) {
 	n, _ := orderRecoveryBeyondProofLimit(t)
-	n.expectUnreadable()
+	n.expectUnreadable(func() {
+		n.RestartSupervisor()
+		n.WaitUntilHealthy(10 * time.Minute)
+		n.RequireAllSaved()
+	})
 }
 
 func TestRecoveryWaitsForACountersignatureIfItsProofWouldBeTooLong(t *testing.T) {

@@ -100,7 +100,7 @@ func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
 	n.delayCopies(newcomers, 2*time.Minute)
 	cluster.CrashPeers(newcomers)
 	n.RestartPeers(newcomers)
-	expectSlowRead(t, n.measureRead(n.Client, 10*time.Minute))
+	expectSlowRead(t, n.measureRead(n.Client, 10*time.Minute), 45*time.Second)
 }
 
 // Five survivors and seven newcomers keep running, but only complete voters end the wait of a restarted member.
@@ -114,10 +114,13 @@ func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsThei
 	n.RunFor(30 * time.Second)
 	n.RequireAllSaved()
 	err := n.Put("new")
-	knownbug.ExpectFailure(t, "usable votes", func(t require.TestingT) { require.NoError(t, err) })
-	n.RestartSupervisor()
-	n.RunFor(30 * time.Second)
-	n.WriteAll()
+	knownbug.ExpectFailure(t, "usable votes", func(t require.TestingT) {
+		require.NoError(t, err)
+	}, func() {
+		n.RestartSupervisor()
+		n.RunFor(30 * time.Second)
+		n.WriteAll()
+	})
 }
 
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.

@@ -67,6 +67,7 @@ func TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn(t *test
 		require.True(t, hidePeers(listReachableMembers(r.testNetwork, getConfig())[:1], 5*time.Minute))
 	}
 	require.Greater(t, getConfig().Epoch, uint64(4))
-	hasEntry := hidePeers(listReachableMembers(r.testNetwork, getConfig()), 55*time.Second)
-	knownbug.ExpectFailure(t, "no reachable member", func(t require.TestingT) { require.True(t, hasEntry, "no reachable member") })
+	startedAt := r.Now()
+	require.True(t, hidePeers(listReachableMembers(r.testNetwork, getConfig()), 5*time.Minute))
+	knownbug.ExpectMiss(t, "time without a reachable member", r.Now()-startedAt, 55*time.Second, 150*time.Second)
 }

@@ -17,10 +17,10 @@ import (
 
 // These tests show the open bugs of recovery. A group of 7 has a quorum of 5, a majority of 4 and a fault limit of 2.
 
-// expectUnreadable marks the loss of the first record as a known bug.
-func (n *testNetwork) expectUnreadable() {
+// expectUnreadable marks the loss of the first record as a known bug, with bound.
+func (n *testNetwork) expectUnreadable(bound func()) {
 	result := n.Get(cluster.BuildName(0))
-	knownbug.ExpectFailure(n.T, "unavailable", func(t require.TestingT) { require.NoError(t, result.Err) })
+	knownbug.ExpectFailure(n.T, "unavailable", func(t require.TestingT) { require.NoError(t, result.Err) }, bound)
 }
 
 // The survivors cannot tell whether the successor has saved writes. See spec/ordered_successor.pml.
@@ -44,11 +44,11 @@ func TestKnownBugMajorityStaysUnavailableWithoutAMajorityOfItsOrderedSuccessor(t
 	cluster.CrashPeers(slices.Concat(lost, leaving))
 	require.Equal(t, stalled.Quorum(), cluster.CountRunning(members))
 	n.RunFor(20 * time.Minute)
-	n.expectUnreadable()
-
-	n.RestartPeers(leaving)
-	n.WaitUntilHealthy(5 * time.Minute)
-	n.RequireAllSaved()
+	n.expectUnreadable(func() {
+		n.RestartPeers(leaving)
+		n.WaitUntilHealthy(5 * time.Minute)
+		n.RequireAllSaved()
+	})
 }
 
 // Two colluders are within the fault limit, but a recovery from four members tolerates only one.
@@ -58,6 +58,7 @@ func TestKnownBugColludersHideASavedWriteInARecovery(t *testing.T) {
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	holders, colluders, absent := members[:3], members[3:5], members[5:]
 	images := []store.Snapshot{colluders[0].Disk.Snapshot(), colluders[1].Disk.Snapshot()}
+	previous := n.Saved[cluster.BuildName(0)]
 	cluster.CrashPeers(absent)
 	require.NoError(t, n.Put(cluster.BuildName(0)))
 	cluster.CrashPeers(slices.Concat(holders, colluders))
@@ -70,6 +71,10 @@ func TestKnownBugColludersHideASavedWriteInARecovery(t *testing.T) {
 	require.NoError(t, result.Err)
 	knownbug.ExpectFailure(t, "an older version", func(t require.TestingT) {
 		require.Equal(t, n.Saved[cluster.BuildName(0)], string(result.Record.Value), "the read returned an older version")
+	}, func() {
+		// Only the write that no honest survivor holds is lost.
+		n.Saved[cluster.BuildName(0)] = previous
+		n.RequireAllSaved()
 	})
 }
 
@@ -85,7 +90,9 @@ func TestKnownBugRangeIsLostIfAllListedPeersLeaveWhileTheSupervisorIsDown(t *tes
 	}
 	n.RestartSupervisor()
 	n.RunFor(30 * time.Minute)
-	n.expectUnreadable()
+	n.expectUnreadable(func() {
+		require.Error(t, n.Put(cluster.BuildName(0)), "no empty group may take the range")
+	})
 }
 
 // The attacker drops the datagrams between the members and all honest candidates, which looks like their departure.
@@ -105,6 +112,9 @@ func TestKnownBugAttackerThatDropsInvitationsSelectsTheCandidates(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, "colluders in", func(t require.TestingT) {
 		require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.FaultLimit(), "colluders in %s", config.Ref)
+	}, func() {
+		// Only the slots whose terms have ended are taken.
+		require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.Majority())
 	})
 }
 
@@ -121,8 +131,9 @@ func TestKnownBugMajorityThatNeedsABridgingMemberWaitsForThePartitionToEnd(t *te
 	recoveredGeneration := n.FindMaxGeneration()
 	knownbug.ExpectFailure(t, "was not recovered", func(t require.TestingT) {
 		require.Positive(t, recoveredGeneration, "the majority was not recovered")
+	}, func() {
+		n.EndPartition()
+		n.WaitUntilHealthy(2 * time.Minute)
+		n.RequireAllSaved()
 	})
-	n.EndPartition()
-	n.WaitUntilHealthy(2 * time.Minute)
-	n.RequireAllSaved()
 }

@@ -230,6 +230,10 @@ func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
 	config := n.waitUntilActive(time.Second, survivors)
 	knownbug.ExpectFailure(t, "the slot of the restored peer", func(t require.TestingT) {
 		require.GreaterOrEqual(t, config.FindSlot(restored[0].Key.ID()), 0, "the slot of the restored peer")
+	}, func() {
+		n.WaitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool {
+			return configs[0].FindSlot(restored[0].Key.ID()) >= 0
+		})
 	})
 }
 
@@ -398,6 +402,11 @@ func TestMembersRestoredFromDiskImagesFormNoStaleQuorum(t *testing.T) {
 	result := n.Get(cluster.BuildName(0))
 	knownbug.ExpectFailure(t, "a saved write was rolled back", func(t require.TestingT) {
 		require.True(t, result.Err != nil || string(result.Record.Value) == n.Saved[cluster.BuildName(0)], "a saved write was rolled back")
+	}, func() {
+		// The writes return with the members that hold them.
+		n.RestartPeers(n.Peers[5:])
+		n.RunFor(5 * time.Minute)
+		n.RequireAllSaved()
 	})
 }
 

@@ -52,7 +52,7 @@ func TestComparisonOfEqualStoresCostsUnder500Bytes(t *testing.T) {
 	_, err := runComparison(g, local, source, statesync.Comparison{})
 	require.NoError(t, err)
 	_, byteCount := g.CountTraffic()
-	knownbug.ExpectFailure(t, `is not less than "500"`, func(t require.TestingT) { require.Less(t, int(byteCount), 500) })
+	knownbug.ExpectMiss(t, "bytes", int(byteCount), 499, 600)
 }
 
 func TestComparisonOfRandomStoresIsExactUnderLoss(t *testing.T) {

@@ -194,5 +194,12 @@ func TestKnownBugChangeOfOwnerCountsAsACopyWithoutBirthTimes(t *testing.T) {
 	evidence.Fingerprints.Marker = ""
 	knownbug.ExpectFailure(t, "the original counts as a copy", func(t require.TestingT) {
 		require.False(t, f.detectRestore(evidence, f.pendingOffset), "the original counts as a copy")
+	}, func() {
+		// Without the change of owner, the same store counts as the original.
+		unchanged := writeOriginal(t, t.TempDir()).reopen(t)
+		evidence, err := unchanged.files.readEvidence()
+		require.NoError(t, err)
+		evidence.Fingerprints.Marker = ""
+		require.False(t, unchanged.detectRestore(evidence, unchanged.pendingOffset))
 	})
 }

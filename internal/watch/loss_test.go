@@ -216,7 +216,5 @@ func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 		return countSentBytes(c) - byteCount
 	}
 	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(lookup.MaxWatches)
-	knownbug.ExpectFailure(t, "idle traffic grows", func(t require.TestingT) {
-		require.Less(t, largeByteCount, smallByteCount*3/2, "idle traffic grows with the number of keys")
-	})
+	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
 }

@@ -108,5 +108,5 @@ func TestClientWithALossyLinkResumesSoonAfterAStall(t *testing.T) {
 
 func TestClientWithALossyLinkResumesSoonAfterALongStall(t *testing.T) {
 	failureCount := countFailedReadsAfterStalls(t, 16*time.Second)
-	knownbug.ExpectFailure(t, "reads failed after the stall", func(t require.TestingT) { require.Zero(t, failureCount, "reads failed after the stall") })
+	knownbug.ExpectMiss(t, "failed reads after the stall", failureCount, 0, 120)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A test that calls ExpectFailure through a helper must have the prefix TestKnownBug.
+// A test that calls this package through a helper must have the prefix TestKnownBug.
 func TestReadmeNamesExactlyTheExpectedFailures(t *testing.T) {
 	repository, namePattern := os.DirFS("../../.."), regexp.MustCompile(`\bTest[A-Z]\w+`)
 	var expectedNames []string
@@ -22,7 +22,7 @@ func TestReadmeNamesExactlyTheExpectedFailures(t *testing.T) {
 		require.NoError(t, err)
 		source, err := fs.ReadFile(repository, path)
 		for _, function := range strings.Split(string(source), "\nfunc ") {
-			if strings.HasPrefix(function, "TestKnownBug") || strings.HasPrefix(function, "Test") && strings.Contains(function, "knownbug"+".ExpectFailure(") {
+			if strings.HasPrefix(function, "TestKnownBug") || strings.HasPrefix(function, "Test") && strings.Contains(function, "knownbug"+".Expect") {
 				expectedNames = append(expectedNames, namePattern.FindString(function))
 			}
 		}

@@ -38,10 +38,7 @@ func TestKnownBugLookupNeedsMoreDatagramsThanAGroupHasMembers(t *testing.T) {
 	require.NoError(t, err)
 	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
 	datagramCount := float64(result.Steady.Datagrams)
-	t.Logf("%.0f datagrams for each lookup", datagramCount)
-	knownbug.ExpectFailure(t, `is not less than "64"`, func(t require.TestingT) {
-		require.Less(t, datagramCount, float64(s.Pollen.GroupSize))
-	})
+	knownbug.ExpectMiss(t, "datagrams for each lookup", datagramCount, float64(s.Pollen.GroupSize-1), 115)
 }
 
 func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {

@@ -22,7 +22,6 @@ func TestKnownBugMajorityWithSilentColludersNeedsTheOperator(t *testing.T) {
 	require.NoError(t, loaded.Override(80, nil))
 	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: t.TempDir()})
 	require.NoError(t, err)
-	require.Zero(t, report.Check.Forged+report.Check.RolledBack+report.Check.FalseNotFound, report.Check.Examples)
 	runningCount := 0
 	for _, slotCount := range report.Groups.SlotsByNAT {
 		runningCount += slotCount
@@ -35,5 +34,7 @@ func TestKnownBugMajorityWithSilentColludersNeedsTheOperator(t *testing.T) {
 		for _, verdict := range slices.Concat(report.Brief.Expectations, report.Product.Expectations) {
 			assert.True(t, verdict.Passed, "%s fails", verdict.Name)
 		}
+	}, func() {
+		require.Zero(t, report.Check.Forged+report.Check.RolledBack+report.Check.FalseNotFound, report.Check.Examples)
 	})
 }

@@ -53,13 +53,17 @@ func simulateOverload(t *testing.T, name string, cpuSlowdown float64, adjust ...
 }
 
 // expectMissedLimit requires that result misses an expectation, and that the name and window of each missed one match pattern.
-func expectMissedLimit(t *testing.T, result *report.Report, pattern string) {
+// No missed value may be worse than bound.
+func expectMissedLimit(t *testing.T, result *report.Report, pattern string, bound float64) {
 	verdicts := slices.Concat(result.Brief.Expectations, result.Product.Expectations)
 	missed := slices.DeleteFunc(slices.Clone(verdicts), func(v report.Verdict) bool { return v.Passed })
-	t.Logf("missed expectations: %+v", missed)
 	knownbug.ExpectFailure(t, pattern, func(t require.TestingT) {
 		for _, v := range verdicts {
 			assert.True(t, v.Passed, "%s %s: the value is %v, and the limit %v", v.Name, v.Window, v.Value, v.Limit)
+		}
+	}, func() {
+		for _, v := range missed {
+			knownbug.ExpectMiss(t, v.Name+" "+v.Window, float64(v.Value), float64(v.Limit), bound)
 		}
 	})
 }
@@ -106,41 +110,42 @@ func TestKnownBugHeavierOverloadSavesFewerPuts(t *testing.T) {
 		s.Events, s.Load.LookupRate, s.Load.WriteRate = s.Events[:1], 0.01, 0.06
 	})
 	require.True(t, result.Check.Passed(), result.Check.Examples)
-	t.Log("share of saved puts:", result.Writes.SuccessShare)
-	knownbug.ExpectFailure(t, "share of saved puts", func(t require.TestingT) {
-		require.Greater(t, float64(result.Writes.SuccessShare), 0.015, "share of saved puts")
-	})
+	knownbug.ExpectMiss(t, "share of saved puts", float64(result.Writes.SuccessShare), 0.015, 0.006)
 }
 
 // 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
 func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
 	t.Parallel()
-	hasLostWrites := false
+	hasLostWrites, wrongCount := false, 0
 	// The group survives on about one seed in six.
 	for seed := uint64(1); seed <= 6 && !hasLostWrites; seed++ {
 		check := simulateOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Seed, s.Events[1].Duration = seed, 90*time.Second }).Check
-		require.Zero(t, check.Forged+check.RolledBack+check.FalseNotFound, check.Examples)
+		wrongCount += check.Forged + check.RolledBack + check.FalseNotFound
 		hasLostWrites = check.LostWrites > 0
 	}
-	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) { require.False(t, hasLostWrites, "unreadable saved writes") })
+	knownbug.ExpectFailure(t, "unreadable saved writes", func(t require.TestingT) {
+		require.False(t, hasLostWrites, "unreadable saved writes")
+	}, func() {
+		require.Zero(t, wrongCount, "wrong answers")
+	})
 }
 
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "saturated_uplinks", 0), "min_lookup_success_share")
+	expectMissedLimit(t, runOverload(t, "saturated_uplinks", 0), "min_lookup_success_share", 0.05)
 }
 
 func TestKnownBugBusyProcessorFailsLookupsAfterAMassResume(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "mass_resume", 18), "min_lookup_success_share 70-100 s")
+	expectMissedLimit(t, runOverload(t, "mass_resume", 18), "min_lookup_success_share 70-100 s", 0.1)
 }
 
 func TestKnownBugLoginOnASlowUplinkExceedsTheLatencyLimit(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "login", 0), "max_lookup_p99_ms")
+	expectMissedLimit(t, runOverload(t, "login", 0), "max_lookup_p99_ms", 6000)
 }
 
 func TestKnownBugCongestedUplinksExceedTheLatencyLimit(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms")
+	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms", 9000)
 }
 
 func TestKnownBugFrequentPutsOfOneNameTimeOut(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "frequent_puts", 0), "min_write_success_share")
+	expectMissedLimit(t, runOverload(t, "frequent_puts", 0), "min_write_success_share", 0.1)
 }

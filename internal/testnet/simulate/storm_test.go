@@ -29,6 +29,5 @@ func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
 		return sum / count
 	}
 	ratio := computeMeanUpload(60, 660) / computeMeanUpload(0, 60)
-	require.Less(t, ratio, 7.0, "the known excess has grown")
-	knownbug.ExpectFailure(t, "upload ratio", func(t require.TestingT) { require.LessOrEqual(t, ratio, 2.0, "upload ratio") })
+	knownbug.ExpectMiss(t, "upload ratio", ratio, 2, 3.5)
 }
