@@ -95,3 +95,24 @@ func TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite(t *testing.T) 
 	n.RestartSupervisor()
 	n.writeWhenWritable(time.Minute)
 }
+
+// The lease of the lower half says nothing about a reset of the upper half.
+func TestMergeDoesNotLiftTheFenceOfOneHalf(t *testing.T) {
+	n, configs := startDisjointGroups(t, 1)
+	// The leases from the supervisor, which hold for both halves, end meanwhile.
+	n.RunFor(n.Parameters.Timing.GetWriteLease())
+	resume := interruptions["pause"](n, n.ListMembers(configs[1]))
+	n.RunFor(time.Minute)
+	resume()
+	n.RunFor(time.Minute)
+	n.OrderMerges(n.WaitUntilHealthy(time.Minute))
+	n.WaitUntilHealthy(10*time.Minute, cluster.HasGroupCount(1))
+	n.RequireAllSaved()
+	for index := range cluster.RecordCount {
+		if name := cluster.BuildName(index); configs[1].Prefix.Contains(cluster.DeriveKey(name)) {
+			require.Error(t, n.Put(name))
+		}
+	}
+	n.RestartSupervisor()
+	n.writeWhenWritable(time.Minute)
+}
