@@ -85,8 +85,8 @@ func TestClientWithASavedUpdateFallsBackToTheShippedHosts(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	client.Do(func(n *node.Node) { n.Router.Await(keyspace.Key{}, routing.SearchOptions{}, func(*routing.Route) {}) })
-	require.Eventually(t, func() (isAsked bool) {
-		client.Do(func(n *node.Node) { isAsked = n.Transport.GetLink(bootstrap.ID).LastSent > 0 })
-		return isAsked
-	}, 30*time.Second, 10*time.Millisecond)
+	// A search may ask the host by its ID or by its address alone, so only its socket shows every request.
+	require.NoError(t, shipped.SetReadDeadline(time.Now().Add(30*time.Second)))
+	_, _, err = shipped.ReadFrom(make([]byte, 1500))
+	require.NoError(t, err)
 }
