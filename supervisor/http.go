@@ -23,7 +23,6 @@ func (s *Supervisor) buildRoutes() []httpapi.Route {
 		newPageRoute("/status.css", "status.css", "text/css"),
 		{Method: http.MethodGet, Path: "/v1/status", Handler: s.getStatus},
 		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/recover", Parameters: []string{"promises"}, Handler: s.postRecovery},
-		{Method: http.MethodPost, Path: "/v1/ranges/{prefix}/reopen", Handler: newActionHandler(s.ReopenRange)},
 		httpapi.NewHealthRoute("live", s.checkLiveness),
 		httpapi.NewHealthRoute("ready", s.checkReadiness),
 	})
@@ -56,24 +55,16 @@ func (s *Supervisor) postRecovery(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return httpapi.NewProblem(http.StatusBadRequest, "invalid_request", "promises is %q, expected an integer", text)
 	}
-	return newActionHandler(func(ctx context.Context, prefix string) (Configuration, error) {
-		return s.RecoverRangeFrom(ctx, prefix, promiseCount)
-	})(w, r)
-}
-
-func newActionHandler(run func(context.Context, string) (Configuration, error)) httpapi.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		configuration, err := run(r.Context(), r.PathValue("prefix"))
-		switch {
-		case err == nil:
-			return httpapi.WriteJSON(w, configuration)
-		case errors.Is(err, ErrUnknownRange):
-			return httpapi.NewProblem(http.StatusNotFound, "unknown_range", "%v", err)
-		case errors.Is(err, ErrPromiseCount):
-			return httpapi.NewProblem(http.StatusBadRequest, "invalid_request", "%v", err)
-		default:
-			return httpapi.NewProblem(http.StatusConflict, "refused", "%v", err)
-		}
+	configuration, err := s.RecoverRangeFrom(r.Context(), r.PathValue("prefix"), promiseCount)
+	switch {
+	case err == nil:
+		return httpapi.WriteJSON(w, configuration)
+	case errors.Is(err, ErrUnknownRange):
+		return httpapi.NewProblem(http.StatusNotFound, "unknown_range", "%v", err)
+	case errors.Is(err, ErrPromiseCount):
+		return httpapi.NewProblem(http.StatusBadRequest, "invalid_request", "%v", err)
+	default:
+		return httpapi.NewProblem(http.StatusConflict, "refused", "%v", err)
 	}
 }
 

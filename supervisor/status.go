@@ -44,7 +44,7 @@ type Status struct {
 type Group struct {
 	Configuration
 
-	// Era is zero until the range is reopened, and increases with each reopening.
+	// Era increases with each reset that discards the records of the range.
 	Era uint16 `json:"era"`
 	// Features are the optional features that the group has turned on.
 	Features []string `json:"features"`
@@ -97,9 +97,11 @@ type Build struct {
 // Status returns a snapshot. Its only error is pollen.ErrClosed.
 func (s *Supervisor) Status() (status Status, err error) {
 	err = pollen.ErrClosed
+	var local coordinator.Status
 	isGenesisBlocked := false
 	s.daemon.Do(func(state *coordinator.Supervisor) {
-		status, isGenesisBlocked, err = describeStatus(state.Status()), state.IsGenesisBlocked(), nil
+		local = state.Status()
+		status, isGenesisBlocked, err = describeStatus(local), state.IsGenesisBlocked(), nil
 		if storeErr := s.daemon.StoreError(); storeErr != nil {
 			status.StorageError = storeErr.Error()
 		}
@@ -109,6 +111,7 @@ func (s *Supervisor) Status() (status Status, err error) {
 		status.Summary = daemon.BlockedGenesisAdvice
 	}
 	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)
+	status.Warnings = append(status.Warnings, listResetWarnings(local)...)
 	return status, err
 }
 

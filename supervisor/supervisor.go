@@ -31,12 +31,8 @@ var (
 	ErrUnknownRange = coordinator.ErrUnknownRange
 	// ErrNotStalled means that too few members of the group request a recovery.
 	ErrNotStalled = coordinator.ErrNotStalled
-	// ErrRangeAlive means that the range can be recovered, so it must not be reopened.
-	ErrRangeAlive = coordinator.ErrRangeAlive
 	// ErrPromiseCount means that a number of promises is outside the limits for the group.
 	ErrPromiseCount = coordinator.ErrPromiseCount
-	// ErrTooFewPeers means that too few peers are registered to form a group.
-	ErrTooFewPeers = coordinator.ErrTooFewPeers
 )
 
 // Options configure a Supervisor. Only DataDirectory is required.
@@ -135,30 +131,13 @@ func (s *Supervisor) RecoverRange(ctx context.Context, prefix string) (Configura
 // RecoverRangeFrom is RecoverRange from promiseCount members in place of a majority. In a group of 64,
 // promiseCount is at least 22, and no saved write is lost if at most promiseCount - 22 members lie.
 func (s *Supervisor) RecoverRangeFrom(ctx context.Context, prefix string, promiseCount int) (Configuration, error) {
-	return s.runAction(ctx, prefix, func(state *coordinator.Supervisor, parsed keyspace.Prefix, onDone func(ring.Ref, error)) env.Cancel {
-		state.Recover(parsed, promiseCount, onDone)
-		return nil
-	})
-}
-
-// ReopenRange restarts a range that cannot be recovered, with fresh members. It gives up the
-// records of the range: each is served again only after its owner has written it again.
-//
-// While enough members answer for a recovery (22 of 64), it fails with ErrRangeAlive, unless RecoverRangeFrom with that
-// number has recently had no effect. A call that has failed, or whose ctx has ended, takes no effect later.
-func (s *Supervisor) ReopenRange(ctx context.Context, prefix string) (Configuration, error) {
-	return s.runAction(ctx, prefix, (*coordinator.Supervisor).Reopen)
-}
-
-type action func(state *coordinator.Supervisor, prefix keyspace.Prefix, onDone func(ring.Ref, error)) env.Cancel
-
-func (s *Supervisor) runAction(ctx context.Context, prefixText string, start action) (Configuration, error) {
-	prefix, err := keyspace.ParsePrefix(prefixText)
+	parsed, err := keyspace.ParsePrefix(prefix)
 	if err != nil {
 		return Configuration{}, fmt.Errorf("%w: %w", ErrUnknownRange, err)
 	}
 	ref, err := daemon.AwaitSupervisor(ctx, s.daemon, func(state *coordinator.Supervisor, finish func(ring.Ref, error)) env.Cancel {
-		return start(state, prefix, finish)
+		state.Recover(parsed, promiseCount, finish)
+		return nil
 	})
 	if err != nil {
 		return Configuration{}, err

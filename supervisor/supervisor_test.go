@@ -161,10 +161,9 @@ func TestAPI(t *testing.T) {
 		d.requireResponse("GET", "/metrics", 200, sample)
 	}
 	d.requireResponse("GET", "/v1/status", 401, "unauthorized")
-	d.requireResponse("POST", "/v1/ranges/*/reopen", 401, "unauthorized")
+	d.requireResponse("POST", "/v1/ranges/*/recover", 401, "unauthorized")
 	d.requireResponse("POST", "/v1/ranges/01/recover", 404, "unknown_range")
 	d.requireResponse("POST", "/v1/ranges/*/recover", 409, supervisor.ErrNotStalled.Error())
-	d.requireResponse("POST", "/v1/ranges/*/reopen", 409, supervisor.ErrRangeAlive.Error())
 }
 
 func TestRestoreFromTheKeyAlone(t *testing.T) {
@@ -215,16 +214,13 @@ func TestKeyReplacementKeepsTheRecords(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
+func TestDiscardedRangeServesOnlyNewWrites(t *testing.T) {
 	d, key := startDeployment(t, supervisor.Genesis{}), pollen.GenerateKey()
 	d.startPeers(4)
 	lost := d.putValue(key)
 	d.stopPeers()
 	d.startPeers(4)
-	require.Eventually(t, func() bool {
-		_, err := d.ReopenRange(d.newContext(), "*")
-		return err == nil
-	}, waitTimeout, time.Second)
+	d.discardRing()
 	_, err := d.peers[0].Get(d.newContext(), lost.Address())
 	require.ErrorIs(t, err, pollen.ErrReopened)
 	require.NoError(t, d.peers[0].Ping(d.newContext()))

@@ -29,7 +29,6 @@ import (
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/nat"
 	"pollen.example/pollen/internal/netupdate"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -85,6 +84,8 @@ type Supervisor struct {
 	router  *routing.Router
 	tunnel  *tunnel.Tunnel
 	offload env.Offload
+	// updates is nil if the network is fixed.
+	updates *netupdate.Service
 
 	registry       *admission.Registry
 	gate           *admission.Gate
@@ -98,9 +99,6 @@ type Supervisor struct {
 	groups table
 	// anchors have distinct prefixes.
 	anchors []*ring.Config
-	// reopenings holds the ranges for which Reopen runs.
-	reopenings map[keyspace.Prefix]bool
-	dismissals ratelimit.Bucket
 	// sampledResets holds the ranges for which sampleFirstConfig runs.
 	sampledResets map[keyspace.Prefix]bool
 	// confirming holds, by sender, the configurations for which confirmByMembers runs.
@@ -145,7 +143,7 @@ func New(options Options) (*Supervisor, error) {
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
 		offload: options.Offload, verifying: map[netip.AddrPort]bool{},
-		reopenings: map[keyspace.Prefix]bool{}, sampledResets: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
+		sampledResets: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
 	}
 	if s.offload == nil {
 		s.offload = env.RunInline

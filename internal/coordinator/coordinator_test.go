@@ -223,8 +223,6 @@ func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	}
 	c.RunFor(3 * time.Minute)
 	require.Zero(t, c.getFirstConfig().Generation)
-	_, err = c.reopenRange(keyspace.Prefix{})
-	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
 	for promiseCount, expected := range []error{coordinator.ErrNotStalled, coordinator.ErrPromiseCount, coordinator.ErrPromiseCount} {
 		_, err = recoverFrom(keyspace.Prefix{}, promiseCount)
 		require.ErrorIs(t, err, expected)
@@ -234,40 +232,6 @@ func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	c.waitForRing(time.Minute, 1, 8)
 	assert.EqualValues(t, 1, successor.Generation)
 	assert.EqualValues(t, 1, c.getFirstConfig().Generation)
-}
-
-func TestOperatorReopensLostRange(t *testing.T) {
-	c := newCluster(t, 24, 1)
-	c.AddPeers(24)
-	c.waitForRing(10*time.Second, 2, 8)
-	lost := c.getFirstConfig()
-	for _, member := range lost.Members[:6] {
-		c.killPeer(c.findPeer(member.ID))
-	}
-	c.WaitUntil(3*time.Minute, func() bool { return c.Supervisor.Status().Groups[0].Health == coordinator.HealthUnavailable })
-	ref, err := c.reopenRange(lost.Prefix)
-	require.NoError(t, err)
-	c.WaitUntil(time.Minute, func() bool { return c.getFirstConfig().Epoch > ref.Epoch })
-	assert.EqualValues(t, 1, c.getFirstConfig().Era)
-	assert.Greater(t, ref.Generation, lost.Generation+1000)
-}
-
-func TestReopeningSamplesNoPeerThatHasDiedSinceTheLastList(t *testing.T) {
-	c := newCluster(t, 24, 1)
-	c.AddPeers(24)
-	c.waitForRing(10*time.Second, 2, 8)
-	c.RunFor(time.Minute)
-	listCount := len(c.lists)
-	c.WaitUntil(time.Minute, func() bool { return len(c.lists) > listCount })
-	lost := c.getFirstConfig()
-	for _, member := range lost.Members {
-		c.killPeer(c.findPeer(member.ID))
-	}
-	for _, p := range slices.Clone(c.Peers[12:]) {
-		c.killPeer(p)
-	}
-	_, err := c.reopenRange(lost.Prefix)
-	require.NoError(t, err)
 }
 
 func (c *testNetwork) getLastListNumber() uint64 {

@@ -53,25 +53,9 @@ type healthState struct {
 	proofRejectedAt time.Duration
 	// outageStartedAt and outageEndedAt bound the latest outage. Zero means not yet.
 	outageStartedAt, outageEndedAt time.Duration
-	// silentSince is the first of the consecutive full probes that fewer than MinPromises members answered, or zero.
-	silentSince time.Duration
-	// answeredAt is the end of the latest probe that passed, or that MinPromises members answered.
-	answeredAt time.Duration
 }
 
 func (h *healthState) isInOutage() bool { return h.outageStartedAt != 0 && h.outageEndedAt == 0 }
-
-// recordSilence updates answeredAt and silentSince for a probe that ends at now.
-func (h *healthState) recordSilence(p *healthProbe, diagnosis Diagnosis, now time.Duration) {
-	if diagnosis.isServing() || p.answerCount >= p.config.MinPromises() {
-		h.answeredAt = now
-	}
-	if !p.isFull() || p.answerCount >= p.config.MinPromises() {
-		h.silentSince = 0
-	} else if h.silentSince == 0 {
-		h.silentSince = now
-	}
-}
 
 // diagnoseGroup interprets a probe of all members. previous is the probe before it, or nil.
 func diagnoseGroup(p, previous *healthProbe) Diagnosis {
@@ -117,7 +101,7 @@ func suggestRepair(p *healthProbe) string {
 	case p.answerCount >= p.config.MinPromises():
 		return fmt.Sprintf(restart+"pollen ring recover '%s' --promises %d", p.config.Majority(), prefix, p.answerCount)
 	default:
-		return fmt.Sprintf(restart+"pollen ring reopen '%s'", p.config.Majority(), prefix)
+		return fmt.Sprintf(restart+"pollen ring reset '%s' --members-gone, which says what else it needs", p.config.Majority(), prefix)
 	}
 }
 
@@ -167,7 +151,6 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		h.outageEndedAt = now
 		s.env.Logger().Info("range recovered", "config", p.config.Ref, "outage_duration", now-h.outageStartedAt)
 	}
-	h.recordSilence(p, diagnosis, now)
 	h.lastProbe, h.probedAt, h.diagnosis, h.needsFullProbe = p, now, diagnosis, h.isInOutage() || p.lacksWriteQuorum() || isRequestDeclined
 	if p.lacksWriteQuorum() || p.hasUnknownSuccessor() {
 		h.nextProbeAt = min(h.nextProbeAt, now+s.network.Timing.Heartbeat/2)

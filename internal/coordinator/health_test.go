@@ -43,7 +43,7 @@ func TestOutageShowsWithinAMinute(t *testing.T) {
 		expectedStep           string
 	}{
 		{8, 5, "recover '*' --promises 3"},
-		{8, 8, "reopen '*'"},
+		{8, 8, "reset '*' --members-gone"},
 		{64, 32, "recover '*' --promises 32"},
 		{64, 35, "No recovery is automatic from fewer than 33 members"},
 	} {

@@ -72,9 +72,11 @@ func (s *Supervisor) learnConfig(config *ring.Config) {
 // config is durable: members replace their proof by it, and after a revocation nothing else would prove config.
 func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	proof := ring.Countersign(s.key, config)
-	if g = s.groups.find(config.Prefix); g != nil && g.ref.Generation < config.Generation && g.health.diagnosis.isOutage() {
+	g = s.groups.find(config.Prefix)
+	isRepaired := g != nil && (g.ref.Generation < config.Generation || g.config().IsLoading() && !config.IsLoading())
+	if isRepaired && g.health.diagnosis.isOutage() {
 		// The advice is to repair a group that has just been repaired.
-		g.health.lastProbe, g.health.diagnosis = nil, Diagnosis{}
+		g.health.lastProbe, g.health.diagnosis, g.health.nextProbeAt = nil, Diagnosis{}, 0
 	}
 	g, displaced = s.storeProof(proof)
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)

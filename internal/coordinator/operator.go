@@ -14,7 +14,6 @@ import (
 var (
 	ErrUnknownRange = errors.New("no group has exactly this prefix")
 	ErrNotStalled   = errors.New("too few members of the group request a recovery")
-	ErrRangeAlive   = errors.New("the records of the range can be recovered")
 	ErrPromiseCount = errors.New("invalid number of promises")
 	ErrTooFewPeers  = errors.New("too few peers are registered")
 )
@@ -33,20 +32,14 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		return
 	}
 	config := g.config()
-	s.pollMembers(config, func(answerCount int, request *ring.RecoveryRequest) {
+	s.pollMembers(config, func(request *ring.RecoveryRequest) {
 		stalled := getStalledConfig(config, request)
 		threshold := cmp.Or(promiseCount, stalled.Majority())
-		noteAttempt := func() {
-			if threshold == stalled.MinPromises() {
-				s.noteRecoveryAttempt(config, answerCount, request != nil)
-			}
-		}
 		lacksSigners := request == nil || request.Reports.Signers.Count() < min(threshold, stalled.Majority())
 		switch {
 		case threshold < stalled.MinPromises() || threshold > stalled.Quorum():
 			fail(fmt.Errorf("%w: %d, expected %d to %d for a group of %d", ErrPromiseCount, threshold, stalled.MinPromises(), stalled.Quorum(), stalled.Size()))
 		case request == nil:
-			noteAttempt()
 			err := ErrNotStalled
 			if g.list == nil {
 				err = fmt.Errorf("%w; %s", err, awaitsListAdvice)
@@ -58,9 +51,6 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 				ErrNotStalled, signerCount, threshold, signerCount))
 		default:
 			s.orderRecovery(g, request, threshold, func(successor ring.Ref, err error) {
-				if !errors.Is(err, errSlowDisk) {
-					noteAttempt()
-				}
 				if err != nil {
 					err = fmt.Errorf("recover %s: %w", prefix, err)
 				}
@@ -79,9 +69,8 @@ func getStalledConfig(current *ring.Config, request *ring.RecoveryRequest) *ring
 	return request.Stalled.Config()
 }
 
-// pollMembers passes to onDone the number of members of config that answer, and their best valid
-// recovery request, or nil.
-func (s *Supervisor) pollMembers(config *ring.Config, onDone func(answerCount int, request *ring.RecoveryRequest)) {
+// pollMembers passes to onDone the best valid recovery request of the members of config, or nil.
+func (s *Supervisor) pollMembers(config *ring.Config, onDone func(*ring.RecoveryRequest)) {
 	s.callAllMembers(config, &message.RecoveryStatusRequest{Prefix: config.Prefix}, func(replies []message.Message) {
 		var best *ring.RecoveryRequest
 		for _, reply := range replies {
@@ -93,6 +82,6 @@ func (s *Supervisor) pollMembers(config *ring.Config, onDone func(answerCount in
 				best = request
 			}
 		}
-		onDone(len(replies), best)
+		onDone(best)
 	})
 }

@@ -23,7 +23,6 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	}
 	reply.WriteLease = s.grantWriteLease()
 	request.Reply(reply)
-	s.dismissRegistrant(request, puzzleRequest.Known)
 }
 
 func (s *Supervisor) handleRegistration(request *rpc.Request, registration *message.Registration) {

@@ -36,18 +36,16 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, key
 	return c, config.Prefix
 }
 
-func TestRecoveryThatLacksAListPermitsNoReopening(t *testing.T) {
+func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 	c, prefix := loseMembersAfterARevocation(t, 5)
 	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }
 	_, recoveryErr := c.runAction(recoverFromFewest, prefix)
 	require.ErrorIs(t, recoveryErr, coordinator.ErrNotStalled)
 	c.WaitUntil(5*time.Minute, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
-	_, err := c.reopenRange(prefix)
-	require.ErrorIs(t, err, coordinator.ErrRangeAlive)
 	require.ErrorContains(t, recoveryErr, "new candidate list")
 
 	c.RunFor(time.Minute)
-	_, err = c.runAction(recoverFromFewest, prefix)
+	_, err := c.runAction(recoverFromFewest, prefix)
 	require.NoError(t, err)
 }
 

@@ -26,7 +26,7 @@ func (s *Supervisor) pollStalledHandoff(g *group, p *healthProbe) {
 	if !isDue || !env.TryStartInterval(s.env, &g.stalledHandoff.polledAt, interval) {
 		return
 	}
-	s.pollMembers(p.config, func(_ int, request *ring.RecoveryRequest) {
+	s.pollMembers(p.config, func(request *ring.RecoveryRequest) {
 		g.stalledHandoff = stalledHandoff{polledAt: g.stalledHandoff.polledAt}
 		stalled := *getStalledConfig(p.config, request)
 		if stalled.Ref == p.config.Ref {

@@ -16,7 +16,6 @@ const (
 	groupStatePrefix     = "supervisor/group/"
 	orderStatePrefix     = "supervisor/order/"
 	sentOrderStatePrefix = "supervisor/sent-order/"
-	dismissalStatePrefix = "supervisor/dismissal/"
 	anchorStatePrefix    = "supervisor/anchor/"
 
 	stateFormatVersion = 1
@@ -24,7 +23,7 @@ const (
 
 // obsoleteStatePrefixes name the entries of disk format 2 that nothing reads.
 var obsoleteStatePrefixes = []string{
-	"supervisor/watermark/", "supervisor/adoption/", "supervisor/reserved-order/", "supervisor/forgotten-order/",
+	"supervisor/watermark/", "supervisor/dismissal/", "supervisor/adoption/", "supervisor/reserved-order/", "supervisor/forgotten-order/",
 	"supervisor/order-signing/", "supervisor/history-start",
 }
 
@@ -133,7 +132,7 @@ func (s *Supervisor) restore() error {
 		}
 		s.anchors = append(s.anchors, anchor)
 	}
-	return s.restoreDismissals()
+	return nil
 }
 
 // restoreGroup signs the stored configuration again, which completes a key replacement.

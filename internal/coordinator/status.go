@@ -29,6 +29,8 @@ type Status struct {
 	State string
 	// NetworkRevision is the newest known revision of the network file.
 	NetworkRevision uint64
+	// Resets is the list of the network, and ConflictingResets one that another process holds, or nil.
+	Resets, ConflictingResets *ring.ResetList
 	// Groups are in key order.
 	Groups []GroupStatus
 	// Gaps are the ranges without a known configuration.
@@ -85,6 +87,10 @@ func (s *Supervisor) Status() Status {
 		State: StateRunning, NetworkRevision: s.network.Revision, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
 		Demand: s.gate.EstimateDemand(now), Work: s.gate.ComputeWork(now), Counters: s.counters,
 		ClockOffsetSeconds: s.peerClocks.estimateOffset(s.env.WallTime(), now),
+	}
+	status.Resets = s.network.Resets
+	if s.updates != nil {
+		status.ConflictingResets = s.updates.GetConflict()
 	}
 	status.Counters.Challenges, status.Counters.FailedChallenges = s.sampler.challengeCount, s.sampler.failureCount
 	if s.genesis.isAllowed {

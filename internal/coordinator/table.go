@@ -25,7 +25,6 @@ type group struct {
 	announcedAt, crawledAt time.Duration
 	summary                summary
 	health                 healthState
-	attempts               recoveryAttempts
 
 	listing
 	load

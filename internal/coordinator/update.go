@@ -16,6 +16,7 @@ func (s *Supervisor) spreadNetworkUpdates(mux *rpc.Mux, onUpdate func()) {
 			onUpdate()
 		},
 	})
+	s.updates = updates
 	s.Transport.SetResetCounter(updates)
 	offer := func() {
 		updates.CheckRandomPeers()

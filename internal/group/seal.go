@@ -31,6 +31,8 @@ type sealing struct {
 	// committed holds the first configurations that their loaders may have opened.
 	committed          []*ring.Proof
 	cancelSealedReview env.Cancel
+	// awaitsResets is set while a restarted peer asks others for their resets.
+	awaitsResets bool
 }
 
 // ApplyResets seals the memberships, and stops the learners, that the resets of the network have invalidated.
@@ -49,6 +51,22 @@ func (g *Manager) ApplyResets() {
 		}
 	}
 	g.reviewSealed()
+}
+
+// AwaitResets stops all votes until the result runs.
+func (g *Manager) AwaitResets() (resume func()) {
+	g.awaitsResets = true
+	return func() { g.awaitsResets = false }
+}
+
+// SampleCandidates returns up to count random reachable candidates of the peer's groups. In a small ring,
+// they are the only peers that a group knows beside its own members.
+func (g *Manager) SampleCandidates(count int) (sample []ring.Contact) {
+	for _, m := range g.memberships {
+		sample = append(sample, listReachableCandidates(m.config, m.findList(), ring.MaxGroupSize)...)
+	}
+	g.env.Random().Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
+	return sample[:min(count, len(sample))]
 }
 
 // ListSealedProofs returns the proofs of the sealed memberships.

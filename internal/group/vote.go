@@ -11,6 +11,7 @@ import (
 func (m *membership) getVotePermission() lifecycle.Permission {
 	return m.state.GetVotePermission(lifecycle.Conditions{
 		AllowsPartialVotes: m.allowsPartialVotes(),
+		AwaitsResets:       m.manager.awaitsResets,
 		IsLoading:          m.config.IsLoading(),
 		IsListExhausted:    m.config.IsListExhausted(),
 		IsFenced:           m.isFenced(),

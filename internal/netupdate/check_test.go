@@ -101,7 +101,7 @@ func TestRevokedSupervisorReportsAnOutageUntilItsKeyIsReplaced(t *testing.T) {
 	require.Contains(t, group.NextStep, "replace-key")
 
 	c.published = replaced
-	c.publishKeys(makeKey(5))
+	c.publishKeys(makeKey(6))
 	c.requireRingServes()
 }
 
@@ -119,7 +119,7 @@ func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
 	require.Equal(t, c.published.Revision, bootstrap.Parameters.Revision)
 }
 
-func TestMembersThatMissedANewKeyStopAfterAReopening(t *testing.T) {
+func TestMembersThatMissedANewKeyStopAfterAReset(t *testing.T) {
 	c := startCluster(t)
 	lost := c.Supervisor.Proofs()[0].Base
 	members := c.listMembers(lost)
@@ -131,16 +131,16 @@ func TestMembersThatMissedANewKeyStopAfterAReopening(t *testing.T) {
 	})
 	c.publishKeys(secondKey, firstKey.ID())
 	c.waitUntil(time.Hour, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
-	c.Supervisor.Reopen(lost.Prefix, func(_ ring.Ref, err error) { require.NoError(t, err) })
+	c.Reset(nil, lost.Prefix, 1)
 	c.RunFor(time.Minute)
 
-	// Only the supervisor's calls arrive: the peers' own requests are addressed to its old key.
+	// They reach only the supervisor, and address it by its old key.
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
 		if sender == c.SupervisorHost || packet.To == c.published.Supervisor.Address {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
-	c.RunFor(16 * time.Second)
+	c.RunFor(c.published.Timing.Lease / 2)
 	for _, member := range members {
 		require.Nil(t, member.Groups.FindConfig(lost.Ref))
 	}

@@ -20,7 +20,7 @@ const (
 	recordCount = 16
 )
 
-var rootKey, firstKey, secondKey = makeKey(4), cluster.SupervisorKey, makeKey(3)
+var rootKey, firstKey, secondKey = cluster.RootKey, cluster.SupervisorKey, makeKey(3)
 
 func makeKey(seed byte) *identity.Key { return identity.NewKey(identity.Seed{seed}) }
 

@@ -3,6 +3,7 @@ package netupdate
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -32,7 +33,28 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 	askedAt, _ := s.claimants.Peek(sender.ID)
 	if !env.IsRecent(askedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
 		s.claimants.Add(sender.ID, max(now, 1))
-		s.sendRevision(sender, func() {})
+		s.sendRevision(sender, func(bool) {})
+	}
+}
+
+// CheckAtStart asks the supervisor, a bootstrap peer and the members of sample for a newer list. onDone runs once all have
+// answered, and within the timeout of one call: a group must serve although none of them runs.
+func (s *Service) CheckAtStart(sample []ring.Contact, onDone func()) {
+	contacts := append(slices.Clone(sample[:min(len(sample), checkSize)]), s.network.Supervisor)
+	if len(s.network.Bootstrap) > 0 {
+		contacts = append(contacts, s.takeBootstrapPeer())
+	}
+	cancelTimeout, pendingCount := s.env.After(callTimeout, onDone), len(contacts)
+	for _, contact := range contacts {
+		s.compareRevisions(contact, func(isAnswered bool) {
+			if isAnswered {
+				pendingCount--
+			}
+			if isAnswered && pendingCount == 0 {
+				cancelTimeout()
+				onDone()
+			}
+		})
 	}
 }
 

@@ -295,15 +295,6 @@ func startClusterFromOutdatedDirectory(t *testing.T) *testNetwork {
 	return c
 }
 
-func TestReopenRefusesARangeWithAnUnprovenSuccessor(t *testing.T) {
-	c := startClusterFromOutdatedDirectory(t)
-	c.waitUntil(time.Hour, func() bool { return c.Supervisor.Status().State == coordinator.StateRunning })
-	var result error
-	c.Supervisor.Reopen(c.Supervisor.Proofs()[0].Base.Prefix, func(_ ring.Ref, err error) { result = err })
-	c.RunFor(time.Minute)
-	require.ErrorIs(t, result, coordinator.ErrRangeAlive)
-}
-
 func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
 	c := startClusterFromOutdatedDirectory(t)
 	status := c.Supervisor.Status().Groups[0]

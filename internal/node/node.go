@@ -69,8 +69,8 @@ type Node struct {
 	monitor    *nat.Monitor
 	enrollment *registration.Client
 	hasLeft    bool
-	// checkNetworkUpdates is nil if the network is fixed.
-	checkNetworkUpdates func()
+	// updates is nil if the network is fixed.
+	updates *netupdate.Service
 
 	isClientOnly bool
 	uploadLimit  int
@@ -175,7 +175,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	voter.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
-		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.newUnansweredHandler(options),
+		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,
 		IsProvisional: n.isProvisional, StartLeaseRequest: n.Groups.StartLeaseRequest,
 		Build: capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
 	})
@@ -195,6 +195,7 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	}
 	n.startMonitor = func() *nat.Monitor { return nat.New(e, messenger, mux, monitorOptions) }
 	n.SetClientOnly(options.ClientOnly)
+	n.checkResetsAtStart()
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -115,17 +114,6 @@ func TestLostRangeIsUnavailableUntilItsDisksReturn(t *testing.T) {
 			n.RequireAllSaved()
 		})
 	}
-}
-
-func TestReopenedRangeServesOnlyNewWrites(t *testing.T) {
-	n := startNetwork(t, 16, 10, 0)
-	cluster.CrashPeers(n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[:7])
-	n.RunFor(15 * time.Minute)
-	n.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(t, err) })
-	n.WaitUntilHealthy(time.Minute)
-	require.ErrorIs(t, n.Get(cluster.BuildName(0)).Err, lookup.ErrUnavailable)
-	n.WriteAll()
-	n.RequireAllSaved()
 }
 
 func TestRingSplitsAndMergesUnderLoad(t *testing.T) {

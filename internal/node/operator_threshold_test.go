@@ -74,20 +74,6 @@ func TestFewestPromisesApplyToALargerSuccessorToo(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-func TestReopeningNamesTheFewestPromisesOfTheMembersThatRequestARecovery(t *testing.T) {
-	n := stallResizingHandoff(t, 10, 7, 4)
-	reopen := func() (err error) {
-		isDone := false
-		n.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, result error) { err, isDone = result, true })
-		require.True(t, n.RunUntil(time.Minute, func() bool { return isDone }))
-		return err
-	}
-	require.ErrorContains(t, reopen(), "--promises 4")
-	n.withholdStatements(ring.ClaimPromise)
-	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 4))
-	require.ErrorContains(t, reopen(), "may still recover")
-}
-
 // The recovered group has five slots, for which both orders have the same threshold.
 func TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup(t *testing.T) {
 	n := startNetwork(t, 10, 10, 0, cluster.DisableResizes, shortenLeases)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/testnet/cluster"
 )
 
@@ -38,10 +40,10 @@ func TestReleasedRecordsAreDeletedOnlyWhileTheirRangeIsServed(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-func TestSurvivorsKeepTheRecordsOfAReopenedRange(t *testing.T) {
-	n := startNetwork(t, 24, 10, 0, cluster.DisableResizes)
+func TestSurvivorsKeepTheRecordsOfADiscardedRange(t *testing.T) {
+	n := startResettableNetwork(t, 24, 10)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
-	n.reopenRing(members)
+	n.discardRing(members)
 	n.RestartPeers(members[:3])
 	n.RunFor(10 * time.Minute)
 	require.True(t, slices.ContainsFunc(members[:3], func(peer *testPeer) bool { return len(peer.Groups.Statuses()) == 0 }))
@@ -71,25 +73,37 @@ func TestRetainedCopyOfAStalledRangeDropsReplacedValues(t *testing.T) {
 	n.requireReplaced(released, cluster.BuildName(0))
 }
 
-func TestRetainedCopyOfAReopenedRangeDropsReplacedValues(t *testing.T) {
-	n := startNetwork(t, 10, 4, 0, cluster.DisableResizes)
+func TestRetainedCopyOfADiscardedRangeDropsReplacedValues(t *testing.T) {
+	n := startResettableNetwork(t, 10, 4)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
-	n.reopenRing(members)
+	n.discardRing(members)
 	n.SupervisorHost.Kill()
 	n.RestartPeers(members[:1])
 	members[0].SetClientOnly(true)
-	for _, router := range []*routing.Router{n.Client.Router, members[0].Router} {
-		router.Add(n.Supervisor.Proofs()[0])
+	// Without the supervisor, they need the newest network file and a route.
+	resets := n.Supervisor.Status().Resets
+	addresses := map[*node.Node]netip.AddrPort{n.Client: n.MakeAddress(1), members[0].Node: members[0].Host.Address()}
+	for _, process := range []*node.Node{n.Client, members[0].Node} {
+		offer := &message.NetworkRevision{LastReset: resets.GetLastNumber(), Resets: resets}
+		n.ListMembers(n.Supervisor.Proofs()[0].Config())[0].Transport.Send(ring.Contact{ID: process.Transport.Self(), Address: addresses[process]}, offer)
+		n.RunFor(time.Second)
+		process.Router.Add(n.Supervisor.Proofs()[0])
 	}
 	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(time.Hour)
 	n.requireReplaced(members[0], cluster.BuildName(0))
 }
 
-// reopenRing crashes members, which hold the only range, and reopens it.
-func (n *testNetwork) reopenRing(members []*testPeer) {
+func startResettableNetwork(t *testing.T, peerCount, groupSize int) *testNetwork {
+	return &testNetwork{cluster.Start(t, cluster.Options{
+		PeerCount: peerCount, GroupSize: groupSize, RootKey: cluster.RootKey.ID(), AdjustTiming: []func(*ring.Timing){cluster.DisableResizes},
+	})}
+}
+
+// discardRing crashes members, which hold the only range, and resets it to a new era.
+func (n *testNetwork) discardRing(members []*testPeer) {
 	cluster.CrashPeers(members)
 	n.RunFor(time.Minute)
-	n.Supervisor.Reopen(keyspace.Prefix{}, func(_ ring.Ref, err error) { require.NoError(n.T, err) })
+	n.Reset(nil, keyspace.Prefix{}, 1)
 	n.WaitUntilHealthy(time.Minute)
 }

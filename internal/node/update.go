@@ -25,7 +25,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 	if options.Store != nil {
 		updateOptions.HasClientRole = func() bool { return n.isClientOnly }
 		updateOptions.SampleContacts = func(count int) []ring.Contact {
-			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count))
+			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count), n.Groups.SampleCandidates(count))
 			if len(n.Router.Routes()) == 0 {
 				contacts = append(contacts, options.Network.Supervisor)
 			}
@@ -35,6 +35,20 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 	}
 	updates := netupdate.New(options.Env, messenger, mux, options.Network, updateOptions)
 	n.Transport.SetResetCounter(updates)
-	n.checkNetworkUpdates = updates.SearchForSupervisor
+	n.updates = updates
 	return updates
+}
+
+// checkResetsAtStart keeps the restored memberships from voting until other processes had the time to name a reset.
+func (n *Node) checkResetsAtStart() {
+	if n.updates != nil && len(n.Groups.Statuses()) > 0 {
+		n.updates.CheckAtStart(n.Groups.SampleCandidates(ring.MaxGroupSize), n.Groups.AwaitResets())
+	}
+}
+
+// searchForSupervisor asks other peers for what the supervisor would have told: a new address or key, or a reset.
+func (n *Node) searchForSupervisor() {
+	if n.updates != nil {
+		n.updates.SearchForSupervisor()
+	}
 }

@@ -100,9 +100,6 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 // IsRegistered reports whether the peer holds a lease.
 func (c *Client) IsRegistered() bool { return c.env.Now() < c.expiresAt }
 
-// HasEverRegistered reports whether the supervisor has accepted a registration of this process.
-func (c *Client) HasEverRegistered() bool { return c.source.IsValid() }
-
 // GetError returns why the peer holds no lease, or nil if it holds one or is paused.
 func (c *Client) GetError() error {
 	if c.IsRegistered() || c.isPaused {

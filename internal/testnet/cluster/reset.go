@@ -110,14 +110,15 @@ func (l *Loader) Seal() (sealedCount int) {
 	for _, source := range l.Sources.Groups {
 		for _, peer := range l.Peers {
 			if slot := source.Config.FindSlot(peer.Key.ID()); slot >= 0 && source.Sealed.Has(slot) {
-				l.exportRecords(peer)
+				l.ExportRecords(peer)
 			}
 		}
 	}
 	return countSealed(l.Sources)
 }
 
-func (l *Loader) exportRecords(peer *Peer) {
+// ExportRecords adds the records of peer to Records.
+func (l *Loader) ExportRecords(peer *Peer) {
 	for entry := range peer.Groups.Store().Entries(l.Prefix) {
 		if !slices.ContainsFunc(l.Records, func(r *record.Record) bool { return r.Key() == entry.Key && r.Version() == entry.Version }) {
 			r, err := peer.Groups.Store().Get(entry.Key)

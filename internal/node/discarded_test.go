@@ -19,9 +19,9 @@ func (n *testNetwork) storeRecord(peer *testPeer, draft record.Record) *record.R
 	return signed
 }
 
-func TestBlobsAndRevocationsKeepNoReopenedRange(t *testing.T) {
-	n := startNetwork(t, 10, 4, 0, cluster.DisableResizes)
-	n.reopenRing(n.ListMembers(n.WaitUntilHealthy(time.Second)[0]))
+func TestBlobsAndRevocationsKeepNoDiscardedRange(t *testing.T) {
+	n := startResettableNetwork(t, 10, 4)
+	n.discardRing(n.ListMembers(n.WaitUntilHealthy(time.Second)[0]))
 	released := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[0]
 	n.storeRecord(released, record.Record{Kind: record.KindBlob, Sequence: 1, Value: []byte("blob")})
 	n.storeRecord(released, record.Record{Kind: record.KindRevocation, Name: "revoked", Sequence: record.RevocationSequence})
@@ -31,11 +31,11 @@ func TestBlobsAndRevocationsKeepNoReopenedRange(t *testing.T) {
 }
 
 func TestPeerWithoutASlotPrunesTheExpiredValuesThatItRetains(t *testing.T) {
-	n := startNetwork(t, 10, 4, 0, cluster.DisableResizes)
+	n := startResettableNetwork(t, 10, 4)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	expiring := n.storeRecord(members[0], record.Record{Name: "expiring", Sequence: 1, Value: []byte("secret"), ExpiresAt: uint64(n.WallTime().Add(time.Hour).Unix())})
 	n.RunFor(2 * time.Second)
-	n.reopenRing(members)
+	n.discardRing(members)
 	for range 2 {
 		cluster.CrashPeers(members[:1])
 		n.RestartPeers(members[:1])
