@@ -20,13 +20,16 @@ func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
 }
 
 // DeriveMembers returns the successor of current that a TransitionMembers proposal stands for.
-// It replaces so few members that the continuing ones can form the next quorum.
-func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal) *ring.Config {
-	return assignEpochSlots(current, list, proposal).next
+// It replaces so few members that the continuing ones can form the next quorum, and keeps minSize slots.
+func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *ring.Config {
+	return assignEpochSlots(current, list, proposal, minSize).next
 }
 
-func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal) *assignment {
-	return assignSlots(current, list, proposal, max(1, current.FaultLimit()))
+func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *assignment {
+	replacementLimit := max(1, current.FaultLimit())
+	a := assignSlots(current, list, proposal, replacementLimit)
+	a.shrink(max(minSize, current.Size()-replacementLimit))
+	return a
 }
 
 // assignment fills slots from a candidate list. It is a pure function of its inputs, so every
@@ -42,13 +45,13 @@ type assignment struct {
 	excluded map[identity.ID]bool
 }
 
-// assignSlots applies proposal to current, replacing at most replacementLimit members. list is
-// the list that the proposal names, or nil.
+// assignSlots applies proposal to current, replacing at most replacementLimit members and removing no slot.
+// list is the list that the proposal names, or nil.
 func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := fillVacancies(current, list, proposal, replacementLimit)
 	if list != nil {
 		a.rotate(proposal.Vacant, countEndingTerms(current, list), replacementLimit)
-		a.resize(current, replacementLimit)
+		a.grow(current)
 	}
 	return a
 }
@@ -133,9 +136,8 @@ func (a *assignment) rotate(vacant ring.Slots, termCount, replacementLimit int) 
 	}
 }
 
-// resize moves the group towards the size in the list. A group at most doubles per epoch, and
-// shrinks only by slots that nobody can fill.
-func (a *assignment) resize(current *ring.Config, replacementLimit int) {
+// grow adds slots up to the size in the list. A group at most doubles per epoch.
+func (a *assignment) grow(current *ring.Config) {
 	for a.next.Size() < min(int(a.list.Size), 2*current.Size()) {
 		member, found := a.takeCandidate(a.next.Size())
 		if !found {
@@ -143,11 +145,13 @@ func (a *assignment) resize(current *ring.Config, replacementLimit int) {
 		}
 		a.next.Members = append(a.next.Members, member)
 	}
-	minSize := max(int(a.list.Size), current.Size()-replacementLimit)
-	if a.unfilled != 0 {
-		minSize = max(minSize, a.countKnownPeers())
+}
+
+// shrink removes slots that nobody can fill, down to the size in the list or minSize.
+func (a *assignment) shrink(minSize int) {
+	if a.list != nil && a.unfilled != 0 {
+		a.removeUnfilled(max(minSize, int(a.list.Size), a.countKnownPeers()))
 	}
-	a.removeUnfilled(minSize)
 }
 
 // countKnownPeers returns the number of peers that the supervisor has sampled, or that hold a filled slot. It exceeds the size

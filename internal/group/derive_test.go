@@ -59,9 +59,10 @@ func TestGroupShrinksOnlyToTheSizeInItsList(t *testing.T) {
 		list.Candidates[index].ID = config.Members[0].ID
 	}
 	proposal := &message.Proposal{Vacant: 0b110}
-	require.Equal(t, 6, assignSlots(config, list, proposal, 2).next.Size())
+	require.Equal(t, 6, DeriveMembers(config, list, proposal, 1).Size())
+	require.Equal(t, 7, DeriveMembers(config, list, proposal, 7).Size())
 	list.Size = 7
-	require.Equal(t, 7, assignSlots(config, list, proposal, 2).next.Size())
+	require.Equal(t, 7, DeriveMembers(config, list, proposal, 1).Size())
 }
 
 // The list samples members 0 to 5, of which the last has crashed since. Member 6 runs.
@@ -71,7 +72,7 @@ func TestShortListKeepsASlotForAnOmittedMember(t *testing.T) {
 		list.Candidates[index].ID = config.Members[index%6].ID
 	}
 	proposal := &message.Proposal{Vacant: 1 << 5}
-	require.Equal(t, 7, DeriveMembers(config, list, proposal).Size())
+	require.Equal(t, 7, DeriveMembers(config, list, proposal, 1).Size())
 }
 
 func TestGroupAtMostDoubles(t *testing.T) {

@@ -29,7 +29,7 @@ func TestAttackerThatCutsOffChosenMembersDoesNotCaptureTheirGroup(t *testing.T) 
 		list := n.SendList(config, ring.ResizeNone, candidates[:112])
 		config = n.WaitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })[0]
 		for _, member := range n.ListMembers(config) {
-			next := group.DeriveMembers(config, list, &message.Proposal{Vacant: ring.Slots(0).With(config.FindSlot(member.Key.ID()))})
+			next := group.DeriveMembers(config, list, &message.Proposal{Vacant: ring.Slots(0).With(config.FindSlot(member.Key.ID()))}, 1)
 			if cluster.CountMembers(next, colluders) > cluster.CountMembers(config, colluders) {
 				n.DropPackets(func(from, to netip.AddrPort) bool {
 					return from == member.Host.Address() || to == member.Host.Address()

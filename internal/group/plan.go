@@ -45,6 +45,7 @@ type planning struct {
 func (m *membership) reviewPlan() {
 	list, proposal := m.findList(), m.buildMemberProposal()
 	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
+	uncapped.shrink(m.getMinSuccessorSize())
 	m.lacksCandidates = uncapped.unfilled != 0
 	m.reviewOutage()
 	if len(m.successors) > 0 && !m.stalled {
@@ -233,7 +234,7 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 		if proposal.ListNumber != getListNumber(list) || proposal.Vacant&^m.config.AllSlots() != 0 || slices.ContainsFunc(proposal.Moves, isOutside) {
 			return nil
 		}
-		return DeriveMembers(m.config, list, proposal)
+		return DeriveMembers(m.config, list, proposal, m.getMinSuccessorSize())
 	case message.TransitionOrder, message.TransitionStrictOrder:
 		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
 	case message.TransitionOpen:
@@ -259,8 +260,10 @@ func (m *membership) IsJustified(proposal *message.Proposal) bool {
 	}
 	supported := m.buildMemberProposal()
 	isReported := proposal.Vacant&^supported.Vacant == 0 && isSubset(proposal.Skipped, supported.Skipped) && isSubset(proposal.Moves, supported.Moves)
-	return isReported && m.keepsRunningMajority(assignEpochSlots(m.config, m.findList(), proposal))
+	return isReported && m.keepsRunningMajority(assignEpochSlots(m.config, m.findList(), proposal, m.getMinSuccessorSize()))
 }
+
+func (m *membership) getMinSuccessorSize() int { return m.network.GetMinSuccessorSize(m.config) }
 
 // keepsRunningMajority reports whether a majority of the successor in filled is known to run. Without one, it could neither
 // take over nor be recovered. A decision shows only that a quorum runs, and the members that leave may be part of that.

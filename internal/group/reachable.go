@@ -29,6 +29,7 @@ func (m *membership) skipHiddenCandidates(list *ring.CandidateList, proposal *me
 // findHiddenChoice returns the last candidate behind NAT that proposal chooses, if skipping it can add a reachable member that the successor needs.
 func (m *membership) findHiddenChoice(list *ring.CandidateList, proposal *message.Proposal) (index uint16, found bool) {
 	filled, missing := assignSlots(m.config, list, proposal, ring.MaxGroupSize), proposal.Vacant|m.detector.ListSuspects(m.config)
+	filled.shrink(m.getMinSuccessorSize())
 	reachableCount := 0
 	for slot := range filled.next.Reachable().All() {
 		if previousSlot := m.config.FindSlot(filled.next.Members[slot].ID); previousSlot < 0 || !missing.Has(previousSlot) {

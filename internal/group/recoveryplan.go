@@ -190,7 +190,8 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
 	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
-		filled.removeUnfilled(m.config.MinRecoverySize(m.config.Size() - proposal.Vacant.Count()))
+		survivorCount := m.config.Size() - proposal.Vacant.Count()
+		filled.removeUnfilled(max(m.getMinSuccessorSize(), m.config.MinRecoverySize(survivorCount)))
 	}
 	return filled
 }

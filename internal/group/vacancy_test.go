@@ -30,7 +30,7 @@ func (a *placementAttack) drawID() (id identity.ID) {
 }
 
 func (a *placementAttack) vacate(config *ring.Config, slot int) *ring.Config {
-	return DeriveMembers(config, a.list, &message.Proposal{Vacant: ring.Slots(0).With(slot)})
+	return DeriveMembers(config, a.list, &message.Proposal{Vacant: ring.Slots(0).With(slot)}, 1)
 }
 
 // listSlots returns the slots of the colluders or of the honest members, the longest remaining term first.
@@ -96,7 +96,7 @@ func measureMeanColluders(listCount, evictionsPerList int, mayResign bool) float
 		for index := range a.list.Candidates {
 			a.list.Candidates[index].ID = a.drawID()
 		}
-		a.config = DeriveMembers(a.config, a.list, &message.Proposal{})
+		a.config = DeriveMembers(a.config, a.list, &message.Proposal{}, 1)
 		for _, slot := range a.random.Perm(ring.MaxGroupSize) {
 			if a.random.Float64() < 0.04 && a.config.Members[slot].ID[0] != 1 {
 				a.replaceFailed(slot, mayResign)

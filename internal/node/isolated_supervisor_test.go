@@ -11,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // isolateSupervisor starts a group of 10 among 22 peers, and lets the supervisor reach only the members that it returns.
@@ -128,21 +127,47 @@ func TestListFromAnotherSideOfAPartitionDoesNotShrinkTheGroup(t *testing.T) {
 	n.ServeFor(time.Second)
 }
 
-// This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
-func TestKnownBugPartitionThatHidesAllOtherPeersShrinksAGroupBelowItsColluders(t *testing.T) {
-	n := startNetwork(t, 10, 7, 0, shortenLeases, cluster.DisableResizes)
+// startPublicNetwork returns one full group. Its virtual addresses are those for benchmarks (RFC 2544).
+func startPublicNetwork(t *testing.T, peerCount, groupSize int) *testNetwork {
+	makeAddress := func(index int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index >> 7), byte(1 + index%128)}), 4000)
+	}
+	n := &testNetwork{cluster.Start(t, cluster.Options{
+		PeerCount: peerCount, GroupSize: groupSize, MakeAddress: makeAddress,
+		AdjustTiming: []func(*ring.Timing){shortenLeases, cluster.DisableResizes},
+	})}
 	n.RunFor(time.Minute)
-	config := n.WaitUntilHealthy(time.Minute)[0]
-	members := n.ListMembers(config)
-	colluders, isCutOff := members[1:3], cluster.CollectAddresses(append(n.ListSparePeers(config), members[0]))
-	n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
-	n.RunFor(20 * time.Minute)
-	config = members[1].Groups.Proofs()[0].Config()
-	knownbug.ExpectFailure(t, "colluders among 6 members", func(t require.TestingT) {
-		require.LessOrEqual(t, cluster.CountMembers(config, colluders), config.FaultLimit(), "colluders among %d members", config.Size())
-	})
-	n.WriteAll()
-	n.EndPartition()
-	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	return n
+}
+
+// This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
+func TestPartitionThatHidesAllOtherPeersShrinksNoGroupOfAPublicNetwork(t *testing.T) {
+	for _, cutOffCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint(cutOffCount, " members cut off"), func(t *testing.T) {
+			n := startPublicNetwork(t, 10, 7)
+			config := n.WaitUntilHealthy(time.Minute)[0]
+			isCutOff := cluster.CollectAddresses(append(n.ListSparePeers(config), n.ListMembers(config)[:cutOffCount]...))
+			n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
+			n.inspectProvenConfigs(20*time.Minute, func(proven *ring.Config) {
+				require.Equal(t, config.FaultLimit(), proven.FaultLimit(), "fault limit of %d members", proven.Size())
+			})
+			if cutOffCount <= config.FaultLimit() {
+				n.WriteAll()
+			}
+			n.EndPartition()
+			n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+			n.RequireAllSaved()
+		})
+	}
+}
+
+func TestMajorityOfAPublicNetworkIsRecoveredOnceNewPeersMakeAQuorum(t *testing.T) {
+	n := startPublicNetwork(t, 16, 16)
+	cluster.CrashPeers(n.Peers[:7])
+	requireFullSize := func(proven *ring.Config) { require.Equal(t, 16, proven.Size(), "size of %s", proven.Ref) }
+	n.inspectProvenConfigs(30*time.Minute, requireFullSize)
+	n.AddPeers(2)
+	n.inspectProvenConfigs(5*time.Minute, requireFullSize)
 	n.RequireAllSaved()
+	n.WriteAll()
 }

@@ -47,7 +47,7 @@ func (c *Colluder) matchProposal(m message.Message) *proposer {
 }
 
 func (p *proposer) derive(proposal message.Proposal) *ring.Config {
-	return group.DeriveMembers(p.membership.config, p.list, &proposal)
+	return group.DeriveMembers(p.membership.config, p.list, &proposal, 1)
 }
 
 // send proposes a value regardless of any lock. evidence precedes the vote.

@@ -105,11 +105,11 @@ func (m *dayModel) simulateGroup(onStep func(step int, config *ring.Config)) {
 				proposal.Skipped = append(proposal.Skipped, uint16(index))
 			}
 		}
-		config = membership.DeriveMembers(config, list, &proposal)
+		config = membership.DeriveMembers(config, list, &proposal, 1)
 		onStep(step, config)
 		if step <= warmupSteps || step >= warmupSteps+m.options.OutageHours*stepsPerHour {
 			list = m.drawList(step)
-			config = membership.DeriveMembers(config, list, new(message.Proposal))
+			config = membership.DeriveMembers(config, list, new(message.Proposal), 1)
 		}
 	}
 }
