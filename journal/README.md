@@ -5,7 +5,7 @@ files that are now only in git history. The [manual](../README.md#manual) descri
 
 | Area | Entries |
 |---|---|
-| Groups and admission | [Group size](group-size.md), [placement](placement.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md) |
+| Groups and admission | [Group size](group-size.md), [placement](placement.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md), [full groups in public networks](full-groups.md) |
 | Agreement | [Reconfiguration](reconfiguration.md), [statements through collectors](statements.md), [linear membership traffic](membership-cost.md), [mass outages](mass-outages.md), [short lists](short-lists.md), [failing disks and replayed exits](failing-disks-and-replays.md) |
 | Handoff | [Checkpoints](checkpoint.md), [joint acknowledgements](joint-acknowledgements.md), *[pairwise reconciliation](reconcile.md)*, *[its cost](handoff-cost.md)*, *[its quota](transfer-quota.md)* |
 | Recovery | [Time to recover](storm-recovery.md), [without an operator](last-resort-recovery.md), [partial votes](partial-votes.md), [even partitions](partition-cost.md), [races with resizing](recovery-and-resizing.md), [ranges that never converged](campaign-failures.md), [restart of all processes](restart.md) |

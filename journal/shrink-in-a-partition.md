@@ -1,6 +1,6 @@
 # A partition that hides all other peers shrinks a group
 
-**Found by** the campaign, with seed 40575 at 6d0f02f. A model developer traced it. It stays open.
+**Found by** the campaign, with seed 40575 at 6d0f02f. A model developer traced it. Public networks now [keep full groups](full-groups.md).
 
 **Symptom.** Ten peers held groups of 7, with two colluders. A partition left six peers with the supervisor for longer than a lease. One group replaced one of its two cut-off members and removed the other's slot.
 Six slots tolerate one colluder. No answer was wrong, but two colluders are then the f + 1 sources of a late takeover.
